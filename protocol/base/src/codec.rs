@@ -1,0 +1,28 @@
+//! The one encoding of wire messages and disk records.
+//!
+//! Fields are positional, so a change to an encoded type is a change of format. Whatever frames
+//! these bytes (a connection, a log file) carries the version.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {0}")]
+pub struct Malformed(pub &'static str);
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types are all of known length")
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(Malformed(std::any::type_name::<T>())),
+    }
+}
+
+/// Decodes a value from the front of `bytes`, and returns what follows it too.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed(std::any::type_name::<T>()))
+}

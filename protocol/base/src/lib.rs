@@ -1,0 +1,16 @@
+//! The words that every part of larkfs shares: ids, addresses of stored bytes, time and the encoding.
+
+pub mod codec;
+mod ids;
+mod rope;
+mod segment;
+mod time;
+
+pub use bytes::Bytes;
+pub use ids::{ClusterId, GroupId, Incarnation, Ino, LeaseId, NodeId, ReplicaId, ShardId};
+pub use rope::Rope;
+pub use segment::{Layout, PARITY_FRAGMENTS, SEGMENT_BYTES_MAX, Segment, SegmentId, Span};
+pub use time::{Instant, Timestamp};
+
+pub const KIB: usize = 1 << 10;
+pub const MIB: usize = 1 << 20;
