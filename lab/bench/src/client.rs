@@ -1,0 +1,168 @@
+//! One user of one mount. It times every call into a log that can be read while a call hangs.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use serde::Serialize;
+
+use crate::data::Content;
+use crate::{Error, Result};
+
+/// The most that one read or write asks for.
+pub const CALL_BYTES: usize = 1 << 20;
+
+/// A call, or a whole task such as a save. Times are seconds since the run began.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Span {
+    pub what: &'static str,
+    pub began_s: f64,
+    pub took_s: f64,
+}
+
+impl Span {
+    pub fn ended_s(&self) -> f64 {
+        self.began_s + self.took_s
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub at_s: f64,
+    pub wrong_data: bool,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Log {
+    /// Tasks that succeeded.
+    pub tasks: Vec<Span>,
+    pub failures: Vec<Failure>,
+    /// Checked bytes, by the second in which they arrived.
+    pub read_by_second: Vec<u64>,
+    pub longest_call: Span,
+    pub pending_call: Option<Span>,
+}
+
+#[derive(Clone)]
+pub struct Client {
+    /// Where the run's files are, through this client's mount.
+    pub dir: PathBuf,
+    began: Instant,
+    log: Arc<Mutex<Log>>,
+}
+
+impl Client {
+    pub fn new(dir: PathBuf, began: Instant) -> Client {
+        Client { dir, began, log: Arc::default() }
+    }
+
+    pub fn now_s(&self) -> f64 {
+        self.began.elapsed().as_secs_f64()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The log so far. A call still pending counts with the time that it has taken until now.
+    pub fn log(&self) -> Log {
+        let mut log = self.lock().clone();
+        if let Some(call) = &mut log.pending_call {
+            call.took_s = self.now_s() - call.began_s;
+            if call.took_s > log.longest_call.took_s {
+                log.longest_call = *call;
+            }
+        }
+        log
+    }
+
+    /// Times one system call.
+    pub fn call<T>(
+        &self,
+        what: &'static str,
+        path: &Path,
+        call: impl FnOnce() -> io::Result<T>,
+    ) -> Result<T> {
+        let mut span = Span { what, began_s: self.now_s(), took_s: 0.0 };
+        self.lock().pending_call = Some(span);
+        let result = call();
+        span.took_s = self.now_s() - span.began_s;
+        let mut log = self.lock();
+        log.pending_call = None;
+        if span.took_s > log.longest_call.took_s {
+            log.longest_call = span;
+        }
+        result.map_err(|error| Error::Call { call: what, path: path.into(), error })
+    }
+
+    /// Times a task, or logs its failure. Returns whether it succeeded.
+    pub fn task(&self, what: &'static str, task: impl FnOnce() -> Result<()>) -> bool {
+        let began_s = self.now_s();
+        let result = task();
+        let at_s = self.now_s();
+        match &result {
+            Ok(()) => self.lock().tasks.push(Span { what, began_s, took_s: at_s - began_s }),
+            Err(error) => {
+                let wrong_data = matches!(error, Error::WrongData { .. });
+                self.lock().failures.push(Failure { at_s, wrong_data, message: error.to_string() });
+            }
+        }
+        result.is_ok()
+    }
+
+    /// Creates or truncates, writes, syncs and closes.
+    pub fn save(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let path = self.dir.join(name);
+        let mut file = self.call("create", &path, || File::create(&path))?;
+        for piece in bytes.chunks(CALL_BYTES) {
+            self.call("write", &path, || file.write_all(piece))?;
+        }
+        self.call("fsync", &path, || file.sync_all())?;
+        self.call("close", &path, || close(file))
+    }
+
+    pub fn rename(&self, from: &str, to: &str) -> Result<()> {
+        let path = self.dir.join(from);
+        self.call("rename", &path, || fs::rename(&path, self.dir.join(to)))
+    }
+
+    pub fn make_dir(&self, name: &str) -> Result<()> {
+        let path = self.dir.join(name);
+        self.call("mkdir", &path, || fs::create_dir(&path))
+    }
+
+    /// Reads a whole file, and checks its bytes and its length.
+    pub fn load(&self, name: &str, content: Content) -> Result<()> {
+        let path = self.dir.join(name);
+        let mut buffer = vec![0; CALL_BYTES.min(content.size as usize + 1)];
+        let mut file = self.call("open", &path, || File::open(&path))?;
+        let mut offset = 0;
+        while let count @ 1.. = self.call("read", &path, || file.read(&mut buffer))? {
+            if let Some(offset) = content.first_difference(offset, &buffer[..count]) {
+                return Err(Error::WrongData { path, offset });
+            }
+            offset += count as u64;
+            self.count_read(count as u64);
+        }
+        if offset != content.size {
+            return Err(Error::WrongData { path, offset });
+        }
+        self.call("close", &path, || close(file))
+    }
+
+    fn count_read(&self, bytes: u64) {
+        let (second, seconds) = (self.now_s() as usize, &mut self.lock().read_by_second);
+        seconds.resize(seconds.len().max(second + 1), 0);
+        seconds[second] += bytes;
+    }
+}
+
+/// Dropping a file hides the error, and a network file system may report a lost write here.
+#[allow(unsafe_code)]
+fn close(file: File) -> io::Result<()> {
+    // SAFETY: `into_raw_fd` gives up the descriptor's only owner, so nothing uses or closes it again.
+    unsafe { rustix::io::try_close(std::os::fd::IntoRawFd::into_raw_fd(file)) }.map_err(Into::into)
+}

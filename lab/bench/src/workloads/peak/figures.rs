@@ -1,0 +1,206 @@
+//! The peak's figures. All but `victims` are of the nodes that no fault struck.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::Serialize;
+
+use super::{LOAD, SAVE, Shape};
+use crate::client::Span;
+use crate::crew::Outcome;
+use crate::stats::Latency;
+use crate::units::{megabytes, wire_time};
+
+/// Wire time for a save allows for 8+2 parity.
+const SAVE_OVERHEAD: f64 = 1.25;
+const FAULT_WINDOW_S: f64 = 10.0;
+const FAILOVER_S: usize = 5;
+
+#[derive(Serialize)]
+pub struct Figures {
+    shape: Shape,
+    save: Latency,
+    pack_load: Latency,
+    save_p99_to_wire: Option<f64>,
+    pack_load_p99_to_wire: Option<f64>,
+    /// Bytes that were new to their node, within the run's seconds.
+    read_mb_s: f64,
+    saved_mb_s: f64,
+    total_mb_s: f64,
+    longest_call: Span,
+    /// Readers that had loaded every pack before time was up, and so left the rest of the run too quiet.
+    readers_out_of_packs: usize,
+    fault: Option<AroundFault>,
+    victims: Vec<Victim>,
+    timeline: Vec<Second>,
+}
+
+/// Tasks that were under way at some time in the 10 s after the fault, and the rest.
+#[derive(Serialize)]
+struct AroundFault {
+    at_s: f64,
+    save_after: Latency,
+    pack_load_after: Latency,
+    save_otherwise: Latency,
+    pack_load_otherwise: Latency,
+    /// From 5 s after the fault until time was up.
+    settled_mb_s: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct Victim {
+    mount: Option<PathBuf>,
+    tasks_done: usize,
+    errors: usize,
+    first_error: Option<String>,
+    hang: Option<String>,
+}
+
+/// A save counts in the second in which it ended.
+#[derive(Clone, Default, Serialize)]
+struct Second {
+    read_bytes: u64,
+    saved_bytes: u64,
+    saves: usize,
+    slowest_save_s: f64,
+}
+
+impl Figures {
+    pub(super) fn new(
+        shape: Shape,
+        spared: &[Outcome],
+        struck: &[Outcome],
+        fault_at_s: Option<f64>,
+    ) -> Figures {
+        let waits = |what, keep: &dyn Fn(&Span) -> bool| {
+            let tasks = spared.iter().flat_map(|outcome| &outcome.log.tasks);
+            Latency::of(tasks.filter(|task| task.what == what && keep(task)).map(|task| task.took_s))
+        };
+        let (save, pack_load) = (waits(SAVE, &|_| true), waits(LOAD, &|_| true));
+        let (timeline, end) = (timeline(&shape, spared), shape.seconds as usize);
+        let rate = |from: usize, bytes: fn(&Second) -> u64| {
+            megabytes(timeline[from..end].iter().map(bytes).sum()) / (end - from) as f64
+        };
+        let total = |second: &Second| second.read_bytes + second.saved_bytes;
+        let fault = fault_at_s.map(|at_s| {
+            let after = |task: &Span| task.ended_s() >= at_s && task.began_s < at_s + FAULT_WINDOW_S;
+            let settled = at_s.ceil() as usize + FAILOVER_S;
+            AroundFault {
+                at_s,
+                save_after: waits(SAVE, &after),
+                pack_load_after: waits(LOAD, &after),
+                save_otherwise: waits(SAVE, &|task| !after(task)),
+                pack_load_otherwise: waits(LOAD, &|task| !after(task)),
+                settled_mb_s: (settled < end).then(|| rate(settled, total)),
+            }
+        });
+        let ran_out = |outcome: &&Outcome| {
+            let last = outcome.log.tasks.get(shape.packs as usize - 1);
+            last.is_some_and(|task| task.what == LOAD && task.ended_s() < end as f64)
+        };
+        let wire = |bytes| shape.link_bits_per_second.map(|link| wire_time(bytes, link));
+        let calls = spared.iter().map(|outcome| outcome.log.longest_call);
+        Figures {
+            save,
+            pack_load,
+            save_p99_to_wire: wire(shape.save_bytes).map(|wire| save.p99_s / (wire * SAVE_OVERHEAD)),
+            pack_load_p99_to_wire: wire(shape.pack_bytes).map(|wire| pack_load.p99_s / wire),
+            read_mb_s: rate(0, |second| second.read_bytes),
+            saved_mb_s: rate(0, |second| second.saved_bytes),
+            total_mb_s: rate(0, total),
+            longest_call: calls.max_by(|a, b| a.took_s.total_cmp(&b.took_s)).unwrap_or_default(),
+            readers_out_of_packs: spared.iter().filter(ran_out).count(),
+            fault,
+            victims: struck.iter().map(Victim::new).collect(),
+            timeline,
+            shape,
+        }
+    }
+}
+
+impl Victim {
+    fn new(outcome: &Outcome) -> Victim {
+        Victim {
+            mount: outcome.dir.parent().map(Into::into),
+            tasks_done: outcome.log.tasks.len(),
+            errors: outcome.log.failures.len(),
+            first_error: outcome.log.failures.first().map(|failure| failure.message.clone()),
+            hang: outcome.hang(),
+        }
+    }
+}
+
+fn timeline(shape: &Shape, outcomes: &[Outcome]) -> Vec<Second> {
+    fn at(timeline: &mut Vec<Second>, second: usize) -> &mut Second {
+        timeline.resize(timeline.len().max(second + 1), Second::default());
+        &mut timeline[second]
+    }
+    let mut timeline = vec![Second::default(); shape.seconds as usize];
+    for Outcome { log, .. } in outcomes {
+        for (second, bytes) in log.read_by_second.iter().enumerate() {
+            at(&mut timeline, second).read_bytes += bytes;
+        }
+        for save in log.tasks.iter().filter(|task| task.what == SAVE) {
+            let second = at(&mut timeline, save.ended_s() as usize);
+            second.saved_bytes += shape.save_bytes;
+            second.saves += 1;
+            second.slowest_save_s = second.slowest_save_s.max(save.took_s);
+        }
+    }
+    timeline
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "second   read MB  saved MB  saves  slowest save s")?;
+        for (number, second) in self.timeline.iter().enumerate() {
+            let (read, saved) = (megabytes(second.read_bytes), megabytes(second.saved_bytes));
+            writeln!(
+                f,
+                "{number:6} {read:9.1} {saved:9.1} {:6} {:15.3}",
+                second.saves, second.slowest_save_s
+            )?;
+        }
+        let Shape { mounts, readers, writers, seconds, save_bytes, pack_bytes, .. } = &self.shape;
+        writeln!(
+            f,
+            "\n{mounts} mounts for {seconds} s: {} load {} MB packs, {} save {} MB scenes",
+            readers.len(),
+            megabytes(*pack_bytes),
+            writers.len(),
+            megabytes(*save_bytes)
+        )?;
+        writeln!(f, "{:24}{}", "", Latency::HEADING)?;
+        let mut row = |name: &str, latency: Latency, to_wire: Option<f64>| {
+            let ratio = to_wire.map(|ratio| format!("   p99 is {ratio:.2} x wire time")).unwrap_or_default();
+            writeln!(f, "{name:24}{latency}{ratio}")
+        };
+        row("save", self.save, self.save_p99_to_wire)?;
+        row("pack load", self.pack_load, self.pack_load_p99_to_wire)?;
+        if let Some(fault) = &self.fault {
+            row("save, 10 s after fault", fault.save_after, None)?;
+            row("save, otherwise", fault.save_otherwise, None)?;
+            row("load, 10 s after fault", fault.pack_load_after, None)?;
+            row("load, otherwise", fault.pack_load_otherwise, None)?;
+            if let Some(rate) = fault.settled_mb_s {
+                writeln!(f, "from {FAILOVER_S} s after the fault at {} s: {rate:.1} MB/s", fault.at_s)?;
+            }
+        }
+        let (total, read, saved) = (self.total_mb_s, self.read_mb_s, self.saved_mb_s);
+        writeln!(f, "new bytes: {total:.1} MB/s ({read:.1} read, {saved:.1} saved)")?;
+        let Span { what, began_s, took_s } = self.longest_call;
+        writeln!(f, "longest call: {took_s:.3} s ({what}, at {began_s:.1} s)")?;
+        if let count @ 1.. = self.readers_out_of_packs {
+            writeln!(
+                f,
+                "NOTE: {count} readers ran out of new packs, which flatters saves; raise --pack-budget"
+            )?;
+        }
+        for Victim { mount, tasks_done, errors, first_error, hang } in &self.victims {
+            let mount = mount.clone().unwrap_or_default();
+            writeln!(f, "victim {}: {tasks_done} tasks done, {errors} errors", mount.display())?;
+            first_error.iter().chain(hang).try_for_each(|line| writeln!(f, "  {line}"))?;
+        }
+        Ok(())
+    }
+}

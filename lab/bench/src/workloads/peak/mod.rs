@@ -1,0 +1,234 @@
+//! The studio's peak: of every 12 nodes, 8 load packs that are new to them, 3 save scenes and 1 is idle.
+//!
+//! Everyone works back to back until time is up; what is in flight then finishes, and is timed.
+//! Afterwards each writer's last saves are read back through another mount.
+
+mod figures;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::client::Client;
+use crate::crew::{Crew, Outcome, alone};
+use crate::data::Content;
+use crate::fault::{self, Armed};
+use crate::pack::{Pack, publish};
+use crate::report::Report;
+use crate::scratch::Scratch;
+use crate::{Error, Result, units};
+
+const STUDIO_SAVE_BYTES: f64 = 50e6;
+const STUDIO_PACK_BYTES: f64 = 2e9;
+const MAX_PACKS: u64 = 2000;
+/// Even, so that each scene is always saved in the same one of the two ways.
+const SCENES_PER_WRITER: usize = 4;
+const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
+/// How long after the end a victim has to finish its work.
+const VICTIM_GRACE_S: f64 = 2.0;
+const SAVE: &str = "save";
+const LOAD: &str = "load";
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// How long clients go on starting new work
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// Sizes as a share of the studio's 50 MB saves and 2 GB packs
+    #[arg(long, default_value_t = 0.1, value_parser = units::positive)]
+    pub scale: f64,
+    /// The size of a save, whatever the scale
+    #[arg(long, value_parser = units::bytes)]
+    pub save_size: Option<u64>,
+    /// The size of a pack, whatever the scale
+    #[arg(long, value_parser = units::bytes)]
+    pub pack_size: Option<u64>,
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
+    pub files_per_pack: u32,
+    /// The most to publish beforehand, in all packs together
+    #[arg(long, default_value = "4GB", value_parser = units::bytes)]
+    pub pack_budget: u64,
+    /// The nodes' link rate, such as 200mbit: gives ratios to wire time, and spares needless packs
+    #[arg(long, value_parser = units::bits_per_second)]
+    pub link: Option<u64>,
+    #[command(flatten)]
+    pub fault: fault::Options,
+}
+
+/// The run's shape. Roles go by a mount's place in the list: one idle, readers, writers, the other idle ones.
+#[derive(Debug, Serialize)]
+struct Shape {
+    mounts: usize,
+    readers: Range<usize>,
+    writers: Range<usize>,
+    seconds: u32,
+    save_bytes: u64,
+    pack_bytes: u64,
+    packs: u64,
+    link_bits_per_second: Option<u64>,
+}
+
+impl Shape {
+    fn new(options: &Options, mounts: usize) -> Shape {
+        let (idle, writers) = (mounts / 12, ((mounts + 2) / 4).max(1));
+        let first_reader = idle.min(1);
+        let first_writer = first_reader + mounts.saturating_sub(idle + writers);
+        let scaled = |bytes: f64| ((bytes * options.scale).round() as u64).max(1);
+        let pack_bytes = options.pack_size.unwrap_or(scaled(STUDIO_PACK_BYTES));
+        // Half as many again as a link can carry, so that some packs stay less popular than others.
+        let enough =
+            |link| (1.5 * f64::from(options.seconds) / units::wire_time(pack_bytes, link)) as u64 + 2;
+        let packs = (options.pack_budget / pack_bytes).min(options.link.map_or(u64::MAX, enough));
+        Shape {
+            mounts,
+            readers: first_reader..first_writer,
+            writers: first_writer..first_writer + writers,
+            seconds: options.seconds,
+            save_bytes: options.save_size.unwrap_or(scaled(STUDIO_SAVE_BYTES)),
+            pack_bytes,
+            packs: packs.clamp(1, MAX_PACKS),
+            link_bits_per_second: options.link,
+        }
+    }
+}
+
+/// What each of a writer's scenes holds; nothing while a save of it is unconfirmed.
+type Scenes = Arc<Mutex<[Option<Content>; SCENES_PER_WRITER]>>;
+
+pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
+    let shape = Shape::new(options, mounts.len());
+    let (victims, fault_at) = (&options.fault.victim, options.fault.fault_at);
+    if let Some(stranger) = victims.iter().find(|victim| !mounts.contains(victim)) {
+        return Err(Error::Usage(format!("--victim {} is not one of the mounts", stranger.display())));
+    }
+    if fault_at.is_some_and(|at| at.as_secs() >= u64::from(shape.seconds)) {
+        return Err(Error::Usage("--fault-at must be less than --seconds".into()));
+    }
+    let survivors: Vec<_> = (0..mounts.len()).filter(|&mount| !victims.contains(&mounts[mount])).collect();
+    let healthy = *survivors.first().ok_or(Error::Usage("give a mount that is not a victim".into()))?;
+    let scratch = Scratch::create(mounts, healthy)?;
+    let packs = prepare(options, &shape, &scratch)?;
+    let armed = options.fault.fault_command.as_deref().map(Armed::new).transpose()?;
+
+    eprintln!(
+        "running for {} s: {} readers, {} writers",
+        shape.seconds,
+        shape.readers.len(),
+        shape.writers.len()
+    );
+    let (mut crew, end_s, save_bytes) = (Crew::default(), f64::from(shape.seconds), shape.save_bytes);
+    for mount in shape.readers.clone() {
+        let packs = packs.clone();
+        crew.spawn(scratch.dir(mount), move |client| read(client, &packs, end_s));
+    }
+    let scenes: Vec<_> = shape.writers.clone().map(|writer| (writer, Scenes::default())).collect();
+    for (writer, scenes) in scenes.clone() {
+        crew.spawn(scratch.dir(writer), move |client| write(client, writer, &scenes, save_bytes, end_s));
+    }
+    let began = crew.began;
+    let fault = armed.zip(fault_at).map(|(armed, at)| {
+        thread::spawn(move || {
+            thread::sleep(at.saturating_sub(began.elapsed()));
+            eprintln!("running the fault command");
+            armed.fire()
+        })
+    });
+    for second in (5..shape.seconds).step_by(5) {
+        thread::sleep(Duration::from_secs(second.into()).saturating_sub(began.elapsed()));
+        eprintln!("  {second} of {} s", shape.seconds);
+    }
+    let is_victim = |dir: &PathBuf| victims.iter().any(|victim| dir.parent() == Some(victim));
+    let outcomes = crew.finish(|client| is_victim(&client.dir) && client.now_s() > end_s + VICTIM_GRACE_S);
+    let (struck, spared): (Vec<_>, Vec<_>) =
+        outcomes.into_iter().partition(|outcome| is_victim(&outcome.dir));
+
+    // A victim may fail or hang once it is struck, but may never give wrong bytes.
+    let fault_at_s = fault_at.map(|at| at.as_secs_f64());
+    let mut failures: Vec<_> = spared.iter().flat_map(Outcome::failures).collect();
+    let inexcusable = struck.iter().flat_map(|outcome| &outcome.log.failures);
+    let inexcusable =
+        inexcusable.filter(|failure| failure.wrong_data || failure.at_s < fault_at_s.unwrap_or(0.0));
+    failures.extend(inexcusable.map(|failure| failure.message.clone()));
+    failures.extend(fault.and_then(|fault| fault.join().ok()?.err()).map(|error| error.to_string()));
+    failures.extend(read_back(&scratch, &scenes, &survivors));
+    Ok(Report::new("peak", &figures::Figures::new(shape, &spared, &struck, fault_at_s), &failures))
+}
+
+/// Publishes through the mounts that will not read, so that every pack is new to every reader.
+fn prepare(options: &Options, shape: &Shape, scratch: &Scratch) -> Result<Arc<[Pack]>> {
+    eprintln!("publishing {} packs of {} MB", shape.packs, units::megabytes(shape.pack_bytes));
+    let pack = |number| Pack::fresh(format!("pack-{number}"), shape.pack_bytes, options.files_per_pack);
+    let packs: Arc<[Pack]> = (0..shape.packs).map(pack).collect();
+    let publishers = (0..shape.mounts).filter(|mount| !shape.readers.contains(mount));
+    publish(&packs, &Vec::from_iter(publishers.map(|mount| scratch.dir(mount))))?;
+    for writer in shape.writers.clone() {
+        alone(scratch.dir(writer), move |client| client.make_dir(&format!("artist-{writer}")))?;
+    }
+    Ok(packs)
+}
+
+/// Pack 0 first; then the rest, each once, drawn with odds of 1/n for pack n.
+fn popular_order(packs: usize) -> Vec<usize> {
+    let mut draws: Vec<_> =
+        (1..packs).map(|pack| (-(1.0 - fastrand::f64()).ln() * pack as f64, pack)).collect();
+    draws.sort_by(|a, b| a.0.total_cmp(&b.0));
+    [0].into_iter().chain(draws.into_iter().map(|(_, pack)| pack)).collect()
+}
+
+fn read(client: &Client, packs: &[Pack], end_s: f64) {
+    for pack in popular_order(packs.len()).into_iter().take_while(|_| client.now_s() < end_s) {
+        if !client.task(LOAD, || packs[pack].load(client)) {
+            thread::sleep(REST_AFTER_FAILURE);
+        }
+    }
+}
+
+fn scene_name(writer: usize, scene: usize) -> String {
+    format!("artist-{writer}/scene-{scene}")
+}
+
+fn write(client: &Client, writer: usize, scenes: &Scenes, size: u64, end_s: f64) {
+    let mut bytes = Vec::new();
+    let note = |scene: usize, content| scenes.lock().unwrap_or_else(PoisonError::into_inner)[scene] = content;
+    for scene in (0..SCENES_PER_WRITER).cycle().take_while(|_| client.now_s() < end_s) {
+        let (name, content) = (scene_name(writer, scene), Content::fresh(size));
+        let draft = format!("{name}.tmp");
+        content.fill(&mut bytes);
+        note(scene, None);
+        let saved = client.task(SAVE, || match scene % 2 {
+            0 => client.save(&name, &bytes),
+            _ => client.save(&draft, &bytes).and_then(|()| client.rename(&draft, &name)),
+        });
+        if saved {
+            note(scene, Some(content));
+        } else {
+            thread::sleep(REST_AFTER_FAILURE);
+        }
+    }
+}
+
+/// Every confirmed save that is still current, a victim's too, must be there for another node.
+fn read_back(scratch: &Scratch, writers: &[(usize, Scenes)], survivors: &[usize]) -> Vec<String> {
+    eprintln!("reading the last saves back");
+    let mut crew = Crew::default();
+    for (turn, (writer, scenes)) in writers.iter().cloned().enumerate() {
+        let others: Vec<_> = survivors.iter().copied().filter(|&mount| mount != writer).collect();
+        let checker = if others.is_empty() { writer } else { others[turn % others.len()] };
+        let saved = *scenes.lock().unwrap_or_else(PoisonError::into_inner);
+        crew.spawn(scratch.dir(checker), move |client| {
+            for (scene, content) in saved.into_iter().enumerate() {
+                content
+                    .map(|content| client.task("check", || client.load(&scene_name(writer, scene), content)));
+            }
+        });
+    }
+    crew.finish(|_| false)
+        .iter()
+        .flat_map(Outcome::failures)
+        .map(|why| format!("reading back, {why}"))
+        .collect()
+}

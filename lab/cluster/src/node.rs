@@ -1,0 +1,322 @@
+//! One node of a cluster: starting it, waiting for it, and doing it harm.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Cluster;
+use crate::command::{Poll, run, run_with, wait};
+use crate::error::{At, Error, Result};
+use crate::network::{Cut, Link};
+use crate::process::Process;
+
+const READY_LIMIT: Duration = Duration::from_secs(180);
+const EXIT_LIMIT: Duration = Duration::from_secs(60);
+const PROBE_LIMIT: Duration = Duration::from_secs(20);
+const MAX_SEEDS: usize = 8;
+const LOG_LINES_SHOWN: usize = 15;
+const PROBE: &str = r#"echo ok | dd of="$0" conv=fsync status=none && grep -q ok "$0" && rm "$0""#;
+
+/// Which of a node's processes a fault strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    NodeOnly,
+    /// Also the child that guards its mount, as when the whole machine stops.
+    WithGuard,
+}
+
+/// Guards are recorded because, once their node is dead, nothing else says whose they are.
+#[derive(Default, Serialize, Deserialize)]
+struct Processes {
+    node: Option<Process>,
+    guards: Vec<Process>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Node<'a> {
+    pub(crate) cluster: &'a Cluster,
+    pub(crate) index: usize,
+}
+
+/// Where it is.
+impl Node<'_> {
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    pub fn mount(&self) -> PathBuf {
+        self.cluster.dir.join(format!("mnt/{}", self.index))
+    }
+
+    pub fn data_dir(&self) -> PathBuf {
+        self.dir().join("data")
+    }
+
+    pub fn log_file(&self) -> PathBuf {
+        self.dir().join("log")
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.cluster.plan.network.address(self.index)
+    }
+
+    /// The node's process, if it is running or paused.
+    pub fn pid(&self) -> Option<u32> {
+        self.recorded().node.filter(|process| process.is_alive()).map(|process| process.pid)
+    }
+
+    /// A command that runs in the node's network namespace, if it has one.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        self.cluster.plan.network.command(self.index, program)
+    }
+
+    /// What `larkfs status --json` says here, healthy or not.
+    pub fn status(&self) -> Result<serde_json::Value> {
+        let mut command = self.command(self.cluster.binary());
+        match run_with(command.args(["status", "--json"]).arg(self.mount()), "", PROBE_LIMIT) {
+            Ok(report) => serde_json::from_str(&report).at(&self.mount()),
+            // An unhealthy verdict comes with a failing exit code.
+            Err(Error::Command { command, output }) => {
+                serde_json::from_str(&output).map_err(|_| Error::Command { command, output })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.cluster.dir.join(format!("node/{}", self.index))
+    }
+
+    fn recorded(&self) -> Processes {
+        let record = fs::read(self.dir().join("processes.json")).unwrap_or_default();
+        serde_json::from_slice(&record).unwrap_or_default()
+    }
+
+    fn record(&self, processes: &Processes) -> Result<()> {
+        let draft = self.dir().join(format!("processes.{}", fastrand::u32(..)));
+        fs::write(&draft, serde_json::to_vec(processes).at(&draft)?).at(&draft)?;
+        fs::rename(&draft, self.dir().join("processes.json")).at(&draft)
+    }
+
+    fn processes(&self, scope: Scope) -> Result<Vec<Process>> {
+        let mut known = self.recorded();
+        let guards = known.node.map(Process::children).unwrap_or_default();
+        if !guards.is_empty() && guards != known.guards {
+            known.guards = guards;
+            self.record(&known)?;
+        }
+        Ok(known
+            .node
+            .into_iter()
+            .chain(known.guards.into_iter().filter(|_| scope == Scope::WithGuard))
+            .collect())
+    }
+}
+
+/// Starting.
+impl Node<'_> {
+    /// Kills the node if need be, starts it, and waits until its mount takes a write.
+    pub fn restart(&self) -> Result<()> {
+        self.start()?;
+        self.wait_mounted()?;
+        if self.cluster.is_writable() { self.wait_usable() } else { Ok(()) }
+    }
+
+    /// Like `restart`, but does not wait, for when the cluster has no quorum yet.
+    pub fn start(&self) -> Result<()> {
+        self.kill(Scope::WithGuard)?;
+        self.unmount()?;
+        let others = || self.cluster.nodes().into_iter().filter(|node| node.index != self.index);
+        let running = others().filter(|node| node.pid().is_some());
+        let seeds = running.chain(others().filter(|node| node.pid().is_none()));
+        self.spawn(&seeds.take(MAX_SEEDS).collect::<Vec<_>>())
+    }
+
+    /// With no seeds, founds the cluster.
+    pub(crate) fn spawn(&self, seeds: &[Node]) -> Result<()> {
+        for dir in [self.data_dir(), self.mount()] {
+            fs::create_dir_all(&dir).at(&dir)?;
+        }
+        let log = File::options().create(true).append(true).open(self.log_file()).at(&self.dir())?;
+        let mut command = self.command(self.cluster.binary());
+        command
+            .arg("node")
+            .arg("--data")
+            .arg(self.data_dir())
+            .arg("--listen")
+            .arg(self.address().to_string());
+        command.arg("--key-file").arg(self.cluster.key_file()).arg("--mount").arg(self.mount());
+        let seeds: Vec<_> = seeds.iter().map(|seed| seed.address().to_string()).collect();
+        if seeds.is_empty() {
+            command.arg("--new");
+        } else {
+            command.args(["--join", &seeds.join(",")]);
+        }
+        command.args(&self.cluster.plan.node_args).current_dir(self.dir()).process_group(0);
+        command.stdin(Stdio::null()).stdout(log.try_clone().at(&self.dir())?).stderr(log);
+        let mut child = command.spawn().at(self.cluster.binary())?;
+        let node = Process::find(child.id());
+        // A caller that lives long, such as a test, must not collect zombies.
+        thread::spawn(move || child.wait());
+        self.record(&Processes { node, guards: Vec::new() })
+    }
+
+    pub fn wait_mounted(&self) -> Result<()> {
+        self.wait_for("mount", || Ok(Poll::when(self.is_mounted(), "it is not mounted")))?;
+        self.processes(Scope::WithGuard).map(drop)
+    }
+
+    pub(crate) fn wait_healthy(&self) -> Result<()> {
+        self.wait_for("be healthy", || {
+            let status = self.status()?;
+            let healthy = status["health"] == "ok" || !self.cluster.is_writable();
+            Ok(Poll::when(healthy && status["nodes_up"] == self.cluster.plan.nodes, &status.to_string()))
+        })
+    }
+
+    pub fn wait_usable(&self) -> Result<()> {
+        let file = self.mount().join(format!(".probe{}", self.index));
+        self.wait_for("take a write", || {
+            run_with(Command::new("sh").args(["-c", PROBE]).arg(&file), "", PROBE_LIMIT).map(|_| Poll::Ready)
+        })
+    }
+
+    fn wait_for(&self, what: &str, poll: impl Fn() -> Result<Poll>) -> Result<()> {
+        let what = format!("node {} to {what} (see {})", self.index, self.log_file().display());
+        wait(&what, READY_LIMIT, || {
+            if self.pid().is_some() {
+                return poll();
+            }
+            let log = fs::read_to_string(self.log_file()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let log = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
+            Err(Error::Exited { node: self.index, log })
+        })
+    }
+
+    /// Asks the kernel's table, never the mount, which may be stalled.
+    fn is_mounted(&self) -> bool {
+        let entry =
+            format!(" {} ", self.mount().to_string_lossy().replace('\\', "\\134").replace(' ', "\\040"));
+        String::from_utf8_lossy(&fs::read("/proc/self/mounts").unwrap_or_default()).contains(&entry)
+    }
+
+    fn unmount(&self) -> Result<()> {
+        let words: &[&str] = if rustix::process::geteuid().is_root() {
+            &["umount", "--force", "--lazy", "--no-canonicalize", "--internal-only"]
+        } else {
+            &["fusermount3", "-u", "-z"]
+        };
+        wait(&format!("{} to unmount", self.mount().display()), EXIT_LIMIT, || {
+            if self.is_mounted() {
+                run(Command::new(words[0]).args(&words[1..]).arg(self.mount()))?;
+            }
+            Ok(Poll::when(!self.is_mounted(), "it is still mounted"))
+        })
+    }
+
+    pub(crate) fn remove(&self) -> Result<()> {
+        self.unmount()?;
+        remove_tree(&self.mount())?;
+        remove_tree(&self.dir())
+    }
+}
+
+/// Faults.
+impl Node<'_> {
+    /// A crash of the process, not a power cut: what it wrote but did not sync survives.
+    /// The dead mount stays, so that nothing is written to the directory beneath by mistake.
+    pub fn kill(&self, scope: Scope) -> Result<()> {
+        self.end(scope, Signal::KILL)
+    }
+
+    /// Asks the node to stop cleanly, and waits until it has.
+    pub fn stop(&self) -> Result<()> {
+        self.end(Scope::NodeOnly, Signal::TERM)
+    }
+
+    fn end(&self, scope: Scope, signal: Signal) -> Result<()> {
+        let processes = self.processes(scope)?;
+        processes.iter().for_each(|process| process.signal(signal));
+        wait(&format!("node {} to exit", self.index), EXIT_LIMIT, || {
+            Ok(Poll::when(!processes.iter().any(|process| process.is_alive()), "it is still there"))
+        })
+    }
+
+    pub fn pause(&self, scope: Scope) -> Result<()> {
+        self.signal_running(scope, Signal::STOP)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        self.signal_running(Scope::WithGuard, Signal::CONT)
+    }
+
+    fn signal_running(&self, scope: Scope, signal: Signal) -> Result<()> {
+        if self.pid().is_none() {
+            return Err(Error::Usage(format!("node {} is not running", self.index)));
+        }
+        self.processes(scope)?.iter().for_each(|process| process.signal(signal));
+        Ok(())
+    }
+
+    /// Replaces any earlier cut made at this node. Needs links.
+    pub fn cut(&self, cut: &Cut) -> Result<()> {
+        cut.peers.iter().try_for_each(|&peer| self.cluster.node(peer).map(drop))?;
+        self.cluster.plan.network.router()?.set_cut(self.index, Some(cut))
+    }
+
+    /// Ends the cut made at this node. Cuts made at its peers stay.
+    pub fn heal(&self) -> Result<()> {
+        self.cluster.plan.network.router()?.set_cut(self.index, None)
+    }
+
+    /// Sets the speed of this node's link; `None` puts back the cluster's own.
+    pub fn throttle(&self, link: Option<Link>) -> Result<()> {
+        self.cluster.plan.network.router()?.throttle(self.index, link)
+    }
+
+    /// Empties the disk of a node that is not running.
+    pub fn wipe(&self) -> Result<()> {
+        if self.pid().is_some() {
+            return Err(Error::Usage(format!("node {} is running: kill or stop it first", self.index)));
+        }
+        remove_tree(&self.data_dir())?;
+        fs::create_dir(self.data_dir()).at(&self.dir())
+    }
+
+    /// Keeps a copy of the disk, in place of any earlier one. Unless the node is down or paused,
+    /// the copy is as torn as a careless backup.
+    pub fn copy_disk(&self) -> Result<()> {
+        remove_tree(&self.disk_copy())?;
+        copy_tree(&self.data_dir(), &self.disk_copy())
+    }
+
+    /// Gives a node that is not running the disk that `copy_disk` kept.
+    pub fn restore_disk(&self) -> Result<()> {
+        if !self.disk_copy().exists() {
+            return Err(Error::Usage(format!("node {}'s disk has not been copied", self.index)));
+        }
+        self.wipe()?;
+        copy_tree(&self.disk_copy(), &self.data_dir())
+    }
+
+    fn disk_copy(&self) -> PathBuf {
+        self.dir().join("data.copy")
+    }
+}
+
+fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    run(Command::new("cp").args(["--archive", "--no-target-directory"]).args([from, to])).map(drop)
+}
+
+fn remove_tree(dir: &Path) -> Result<()> {
+    if dir.exists() { fs::remove_dir_all(dir).at(dir) } else { Ok(()) }
+}

@@ -1,0 +1,59 @@
+//! A process named by its number and its start time, so that a reused number is never signalled.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    pub pid: u32,
+    started_ticks: u64,
+}
+
+impl Process {
+    /// The live process with this number.
+    pub fn find(pid: u32) -> Option<Process> {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        // The fields of proc(5) from the third on; the second is a name that may hold anything.
+        let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+        // A zombie's other threads may still hold its ports and locks.
+        let dead = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
+        (!dead).then_some(Process { pid, started_ticks: started.parse().ok()? })
+    }
+
+    pub fn is_alive(self) -> bool {
+        Process::find(self.pid) == Some(self)
+    }
+
+    /// Does nothing if the process has gone.
+    pub fn signal(self, signal: Signal) {
+        if self.is_alive()
+            && let Some(pid) = Pid::from_raw(self.pid.cast_signed())
+        {
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    pub fn children(self) -> Vec<Process> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+        let lists: String =
+            threads.flat_map(|task| fs::read_to_string(task.path().join("children"))).collect();
+        let found = lists.split_whitespace().filter_map(|pid| Process::find(pid.parse().ok()?)).collect();
+        if self.is_alive() { found } else { Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reused_number_is_not_signalled() {
+        let me = Process::find(std::process::id()).unwrap();
+        let earlier = Process { started_ticks: me.started_ticks - 1, ..me };
+        earlier.signal(Signal::KILL);
+        assert!(me.is_alive() && !earlier.is_alive());
+    }
+}

@@ -1,0 +1,45 @@
+//! `larkfs-lab`: the command line of the lab. Each family of verbs has a file.
+
+mod bench;
+mod cluster;
+mod faults;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Local larkfs clusters, faults and benchmarks.
+#[derive(Parser)]
+#[command(name = "larkfs-lab", version)]
+enum Verb {
+    /// Start a local cluster, with mounts at DIR/mnt/<i>, and wait until all are usable
+    Up(cluster::Up),
+    /// Stop a cluster and delete its data
+    Down(cluster::Dir),
+    /// List each node's process, address and mount
+    Nodes(cluster::Dir),
+    /// Print the bytes that each node has sent and received, as JSON (needs --link)
+    Traffic(cluster::Dir),
+    /// Measure the mounts of any file system
+    Bench(bench::Bench),
+    #[command(flatten)]
+    Fault(faults::Fault),
+}
+
+fn main() -> ExitCode {
+    let result = match Verb::parse() {
+        Verb::Up(up) => up.run(),
+        Verb::Down(dir) => cluster::down(&dir),
+        Verb::Nodes(dir) => cluster::nodes(&dir),
+        Verb::Traffic(dir) => cluster::traffic(&dir),
+        Verb::Bench(bench) => bench.run(),
+        Verb::Fault(fault) => fault.run(),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("larkfs-lab: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The benchmark on one local directory that stands for every mount: it must pass, and be able to fail.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+const SMALL_PEAK: &str = "peak --seconds 2 --save-size 10001 --pack-size 100003 --pack-budget 1MB";
+
+/// `$DIR` in a fault command is the directory.
+fn bench(name: &str, words: &str, more: &[&str], mounts: usize) -> (bool, Value) {
+    let dir = format!("{}/{name}-{}", env!("CARGO_TARGET_TMPDIR"), std::process::id());
+    fs::create_dir_all(&dir).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
+    command.arg("bench").args(words.split(' ')).arg("--json").args(more).args(vec![&dir; mounts]);
+    let output = command.env("DIR", &dir).output().unwrap();
+    fs::remove_dir(&dir).expect("the run removes its files");
+    (output.status.success(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+#[test]
+fn the_peak_has_eight_readers_to_three_writers_and_says_when_packs_run_out() {
+    let (ok, report) = bench("peak", SMALL_PEAK, &[], 12);
+    assert!(ok, "{report}");
+    assert_eq!(report["shape"]["readers"], serde_json::json!({"start": 1, "end": 9}));
+    assert_eq!(report["shape"]["writers"], serde_json::json!({"start": 9, "end": 12}));
+    let all_loaded = report["pack_load"]["count"] == 8 * 9;
+    assert!(!all_loaded || report["readers_out_of_packs"] != 0);
+}
+
+#[test]
+fn a_fault_command_that_fails_fails_the_peak() {
+    let (ok, report) = bench("fault", SMALL_PEAK, &["--fault-at", "1", "--fault-command", "false"], 2);
+    assert!(!ok && report["failure_count"] == 1, "{report}");
+}
+
+#[test]
+fn a_damaged_or_shortened_file_fails_the_run() {
+    for harm in ["echo damaged 1<> $f", "truncate -s -1 $f", "echo >> $f"] {
+        let command = format!("for f in $DIR/*/crowd/texture-3; do {harm}; done");
+        assert!(!bench("harm", "hot --pack-size 1MB", &["--fault-command", &command], 3).0, "{harm}");
+    }
+}
+
+#[test]
+fn the_small_workloads_pass_on_a_local_disk() {
+    for words in ["fresh --rounds 20", "hot --pack-size 1MB --fault-command true", "stream --size 3MB"] {
+        let (ok, report) = bench("small", words, &[], 3);
+        assert!(ok && report["ok"] == true, "{words}: {report}");
+    }
+}
