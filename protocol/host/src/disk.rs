@@ -1,0 +1,40 @@
+//! A node's data directory. These calls block, and so belong in [`Host::blocking`](crate::Host::blocking).
+//!
+//! A power cut may lose, or tear at any 512-byte boundary, whatever was not synced. A file's
+//! creation, renaming and removal are durable only after [`Disk::sync_names`].
+
+use std::io;
+use std::sync::Arc;
+
+/// One flat directory.
+pub trait Disk: Send + Sync {
+    /// Opens a file, creating it empty if need be.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// All names, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Replaces `to` atomically.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync_names(&self) -> io::Result<()>;
+    /// Of the file system that holds the directory, which others may fill too.
+    fn space(&self) -> io::Result<DiskSpace>;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Fills all of `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `pieces` end to end, or fails.
+    fn write_at(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()>;
+    /// Gives a range's space back. It then reads as zeros.
+    fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()>;
+    /// After a failure, unsynced writes may be lost even if a later call succeeds.
+    fn sync(&self) -> io::Result<()>;
+}

@@ -1,0 +1,207 @@
+//! Tasks, polled one at a time in the order in which they were woken.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{AbortHandle, Abortable, LocalBoxFuture};
+use larkfs_base::{Instant, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use slab::Slab;
+
+use crate::timers::Timers;
+use crate::{Lane, Machine, Meters};
+
+/// Polls in one call of [`Executor::run`], so that a busy node still hears from outside.
+const POLLS_PER_RUN_MAX: usize = 512;
+
+/// Owns a node's tasks. Dropping it is a crash: they all end where they are.
+pub struct Executor {
+    host: Host,
+}
+
+/// What a task can ask of its executor and its machine.
+#[derive(Clone)]
+pub struct Host(Rc<Shared>);
+
+struct Shared {
+    machine: Rc<dyn Machine>,
+    /// A task's slot is empty while it is being polled.
+    tasks: RefCell<Slab<Option<Running>>>,
+    ready: Arc<ReadyQueue>,
+    crashed: Cell<bool>,
+    timers: Timers,
+    random: RefCell<SmallRng>,
+    meters: Meters,
+}
+
+struct Running {
+    future: LocalBoxFuture<'static, ()>,
+    waker: Arc<TaskWaker>,
+}
+
+/// Behind a mutex because a job wakes its task from another thread.
+#[derive(Default)]
+struct ReadyQueue(Mutex<VecDeque<usize>>);
+
+impl ReadyQueue {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<usize>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+struct TaskWaker {
+    slot: usize,
+    /// Set while the task is in the ready queue, and for good once it has ended.
+    queued: AtomicBool,
+    ready: Arc<ReadyQueue>,
+}
+
+impl Wake for TaskWaker {
+    fn wake(self: Arc<Self>) {
+        if !self.queued.swap(true, Ordering::AcqRel) {
+            self.ready.lock().push_back(self.slot);
+        }
+    }
+}
+
+impl Executor {
+    pub fn new(machine: Rc<dyn Machine>, seed: u64) -> Executor {
+        let shared = Shared {
+            machine,
+            tasks: RefCell::default(),
+            ready: Arc::default(),
+            crashed: Cell::new(false),
+            timers: Timers::default(),
+            random: RefCell::new(SmallRng::seed_from_u64(seed)),
+            meters: Meters::default(),
+        };
+        Executor { host: Host(Rc::new(shared)) }
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// Fires due timers and polls ready tasks. Returns true if some are still ready.
+    pub fn run(&self) -> bool {
+        let shared = &self.host.0;
+        shared.timers.fire(shared.machine.now());
+        for _ in 0..POLLS_PER_RUN_MAX {
+            let Some(slot) = shared.ready.lock().pop_front() else { return false };
+            self.poll(slot);
+        }
+        true
+    }
+
+    /// When to call [`run`](Self::run) again if nothing else happens.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.host.0.timers.next_deadline()
+    }
+
+    fn poll(&self, slot: usize) {
+        let tasks = &self.host.0.tasks;
+        let Some(mut task) = tasks.borrow_mut().get_mut(slot).and_then(Option::take) else { return };
+        task.waker.queued.swap(false, Ordering::AcqRel);
+        let waker = Waker::from(task.waker.clone());
+        match task.future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            Poll::Pending => tasks.borrow_mut()[slot] = Some(task),
+            Poll::Ready(()) => {
+                task.waker.queued.store(true, Ordering::Release);
+                tasks.borrow_mut().remove(slot);
+            }
+        }
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        self.host.0.crashed.set(true);
+        drop(self.host.0.tasks.take());
+    }
+}
+
+/// A task that is cancelled when this is dropped.
+#[must_use = "dropping a task cancels it"]
+pub struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Host {
+    pub fn machine(&self) -> &dyn Machine {
+        &*self.0.machine
+    }
+
+    pub fn meters(&self) -> &Meters {
+        &self.0.meters
+    }
+
+    pub(crate) fn timers(&self) -> &Timers {
+        &self.0.timers
+    }
+
+    pub fn now(&self) -> Instant {
+        self.0.machine.now()
+    }
+
+    pub fn wall_clock(&self) -> Timestamp {
+        self.0.machine.wall_clock()
+    }
+
+    /// Lends the node's seeded generator, which is not fit for secrets.
+    pub fn random<T>(&self, draw: impl FnOnce(&mut SmallRng) -> T) -> T {
+        draw(&mut self.0.random.borrow_mut())
+    }
+
+    /// Between half of `span` and all of it.
+    pub fn jitter(&self, span: Duration) -> Duration {
+        span.mul_f64(self.random(|random| random.random_range(0.5..1.0)))
+    }
+
+    /// Starts a task that runs to its end.
+    pub fn spawn(&self, future: impl Future<Output = ()> + 'static) {
+        if self.0.crashed.get() {
+            return;
+        }
+        let mut tasks = self.0.tasks.borrow_mut();
+        let entry = tasks.vacant_entry();
+        let waker =
+            Arc::new(TaskWaker { slot: entry.key(), queued: false.into(), ready: self.0.ready.clone() });
+        waker.wake_by_ref();
+        entry.insert(Some(Running { future: Box::pin(future), waker }));
+    }
+
+    pub fn spawn_scoped(&self, future: impl Future<Output = ()> + 'static) -> Task {
+        let (handle, registration) = AbortHandle::new_pair();
+        self.spawn(Abortable::new(future, registration).map(drop));
+        Task(handle)
+    }
+
+    /// Runs `work` away from the logic. It starts now, and finishes even if nobody waits for it.
+    pub fn blocking<T, F>(&self, lane: Lane, work: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.0.machine.run_blocking(lane, Box::new(move || drop(sender.send(work()))));
+        async move {
+            match receiver.await {
+                Ok(result) => result,
+                // A machine drops jobs only when it is going down.
+                Err(oneshot::Canceled) => std::future::pending().await,
+            }
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! What protocol logic runs on.
+//!
+//! A node's logic is a set of `async` tasks that one [`Executor`] polls one at a time, so whatever
+//! lies between two `await`s is atomic. The executor has no thread and no clock of its own. All
+//! that comes from outside is passed in as a [`Machine`]: a real one in the product, a seeded one
+//! in the simulator. The same inputs in the same order give the same outputs.
+
+mod budget;
+pub mod disk;
+mod executor;
+mod machine;
+mod meters;
+pub mod rpc;
+mod signal;
+mod timers;
+
+pub use budget::{Budget, Permit};
+pub use executor::{Executor, Host, Task};
+pub use machine::{Class, Job, Lane, Machine, Message, Parcel};
+pub use meters::{Histogram, Meters, Readings};
+pub use signal::Signal;
+pub use timers::TimedOut;

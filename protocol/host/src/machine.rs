@@ -1,0 +1,101 @@
+//! The whole of the outside world, as protocol logic sees it.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+
+use larkfs_base::{Bytes, Instant, Rope, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Disk;
+
+/// Who gets the link first. Later classes are slowed by earlier ones, but never starved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    /// Metadata, Raft, and every message that has no body. It never queues behind bulk bytes.
+    Control,
+    Save,
+    Read,
+    Prefetch,
+    Background,
+}
+
+impl Class {
+    pub const ALL: [Class; 5] =
+        [Class::Control, Class::Save, Class::Read, Class::Prefetch, Class::Background];
+}
+
+/// An encoded head, with bulk bytes beside it.
+#[derive(Debug, Clone, Default)]
+pub struct Message {
+    pub head: Bytes,
+    pub body: Rope,
+}
+
+impl Message {
+    pub const HEAD_BYTES_MAX: usize = 64 * larkfs_base::MIB;
+    pub const BODY_BYTES_MAX: usize = 16 * larkfs_base::MIB;
+}
+
+/// A message on its way out.
+#[derive(Debug)]
+pub struct Parcel {
+    pub to: SocketAddr,
+    pub class: Class,
+    pub message: Message,
+    /// Dead once the sender has stopped waiting for an answer.
+    pub interest: Option<Weak<()>>,
+}
+
+impl Parcel {
+    /// False once sending (the rest of) it would be a waste.
+    pub fn is_wanted(&self) -> bool {
+        self.interest.as_ref().is_none_or(|interest| interest.strong_count() > 0)
+    }
+}
+
+/// Kinds of blocking work, which never wait for one another. Jobs in one lane may run at once and
+/// finish in any order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// The Raft write-ahead log, and other small writes that somebody waits for.
+    WriteAhead,
+    /// Checkpoints and other slow upkeep.
+    Upkeep,
+    FragmentWrite,
+    FragmentRead,
+    /// Parity and checksums of bulk bytes.
+    Compute,
+}
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// No method blocks, and none calls back into the node.
+///
+/// In the other direction, a machine hands what arrives to [`Rpc::deliver`](crate::rpc::Rpc::deliver),
+/// and runs the executor after that, after each job, and at the executor's next deadline.
+pub trait Machine {
+    fn now(&self) -> Instant;
+
+    fn wall_clock(&self) -> Timestamp;
+
+    /// Sends a message at most once, authenticated and encrypted. Messages of one class to one peer
+    /// keep their order, except across a broken connection, which may lose some.
+    fn send(&self, parcel: Parcel);
+
+    /// Sends a message of at most 1,200 bytes on a socket of its own, where nothing queues. It may
+    /// be lost, repeated or overtaken.
+    fn send_datagram(&self, to: SocketAddr, head: Bytes);
+
+    /// Bytes of this class that were given to `send` and have not yet left.
+    fn backlog_bytes(&self, class: Class) -> usize;
+
+    /// Runs `job` away from the logic. Only jobs should touch the disk.
+    fn run_blocking(&self, lane: Lane, job: Job);
+
+    /// The node's data directory.
+    fn disk(&self) -> Arc<dyn Disk>;
+
+    /// The node can no longer keep its promises (an fsync failed, say) and must stop as in a crash:
+    /// nothing that it sends from now on leaves the machine.
+    fn halt(&self, reason: &str);
+}

@@ -1,0 +1,358 @@
+//! Typed calls between nodes.
+//!
+//! A call is sent once. If it fails, the peer may or may not have acted on it, or may yet do so. A
+//! node can call itself, which costs no I/O.
+
+mod relay;
+mod silence;
+mod wire;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::LocalBoxFuture;
+use larkfs_base::{Bytes, ClusterId, NodeId, Rope, codec};
+use rand::Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::silence::Silences;
+use self::wire::{Envelope, Kind};
+pub use self::wire::{Method, Refusal, Service};
+use crate::{Class, Host, Message, Parcel};
+
+/// Requests that a node works on at once. More are refused as [`Refusal::Overloaded`].
+const SERVING_MAX: usize = 16_384;
+
+pub trait Request: Serialize + DeserializeOwned + 'static {
+    const METHOD: Method;
+    type Reply: Serialize + DeserializeOwned + 'static;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Peer {
+    Node(NodeId),
+    /// Whoever listens there: for joining.
+    Address(SocketAddr),
+}
+
+impl From<NodeId> for Peer {
+    fn from(node: NodeId) -> Peer {
+        Peer::Node(node)
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Caller {
+    /// Zero if the caller has not yet joined.
+    pub node: NodeId,
+    /// Where the caller listens.
+    pub address: SocketAddr,
+    /// The class in which the bodies of this call and its reply travel.
+    pub class: Class,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("the peer cannot be connected to")]
+    Unreachable,
+    #[error("the peer is silent")]
+    Silent,
+    #[error("the peer is alive, but did not answer in time")]
+    TimedOut,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+type Outcome = Result<Message, CallError>;
+type Handler = dyn Fn(Caller, &[u8], Rope) -> Result<LocalBoxFuture<'static, (Vec<u8>, Rope)>, Refusal>;
+
+#[derive(Clone)]
+pub struct Rpc(Rc<Shared>);
+
+struct Shared {
+    host: Host,
+    address: SocketAddr,
+    identity: Cell<(ClusterId, NodeId)>,
+    addresses: RefCell<BTreeMap<NodeId, SocketAddr>>,
+    handlers: RefCell<BTreeMap<Method, Rc<Handler>>>,
+    serving: Cell<usize>,
+    waiting: RefCell<BTreeMap<(SocketAddr, u64), oneshot::Sender<Outcome>>>,
+    /// Starts at random, so that a reply to the last process at this address matches no call.
+    next_call: Cell<u64>,
+    silences: Silences,
+}
+
+/// Forgets a call, and withdraws its message if that is still queued, when the caller stops waiting.
+struct Waiting<'a> {
+    rpc: &'a Rpc,
+    key: (SocketAddr, u64),
+    interest: Arc<()>,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.rpc.0.waiting.borrow_mut().remove(&self.key);
+    }
+}
+
+impl Rpc {
+    /// `address` is where peers reach this node.
+    pub fn new(host: &Host, address: SocketAddr) -> Rpc {
+        let rpc = Rpc(Rc::new(Shared {
+            host: host.clone(),
+            address,
+            identity: Cell::default(),
+            addresses: RefCell::default(),
+            handlers: RefCell::default(),
+            serving: Cell::new(0),
+            waiting: RefCell::default(),
+            next_call: Cell::new(host.random(|random| random.random::<u64>() >> 16)),
+            silences: Silences::default(),
+        }));
+        rpc.serve_relays();
+        // Handlers own the services that own this; a crash must free them all the same.
+        let handlers = HandlersUntilCrash(rpc.clone());
+        host.spawn(async move {
+            let _handlers = handlers;
+            std::future::pending().await
+        });
+        rpc
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.0.address
+    }
+
+    /// From now on, messages meant for another cluster or node are refused.
+    pub fn set_identity(&self, cluster: ClusterId, node: NodeId) {
+        self.0.identity.set((cluster, node));
+        self.set_address(node, self.0.address);
+    }
+
+    pub fn set_address(&self, node: NodeId, address: SocketAddr) {
+        let address = if node == self.0.identity.get().1 { self.0.address } else { address };
+        self.0.addresses.borrow_mut().insert(node, address);
+    }
+
+    pub async fn call<R: Request>(
+        &self,
+        to: impl Into<Peer>,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Reply, CallError> {
+        Ok(self.call_with_body(to, Class::Control, request, Rope::new(), limit).await?.0)
+    }
+
+    /// Fails within a few hundred milliseconds if the peer is silent, so `limit` can be generous.
+    pub async fn call_with_body<R: Request>(
+        &self,
+        to: impl Into<Peer>,
+        class: Class,
+        request: &R,
+        body: Rope,
+        limit: Duration,
+    ) -> Result<(R::Reply, Rope), CallError> {
+        let reply =
+            self.call_encoded(to.into(), class, R::METHOD, &codec::encode(request), body, limit).await?;
+        Ok((codec::decode(&reply.head).map_err(|_| Refusal::Malformed)?, reply.body))
+    }
+
+    async fn call_encoded(
+        &self,
+        to: Peer,
+        class: Class,
+        method: Method,
+        request: &[u8],
+        body: Rope,
+        limit: Duration,
+    ) -> Outcome {
+        let (node, address) = self.locate(to).ok_or(CallError::Unreachable)?;
+        let call = self.0.next_call.replace(self.0.next_call.get() + 1);
+        let (sender, reply) = oneshot::channel();
+        let waiting = Waiting { rpc: self, key: (address, call), interest: Arc::new(()) };
+        self.0.waiting.borrow_mut().insert(waiting.key, sender);
+
+        let head = self.seal(node, Kind::Call { call, method, class }, request);
+        self.send(address, class, Message { head, body }, Some(&waiting.interest));
+        let reply = async { reply.await.unwrap_or(Err(CallError::Unreachable)) };
+        let outcome = self.0.host.timeout(limit, self.unless_silent(node, address, reply)).await;
+        outcome.unwrap_or(Err(CallError::TimedOut))
+    }
+
+    /// Sends a request whose reply nobody wants.
+    pub fn cast<R: Request>(&self, to: impl Into<Peer>, request: &R) {
+        if let Some((address, head)) = self.seal_cast(to.into(), request) {
+            self.send(address, Class::Control, Message { head, body: Rope::new() }, None);
+        }
+    }
+
+    /// Like [`cast`](Self::cast), but by [`Machine::send_datagram`](crate::Machine::send_datagram).
+    pub fn cast_datagram<R: Request>(&self, to: impl Into<Peer>, request: &R) {
+        if let Some((address, head)) = self.seal_cast(to.into(), request) {
+            self.send_datagram(address, head);
+        }
+    }
+
+    /// Handles each request in a task of its own, which runs to its end even if the caller gives up.
+    pub fn serve<R: Request, F>(&self, handler: impl Fn(Caller, R) -> F + 'static)
+    where
+        F: Future<Output = R::Reply> + 'static,
+    {
+        self.serve_with_body(move |caller, request, _| {
+            let reply = handler(caller, request);
+            async move { (reply.await, Rope::new()) }
+        });
+    }
+
+    pub fn serve_with_body<R: Request, F>(&self, handler: impl Fn(Caller, R, Rope) -> F + 'static)
+    where
+        F: Future<Output = (R::Reply, Rope)> + 'static,
+    {
+        let handler: Rc<Handler> = Rc::new(move |caller, request, body| {
+            let reply = handler(caller, codec::decode(request).map_err(|_| Refusal::Malformed)?, body);
+            Ok(Box::pin(async move {
+                let (reply, body) = reply.await;
+                (codec::encode(&reply), body)
+            }))
+        });
+        self.0.handlers.borrow_mut().insert(R::METHOD, handler);
+    }
+
+    /// Takes in a message or datagram from the holder of the cluster key that listens at `from`.
+    pub fn deliver(&self, from: SocketAddr, message: Message) {
+        let Ok((envelope, payload)) = codec::decode_prefix::<Envelope>(&message.head) else {
+            tracing::warn!(%from, "dropped a malformed message; is that node running a damaged or different build?");
+            return;
+        };
+        let admitted = envelope.check_addressee(self.0.identity.get());
+        let caller = |class| Caller { node: envelope.from, address: from, class };
+        match envelope.kind {
+            Kind::Call { call, method, class } => {
+                let started = admitted
+                    .and_then(|()| self.start(caller(class), Some(call), method, payload, message.body));
+                if let Err(refusal) = started {
+                    let head = self.seal(envelope.from, Kind::Refused { call, refusal }, &[]);
+                    self.send(from, Class::Control, Message { head, body: Rope::new() }, None);
+                }
+            }
+            Kind::Refused { call, refusal } => self.finish(from, call, Err(refusal.into())),
+            _ if admitted.is_err() => {}
+            Kind::Cast { method } => {
+                let _unheard = self.start(caller(Class::Control), None, method, payload, message.body);
+            }
+            Kind::Reply { call } => {
+                self.0.silences.heard(from);
+                self.finish(
+                    from,
+                    call,
+                    Ok(Message { head: message.head.slice_ref(payload), body: message.body }),
+                );
+            }
+            Kind::Probe { sent } => {
+                self.send_datagram(from, self.seal(envelope.from, Kind::Echo { sent }, &[]))
+            }
+            Kind::Echo { sent } => self.0.silences.echoed(from, self.0.host.now() - sent),
+        }
+    }
+
+    /// The machine's word that a connection to `peer` failed, and messages may have been lost.
+    pub fn connection_lost(&self, peer: SocketAddr) {
+        let lost: Vec<_> =
+            self.0.waiting.borrow().range((peer, 0)..=(peer, u64::MAX)).map(|(key, _)| key.1).collect();
+        if !lost.is_empty() {
+            self.suspect(peer);
+        }
+        lost.into_iter().for_each(|call| self.finish(peer, call, Err(CallError::Unreachable)));
+    }
+
+    fn start(
+        &self,
+        caller: Caller,
+        call: Option<u64>,
+        method: Method,
+        request: &[u8],
+        body: Rope,
+    ) -> Result<(), Refusal> {
+        let handler = self.0.handlers.borrow().get(&method).cloned().ok_or(Refusal::NotServing)?;
+        if self.0.serving.get() >= SERVING_MAX {
+            return Err(Refusal::Overloaded);
+        }
+        let reply = handler(caller, request, body)?;
+        self.0.serving.update(|serving| serving + 1);
+        let rpc = self.clone();
+        self.0.host.spawn(async move {
+            let (reply, body) = reply.await;
+            rpc.0.serving.update(|serving| serving - 1);
+            if let Some(call) = call {
+                let head = rpc.seal(caller.node, Kind::Reply { call }, &reply);
+                rpc.send(caller.address, caller.class, Message { head, body }, None);
+            }
+        });
+        Ok(())
+    }
+
+    fn finish(&self, from: SocketAddr, call: u64, outcome: Outcome) {
+        if let Some(waiter) = self.0.waiting.borrow_mut().remove(&(from, call)) {
+            drop(waiter.send(outcome));
+        }
+    }
+
+    fn locate(&self, peer: Peer) -> Option<(NodeId, SocketAddr)> {
+        match peer {
+            Peer::Node(node) => Some((node, *self.0.addresses.borrow().get(&node)?)),
+            Peer::Address(address) => Some((NodeId::default(), address)),
+        }
+    }
+
+    fn seal(&self, to: NodeId, kind: Kind, payload: &[u8]) -> Bytes {
+        let (cluster, from) = self.0.identity.get();
+        let mut head = codec::encode(&Envelope { cluster, from, to, kind });
+        head.extend_from_slice(payload);
+        head.into()
+    }
+
+    fn seal_cast<R: Request>(&self, to: Peer, request: &R) -> Option<(SocketAddr, Bytes)> {
+        let (node, address) = self.locate(to)?;
+        Some((address, self.seal(node, Kind::Cast { method: R::METHOD }, &codec::encode(request))))
+    }
+
+    fn send(&self, to: SocketAddr, class: Class, message: Message, interest: Option<&Arc<()>>) {
+        if to == self.0.address {
+            return self.deliver_to_self(message);
+        }
+        let class = if message.body.is_empty() { Class::Control } else { class };
+        self.0.host.meters().add("rpc_messages_sent", 1);
+        self.0.host.machine().send(Parcel { to, class, message, interest: interest.map(Arc::downgrade) });
+    }
+
+    fn send_datagram(&self, to: SocketAddr, head: Bytes) {
+        match to == self.0.address {
+            true => self.deliver_to_self(Message { head, body: Rope::new() }),
+            false => self.0.host.machine().send_datagram(to, head),
+        }
+    }
+
+    /// In a task of its own, because the sender may have borrowed what the handler needs.
+    fn deliver_to_self(&self, message: Message) {
+        let rpc = self.clone();
+        self.0.host.spawn(async move { rpc.deliver(rpc.0.address, message) });
+    }
+}
+
+struct HandlersUntilCrash(Rpc);
+
+impl Drop for HandlersUntilCrash {
+    fn drop(&mut self) {
+        drop(self.0.0.handlers.take());
+    }
+}

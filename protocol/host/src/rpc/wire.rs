@@ -1,0 +1,71 @@
+//! What comes before every request and reply.
+
+use larkfs_base::{ClusterId, Instant, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Class;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Service {
+    Rpc,
+    Replica,
+    Council,
+    Manager,
+    Client,
+    Store,
+    Log,
+    Cache,
+    Cleaner,
+    Node,
+}
+
+/// A kind of request. Each service numbers its own, and never reuses a number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Method(pub Service, pub u8);
+
+/// The peer did not act on a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the peer belongs to another cluster")]
+    OtherCluster,
+    #[error("another node listens at that address now")]
+    OtherNode,
+    #[error("the peer does not serve that request, or not yet")]
+    NotServing,
+    #[error("the peer has too many requests in hand")]
+    Overloaded,
+    #[error("the message is malformed")]
+    Malformed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Envelope {
+    /// These three are zero where not yet known.
+    pub cluster: ClusterId,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Call { call: u64, method: Method, class: Class },
+    Reply { call: u64 },
+    Refused { call: u64, refusal: Refusal },
+    Cast { method: Method },
+    Probe { sent: Instant },
+    Echo { sent: Instant },
+}
+
+impl Envelope {
+    pub(super) fn check_addressee(&self, (cluster, node): (ClusterId, NodeId)) -> Result<(), Refusal> {
+        let unknown = ClusterId::default();
+        if self.cluster != cluster && self.cluster != unknown && cluster != unknown {
+            Err(Refusal::OtherCluster)
+        } else if self.to != node && self.to != NodeId::default() {
+            Err(Refusal::OtherNode)
+        } else {
+            Ok(())
+        }
+    }
+}
