@@ -1,0 +1,154 @@
+//! Members and their leases, the manager map and the stripe group map.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use larkfs_base::{ClusterId, GroupId, Incarnation, LeaseId, NodeId, ReplicaId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// All that the council has committed, up to `version`. A node's copy may be old.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub cluster: ClusterId,
+    pub version: u64,
+    /// Data fragments in a full stripe, where there are nodes enough.
+    pub data_fragments_max: u8,
+    pub council: Council,
+    pub members: BTreeMap<NodeId, Member>,
+    /// Empty until the cluster has three nodes. Shards and groups are added, and never removed.
+    pub shards: Vec<Shard>,
+    pub groups: Vec<Group>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Council {
+    pub version: u64,
+    pub seats: Vec<ReplicaId>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub address: SocketAddr,
+    pub zone: Option<String>,
+    pub capacity_bytes: u64,
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    /// Of its latest lease. All earlier ones have ended.
+    pub lease_epoch: u64,
+    pub lease_state: LeaseState,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Takes its share of duties. While it is away, they wait for it.
+    Serving,
+    /// An operator wants its duties moved to others.
+    Draining,
+    /// Away for too long: its duties are rebuilt elsewhere. It serves again if it returns.
+    Lost,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseState {
+    Live,
+    /// No longer renewed, but its holder may still rely on it.
+    Ending,
+    /// Its holder no longer relies on it, and never will again.
+    Ended,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Shard {
+    /// The voters with which its Raft group began.
+    pub founders: Vec<ReplicaId>,
+    /// The voters that it should have. The first that is up should be its manager.
+    pub replicas: Vec<ReplicaId>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// Rises whenever a slot is added or given to another node.
+    pub version: u64,
+    /// Slots are only ever added. No node has two, even counting `previous`.
+    pub slots: Vec<Slot>,
+}
+
+/// A place in a group, with the fragments that stripes have put there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    pub node: NodeId,
+    /// Set until `node` has copied or rebuilt what was stored here before it came.
+    pub previous: Option<NodeId>,
+}
+
+/// One change to the map.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Edit {
+    Council(Council),
+    Member(NodeId, Option<Member>),
+    /// Replaces a shard, or adds the next.
+    Shard(ShardId, Shard),
+    /// Replaces a group, or adds the next.
+    Group(GroupId, Group),
+}
+
+impl ClusterMap {
+    pub fn shard(&self, shard: ShardId) -> Option<&Shard> {
+        self.shards.get(usize::from(shard.0))
+    }
+
+    pub fn group(&self, group: GroupId) -> Option<&Group> {
+        self.groups.get(group.0 as usize)
+    }
+
+    pub fn each_shard(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+        (0..=u16::MAX).map(ShardId).zip(&self.shards)
+    }
+
+    pub fn each_group(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        (0..=u32::MAX).map(GroupId).zip(&self.groups)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|member| member.lease_state == LeaseState::Live)
+    }
+
+    pub fn is_replica_up(&self, replica: ReplicaId) -> bool {
+        self.is_up(replica.node) && self.members[&replica.node].incarnation == replica.incarnation
+    }
+
+    /// Once true, true for ever. False for a lease that is newer than this map.
+    pub fn has_ended(&self, lease: LeaseId) -> bool {
+        match self.members.get(&lease.node) {
+            Some(member) if member.lease_epoch == lease.epoch => member.lease_state == LeaseState::Ended,
+            Some(member) => member.lease_epoch > lease.epoch,
+            // A lease's epoch is the version of the map that began it, so this node was forgotten.
+            None => lease.epoch <= self.version,
+        }
+    }
+
+    pub fn apply(&mut self, edit: Edit) {
+        match edit {
+            Edit::Council(council) => self.council = council,
+            Edit::Member(node, Some(member)) => drop(self.members.insert(node, member)),
+            Edit::Member(node, None) => drop(self.members.remove(&node)),
+            Edit::Shard(id, shard) => replace_or_add(&mut self.shards, usize::from(id.0), shard),
+            Edit::Group(id, group) => replace_or_add(&mut self.groups, id.0 as usize, group),
+        }
+    }
+}
+
+impl Group {
+    pub fn slot_of(&self, node: NodeId) -> Option<usize> {
+        self.slots.iter().position(|slot| slot.node == node)
+    }
+}
+
+fn replace_or_add<T>(items: &mut Vec<T>, index: usize, item: T) {
+    if index == items.len() {
+        items.push(item);
+    } else if let Some(old) = items.get_mut(index) {
+        *old = item;
+    }
+}

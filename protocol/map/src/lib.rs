@@ -1,0 +1,13 @@
+//! The cluster map, and what one node currently knows of it and of its own lease.
+//!
+//! The council writes these; every other part only reads them, and asks for changes by [`Petition`].
+
+mod cluster;
+mod petition;
+mod space;
+mod view;
+
+pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Shard, Slot, Standing};
+pub use petition::{Petition, PetitionError, Ruling};
+pub use space::{Report, Space};
+pub use view::{HeldLease, View};

@@ -1,0 +1,61 @@
+//! What the other parts may ask of the council.
+
+use std::time::Duration;
+
+use larkfs_base::{GroupId, LeaseId, NodeId};
+use larkfs_host::rpc::{Method, Request, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::View;
+
+const RULING_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Each may be made twice, or late, without harm.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Petition {
+    /// Its holder renews it, but answers no recall, not even by way of the council.
+    EndLease(LeaseId),
+    /// `node` has all that its slot should hold, as listed under `version` of the group.
+    SlotFilled { group: GroupId, version: u64, node: NodeId },
+    /// Moves a node's duties to others, or stops doing so.
+    Drain { node: NodeId, draining: bool },
+    /// Gives up on a node that is down, without waiting for it any longer.
+    Forget(NodeId),
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Ruling {
+    Granted,
+    /// With a reason for an operator to read.
+    Denied(String),
+    NotLeader,
+}
+
+impl Request for Petition {
+    const METHOD: Method = Method(Service::Council, 0);
+    type Reply = Ruling;
+}
+
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+pub enum PetitionError {
+    #[error("{0}")]
+    Denied(String),
+    #[error("the council has no leader that this node can reach")]
+    NoLeader,
+}
+
+impl View {
+    /// Tries each seat of the council once.
+    pub async fn petition(&self, petition: &Petition) -> Result<(), PetitionError> {
+        let mut seats: Vec<NodeId> = self.map().council.seats.iter().map(|seat| seat.node).collect();
+        seats.sort_by_key(|&node| self.rpc().is_silent(node));
+        for node in seats {
+            match self.rpc().call(node, petition, RULING_TIME_MAX).await {
+                Ok(Ruling::Granted) => return Ok(()),
+                Ok(Ruling::Denied(reason)) => return Err(PetitionError::Denied(reason)),
+                Ok(Ruling::NotLeader) | Err(_) => {}
+            }
+        }
+        Err(PetitionError::NoLeader)
+    }
+}

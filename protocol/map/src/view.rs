@@ -1,0 +1,155 @@
+//! One node's window on the cluster, shared by all its parts.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use larkfs_base::{Instant, LeaseId, NodeId, ReplicaId};
+use larkfs_host::rpc::Rpc;
+use larkfs_host::{Host, Signal};
+
+use crate::{ClusterMap, Edit, Report, Space};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HeldLease {
+    pub id: LeaseId,
+    /// Past this the lease has lapsed, until a renewal resumes it or another takes its place.
+    pub valid_until: Instant,
+}
+
+#[derive(Clone)]
+pub struct View(Rc<Shared>);
+
+struct Shared {
+    rpc: Rpc,
+    replica: ReplicaId,
+    map: RefCell<Rc<ClusterMap>>,
+    map_changed: Signal,
+    map_wanted: Signal,
+    lease: Cell<Option<HeldLease>>,
+    lease_changed: Signal,
+    report: Cell<Report>,
+    cluster_space: Cell<Space>,
+}
+
+impl View {
+    pub fn new(rpc: &Rpc, replica: ReplicaId, map: ClusterMap) -> View {
+        rpc.set_identity(map.cluster, replica.node);
+        let view = View(Rc::new(Shared {
+            rpc: rpc.clone(),
+            replica,
+            map: RefCell::default(),
+            map_changed: Signal::default(),
+            map_wanted: Signal::default(),
+            lease: Cell::new(None),
+            lease_changed: Signal::default(),
+            report: Cell::default(),
+            cluster_space: Cell::default(),
+        }));
+        view.replace_map(map);
+        view
+    }
+
+    pub fn host(&self) -> &Host {
+        self.0.rpc.host()
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.0.rpc
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.0.replica.node
+    }
+
+    pub fn replica(&self) -> ReplicaId {
+        self.0.replica
+    }
+
+    /// Holding this across an `await` makes the next change copy the map.
+    pub fn map(&self) -> Rc<ClusterMap> {
+        self.0.map.borrow().clone()
+    }
+
+    pub fn map_changed(&self) -> &Signal {
+        &self.0.map_changed
+    }
+
+    /// Notified by a part that has met a newer map, or suspects one, so that it is fetched now
+    /// rather than at the next renewal.
+    pub fn map_wanted(&self) -> &Signal {
+        &self.0.map_wanted
+    }
+
+    /// Whether `node` is worth asking first.
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        node == self.me() || self.map().is_up(node) && !self.0.rpc.is_silent(node)
+    }
+
+    /// The node's latest lease, which may have lapsed. `None` once it is known to have ended.
+    pub fn lease(&self) -> Option<HeldLease> {
+        self.0.lease.get()
+    }
+
+    /// The node's lease, if it is valid at this instant.
+    pub fn valid_lease(&self) -> Option<HeldLease> {
+        self.lease().filter(|lease| self.host().now() < lease.valid_until)
+    }
+
+    pub async fn wait_for_lease(&self) -> HeldLease {
+        self.0.lease_changed.wait_for(|| self.valid_lease()).await
+    }
+
+    /// Notified at each renewal too, but not at a lapse.
+    pub fn lease_changed(&self) -> &Signal {
+        &self.0.lease_changed
+    }
+
+    pub fn report(&self) -> Report {
+        self.0.report.get()
+    }
+
+    /// Each part keeps its own fields of the report up to date.
+    pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
+        let mut report = self.0.report.get();
+        update(&mut report);
+        self.0.report.set(report);
+    }
+
+    pub fn cluster_space(&self) -> Space {
+        self.0.cluster_space.get()
+    }
+}
+
+/// For the part that talks to the council.
+impl View {
+    pub fn replace_map(&self, map: ClusterMap) {
+        for (&node, member) in &map.members {
+            self.0.rpc.set_address(node, member.address);
+        }
+        self.0.map.replace(Rc::new(map));
+        self.0.map_changed.notify();
+    }
+
+    /// `edits` must be all that lie between the present version and `version`.
+    pub fn edit_map(&self, version: u64, edits: impl IntoIterator<Item = Edit>) {
+        let mut map = self.0.map.borrow_mut();
+        let map = Rc::make_mut(&mut map);
+        for edit in edits {
+            if let Edit::Member(node, Some(member)) = &edit {
+                self.0.rpc.set_address(*node, member.address);
+            }
+            map.apply(edit);
+        }
+        map.version = version;
+        self.0.map_changed.notify();
+    }
+
+    pub fn set_lease(&self, lease: Option<HeldLease>) {
+        self.0.lease.set(lease);
+        self.0.lease_changed.notify();
+    }
+
+    pub fn set_cluster_space(&self, space: Space) {
+        self.0.cluster_space.set(space);
+    }
+}

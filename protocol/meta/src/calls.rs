@@ -1,0 +1,124 @@
+//! Requests and their answers.
+//!
+//! A client may use an answer only while the lease that it asked under is valid, only if it has met
+//! no later term of that shard, and, where no token covers a fact, only for calls that began before
+//! it asked. A manager puts a lease on its roll by itself, the first time that it meets it.
+
+use std::time::Duration;
+
+use larkfs_base::{Ino, LeaseId, NodeId, ShardId, Timestamp};
+use larkfs_host::rpc::{Method, Request, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, ChangeId, Done, Entry, InodeView, Lock, Name, Refusal, Serial, Token};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Ask {
+    pub lease: LeaseId,
+    pub query: Query,
+    /// Set after the manager failed to answer: a replica that gets this may call an election.
+    pub complaint: bool,
+}
+
+impl Request for Ask {
+    const METHOD: Method = Method(Service::Manager, 0);
+    type Reply = Result<Answer<Found>, Redirect>;
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    /// Gives the inode as a fact, with its extents from offset `from`.
+    Inode { ino: Ino, from: u64, purpose: Purpose },
+    /// Gives the name as a fact, and its inode if that is in the same shard.
+    Lookup { dir: Ino, name: Name },
+    /// Gives a page of names. With `inodes`, those of them that are in this shard come as facts.
+    List { dir: Ino, after: Option<Name>, inodes: bool },
+    /// Finds a lock that conflicts with this one, waiting up to `wait` for there to be none.
+    TestLock { ino: Ino, lock: Lock, wait: Duration },
+}
+
+impl Query {
+    pub fn shard(&self) -> ShardId {
+        match self {
+            Query::Inode { ino, .. } | Query::TestLock { ino, .. } => ino.shard(),
+            Query::Lookup { dir, .. } | Query::List { dir, .. } => dir.shard(),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Look,
+    /// The client already counts the file as open. It need not ask if it has a token on an inode
+    /// that is still linked.
+    Open,
+    /// The answer comes with [`Token::Pages`].
+    FillPages,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Found {
+    /// It is all in the facts.
+    Facts,
+    /// In the order of their names.
+    Page {
+        entries: Vec<(Name, Entry)>,
+        last: bool,
+    },
+    Conflict(Option<(NodeId, Lock)>),
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Submit {
+    pub lease: LeaseId,
+    pub shard: ShardId,
+    pub id: ChangeId,
+    /// The client will send this shard no change with a lower count again.
+    pub settled_below: u64,
+    /// The client's wall clock, for the times that the change sets.
+    pub now: Timestamp,
+    /// Tokens that the client has let go of, each with the serial of its grant. Giving up those that
+    /// the change touches saves their recall.
+    pub surrendered: Vec<(Token, Serial)>,
+    /// With `None`, it only surrenders tokens, and `id` is ignored.
+    pub change: Option<Change>,
+    pub complaint: bool,
+}
+
+impl Request for Submit {
+    const METHOD: Method = Method(Service::Manager, 1);
+    /// The facts are the present state of the names and inodes that the change named in this shard.
+    type Reply = Result<Answer<Done>, Redirect>;
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Answer<T> {
+    pub serial: Serial,
+    pub outcome: Result<T, Refusal>,
+    pub facts: Vec<Fact>,
+    pub tokens: Vec<Token>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Fact {
+    Inode(InodeView),
+    Name { dir: Ino, name: Name, entry: Option<Entry> },
+}
+
+/// No answer. A change may have been applied all the same, so it must be sent again or withdrawn.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Redirect {
+    #[error("this node is not the shard's manager")]
+    NotManager { hint: Option<NodeId> },
+    #[error("the lease has ended")]
+    LeaseEnded,
+}
+
+/// Asked before orphans are deleted. The reply is those of them that the node has open.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct WhichOpen(pub Vec<Ino>);
+
+impl Request for WhichOpen {
+    const METHOD: Method = Method(Service::Client, 1);
+    type Reply = Vec<Ino>;
+}

@@ -1,0 +1,131 @@
+//! The changes that a client can submit. Each is atomic, and durable when it is answered.
+
+use std::ops::Range;
+
+use larkfs_base::{Bytes, Ino, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attr, Data, Kind, Lock, LockOwner, Name};
+
+/// Makes a change apply once, however often and under whichever lease it is sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChangeId {
+    /// The epoch of the first lease that the client's process held.
+    pub run: u64,
+    pub count: u64,
+}
+
+/// Goes to the shard of the first inode that it names.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Fails with `Exists` if the name is taken.
+    Create {
+        dir: Ino,
+        name: Name,
+        inode: NewInode,
+    },
+    Link {
+        dir: Ino,
+        name: Name,
+        target: Ino,
+    },
+    /// `unlink`, or `rmdir` if `directory` is set.
+    Remove {
+        dir: Ino,
+        name: Name,
+        directory: bool,
+    },
+    Rename {
+        dir: Ino,
+        name: Name,
+        new_dir: Ino,
+        new_name: Name,
+        replace: bool,
+    },
+    SetAttr {
+        ino: Ino,
+        set: SetAttr,
+    },
+    /// A `value` of `None` removes it.
+    SetXattr {
+        ino: Ino,
+        name: Bytes,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    },
+    /// Publishes writes, in order. No two commits, unless one was refused, may name one segment,
+    /// and no two writes the same byte of one.
+    Commit {
+        ino: Ino,
+        writes: Vec<Write>,
+        mtime: Timestamp,
+    },
+    /// Fails with `Locked` rather than wait.
+    Lock {
+        ino: Ino,
+        lock: Lock,
+    },
+    Unlock {
+        ino: Ino,
+        owner: LockOwner,
+        range: Range<u64>,
+    },
+    /// Takes the lease off the shard's roll. The client has no token, lock or open file there, and
+    /// makes no other call to the shard until this one is answered.
+    LeaveRoll,
+    /// Sent with the id of a change in doubt, settles it: the answer is that change's own if it
+    /// was applied, and otherwise [`Done::Withdrawn`].
+    Withdraw,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct NewInode {
+    pub kind: Kind,
+    pub mode: u16,
+    /// Ignored if the directory has a default ACL.
+    pub umask: u16,
+    pub uid: u32,
+    /// Ignored if the directory is setgid.
+    pub gid: u32,
+    pub rdev: u32,
+    /// A symbolic link's target.
+    pub contents: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct SetAttr {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    /// Also sets the mtime to now, unless one is given.
+    pub size: Option<u64>,
+    pub atime: Option<Timestamp>,
+    pub mtime: Option<Timestamp>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrMode {
+    Either,
+    Create,
+    Replace,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Write {
+    At(u64, Data),
+    /// Placed at the end of the file as it is when this write's turn comes.
+    Append(Data),
+    /// Makes a hole, leaving the size alone.
+    Punch(Range<u64>),
+    /// Makes the file at least this long.
+    GrowTo(u64),
+}
+
+/// What a change did when it was applied, which may be a while ago.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Done {
+    /// After `Create`, `Link`, `SetAttr`, `SetXattr` and `Commit`.
+    Inode(Attr),
+    Applied,
+    Withdrawn,
+}

@@ -1,0 +1,64 @@
+//! Inodes and directory entries.
+
+use std::collections::BTreeMap;
+
+use larkfs_base::{Bytes, Ino, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Extent;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    File,
+    Directory,
+    /// Its target is its contents: one inline extent.
+    Symlink,
+    Fifo,
+    Socket,
+    CharDevice,
+    BlockDevice,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attr {
+    pub ino: Ino,
+    pub kind: Kind,
+    /// Permission, setuid, setgid and sticky bits.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    /// Zero for an orphan.
+    pub nlink: u32,
+    pub rdev: u32,
+    pub size: u64,
+    /// The size without holes.
+    pub stored_bytes: u64,
+    pub atime: Timestamp,
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
+    /// A directory's parent. Zero for other kinds.
+    pub parent: Ino,
+    /// Rises with every change that a user could see. The cleaner's moves leave it alone.
+    pub version: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub ino: Ino,
+    pub kind: Kind,
+}
+
+/// Extended attributes by name, POSIX ACLs included.
+pub type Xattrs = BTreeMap<Bytes, Bytes>;
+
+/// An inode at one instant, with a window on its extent map.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct InodeView {
+    pub attr: Attr,
+    pub xattrs: Xattrs,
+    /// All extents that overlap `mapped`, in order. The rest of `mapped` is holes.
+    pub extents: Vec<Extent>,
+    /// Ends at `u64::MAX` if no extent follows. Windows of one `attr.version` can be combined,
+    /// though the cleaner may have cut their extents differently.
+    pub mapped: std::ops::Range<u64>,
+}

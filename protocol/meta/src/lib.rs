@@ -1,0 +1,24 @@
+//! What clients and managers say to each other.
+//!
+//! A client [`Ask`]s for facts and [`Submit`]s changes, always under its lease. Facts may come with
+//! [`Token`]s, which let it keep them until the manager sends a [`Recall`].
+
+mod calls;
+mod change;
+mod extent;
+mod inode;
+mod lock;
+mod name;
+mod refusal;
+mod route;
+mod token;
+
+pub use calls::{Answer, Ask, Fact, Found, Purpose, Query, Redirect, Submit, WhichOpen};
+pub use change::{Change, ChangeId, Done, NewInode, SetAttr, Write, XattrMode};
+pub use extent::{Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX};
+pub use inode::{Attr, Entry, InodeView, Kind, Xattrs};
+pub use lock::{Lock, LockFamily, LockOwner};
+pub use name::Name;
+pub use refusal::Refusal;
+pub use route::{Router, Search};
+pub use token::{Recall, Serial, Term, Token};

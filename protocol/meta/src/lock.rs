@@ -1,0 +1,28 @@
+//! Advisory locks. They are replicated, and last as long as their holder's lease.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// As on a local disk, the two families never conflict with each other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockFamily {
+    Fcntl,
+    Flock,
+}
+
+/// Tells apart the holders on one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LockOwner {
+    pub family: LockFamily,
+    pub id: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    pub owner: LockOwner,
+    pub range: Range<u64>,
+    pub exclusive: bool,
+    /// On the holder's own machine.
+    pub pid: u32,
+}

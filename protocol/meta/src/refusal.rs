@@ -1,0 +1,40 @@
+//! A manager's final "no". The change that it refuses has not happened, and never will.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("no such name")]
+    NotFound,
+    #[error("the inode no longer exists")]
+    Stale,
+    #[error("it exists already")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("invalid argument")]
+    Invalid,
+    #[error("not permitted on this kind of inode")]
+    NotPermitted,
+    #[error("too many links")]
+    TooManyLinks,
+    #[error("the file would be too large")]
+    FileTooLarge,
+    #[error("no such extended attribute")]
+    NoXattr,
+    #[error("no room for more extended attributes")]
+    XattrsFull,
+    #[error("a conflicting lock is held")]
+    Locked,
+    #[error("no room for more locks")]
+    LocksFull,
+    /// The bytes must be saved again, in new segments.
+    #[error("a segment was given up for an orphan before it was committed")]
+    Fenced,
+}

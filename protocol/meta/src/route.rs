@@ -1,0 +1,120 @@
+//! Finding a shard's manager.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_base::{NodeId, ShardId};
+use larkfs_host::rpc::{CallError, Request};
+use larkfs_map::View;
+
+use crate::Redirect;
+
+/// Longer than a manager may have to wait for a dead holder's lease to end.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
+const PAUSE_MIN: Duration = Duration::from_millis(4);
+const PAUSE_MAX: Duration = Duration::from_millis(150);
+
+/// Remembers who managed each shard last, which is only a hint.
+pub struct Router {
+    view: View,
+    managers: RefCell<BTreeMap<ShardId, NodeId>>,
+}
+
+/// One call's search for a manager.
+pub struct Search<'a> {
+    router: &'a Router,
+    shard: ShardId,
+    attempts: u32,
+    /// The last replica that answered, and whom it took for the manager.
+    referral: Option<(NodeId, NodeId)>,
+    complaint: bool,
+}
+
+impl Router {
+    pub fn new(view: &View) -> Router {
+        Router { view: view.clone(), managers: RefCell::default() }
+    }
+
+    pub fn search(&self, shard: ShardId) -> Search<'_> {
+        Search { router: self, shard, attempts: 0, referral: None, complaint: false }
+    }
+
+    /// Sends a request that is safe to repeat until the manager answers. It waits for as long as
+    /// that takes, and fails only with [`Redirect::LeaseEnded`].
+    pub async fn call<R, T>(&self, shard: ShardId, request: impl Fn(bool) -> R) -> Result<T, Redirect>
+    where
+        R: Request<Reply = Result<T, Redirect>>,
+    {
+        let mut search = self.search(shard);
+        loop {
+            match search.attempt(&request).await {
+                Err(Redirect::NotManager { .. }) => {}
+                settled => return settled,
+            }
+        }
+    }
+}
+
+impl Search<'_> {
+    /// Sends `request(complaint)` once, to the likeliest node that has not just failed, after a pause
+    /// if several have.
+    pub async fn attempt<R, T>(&mut self, request: impl Fn(bool) -> R) -> Result<T, Redirect>
+    where
+        R: Request<Reply = Result<T, Redirect>>,
+    {
+        const NOBODY: Redirect = Redirect::NotManager { hint: None };
+        let view = &self.router.view;
+        if self.attempts >= 2 {
+            let pause = PAUSE_MIN.saturating_mul(1 << (self.attempts - 2).min(8)).min(PAUSE_MAX);
+            view.host().sleep(view.host().jitter(pause)).await;
+        }
+        let referral = self.referral.take();
+        let target = referral.map(|(_, manager)| manager).or_else(|| self.guess());
+        self.attempts += 1;
+        let target = target.ok_or(NOBODY)?;
+
+        let request = request(self.complaint);
+        let reply: Result<_, CallError> = match referral {
+            // A manager that its replicas can reach and we cannot is called through one of them.
+            Some((replica, manager)) if view.rpc().is_silent(manager) => {
+                view.rpc().call_via(replica, manager, &request, ANSWER_TIME_MAX).await
+            }
+            _ => view.rpc().call(target, &request, ANSWER_TIME_MAX).await,
+        };
+        match reply {
+            Ok(Err(Redirect::NotManager { hint })) => {
+                self.referral = hint.filter(|&hint| hint != target).map(|hint| (target, hint))
+            }
+            Ok(settled) => {
+                self.router.managers.borrow_mut().insert(self.shard, target);
+                return settled;
+            }
+            Err(_) => self.complaint = true,
+        }
+        self.router.managers.borrow_mut().remove(&self.shard);
+        Err(NOBODY)
+    }
+
+    fn guess(&mut self) -> Option<NodeId> {
+        let view = &self.router.view;
+        let known = self.router.managers.borrow().get(&self.shard).copied();
+        if let Some(manager) = known.filter(|&manager| view.is_responsive(manager)) {
+            return Some(manager);
+        }
+        let map = view.map();
+        let Some(shard) = map.shard(self.shard) else {
+            view.map_wanted().notify();
+            return None;
+        };
+        // While a young shard moves, only its founders may know who manages it.
+        let founders = if self.attempts as usize >= shard.replicas.len() { &shard.founders[..] } else { &[] };
+        let all = shard.replicas.iter().chain(founders).map(|replica| replica.node);
+        let mut candidates: Vec<NodeId> = all.clone().filter(|&node| view.is_responsive(node)).collect();
+        if candidates.is_empty() {
+            candidates.extend(all);
+        }
+        self.complaint |= self.attempts >= 2;
+        candidates.get(self.attempts as usize % candidates.len().max(1)).copied()
+    }
+}

@@ -1,0 +1,58 @@
+//! Read tokens: a manager's word that a fact will not change until it has been recalled.
+//!
+//! Grants, recalls and surrenders can overtake one another, so each carries a [`Serial`]. Once a
+//! client has let go of a token at some serial, it ignores grants of it up to that serial; and a
+//! manager forgets a holder only if it has made no later grant.
+
+use larkfs_base::{Ino, ShardId};
+use larkfs_host::rpc::{Method, Request, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+/// One manager's reign over a shard: its Raft term.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+/// Orders one manager's grants and recalls.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial {
+    pub term: Term,
+    pub count: u64,
+}
+
+/// Valid only under the lease that it was granted to, and in the term that granted it.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Token {
+    /// Attributes, extended attributes and the extent map. A directory's times may lag by a second.
+    Inode(Ino),
+    /// One name in a directory, or its absence.
+    Name(Ino, Name),
+    /// All of a directory's names, and the absence of all others.
+    Listing(Ino),
+    /// A file's bytes in the kernel's page cache. It is always granted, and is recalled just after
+    /// a change instead of before, because dropping pages waits for the reads that fill them.
+    Pages(Ino),
+}
+
+impl Token {
+    pub fn ino(&self) -> Ino {
+        match *self {
+            Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) | Token::Pages(ino) => ino,
+        }
+    }
+}
+
+/// The reply says that neither the node nor its kernel will use these tokens again, nor any token
+/// or answer from an earlier term of this shard. With no tokens, it just announces a term.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Recall {
+    pub shard: ShardId,
+    pub serial: Serial,
+    pub tokens: Vec<Token>,
+}
+
+impl Request for Recall {
+    const METHOD: Method = Method(Service::Client, 0);
+    type Reply = ();
+}
