@@ -1,0 +1,42 @@
+//! How recalls reach the caches of the kernel above the client.
+
+use futures::future::{self, FutureExt, LocalBoxFuture};
+use larkfs_base::Ino;
+use larkfs_meta::Name;
+
+/// Ends once the kernel will no longer use what it was told to forget.
+pub type Forgetting = LocalBoxFuture<'static, ()>;
+
+/// The client asks only for what it has let the kernel keep, and not after that time has passed.
+///
+/// Each method covers every result that the client has already returned, also one that is still on
+/// its way to the kernel. None calls back into the client.
+pub trait Kernel {
+    /// Attributes and ACLs. Must not wait for any request to be answered.
+    fn forget_attrs(&self, ino: Ino) -> Forgetting;
+
+    /// One name or its absence, or all of the directory's. Must not wait for any request to be
+    /// answered: this node's own `unlink` and `rename` wait for it, with the directory locked.
+    fn forget_names(&self, dir: Ino, name: Option<&Name>) -> Forgetting;
+
+    /// May wait for [`fill_pages`](crate::Client::fill_pages) and
+    /// [`write_back`](crate::Client::write_back), and for nothing else.
+    fn drop_pages(&self, ino: Ino) -> Forgetting;
+}
+
+/// For a client whose callers keep nothing.
+pub struct NoKernel;
+
+impl Kernel for NoKernel {
+    fn forget_attrs(&self, _: Ino) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
+
+    fn forget_names(&self, _: Ino, _: Option<&Name>) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
+
+    fn drop_pages(&self, _: Ino) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
+}

@@ -1,0 +1,76 @@
+//! The arguments and results of calls.
+
+use larkfs_base::{Bytes, Instant};
+use larkfs_meta::{Attr, Entry};
+
+/// An open file or directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Handle(pub u64);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stat {
+    /// With this node's buffered writes counted in.
+    pub attr: Attr,
+    /// Until when the kernel may keep it, unless told to forget it. Never past the lease.
+    pub keep_until: Option<Instant>,
+}
+
+/// What a name leads to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Named {
+    pub stat: Stat,
+    /// Until when the kernel may keep the name.
+    pub keep_until: Option<Instant>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lookup {
+    Found(Named),
+    Absent { keep_until: Option<Instant> },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    /// Reading too.
+    Write,
+    /// Writing, after emptying the file.
+    Truncate,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    At(u64),
+    /// In one piece, wherever the file ends when the write is committed.
+    End,
+}
+
+/// What `fallocate` does to a range. A log cannot set space aside, so nothing is reserved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Allocate {
+    /// Makes it a hole.
+    pub zero: bool,
+    /// Makes the file long enough to hold it.
+    pub grow: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Seek {
+    Data,
+    Hole,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DirEntry {
+    pub name: Bytes,
+    pub entry: Entry,
+    /// The offset at which the listing goes on after this entry.
+    pub next: u64,
+}
+
+/// Space for users' bytes, after parity and reserve.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Usage {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
