@@ -1,0 +1,191 @@
+//! Single-threaded logic on whichever thread has something for it.
+//!
+//! The executor and all that it owns sit behind one mutex. A FUSE, network or disk thread takes
+//! it, hands in its event, runs the tasks that this wakes, and lets go. So a request that can be
+//! answered from memory never waits for another thread to wake, which here costs more than the
+//! answer does.
+//!
+//! The logic is full of `Rc`s. That is sound as long as none is touched without the mutex, and so
+//! whatever goes in or comes out must be `Send`, and the logic keeps nothing in thread-locals.
+
+use std::cell::RefCell;
+use std::mem::ManuallyDrop;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, OnceLock, Weak, mpsc};
+use std::{io, thread};
+
+use larkfs_base::Instant;
+use larkfs_host::{Executor, Host, Machine};
+
+use crate::clock::{self, Alarm};
+
+type Deferred = Box<dyn FnOnce() + Send>;
+
+thread_local! {
+    /// `Some` while this thread has a baton.
+    static DEFERRED: RefCell<Option<Vec<Deferred>>> = const { RefCell::new(None) };
+}
+
+/// Runs `work` on this thread just after it has let go of the baton, or now if it does not have it.
+pub fn defer(work: impl FnOnce() + Send + 'static) {
+    if is_held() {
+        DEFERRED.with_borrow_mut(|deferred| deferred.get_or_insert_default().push(Box::new(work)));
+    } else {
+        work();
+    }
+}
+
+fn is_held() -> bool {
+    DEFERRED.with_borrow(Option::is_some)
+}
+
+/// A value that is made, used and dropped only by the holder of the baton.
+struct Confined<T>(T);
+
+#[expect(unsafe_code)]
+// SAFETY: this file reaches into a `Confined` only with `Core::logic` locked, and lets only `Send`
+// closures and results cross that lock. So no two threads use what it shares at once, and the
+// mutex orders their turns.
+unsafe impl<T> Send for Confined<T> {}
+
+struct Logic {
+    executor: Confined<Executor>,
+    /// The alarm is moved only to an earlier time: most deadlines are cancelled before they come.
+    alarm_at: Option<Instant>,
+}
+
+struct Core {
+    /// Set once, before anybody else can see it.
+    logic: OnceLock<Mutex<Logic>>,
+    alarm: Arc<Alarm>,
+}
+
+impl Core {
+    fn turn<R>(&self, work: impl FnOnce(&Host) -> R) -> R {
+        assert!(!is_held(), "a task tried to take the baton that it runs under");
+        let mut logic = self.logic.wait().lock().expect("a panic in the logic ends the node");
+        DEFERRED.set(Some(Vec::new()));
+        let executor = &logic.executor.0;
+        let result = work(executor.host());
+        // What is left over goes to the alarm's thread, so that this one can get back to its own job.
+        let next = if executor.run() { Some(clock::now()) } else { executor.next_deadline() };
+        if let Some(next) = next
+            && logic.alarm_at.is_none_or(|set| next < set || set <= clock::now())
+        {
+            self.alarm.set(next);
+            logic.alarm_at = Some(next);
+        }
+        drop(logic);
+        DEFERRED.take().into_iter().flatten().for_each(|work| work());
+        result
+    }
+}
+
+impl Drop for Core {
+    fn drop(&mut self) {
+        // Lets the alarm's thread see that it is no longer needed.
+        self.alarm.set(Instant(0));
+    }
+}
+
+/// The right to run a node's logic, with a piece of that logic's state.
+pub struct Baton<T: 'static>(Arc<Stake<T>>);
+
+struct Stake<T: 'static> {
+    core: Arc<Core>,
+    /// The mutex is never contended. It is `None` only while being dropped.
+    state: Mutex<Option<Confined<T>>>,
+}
+
+impl<T> Drop for Stake<T> {
+    fn drop(&mut self) {
+        let state = ManuallyDrop::new(self.state.get_mut().ok().and_then(Option::take));
+        let core = self.core.clone();
+        // After a panic the mutex may be poisoned, and leaking is all that is safe.
+        if !thread::panicking() {
+            defer(move || core.turn(|_| drop(ManuallyDrop::into_inner(state))));
+        }
+    }
+}
+
+impl<T> Clone for Baton<T> {
+    fn clone(&self) -> Baton<T> {
+        Baton(self.0.clone())
+    }
+}
+
+/// Runs the tasks that something outside has woken. It does not keep the node alive.
+#[derive(Clone)]
+pub struct Nudge(Weak<Core>);
+
+impl Nudge {
+    pub fn run(&self) {
+        if let Some(core) = self.0.upgrade() {
+            core.turn(|_| ());
+        }
+    }
+}
+
+impl Baton<()> {
+    /// Starts an executor, and the thread that runs it at its deadlines.
+    pub fn start(machine: impl FnOnce(Nudge) -> Rc<dyn Machine> + Send) -> io::Result<Baton<()>> {
+        let alarm = Arc::new(Alarm::new()?);
+        let core = Arc::new(Core { logic: OnceLock::new(), alarm: alarm.clone() });
+        let nudge = Nudge(Arc::downgrade(&core));
+        let executor = Confined(Executor::new(machine(nudge.clone()), fastrand::u64(..)));
+        core.logic.get_or_init(|| Mutex::new(Logic { executor, alarm_at: None }));
+        thread::Builder::new().name("alarm".into()).spawn(move || {
+            while nudge.0.strong_count() > 0 {
+                alarm.wait();
+                nudge.run();
+            }
+        })?;
+        Ok(Baton::holding(core, Confined(())))
+    }
+}
+
+impl<T> Baton<T> {
+    fn holding(core: Arc<Core>, state: Confined<T>) -> Baton<T> {
+        Baton(Arc::new(Stake { core, state: Mutex::new(Some(state)) }))
+    }
+
+    /// Takes the baton, calls `work`, runs the tasks that are ready, lets go, and does what they
+    /// [`defer`]red. A task must not call this.
+    pub fn enter<R: Send>(&self, work: impl FnOnce(&T, &Host) -> R + Send) -> R {
+        self.0.core.turn(|host| {
+            let state = self.0.state.lock().expect("a panic in the logic ends the node");
+            work(&state.as_ref().expect("it is not being dropped").0, host)
+        })
+    }
+
+    /// The same baton, with other state.
+    pub fn map<U>(&self, make: impl FnOnce(&T, &Host) -> U + Send) -> Baton<U> {
+        Baton::holding(self.0.core.clone(), self.enter(|state, host| Confined(make(state, host))))
+    }
+
+    /// Starts a task, and waits for its result without the baton.
+    pub fn block_on<F>(&self, start: impl FnOnce(&T, &Host) -> F + Send) -> F::Output
+    where
+        F: Future<Output: Send> + 'static,
+    {
+        let (sender, result) = mpsc::sync_channel(1);
+        self.enter(|state, host| {
+            let task = start(state, host);
+            host.spawn(async move { drop(sender.send(task.await)) });
+        });
+        result.recv().expect("the executor lives as long as a baton does")
+    }
+
+    /// Like [`map`](Self::map), for state that takes a while to make, and may fail.
+    pub fn build<U, E, F>(&self, start: impl FnOnce(&T, &Host) -> F + Send) -> Result<Baton<U>, E>
+    where
+        E: Send + 'static,
+        F: Future<Output = Result<U, E>> + 'static,
+    {
+        let state = self.block_on(|state, host| {
+            let task = start(state, host);
+            async move { task.await.map(Confined) }
+        })?;
+        Ok(Baton::holding(self.0.core.clone(), state))
+    }
+}
