@@ -26,7 +26,8 @@ impl Alarm {
     pub(crate) fn set(&self, at: Instant) {
         // Zero would switch it off.
         let at = at.0.max(1);
-        let it_value = Timespec { tv_sec: (at / NANOS_PER_SECOND) as _, tv_nsec: (at % NANOS_PER_SECOND) as _ };
+        let it_value =
+            Timespec { tv_sec: (at / NANOS_PER_SECOND) as _, tv_nsec: (at % NANOS_PER_SECOND) as _ };
         let once = Itimerspec { it_interval: Timespec::default(), it_value };
         time::timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &once).expect("the time is well formed");
     }
