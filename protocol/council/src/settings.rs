@@ -1,0 +1,67 @@
+//! What an operator says about a node, and what may go wrong when it joins.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Entry {
+    /// Founds a cluster, unless the disk already belongs to one.
+    New,
+    /// Joins the cluster of the nodes that listen there.
+    Join(Vec<SocketAddr>),
+}
+
+#[derive(Debug, Clone)]
+pub struct Settings {
+    pub entry: Entry,
+    /// For people to know the node by. It need not be unique.
+    pub name: String,
+    /// Nodes of one zone may fail together.
+    pub zone: Option<String>,
+    pub capacity_bytes: u64,
+    /// Data fragments in a full stripe. Only the founder's counts.
+    pub data_fragments_max: u8,
+    /// How long a node is waited for before its duties are rebuilt elsewhere. Only the setting of
+    /// the council's leader counts, so all nodes should agree.
+    pub lost_after: Duration,
+}
+
+impl Settings {
+    pub fn new(entry: Entry, name: impl Into<String>, capacity_bytes: u64) -> Settings {
+        Settings {
+            entry,
+            name: name.into(),
+            zone: None,
+            capacity_bytes,
+            data_fragments_max: 8,
+            lost_after: Duration::from_secs(300),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum JoinError {
+    #[error(
+        "no larkfs node answers at {}: check the --join address, that the node there is running, and \
+         that both have the same key file",
+        list(.0)
+    )]
+    Unreachable(Vec<SocketAddr>),
+    #[error(
+        "the data directory belongs to another cluster than the node at {0}: --join a node of its own \
+         cluster, or give this node an empty directory"
+    )]
+    OtherCluster(SocketAddr),
+    #[error("another running node has a copy of this data directory: give this node an empty one")]
+    IdentityInUse,
+    #[error("the data directory's identity file is missing or damaged: give this node an empty directory")]
+    IdentityLost,
+    #[error("the data directory has format {0}, which needs a newer larkfs")]
+    NewerFormat(u32),
+    #[error("the data directory cannot be read or written: {0}")]
+    Disk(#[from] std::io::Error),
+}
+
+fn list(addresses: &[SocketAddr]) -> String {
+    addresses.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(", ")
+}
