@@ -1,0 +1,309 @@
+//! A data directory in memory that knows what has been synced, and can fail in the ways that disks do.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use larkfs_host::disk::{Disk, DiskSpace, File};
+
+use crate::file::Inode;
+
+const CAPACITY_BYTES: u64 = 1 << 40;
+
+/// The chance that each kind of call fails.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DiskFaults {
+    pub read_errors: f64,
+    pub write_errors: f64,
+    pub sync_errors: f64,
+    /// Only files whose names start with this fail.
+    pub prefix: &'static str,
+}
+
+/// A copy of a disk, as if taken just after a power cut that lost nothing.
+#[derive(Clone, Default)]
+pub struct DiskImage(BTreeMap<String, Inode>);
+
+#[derive(Clone)]
+pub struct SimulatedDisk {
+    state: Arc<Mutex<State>>,
+    lost_power: Arc<AtomicBool>,
+}
+
+type Shared<T> = Arc<Mutex<T>>;
+type Names = BTreeMap<String, Shared<Inode>>;
+/// Names that change at once.
+type NameChange = Vec<(String, Option<Shared<Inode>>)>;
+
+struct State {
+    names: Names,
+    durable_names: Names,
+    unsynced_names: Vec<NameChange>,
+    /// Handles from an earlier mount belong to a dead process, and do nothing.
+    mount: u64,
+    capacity_bytes: u64,
+    faults: DiskFaults,
+    changes_until_power_loss: Option<u32>,
+    random: fastrand::Rng,
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn apply(names: &mut Names, change: NameChange) {
+    for (name, inode) in change {
+        match inode {
+            Some(inode) => names.insert(name, inode),
+            None => names.remove(&name),
+        };
+    }
+}
+
+impl State {
+    fn change_names(&mut self, change: NameChange) {
+        self.unsynced_names.push(change.clone());
+        apply(&mut self.names, change);
+    }
+
+    fn settle_names(&mut self, changes: usize) {
+        for change in std::mem::take(&mut self.unsynced_names).into_iter().take(changes) {
+            apply(&mut self.durable_names, change);
+        }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|inode| lock(inode).used_bytes()).sum()
+    }
+
+    fn roll(&mut self, name: &str, chance: fn(&DiskFaults) -> f64) -> io::Result<()> {
+        let chance = chance(&self.faults);
+        if chance > 0.0 && name.starts_with(self.faults.prefix) && self.random.f64() < chance {
+            return Err(io::Error::other("simulated disk error"));
+        }
+        Ok(())
+    }
+}
+
+impl SimulatedDisk {
+    pub fn new(seed: u64) -> SimulatedDisk {
+        let state = State {
+            names: Names::new(),
+            durable_names: Names::new(),
+            unsynced_names: Vec::new(),
+            mount: 0,
+            capacity_bytes: CAPACITY_BYTES,
+            faults: DiskFaults::default(),
+            changes_until_power_loss: None,
+            random: fastrand::Rng::with_seed(seed),
+        };
+        SimulatedDisk { state: Arc::new(Mutex::new(state)), lost_power: Arc::default() }
+    }
+
+    /// The directory, for as long as the current process lives or the power lasts.
+    pub fn mount(&self) -> Arc<dyn Disk> {
+        self.lost_power.store(false, Ordering::Relaxed);
+        Arc::new(Mounted { disk: self.clone(), mount: lock(&self.state).mount })
+    }
+
+    pub(crate) fn unmount(&self) {
+        lock(&self.state).mount += 1;
+    }
+
+    pub(crate) fn has_lost_power(&self) -> bool {
+        self.lost_power.load(Ordering::Relaxed)
+    }
+
+    /// For a disk on its own. One in a computer goes by [`Computer::lose_power`](crate::Computer::lose_power).
+    pub fn lose_power(&self) {
+        let state = &mut *lock(&self.state);
+        state.mount += 1;
+        state.changes_until_power_loss = None;
+        let surviving = state.random.usize(0..=state.unsynced_names.len());
+        state.settle_names(surviving);
+        state.names = state.durable_names.clone();
+        state.names.values().for_each(|inode| lock(inode).lose_power(&mut state.random));
+        self.lost_power.store(true, Ordering::Relaxed);
+    }
+
+    /// The whole computer loses power once this many more writes, syncs and renames have been made.
+    pub fn lose_power_after(&self, changes: u32) {
+        lock(&self.state).changes_until_power_loss = Some(changes);
+    }
+
+    pub fn set_faults(&self, faults: DiskFaults) {
+        lock(&self.state).faults = faults;
+    }
+
+    /// Writes that need more than this fail. It may be less than is in use, as when others fill the disk.
+    pub fn set_capacity(&self, bytes: u64) {
+        lock(&self.state).capacity_bytes = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        lock(&self.state).used_bytes()
+    }
+
+    /// Flips a stored bit in a file whose name is `chosen`, and returns that name.
+    pub fn flip_bit(&self, chosen: impl Fn(&str) -> bool) -> Option<String> {
+        let state = &mut *lock(&self.state);
+        let mut files: Vec<_> = state.names.iter().filter(|(name, _)| chosen(name)).collect();
+        state.random.shuffle(&mut files);
+        let (name, _) = files.into_iter().find(|(_, inode)| lock(inode).flip_bit(&mut state.random))?;
+        Some(name.clone())
+    }
+
+    pub fn copy(&self) -> DiskImage {
+        let copy = |inode: &Shared<Inode>| {
+            let mut inode = lock(inode).clone();
+            inode.sync();
+            inode
+        };
+        DiskImage(lock(&self.state).names.iter().map(|(name, inode)| (name.clone(), copy(inode))).collect())
+    }
+
+    /// Open handles die with the old contents, so restart the computer afterwards.
+    pub fn restore(&self, image: &DiskImage) {
+        let mut state = lock(&self.state);
+        state.mount += 1;
+        let share = |(name, inode): (&String, &Inode)| (name.clone(), Arc::new(Mutex::new(inode.clone())));
+        state.names = image.0.iter().map(share).collect();
+        state.durable_names = state.names.clone();
+        state.unsynced_names.clear();
+    }
+
+    pub fn wipe(&self) {
+        self.restore(&DiskImage::default());
+    }
+}
+
+#[derive(Clone)]
+struct Mounted {
+    disk: SimulatedDisk,
+    mount: u64,
+}
+
+impl Mounted {
+    fn to_read(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = lock(&self.disk.state);
+        if state.mount == self.mount { Ok(state) } else { Err(io::Error::other("the process has ended")) }
+    }
+
+    fn to_change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.to_read()?;
+        match &mut state.changes_until_power_loss {
+            None => {}
+            Some(0) => {
+                drop(state);
+                self.disk.lose_power();
+                return self.to_read();
+            }
+            Some(left) => *left -= 1,
+        }
+        Ok(state)
+    }
+}
+
+impl Disk for Mounted {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.to_read()?;
+        if !state.names.contains_key(name) {
+            state.change_names(vec![(name.to_owned(), Some(Arc::default()))]);
+        }
+        Ok(Arc::new(Opened { disk: self.clone(), name: name.to_owned(), inode: state.names[name].clone() }))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.to_read()?.names.keys().cloned().collect())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.to_change()?;
+        let inode = state.names.get(from).cloned().ok_or(ErrorKind::NotFound)?;
+        state.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(inode))]);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.to_change()?;
+        state.names.get(name).ok_or(ErrorKind::NotFound)?;
+        state.change_names(vec![(name.to_owned(), None)]);
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let mut state = self.to_change()?;
+        state.roll("", |faults| faults.sync_errors)?;
+        state.settle_names(usize::MAX);
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        let state = self.to_read()?;
+        let free_bytes = state.capacity_bytes.saturating_sub(state.used_bytes());
+        Ok(DiskSpace { total_bytes: state.capacity_bytes, free_bytes })
+    }
+}
+
+struct Opened {
+    disk: Mounted,
+    name: String,
+    inode: Shared<Inode>,
+}
+
+impl File for Opened {
+    fn size(&self) -> io::Result<u64> {
+        let _state = self.disk.to_read()?;
+        Ok(lock(&self.inode).size())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.disk.to_change()?.roll(&self.name, |faults| faults.write_errors)?;
+        lock(&self.inode).set_size(size);
+        Ok(())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.to_read()?.roll(&self.name, |faults| faults.read_errors)?;
+        let inode = lock(&self.inode);
+        if !buffer.is_empty() && offset.saturating_add(buffer.len() as u64) > inode.size() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        inode.read(offset, buffer);
+        Ok(())
+    }
+
+    fn write_at(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        let mut state = self.disk.to_change()?;
+        for piece in pieces {
+            state.roll(&self.name, |faults| faults.write_errors)?;
+            if state.capacity_bytes < CAPACITY_BYTES {
+                let growth = lock(&self.inode).growth_bytes(offset, piece.len());
+                if growth > 0 && state.used_bytes() + growth > state.capacity_bytes {
+                    return Err(ErrorKind::StorageFull.into());
+                }
+            }
+            lock(&self.inode).write(offset, piece);
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
+        self.disk.to_change()?.roll(&self.name, |faults| faults.write_errors)?;
+        lock(&self.inode).punch_hole(offset..offset + len);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.disk.to_change()?;
+        let mut inode = lock(&self.inode);
+        let outcome = state.roll(&self.name, |faults| faults.sync_errors);
+        match outcome {
+            Ok(()) => inode.sync(),
+            Err(_) => inode.fail_sync(&mut state.random),
+        }
+        outcome
+    }
+}

@@ -1,0 +1,166 @@
+//! One run of a program on a computer: the `Machine` that it sees, and what reaches it from outside.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Instant, Timestamp};
+use larkfs_host::disk::Disk;
+use larkfs_host::rpc::Rpc;
+use larkfs_host::{Class, Executor, Job, Lane, Machine, Message, Parcel};
+
+use crate::computer::{Hardware, address_of};
+use crate::logs;
+use crate::world::Core;
+
+const COMPUTE_TIME: Duration = Duration::from_micros(50);
+/// Charged for a full run of the executor, so that a task that spins cannot stop time.
+const BUSY_TIME: Duration = Duration::from_micros(100);
+/// What a paused process's socket holds.
+const DATAGRAMS_WAITING_MAX: usize = 256;
+
+pub(crate) enum Input {
+    Message(SocketAddr, Message),
+    Datagram(SocketAddr, Bytes),
+    ConnectionLost(SocketAddr),
+    Job(Job),
+}
+
+pub(crate) struct Process {
+    pub(crate) executor: Executor,
+    pub(crate) rpc: Rpc,
+    pub(crate) boot: u64,
+    /// `Some` while it is paused.
+    pub(crate) waiting: RefCell<Option<Vec<Input>>>,
+    alarm: Cell<Option<Duration>>,
+}
+
+impl Process {
+    pub(crate) fn new(core: &Rc<Core>, hardware: &Rc<Hardware>) -> Process {
+        let (boot, disk) = (hardware.boot.get(), hardware.disk.mount());
+        let machine = Rc::new(Simulated { core: core.clone(), hardware: hardware.clone(), boot, disk });
+        let executor = Executor::new(machine, core.random.borrow_mut().u64(..));
+        let rpc = Rpc::new(executor.host(), address_of(hardware.index));
+        Process { executor, rpc, boot, waiting: RefCell::default(), alarm: Cell::new(None) }
+    }
+}
+
+impl Hardware {
+    /// Hands `input` to the process of that boot, if it still lives.
+    pub(crate) fn input(&self, core: &Rc<Core>, boot: u64, input: Input) {
+        let Some(process) = self.process().filter(|process| process.boot == boot) else { return };
+        if let Some(waiting) = &mut *process.waiting.borrow_mut() {
+            if waiting.len() < DATAGRAMS_WAITING_MAX || !matches!(input, Input::Datagram(..)) {
+                waiting.push(input);
+            }
+            return;
+        }
+        logs::set_speaker(core.now(), Some(self.index));
+        match input {
+            Input::Message(from, message) => process.rpc.deliver(from, message),
+            Input::Datagram(from, head) => process.rpc.deliver(from, Message { head, ..Message::default() }),
+            Input::ConnectionLost(peer) => process.rpc.connection_lost(peer),
+            Input::Job(job) => job(),
+        }
+        drop(process);
+        self.poll(core);
+    }
+
+    /// Runs the executor, and sets an alarm for its next deadline.
+    pub(crate) fn poll(&self, core: &Rc<Core>) {
+        let Some(process) = self.process().filter(|process| process.waiting.borrow().is_none()) else {
+            return;
+        };
+        logs::set_speaker(core.now(), Some(self.index));
+        let busy = self.is_sound() && process.executor.run();
+        if !self.is_sound() {
+            drop(process);
+            return self.crash(core);
+        }
+        let next = match process.executor.next_deadline() {
+            _ if busy => core.now() + BUSY_TIME,
+            Some(deadline) => self.clock.get().moment_of(deadline).max(core.now()),
+            None => return,
+        };
+        if process.alarm.get().is_some_and(|alarm| alarm <= next) {
+            return;
+        }
+        process.alarm.set(Some(next));
+        let index = self.index;
+        core.at(next, move |core| {
+            let hardware = core.hardware(index);
+            let rings =
+                |process: Rc<Process>| process.alarm.get() == Some(next) && process.alarm.take().is_some();
+            if hardware.process().is_some_and(rings) {
+                hardware.poll(core);
+            }
+        });
+    }
+}
+
+struct Simulated {
+    core: Rc<Core>,
+    hardware: Rc<Hardware>,
+    boot: u64,
+    disk: Arc<dyn Disk>,
+}
+
+impl Simulated {
+    /// False for a process that is going down, whose destructors must have no effect.
+    fn is_alive(&self) -> bool {
+        self.hardware.boot.get() == self.boot && self.hardware.is_sound()
+    }
+}
+
+impl Machine for Simulated {
+    fn now(&self) -> Instant {
+        self.hardware.clock.get().read(self.core.now())
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        self.hardware.clock.get().wall(self.core.now())
+    }
+
+    fn send(&self, parcel: Parcel) {
+        assert!(parcel.message.head.len() <= Message::HEAD_BYTES_MAX, "a message's head is too long");
+        assert!(parcel.message.body.len() <= Message::BODY_BYTES_MAX, "a message's body is too long");
+        if self.is_alive() {
+            self.hardware.send(&self.core, parcel);
+        }
+    }
+
+    fn send_datagram(&self, to: SocketAddr, head: Bytes) {
+        assert!(head.len() <= 1200, "a datagram of {} bytes is too long", head.len());
+        if self.is_alive() {
+            self.core.send_datagram(&self.hardware, to, head);
+        }
+    }
+
+    fn backlog_bytes(&self, class: Class) -> usize {
+        self.hardware.link.borrow().backlog_bytes(class)
+    }
+
+    fn run_blocking(&self, lane: Lane, job: Job) {
+        if !self.is_alive() {
+            return;
+        }
+        let usual = if lane == Lane::Compute { COMPUTE_TIME } else { self.hardware.disk_latency.get() };
+        let (index, boot) = (self.hardware.index, self.boot);
+        let took = usual / 2 + self.core.up_to(usual);
+        self.core.after(took, move |core| core.hardware(index).input(core, boot, Input::Job(job)));
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    fn halt(&self, reason: &str) {
+        if self.is_alive() {
+            tracing::warn!(reason, "halted");
+            self.hardware.halted.replace(Some(reason.to_owned()));
+            self.hardware.disk.unmount();
+        }
+    }
+}
