@@ -1,0 +1,126 @@
+//! Saving segments as stripes across a group.
+//!
+//! A segment is saved once all its fragments but one are on disk. It then survives any one further loss,
+//! and one dead or slow node holds up nobody. With two missing, the same bytes go elsewhere under a new id.
+
+mod ids;
+mod peers;
+mod place;
+mod space;
+mod spread;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, ShardId};
+use larkfs_host::{Budget, Class};
+use larkfs_map::View;
+use larkfs_store::Purpose;
+
+use crate::ids::Ids;
+pub use crate::ids::{LowestPending, Saved};
+use crate::peers::Peers;
+use crate::place::Unplaced;
+pub use crate::space::UserSpace;
+
+/// Data on its way out. Saves are let in by arrival, so that a file's first segments finish first.
+const LONG_BYTES_IN_FLIGHT_MAX: usize = 32 * MIB;
+/// Short saves have a line of their own, so that a small fsync never waits behind a large file.
+const SHORT_BYTES_IN_FLIGHT_MAX: usize = 8 * MIB;
+const SHORT_BYTES: usize = 256 * KIB;
+const BACKGROUND_BYTES_IN_FLIGHT_MAX: usize = 16 * MIB;
+/// Last fragments that are still being sent after their segments were saved.
+const STRAGGLER_BYTES_MAX: usize = 32 * MIB;
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SaveError {
+    #[error("the cluster is full")]
+    NoSpace,
+    #[error("the cluster cannot store data until it has three nodes")]
+    TooFewNodes,
+}
+
+#[derive(Clone)]
+pub struct Log(Rc<Shared>);
+
+struct Shared {
+    view: View,
+    ids: Rc<Ids>,
+    peers: RefCell<Peers>,
+    long: Budget,
+    short: Budget,
+    background: Budget,
+    stragglers: Budget,
+    /// When users' saves first and last found no room, if none has found any since.
+    full: Cell<Option<(Instant, Instant)>>,
+}
+
+impl Log {
+    pub fn start(view: &View) -> Log {
+        Log(Rc::new(Shared {
+            view: view.clone(),
+            ids: Ids::start(view),
+            peers: RefCell::default(),
+            long: Budget::new(LONG_BYTES_IN_FLIGHT_MAX),
+            short: Budget::new(SHORT_BYTES_IN_FLIGHT_MAX),
+            background: Budget::new(BACKGROUND_BYTES_IN_FLIGHT_MAX),
+            stragglers: Budget::new(STRAGGLER_BYTES_MAX),
+            full: Cell::new(None),
+        }))
+    }
+
+    /// Saves 1 to [`SEGMENT_BYTES_MAX`] bytes as a segment that `shard` may point to. It waits out faults
+    /// for as long as they last. If it is dropped midway, it leaves only garbage, which the cleaner clears.
+    ///
+    /// [`Class::Background`] is for the cleaner, and may use the disks' reserve.
+    pub async fn save(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
+        assert!((1..=SEGMENT_BYTES_MAX).contains(&data.len()), "a segment of {} bytes", data.len());
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let began = host.now();
+        let (purpose, line) = match class {
+            Class::Background => (Purpose::Upkeep, &self.0.background),
+            _ if data.len() < SHORT_BYTES => (Purpose::User, &self.0.short),
+            _ => (Purpose::User, &self.0.long),
+        };
+        let _turn = line.take(data.len()).await;
+        let mut failures = 0;
+        loop {
+            let lease = view.lease_changed().wait_for(|| view.lease()).await.id;
+            let placement = place::choose(view, &mut self.0.peers.borrow_mut(), data.len(), purpose);
+            match placement {
+                Ok(placement) => {
+                    let saved = self.0.ids.issue(lease, shard, &placement, data.len());
+                    if self.spread(saved.segment(), placement, &data, class, failures).await {
+                        self.note_saved(purpose, data.len(), host.now() - began);
+                        return Ok(saved);
+                    }
+                    host.meters().add("log_abandoned_stripes", 1);
+                }
+                Err(Unplaced::NoGroups) if view.map().members.len() < 3 => {
+                    return Err(SaveError::TooFewNodes);
+                }
+                Err(Unplaced::NoGroups | Unplaced::TooManyDown) => view.map_wanted().notify(),
+                Err(Unplaced::Full) => self.note_full(purpose)?,
+            }
+            if failures > 0 {
+                host.sleep(host.jitter((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX))).await;
+            }
+            failures += 1;
+        }
+    }
+
+    fn note_saved(&self, purpose: Purpose, bytes: usize, took: Duration) {
+        let meters = self.0.view.host().meters();
+        match purpose {
+            Purpose::User => {
+                self.0.full.set(None);
+                meters.add("log_saved_bytes", bytes as u64);
+                meters.observe("log_save_time", took);
+            }
+            Purpose::Upkeep => meters.add("log_copied_bytes", bytes as u64),
+        }
+    }
+}

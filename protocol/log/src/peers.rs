@@ -1,0 +1,95 @@
+//! What this writer has lately learned of the stores, from the replies to its own puts.
+//!
+//! All of it fades, so that a node that was slow or full is tried again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_base::{Instant, NodeId};
+use larkfs_map::Space;
+use larkfs_store::Purpose;
+
+const FILL_MEMORY: Duration = Duration::from_secs(20);
+const FULL_MEMORY: Duration = Duration::from_millis(400);
+const LATENESS_MEMORY: Duration = Duration::from_secs(20);
+/// How long a node whose put failed is passed over.
+const SHUN_TIME: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Peers(BTreeMap<NodeId, Peer>);
+
+#[derive(Default, Clone, Copy)]
+pub struct Peer {
+    space: Option<(Instant, Space)>,
+    full_for_users_until: Instant,
+    full_until: Instant,
+    shunned_until: Instant,
+    /// Smoothed: how many doublings its puts take longer than the others of their stripes.
+    lateness: f64,
+    timed_at: Instant,
+    /// Puts that it has yet to answer, of segments that were saved without it.
+    pub stragglers: u32,
+}
+
+impl Peers {
+    pub fn get(&self, node: NodeId) -> Peer {
+        self.0.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn of(&mut self, node: NodeId) -> &mut Peer {
+        self.0.entry(node).or_default()
+    }
+}
+
+impl Peer {
+    /// The share of its capacity that is in use, if known.
+    pub fn fill(&self, now: Instant) -> Option<f64> {
+        self.space.filter(|&(heard, _)| now - heard < FILL_MEMORY).map(|(_, space)| fill(space))
+    }
+
+    pub fn is_full(&self, now: Instant, purpose: Purpose) -> bool {
+        now < self.full_until || purpose == Purpose::User && now < self.full_for_users_until
+    }
+
+    pub fn is_shunned(&self, now: Instant) -> bool {
+        now < self.shunned_until
+    }
+
+    pub fn lateness(&self, now: Instant) -> f64 {
+        self.lateness * (1.0 - (now - self.timed_at).div_duration_f64(LATENESS_MEMORY)).max(0.0)
+    }
+
+    pub fn note_space(&mut self, now: Instant, space: Space) {
+        self.space = Some((now, space));
+    }
+
+    /// Counts a put at once, so that stripes placed before its reply do not all pick the same nodes.
+    pub fn note_sent(&mut self, bytes: usize) {
+        if let Some((_, space)) = &mut self.space {
+            space.used_bytes = space.used_bytes.saturating_add(bytes as u64);
+        }
+    }
+
+    pub fn note_full(&mut self, now: Instant, purpose: Purpose) {
+        match purpose {
+            Purpose::User => self.full_for_users_until = now + FULL_MEMORY,
+            Purpose::Upkeep => self.full_until = now + FULL_MEMORY,
+        }
+    }
+
+    pub fn shun(&mut self, now: Instant) {
+        self.shunned_until = now + SHUN_TIME;
+    }
+
+    pub fn note_time(&mut self, now: Instant, took: Duration, typical: Duration) {
+        // Differences of a few milliseconds are scheduling noise.
+        const NOISE: Duration = Duration::from_millis(10);
+        let doublings = (took + NOISE).div_duration_f64(typical + NOISE).log2().max(0.0);
+        self.lateness = (self.lateness(now) + doublings) / 2.0;
+        self.timed_at = now;
+    }
+}
+
+pub fn fill(space: Space) -> f64 {
+    space.used_bytes as f64 / space.capacity_bytes.max(1) as f64
+}

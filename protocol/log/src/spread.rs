@@ -1,0 +1,144 @@
+//! One attempt at a stripe: sending its fragments, and waiting for all but one.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::LocalBoxFuture;
+use futures::stream::FuturesUnordered;
+use larkfs_base::{Instant, KIB, NodeId, Rope, Segment};
+use larkfs_host::{Class, Lane};
+use larkfs_store::{Put, PutError, Suspect};
+use larkfs_stripe::{Blocks, Fragment};
+
+use crate::Log;
+use crate::place::Placement;
+
+/// Shorter segments are encoded in less time than it takes to wake another thread.
+const ENCODE_IN_PLACE_BYTES_MAX: usize = 128 * KIB;
+const PUT_TIME_MAX: Duration = Duration::from_secs(120);
+/// Once half of a stripe is stored, the rest is given this long, and several times what that half took.
+const PATIENCE_MIN: Duration = Duration::from_secs(1);
+const PATIENCE_FACTOR: u32 = 4;
+const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// Each gives its fragment's index, and whether it was stored.
+type Puts = FuturesUnordered<LocalBoxFuture<'static, (usize, bool)>>;
+
+impl Log {
+    /// Returns whether the segment is saved. `failures` counts earlier attempts, and adds patience.
+    pub(crate) async fn spread(
+        &self,
+        segment: Segment,
+        placement: Placement,
+        data: &Rope,
+        class: Class,
+        failures: u32,
+    ) -> bool {
+        let host = self.0.view.host();
+        for &node in &placement.nodes {
+            self.0.peers.borrow_mut().of(node).note_sent(Fragment { segment, index: 0 }.bytes());
+        }
+        let fragments = self.encode(segment, data.clone()).await;
+        let began = host.now();
+        let mut puts: Puts =
+            fragments.into_iter().map(|blocks| self.put(&placement, blocks, class)).collect();
+
+        let mut unstored: Vec<usize> = (0..placement.nodes.len()).collect();
+        let (mut failed, mut typical, mut deadline) = (0, None, began + PUT_TIME_MAX);
+        while unstored.len() > 1 && failed < 2 {
+            match host.until(deadline, puts.next()).await {
+                Ok(Some((index, true))) => {
+                    unstored.retain(|&other| other != index);
+                    let took = host.now() - began;
+                    if typical.is_none() && unstored.len() <= placement.nodes.len().div_ceil(2) {
+                        // Our own disk's answer says nothing of how long the wire takes.
+                        let is_own = placement.nodes[index] == self.0.view.me() && unstored.len() > 1;
+                        let patience = (PATIENCE_MIN + took * PATIENCE_FACTOR) * (1 << failures.min(6));
+                        (typical, deadline) =
+                            if is_own { (None, deadline) } else { (Some(took), host.now() + patience) };
+                    }
+                    self.note_time(placement.nodes[index], began, typical.unwrap_or(took));
+                }
+                Ok(Some((_, false))) => failed += 1,
+                Ok(None) | Err(_) => {
+                    let mut peers = self.0.peers.borrow_mut();
+                    unstored.iter().for_each(|&index| peers.of(placement.nodes[index]).shun(host.now()));
+                    return false;
+                }
+            }
+        }
+        let &[last] = unstored.as_slice() else { return false };
+        let fragment = Fragment { segment, index: last as u8 };
+        host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, began, typical));
+        true
+    }
+
+    async fn encode(&self, segment: Segment, data: Rope) -> Vec<Blocks> {
+        if data.len() <= ENCODE_IN_PLACE_BYTES_MAX {
+            return larkfs_stripe::encode(segment, &data);
+        }
+        self.0.view.host().blocking(Lane::Compute, move || larkfs_stripe::encode(segment, &data)).await
+    }
+
+    fn put(
+        &self,
+        placement: &Placement,
+        blocks: Blocks,
+        class: Class,
+    ) -> LocalBoxFuture<'static, (usize, bool)> {
+        let Placement { group_version, purpose, .. } = *placement;
+        let put = Put { fragment: blocks.fragment(), group_version, purpose };
+        let index = usize::from(put.fragment.index);
+        let (log, node) = (self.clone(), placement.nodes[index]);
+        Box::pin(async move {
+            let view = &log.0.view;
+            let reply = view.rpc().call_with_body(node, class, &put, blocks.into_body(), PUT_TIME_MAX).await;
+            let (now, mut peers) = (view.host().now(), log.0.peers.borrow_mut());
+            let peer = peers.of(node);
+            let Ok((reply, _)) = reply else {
+                peer.shun(now);
+                return (index, false);
+            };
+            peer.note_space(now, reply.space);
+            match reply.outcome {
+                Ok(()) => {}
+                Err(PutError::Stale(_)) => view.map_wanted().notify(),
+                Err(PutError::Full) => peer.note_full(now, purpose),
+                Err(PutError::Disk | PutError::Invalid) => peer.shun(now),
+            }
+            (index, reply.outcome.is_ok())
+        })
+    }
+
+    /// Sees the last fragment home, within bounds. Failing that, its node is told to rebuild it.
+    async fn follow_up(
+        self,
+        fragment: Fragment,
+        node: NodeId,
+        mut put: Puts,
+        began: Instant,
+        typical: Option<Duration>,
+    ) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let typical = typical.unwrap_or(host.now() - began);
+        if let Some(_room) = self.0.stragglers.try_take(fragment.bytes()) {
+            self.0.peers.borrow_mut().of(node).stragglers += 1;
+            let outcome = host.timeout(STRAGGLER_TIME_MAX, put.next()).await;
+            self.0.peers.borrow_mut().of(node).stragglers -= 1;
+            match outcome {
+                Ok(Some((_, true))) => return self.note_time(node, began, typical),
+                Ok(_) => {}
+                Err(_) => self.note_time(node, began, typical),
+            }
+        }
+        host.meters().add("log_fragments_left_to_repair", 1);
+        if view.is_responsive(node) {
+            view.rpc().cast(node, &Suspect(fragment));
+        }
+    }
+
+    fn note_time(&self, node: NodeId, began: Instant, typical: Duration) {
+        let now = self.0.view.host().now();
+        self.0.peers.borrow_mut().of(node).note_time(now, now - began, typical);
+    }
+}

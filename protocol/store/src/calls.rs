@@ -1,0 +1,105 @@
+//! What other nodes may ask of a store. All calls are safe to repeat.
+
+use std::ops::Range;
+
+use larkfs_base::{GroupId, SegmentId};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_map::Space;
+use larkfs_stripe::Fragment;
+use serde::{Deserialize, Serialize};
+
+pub const LIST_PAGE_FRAGMENTS: usize = 2048;
+
+/// Stores a fragment durably. The body is all of its [`Blocks`](larkfs_stripe::Blocks).
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Put {
+    pub fragment: Fragment,
+    pub group_version: u64,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    User,
+    /// Cleaning and repair, which alone may use the reserve.
+    Upkeep,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct PutReply {
+    pub outcome: Result<(), PutError>,
+    pub space: Space,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PutError {
+    #[error(transparent)]
+    Stale(#[from] StaleGroup),
+    #[error("the store is full")]
+    Full,
+    #[error("the disk has failed, or is far behind")]
+    Disk,
+    #[error("the fragment is malformed, or belongs to another node")]
+    Invalid,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the caller and the store know different versions of the group")]
+pub struct StaleGroup;
+
+impl Request for Put {
+    const METHOD: Method = Method(Service::Store, 0);
+    type Reply = PutReply;
+}
+
+/// Reads from disk, past any cache. The reply's body is for [`Blocks::from_body`](larkfs_stripe::Blocks::from_body).
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    pub fragment: Fragment,
+    pub blocks: Range<u32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ReadError {
+    #[error("the fragment is not on this node")]
+    Absent,
+    #[error("the fragment is unreadable or fails its checksums")]
+    Damaged,
+}
+
+impl Request for Read {
+    const METHOD: Method = Method(Service::Store, 1);
+    type Reply = Result<(), ReadError>;
+}
+
+/// Gives a page as [`Store::list`](crate::Store::list) does. The store will accept no put under a version
+/// older than `group_version`, and the listing has all that it did accept.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct List {
+    pub group: GroupId,
+    pub group_version: u64,
+    pub after: Option<SegmentId>,
+}
+
+impl Request for List {
+    const METHOD: Method = Method(Service::Store, 2);
+    type Reply = Result<Vec<Fragment>, StaleGroup>;
+}
+
+/// Sent only on a manager's committed word that nothing points to these segments, or ever will.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Delete(pub Vec<Fragment>);
+
+impl Request for Delete {
+    const METHOD: Method = Method(Service::Store, 3);
+    type Reply = ();
+}
+
+/// A hint to a slot's owner that this fragment is damaged or missing there, and should be mended.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Suspect(pub Fragment);
+
+impl Request for Suspect {
+    const METHOD: Method = Method(Service::Store, 4);
+    type Reply = ();
+}

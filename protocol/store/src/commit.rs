@@ -1,0 +1,180 @@
+//! Group commit: all the changes that are waiting go to disk together, under one sync.
+//!
+//! A fragment enters the index, and its put is answered, only after that sync. A cell or range is used
+//! again only after the cell is durably empty. If anything in a batch fails, all of it has failed, and what
+//! it wrote is erased by the next.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use larkfs_base::{MIB, Rope};
+use larkfs_host::disk::File;
+use larkfs_host::{Lane, Signal};
+use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
+
+use crate::format::{self, EMPTY_CELL, Entry};
+use crate::index::Claim;
+use crate::{Purpose, PutError, Store};
+
+/// Bounds the wait of a small put behind large ones, and what a restart has to check.
+const BATCH_BYTES_MAX: u64 = 8 * MIB as u64;
+/// A disk that is this far behind refuses puts, and writers go elsewhere.
+const QUEUE_BYTES_MAX: u64 = 256 * MIB as u64;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub enum Change {
+    Put(Fragment, Rope),
+    /// With no fragments, it just waits for the changes before it.
+    Delete(Vec<Fragment>),
+}
+
+type Answer = oneshot::Sender<Result<(), PutError>>;
+
+#[derive(Default)]
+pub struct Queue {
+    waiting: RefCell<VecDeque<(Change, Answer)>>,
+    /// The footprint of the puts that wait.
+    bytes: Cell<u64>,
+    grew: Signal,
+}
+
+/// What a batch does to the file, in this order.
+struct Writes {
+    batch: u64,
+    punches: Vec<Range<u64>>,
+    erasures: Vec<Claim>,
+    puts: Vec<(Fragment, Claim, Rope)>,
+}
+
+impl Writes {
+    fn perform(&self, file: &dyn File) -> io::Result<()> {
+        for range in &self.punches {
+            let _only_costs_space = file.punch_hole(range.start, range.end - range.start);
+        }
+        if self.erasures.is_empty() && self.puts.is_empty() {
+            return Ok(());
+        }
+        for claim in &self.erasures {
+            file.write_at(format::cell_offset(claim.place.cell), &[&EMPTY_CELL])?;
+        }
+        for (fragment, Claim { place, bytes }, body) in &self.puts {
+            // Whole pages, so that the kernel need not first read what was there.
+            let padding = &[0; BLOCK_BYTES][..*bytes as usize - body.len()];
+            let pieces: Vec<&[u8]> = body.pieces().iter().map(|piece| &piece[..]).chain([padding]).collect();
+            file.write_at(place.offset, &pieces)?;
+            let entry = Entry { fragment: *fragment, offset: place.offset, batch: self.batch };
+            file.write_at(format::cell_offset(place.cell), &[&format::encode_cell(&entry)])?;
+        }
+        file.sync()
+    }
+}
+
+impl Store {
+    /// The put takes its place in the queue at the first poll.
+    pub(crate) async fn put(&self, fragment: Fragment, body: Rope, purpose: Purpose) -> Result<(), PutError> {
+        if !fragment.is_valid() || body.len() != Blocks::body_bytes(fragment.blocks() as usize) {
+            return Err(PutError::Invalid);
+        }
+        let queued = self.0.queue.bytes.get() + format::footprint(fragment);
+        if self.0.index.borrow().used_bytes() + queued > self.0.room.limit_bytes(purpose) {
+            return Err(PutError::Full);
+        }
+        if queued > QUEUE_BYTES_MAX {
+            return Err(PutError::Disk);
+        }
+        self.0.queue.bytes.set(queued);
+        self.submit(Change::Put(fragment, body)).await
+    }
+
+    pub(crate) async fn submit(&self, change: Change) -> Result<(), PutError> {
+        let (answer, answered) = oneshot::channel();
+        self.0.queue.waiting.borrow_mut().push_back((change, answer));
+        self.0.queue.grew.notify();
+        answered.await.unwrap_or(Err(PutError::Disk))
+    }
+
+    pub(crate) async fn commit_for_ever(self, mut batch: u64) {
+        let (host, queue) = (self.0.view.host(), &self.0.queue);
+        let mut erasures = Vec::new();
+        let mut is_failing = false;
+        loop {
+            let has_work =
+                || !queue.waiting.borrow().is_empty() || !erasures.is_empty() || self.is_too_warm();
+            queue.grew.wait_until(has_work).await;
+            let (writes, answers) = self.plan(batch, std::mem::take(&mut erasures));
+            let (file, disk) = (self.0.file.clone(), host.machine().disk());
+            let perform = move || (writes.perform(&*file), disk.space(), writes);
+            let (outcome, disk_space, writes) = host.blocking(Lane::FragmentWrite, perform).await;
+
+            erasures = self.settle(writes, outcome.is_ok());
+            if let Ok(disk_space) = disk_space {
+                self.0.room.note_disk(disk_space, &self.0.index.borrow());
+            }
+            self.report_space();
+            let verdict = outcome.as_ref().copied().map_err(|error| match error.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => PutError::Full,
+                _ => PutError::Disk,
+            });
+            for answer in answers {
+                let _nobody_waits = answer.send(verdict);
+            }
+            match outcome {
+                Ok(()) => batch = batch.saturating_add(1),
+                Err(error) => {
+                    if !is_failing {
+                        tracing::warn!(%error, "the disk cannot store fragments; writers will use other nodes");
+                    }
+                    host.meters().add("store_failed_batches", 1);
+                    host.sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+            is_failing = verdict.is_err();
+        }
+    }
+
+    fn is_too_warm(&self) -> bool {
+        let index = self.0.index.borrow();
+        index.warm_bytes() > self.0.room.warm_limit_bytes(&index)
+    }
+
+    fn plan(&self, batch: u64, mut erasures: Vec<Claim>) -> (Writes, Vec<Answer>) {
+        let (queue, mut index) = (&self.0.queue, self.0.index.borrow_mut());
+        let (mut puts, mut answers, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+        while batch_bytes < BATCH_BYTES_MAX
+            && let Some((change, answer)) = queue.waiting.borrow_mut().pop_front()
+        {
+            answers.push(answer);
+            match change {
+                Change::Put(fragment, body) => {
+                    let claim = index.claim(format::footprint(fragment));
+                    batch_bytes += claim.bytes;
+                    puts.push((fragment, claim, body));
+                }
+                Change::Delete(fragments) => {
+                    erasures.extend(fragments.iter().filter_map(|&it| index.remove(it)))
+                }
+            }
+        }
+        queue.bytes.update(|bytes| bytes - batch_bytes);
+        let keep_bytes = self.0.room.warm_limit_bytes(&index);
+        (Writes { batch, punches: index.cool(keep_bytes), erasures, puts }, answers)
+    }
+
+    /// Returns what the next batch must erase.
+    fn settle(&self, writes: Writes, is_durable: bool) -> Vec<Claim> {
+        let Writes { mut erasures, puts, .. } = writes;
+        if !is_durable {
+            erasures.extend(puts.iter().map(|(_, claim, _)| claim));
+            return erasures;
+        }
+        let (meters, mut index) = (self.0.view.host().meters(), self.0.index.borrow_mut());
+        erasures.into_iter().for_each(|claim| index.release(claim));
+        meters.add("store_batches", 1);
+        meters.add("store_written_bytes", puts.iter().map(|(_, claim, _)| claim.bytes).sum());
+        puts.iter().filter_map(|&(fragment, claim, _)| index.insert(fragment, claim.place)).collect()
+    }
+}

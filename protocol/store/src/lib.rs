@@ -1,0 +1,141 @@
+//! Fragments on one node's disk.
+//!
+//! A store decides nothing. It keeps what it is sent, says so only once that is durable, and deletes what
+//! it is told to. That it lacks a fragment says nothing about whether the segment exists.
+
+mod calls;
+mod commit;
+mod format;
+mod free;
+mod index;
+mod recover;
+mod room;
+mod serve;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use larkfs_base::{GroupId, SegmentId};
+use larkfs_host::disk::File;
+use larkfs_host::{Lane, Signal};
+use larkfs_map::{Space, View};
+use larkfs_stripe::{Blocks, Fragment};
+
+pub use crate::calls::{
+    Delete, LIST_PAGE_FRAGMENTS, List, Purpose, Put, PutError, PutReply, Read, ReadError, StaleGroup, Suspect,
+};
+use crate::commit::{Change, Queue};
+use crate::index::Index;
+pub use crate::recover::OpenError;
+pub use crate::room::user_limit_bytes;
+
+/// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.
+const SUSPECTS_MAX: usize = 4096;
+
+#[derive(Clone)]
+pub struct Store(Rc<Shared>);
+
+struct Shared {
+    view: View,
+    file: Arc<dyn File>,
+    /// Only what is durable.
+    index: RefCell<Index>,
+    queue: Queue,
+    room: room::Room,
+    suspects: RefCell<BTreeSet<Fragment>>,
+    suspected: Signal,
+}
+
+impl Store {
+    /// Reads the index and starts serving. Its file never takes more of the disk than `capacity_bytes`.
+    pub async fn open(view: &View, capacity_bytes: u64) -> Result<Store, OpenError> {
+        let disk = view.host().machine().disk();
+        let recovered = view.host().blocking(Lane::Upkeep, move || recover::recover(&*disk)).await?;
+        let store = Store(Rc::new(Shared {
+            view: view.clone(),
+            file: recovered.file,
+            index: RefCell::new(recovered.index),
+            queue: Queue::default(),
+            room: room::Room::new(capacity_bytes),
+            suspects: RefCell::default(),
+            suspected: Signal::default(),
+        }));
+        store.measure_disk().await;
+        store.serve();
+        view.host().spawn(store.clone().commit_for_ever(recovered.next_batch));
+        view.host().spawn(store.clone().watch_disk());
+        Ok(store)
+    }
+
+    /// Reads and checks blocks of a fragment. Damage is noted for mending.
+    pub async fn read(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
+        loop {
+            let place = self.0.index.borrow().place(fragment).ok_or(ReadError::Absent)?;
+            if blocks.is_empty() || blocks.end > fragment.blocks() {
+                return Err(ReadError::Absent);
+            }
+            let (host, file, range) = (self.0.view.host(), self.0.file.clone(), blocks.clone());
+            let read = move || format::read_blocks(&*file, place.offset, fragment, range);
+            match host.blocking(Lane::FragmentRead, read).await {
+                Some(blocks) => {
+                    host.meters().add("store_read_bytes", blocks.data().len() as u64);
+                    return Ok(blocks);
+                }
+                // It was deleted or mended meanwhile, and its space may have been used again.
+                None if self.0.index.borrow().place(fragment) != Some(place) => {}
+                None => {
+                    host.meters().add("store_damaged_reads", 1);
+                    self.suspect(fragment);
+                    return Err(ReadError::Damaged);
+                }
+            }
+        }
+    }
+
+    /// Stores a whole fragment durably, in place of any copy that it has. It may use the reserve.
+    pub async fn restore(&self, blocks: Blocks) -> Result<(), PutError> {
+        self.put(blocks.fragment(), blocks.into_body(), Purpose::Upkeep).await
+    }
+
+    /// Returns once the fragments are durably gone, or the disk has failed to say so.
+    pub async fn delete(&self, fragments: Vec<Fragment>) {
+        let _retried_by_the_next_batch = self.submit(Change::Delete(fragments)).await;
+    }
+
+    pub fn has(&self, fragment: Fragment) -> bool {
+        self.0.index.borrow().place(fragment).is_some()
+    }
+
+    /// Fragments of a group in the order of their segments' ids. A page holds the fragments of at most
+    /// `limit` segments, and only an empty page is the last.
+    pub fn list(&self, group: GroupId, after: Option<SegmentId>, limit: usize) -> Vec<Fragment> {
+        self.0.index.borrow().list(group, after, limit)
+    }
+
+    /// The groups of which it has any fragment.
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.0.index.borrow().groups()
+    }
+
+    /// The capacity is less than was configured if others have filled the disk.
+    pub fn space(&self) -> Space {
+        self.0.room.space(&self.0.index.borrow())
+    }
+
+    /// Notes that a fragment may be damaged or missing here.
+    pub fn suspect(&self, fragment: Fragment) {
+        let mut suspects = self.0.suspects.borrow_mut();
+        if suspects.len() < SUSPECTS_MAX && fragment.is_valid() {
+            suspects.insert(fragment);
+            self.0.suspected.notify();
+        }
+    }
+
+    /// Waits for a fragment that was reported, and takes it off the list.
+    pub async fn next_suspect(&self) -> Fragment {
+        self.0.suspected.wait_for(|| self.0.suspects.borrow_mut().pop_first()).await
+    }
+}

@@ -1,0 +1,100 @@
+//! Rebuilding the index at a start, from the tables alone.
+//!
+//! An entry can reach the disk before its fragment does, but only in the last batch, so only that batch's
+//! fragments are read. Whatever is dropped here is merely missing, and audits will restore it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use larkfs_host::disk::{Disk, File};
+use larkfs_stripe::BLOCK_BYTES;
+
+use crate::format::{self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, TABLE_BYTES, ZONE_BYTES};
+use crate::index::{Index, Place};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(
+        "the fragment store has format {0}, and this larkfs knows only up to {known}: run a newer larkfs",
+        known = format::VERSION
+    )]
+    NewerFormat(u32),
+    #[error("cannot open the fragment store: {0}")]
+    Io(#[from] io::Error),
+}
+
+pub struct Recovered {
+    pub file: Arc<dyn File>,
+    pub index: Index,
+    pub next_batch: u64,
+}
+
+pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
+    let file = disk.open(format::FILE_NAME)?;
+    let size = file.size()?;
+    check_label(&*file, size)?;
+    let zones = size.div_ceil(ZONE_BYTES).max(1) as u32;
+    let mut entries = Vec::new();
+    for zone in 0..zones {
+        read_table(&*file, size, zone, &mut entries)?;
+    }
+
+    // Newest first: where two entries disagree, the older one's erasure was lost.
+    entries.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.batch));
+    let last_batch = entries.first().map_or(0, |(_, entry)| entry.batch);
+    let (mut kept, mut seen, mut taken) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+    for (cell, Entry { fragment, offset, batch }) in entries {
+        let end = offset.saturating_add(format::footprint(fragment));
+        let space = format::zone_space((offset / ZONE_BYTES).min(u64::from(zones) - 1) as u32);
+        let is_sound = fragment.is_valid()
+            && (space.start <= offset && end <= space.end && offset.is_multiple_of(BLOCK_BYTES as u64))
+            && taken.range(..end).next_back().is_none_or(|(_, &taken_end)| taken_end <= offset)
+            && (batch < last_batch
+                || format::read_blocks(&*file, offset, fragment, 0..fragment.blocks()).is_some())
+            && seen.insert((fragment.segment.id, fragment.index));
+        if is_sound {
+            taken.insert(offset, end);
+            kept.push((fragment, Place { cell, offset }));
+        } else {
+            file.write_at(format::cell_offset(cell), &[&EMPTY_CELL])?;
+        }
+    }
+    // A process that was killed may have left writes that only the kernel has.
+    file.sync()?;
+    disk.sync_names()?;
+
+    let (index, gaps) = Index::new(zones, kept);
+    for gap in gaps.into_iter().filter(|gap| gap.start < size) {
+        let _only_costs_space = file.punch_hole(gap.start, gap.end.min(size) - gap.start);
+    }
+    Ok(Recovered { file, index, next_batch: last_batch.saturating_add(1) })
+}
+
+/// A missing or damaged label is written anew: every entry and block vouches for itself.
+fn check_label(file: &dyn File, size: u64) -> Result<(), OpenError> {
+    let mut cell = EMPTY_CELL;
+    if size >= CELL_BYTES as u64 {
+        file.read_at(0, &mut cell)?;
+    }
+    match format::decode_cell(&cell) {
+        Some(Label { magic: format::MAGIC, version: format::VERSION }) => Ok(()),
+        Some(Label { magic: format::MAGIC, version }) => Err(OpenError::NewerFormat(version)),
+        _ => {
+            let label = Label { magic: format::MAGIC, version: format::VERSION };
+            Ok(file.write_at(0, &[&format::encode_cell(&label)])?)
+        }
+    }
+}
+
+fn read_table(file: &dyn File, size: u64, zone: u32, entries: &mut Vec<(u32, Entry)>) -> io::Result<()> {
+    let first_cell = zone * CELLS_PER_ZONE;
+    let start = format::cell_offset(first_cell);
+    let mut table = vec![0; (size - start).min(TABLE_BYTES as u64) as usize];
+    if !table.is_empty() {
+        file.read_at(start, &mut table)?;
+    }
+    let cells = (first_cell..).zip(table.chunks_exact(CELL_BYTES)).filter(|&(cell, _)| cell != 0);
+    entries.extend(cells.filter_map(|(cell, bytes)| Some((cell, format::decode_cell(bytes)?))));
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! How much may be stored, and by whom.
+//!
+//! The capacity is what was configured, or less if others have filled the disk. Users may fill most of
+//! it. The rest is a reserve for cleaning and repair, and a little is left over for metadata.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use larkfs_base::MIB;
+use larkfs_host::Lane;
+use larkfs_host::disk::DiskSpace;
+use larkfs_map::Space;
+
+use crate::index::Index;
+use crate::{Purpose, Store};
+
+const USER_PERMILLE: u64 = 960;
+const UPKEEP_PERMILLE: u64 = 990;
+/// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
+const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;
+const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
+const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How much of `capacity_bytes` users' writes may fill, parity included.
+pub fn user_limit_bytes(capacity_bytes: u64) -> u64 {
+    capacity_bytes / 1000 * USER_PERMILLE
+}
+
+pub struct Room {
+    configured_bytes: u64,
+    /// What the file could grow to when the disk was last looked at.
+    disk_allows_bytes: Cell<u64>,
+}
+
+impl Room {
+    pub fn new(configured_bytes: u64) -> Room {
+        Room { configured_bytes, disk_allows_bytes: Cell::new(u64::MAX) }
+    }
+
+    pub fn space(&self, index: &Index) -> Space {
+        Space {
+            capacity_bytes: self.capacity_bytes().max(index.used_bytes()),
+            used_bytes: index.used_bytes(),
+        }
+    }
+
+    pub fn limit_bytes(&self, purpose: Purpose) -> u64 {
+        match purpose {
+            Purpose::User => user_limit_bytes(self.capacity_bytes()),
+            Purpose::Upkeep => self.capacity_bytes() / 1000 * UPKEEP_PERMILLE,
+        }
+    }
+
+    /// Freed space beyond this goes back to the workstation.
+    pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
+        let unused = self.limit_bytes(Purpose::Upkeep).saturating_sub(index.used_bytes());
+        unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
+    }
+
+    pub fn note_disk(&self, disk: DiskSpace, index: &Index) {
+        let ours = index.used_bytes() + index.warm_bytes();
+        let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
+        self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.configured_bytes.min(self.disk_allows_bytes.get())
+    }
+}
+
+impl Store {
+    pub(crate) async fn watch_disk(self) {
+        let host = self.0.view.host();
+        loop {
+            host.sleep(host.jitter(DISK_WATCH_INTERVAL)).await;
+            self.measure_disk().await;
+        }
+    }
+
+    pub(crate) async fn measure_disk(&self) {
+        let host = self.0.view.host();
+        let disk = host.machine().disk();
+        if let Ok(space) = host.blocking(Lane::FragmentRead, move || disk.space()).await {
+            self.0.room.note_disk(space, &self.0.index.borrow());
+        }
+        self.report_space();
+    }
+
+    pub(crate) fn report_space(&self) {
+        let (space, meters) = (self.space(), self.0.view.host().meters());
+        self.0.view.update_report(|report| report.space = space);
+        meters.set("store_capacity_bytes", space.capacity_bytes);
+        meters.set("store_used_bytes", space.used_bytes);
+        meters.set("store_fragments", self.0.index.borrow().fragment_count() as u64);
+    }
+}
