@@ -1,0 +1,79 @@
+//! Joins a node to its mount. The client needs a [`Kernel`] when it starts, and the mount needs the
+//! client, so the bridge is made first and each end is attached later.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use larkfs_base::Ino;
+use larkfs_client::{Client, Forgetting, Kernel, Name};
+use larkfs_host::Host;
+use larkfs_map::View;
+use larkfs_runtime::Baton;
+
+use crate::calls::Server;
+use crate::wire::Device;
+
+#[derive(Clone)]
+pub struct Bridge(Rc<Ends>);
+
+struct Ends {
+    host: Host,
+    node: OnceCell<(Client, View)>,
+    server: OnceCell<Rc<Server>>,
+}
+
+impl Bridge {
+    pub fn new(host: &Host) -> Bridge {
+        Bridge(Rc::new(Ends { host: host.clone(), node: OnceCell::new(), server: OnceCell::new() }))
+    }
+
+    pub fn kernel(&self) -> Rc<dyn Kernel> {
+        self.0.clone()
+    }
+
+    /// Must be called before mounting.
+    pub fn attach(&self, client: &Client, view: &View) {
+        self.0.node.get_or_init(|| (client.clone(), view.clone()));
+    }
+
+    pub(crate) fn serve(&self, device: Arc<Device>, features: u64, baton: Baton<()>) -> Rc<Server> {
+        let (client, view) = self.0.node.get().expect("a client is attached before mounting");
+        let server = || Server::new(&self.0.host, client, view, device, features, baton);
+        self.0.server.get_or_init(server).clone()
+    }
+}
+
+impl Ends {
+    /// With no mount, the kernel has nothing to forget.
+    fn if_mounted(&self, forget: impl AsyncFnOnce(&Server) + 'static) -> Forgetting {
+        let server = self.server.get().cloned();
+        async move {
+            if let Some(server) = server {
+                forget(&server).await;
+            }
+        }
+        .boxed_local()
+    }
+}
+
+impl Kernel for Ends {
+    fn forget_attrs(&self, ino: Ino) -> Forgetting {
+        self.if_mounted(async move |server| server.grants.forget_attrs(ino).await)
+    }
+
+    fn forget_names(&self, dir: Ino, name: Option<&Name>) -> Forgetting {
+        // Now, so that names granted under a later token are not caught up in it.
+        let any = self.server.get().is_some_and(|server| server.grants.revoke(dir, name.map(Name::as_bytes)));
+        self.if_mounted(async move |server| {
+            if any {
+                server.grants.forget_attrs(dir).await;
+            }
+        })
+    }
+
+    fn drop_pages(&self, ino: Ino) -> Forgetting {
+        self.if_mounted(async move |server| server.pages.drop_all(ino).await)
+    }
+}

@@ -1,0 +1,170 @@
+//! Each request becomes a task that calls the client. Its reply is written once the baton is let go.
+
+mod attrs;
+mod files;
+mod listing;
+mod locks;
+mod names;
+mod privileges;
+mod records;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::future::{self, Either};
+use larkfs_base::{Ino, NodeId};
+use larkfs_client::Client;
+use larkfs_host::Host;
+use larkfs_map::View;
+use larkfs_runtime::{Baton, defer};
+use rustix::io::Errno;
+
+use crate::errno::Result;
+use crate::grants::Grants;
+use crate::guard::Guard;
+use crate::pages::Pages;
+use crate::patience::Patience;
+use crate::wire::abi::{InterruptIn, ReadIn, feature, op};
+use crate::wire::{Device, Reply, Request, abi};
+
+pub(crate) struct Server {
+    pub grants: Grants,
+    pub pages: Pages,
+    host: Host,
+    me: NodeId,
+    client: Client,
+    device: Arc<Device>,
+    baton: Baton<()>,
+    /// The requests that could not be answered at once. The kernel allows one for each thread.
+    waiting: RefCell<BTreeMap<u64, Rc<Patience>>>,
+    /// The inodes that the kernel has been told are setuid or setgid programs.
+    privileged: RefCell<BTreeSet<Ino>>,
+}
+
+impl Server {
+    pub fn new(
+        host: &Host,
+        client: &Client,
+        view: &View,
+        device: Arc<Device>,
+        features: u64,
+        baton: Baton<()>,
+    ) -> Rc<Server> {
+        let guard = Rc::new(Guard::new(host, device.clone(), baton.clone()));
+        Rc::new(Server {
+            grants: Grants::new(
+                host,
+                device.clone(),
+                guard.clone(),
+                features & feature::HAS_EXPIRE_ONLY != 0,
+            ),
+            pages: Pages::new(host, view, guard),
+            host: host.clone(),
+            me: view.me(),
+            client: client.clone(),
+            device,
+            baton,
+            waiting: RefCell::default(),
+            privileged: RefCell::default(),
+        })
+    }
+
+    pub fn receive(self: &Rc<Self>, mut request: Request) {
+        self.grants.heard_from(request.header.pid);
+        let server = self.clone();
+        match request.header.opcode {
+            op::FORGET | op::BATCH_FORGET => {}
+            op::INTERRUPT => self.interrupt(request),
+            op::READ => match request.record::<ReadIn>() {
+                Ok(read) if read.read_flags & abi::READ_LOCKOWNER == 0 => {
+                    self.host.spawn(async move { server.fill_pages(&request, read).await })
+                }
+                read => self.host.spawn(async move {
+                    server.answer(request.header, async { server.read(read?).await }).await
+                }),
+            },
+            _ => self
+                .host
+                .spawn(async move { server.answer(request.header, Box::pin(server.call(request))).await }),
+        }
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply> {
+        match request.header.opcode {
+            op::LOOKUP => self.lookup(request).await,
+            op::MKNOD | op::MKDIR | op::SYMLINK => self.make(request).await,
+            op::CREATE => self.create(request).await,
+            op::LINK => self.link(request).await,
+            op::UNLINK | op::RMDIR => self.remove(request).await,
+            op::RENAME | op::RENAME2 => self.rename(request).await,
+            op::READLINK => Ok(Reply::data(self.client.readlink(request.ino()).await?.into())),
+
+            op::GETATTR => self.getattr(request).await,
+            op::SETATTR => self.setattr(request).await,
+            op::GETXATTR => self.getxattr(request).await,
+            op::LISTXATTR => self.listxattr(request).await,
+            op::SETXATTR => self.setxattr(request).await,
+            op::REMOVEXATTR => self.removexattr(request).await,
+            op::STATFS => Ok(self.statfs()),
+
+            op::OPEN => self.open(request).await,
+            op::WRITE => self.write(request).await,
+            op::COPY_FILE_RANGE => self.copy(request).await,
+            op::FALLOCATE => self.fallocate(request).await,
+            op::LSEEK => self.seek(request).await,
+            op::FSYNC => self.fsync(request).await,
+            op::FLUSH => self.flush(request).await,
+            op::RELEASE => self.release(request),
+            op::GETLK => self.test_lock(request).await,
+            op::SETLK | op::SETLKW => self.set_lock(request).await,
+
+            op::OPENDIR => self.opendir(request).await,
+            op::READDIR | op::READDIRPLUS => self.readdir(request).await,
+            op::RELEASEDIR => self.releasedir(request),
+            // A change to a directory is durable when it returns.
+            op::FSYNCDIR | op::DESTROY => Ok(Reply::default()),
+            op::IOCTL => Err(Errno::NOTTY.into()),
+            _ => Err(Errno::NOSYS.into()),
+        }
+    }
+
+    async fn answer(&self, header: abi::InHeader, call: impl Future<Output = Result<Reply>>) {
+        let mut call = pin!(call);
+        let (result, is_finished) = match futures::poll!(&mut call) {
+            std::task::Poll::Ready(result) => (result, true),
+            std::task::Poll::Pending => {
+                let patience = Rc::new(Patience::default());
+                self.waiting.borrow_mut().insert(header.unique, patience.clone());
+                let outcome =
+                    match future::select(&mut call, pin!(patience.run_out(&self.host, header))).await {
+                        Either::Left((result, _)) => (result, true),
+                        Either::Right(_) => (Err(Errno::INTR.into()), false),
+                    };
+                self.waiting.borrow_mut().remove(&header.unique);
+                outcome
+            }
+        };
+        self.reply(header.unique, result);
+        // What a killed process has written is still saved, and its locks are still released.
+        if !is_finished && header.opcode == op::FLUSH {
+            let _nobody_to_tell = call.await;
+        }
+    }
+
+    fn reply(&self, unique: u64, result: Result<Reply>) {
+        let device = self.device.clone();
+        defer(move || device.reply(unique, result.map_err(|failure| failure.0)));
+    }
+
+    fn interrupt(&self, mut request: Request) {
+        let Ok(InterruptIn { unique }) = request.record() else { return };
+        match self.waiting.borrow().get(&unique) {
+            Some(patience) => patience.interrupt(),
+            // Another thread may be bringing it. The kernel tells us again, if it is still unanswered.
+            None => self.reply(request.header.unique, Err(Errno::AGAIN.into())),
+        }
+    }
+}

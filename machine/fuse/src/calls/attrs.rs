@@ -1,0 +1,102 @@
+//! Requests about an inode's attributes, plain and extended, and about the whole file system.
+
+use larkfs_base::Timestamp;
+use larkfs_client::{Name, SetAttr, Stat, XattrMode};
+use rustix::io::Errno;
+
+use super::Server;
+use super::records::permissions_of;
+use crate::errno::Result;
+use crate::wire::abi::{self, SetattrIn, SetxattrIn, Size, StatfsOut, set};
+use crate::wire::{Reply, Request};
+
+const BLOCK_BYTES: u32 = 4096;
+
+impl Server {
+    pub(super) async fn getattr(&self, request: Request) -> Result<Reply> {
+        self.grants.pass_gate(request.ino()).await;
+        Ok(self.attr_reply(self.client.getattr(request.ino()).await?))
+    }
+
+    pub(super) async fn setattr(&self, mut request: Request) -> Result<Reply> {
+        let given: SetattrIn = request.record()?;
+        let has = |field| given.valid & field != 0;
+        // For "now", the kernel fills in its own clock.
+        let mut change = SetAttr {
+            mode: has(set::MODE).then(|| permissions_of(given.mode)),
+            uid: has(set::UID).then_some(given.uid),
+            gid: has(set::GID).then_some(given.gid),
+            size: has(set::SIZE).then_some(given.size),
+            atime: has(set::ATIME).then_some(Timestamp { seconds: given.atime, nanos: given.atimensec }),
+            mtime: has(set::MTIME).then_some(Timestamp { seconds: given.mtime, nanos: given.mtimensec }),
+        };
+        // The kernel sends an empty change for `chown(-1, -1)`, and before a write that drops privileges.
+        if change.mode.is_none() && (has(set::KILL_SUIDGID) || change == SetAttr::default()) {
+            change.mode = self.mode_without_privileges(request.ino()).await?;
+        }
+        let stat = self.client.setattr(request.ino(), change).await?;
+        Ok(self.attr_reply(Stat { keep_until: None, ..stat }))
+    }
+
+    pub(super) async fn getxattr(&self, mut request: Request) -> Result<Reply> {
+        let Size { size, .. } = request.record()?;
+        sized(&self.client.getxattr(request.ino(), &request.name()?).await?, size)
+    }
+
+    pub(super) async fn listxattr(&self, mut request: Request) -> Result<Reply> {
+        let Size { size, .. } = request.record()?;
+        let names = self.client.listxattr(request.ino()).await?;
+        let visible = names.iter().filter(|name| request.header.uid == 0 || !name.starts_with(b"trusted."));
+        sized(&visible.flat_map(|name| name.iter().copied().chain([0])).collect::<Vec<u8>>(), size)
+    }
+
+    pub(super) async fn setxattr(&self, mut request: Request) -> Result<Reply> {
+        let SetxattrIn { size, flags, setxattr_flags, .. } = request.record()?;
+        let (name, value) = (request.name()?, request.bytes(size as usize)?);
+        let mode = match flags as i32 {
+            0 => XattrMode::Either,
+            libc::XATTR_CREATE => XattrMode::Create,
+            libc::XATTR_REPLACE => XattrMode::Replace,
+            _ => Err(Errno::INVAL)?,
+        };
+        // The kernel checks who may write only in the namespaces that it knows.
+        let known = ["user.", "trusted.", "security.", "system.posix_acl_"];
+        if !known.iter().any(|namespace| name.starts_with(namespace.as_bytes())) {
+            return Err(Errno::OPNOTSUPP.into());
+        }
+        if setxattr_flags & abi::SETXATTR_ACL_KILL_SGID != 0 {
+            self.drop_setgid(request.ino()).await?;
+        }
+        self.client.setxattr(request.ino(), &name, &value, mode).await?;
+        Ok(Reply::default())
+    }
+
+    pub(super) async fn removexattr(&self, mut request: Request) -> Result<Reply> {
+        self.client.removexattr(request.ino(), &request.name()?).await?;
+        Ok(Reply::default())
+    }
+
+    /// There is no limit on inodes, which is reported as none in all.
+    pub(super) fn statfs(&self) -> Reply {
+        let usage = self.client.statfs();
+        let free = usage.free_bytes / u64::from(BLOCK_BYTES);
+        Reply::of(&StatfsOut {
+            blocks: usage.total_bytes / u64::from(BLOCK_BYTES),
+            bfree: free,
+            bavail: free,
+            bsize: BLOCK_BYTES,
+            frsize: BLOCK_BYTES,
+            namelen: Name::BYTES_MAX as u32,
+            ..StatfsOut::default()
+        })
+    }
+}
+
+/// A caller with no buffer is asking how large one must be.
+fn sized(value: &[u8], room: u32) -> Result<Reply> {
+    match room {
+        0 => Ok(Reply::of(&Size { size: value.len() as u32, padding: 0 })),
+        _ if value.len() <= room as usize => Ok(Reply::of(value)),
+        _ => Err(Errno::RANGE.into()),
+    }
+}

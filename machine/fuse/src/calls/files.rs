@@ -1,0 +1,138 @@
+//! Requests on open files.
+
+use futures::channel::oneshot;
+use larkfs_base::{Bytes, Ino};
+use larkfs_client::{Access, Allocate, Error, Handle, LockFamily, LockOwner, Place, Seek};
+use larkfs_host::Lane;
+use larkfs_runtime::defer;
+use rustix::io::Errno;
+
+use super::Server;
+use crate::errno::Result;
+use crate::wire::abi::{
+    self, CopyFileRangeIn, FallocateIn, FlushIn, HandleIn, LseekIn, LseekOut, OpenIn, OpenOut, ReadIn, Size,
+    WriteIn,
+};
+use crate::wire::{Reply, Request, WRITE_BYTES_MAX};
+
+/// `copy_file_range` may always copy less than it was asked to.
+const COPY_BYTES_MAX: usize = 8 * WRITE_BYTES_MAX;
+
+impl Server {
+    pub(super) async fn open(&self, mut request: Request) -> Result<Reply> {
+        let OpenIn { flags, open_flags } = request.record()?;
+        let access = match flags as i32 {
+            flags if flags & libc::O_TRUNC != 0 => Access::Truncate,
+            flags if flags & libc::O_ACCMODE == libc::O_RDONLY => Access::Read,
+            _ => Access::Write,
+        };
+        if open_flags & abi::OPEN_KILL_SUIDGID != 0 {
+            self.drop_privileges(request.ino()).await?;
+        }
+        let handle = self.client.open(request.ino(), access).await?;
+        Ok(Reply::of(&self.opened(request.ino(), handle)))
+    }
+
+    pub(super) fn opened(&self, ino: Ino, Handle(fh): Handle) -> OpenOut {
+        let keep = if self.pages.opened(ino) { abi::FOPEN_KEEP_CACHE } else { 0 };
+        OpenOut { fh, open_flags: abi::FOPEN_DIRECT_IO | keep, padding: 0 }
+    }
+
+    pub(super) async fn read(&self, read: ReadIn) -> Result<Reply> {
+        Ok(Reply::data(self.client.read(Handle(read.fh), read.offset, read.size as usize).await?))
+    }
+
+    /// A failed fill would crash the program that touched the page, so this waits out a lapse.
+    pub(super) async fn fill_pages(&self, request: &Request, read: ReadIn) {
+        let unique = request.header.unique;
+        loop {
+            let deadline = self.pages.admit_fill(request.ino()).await;
+            let data = match self.client.fill_pages(Handle(read.fh), read.offset, read.size as usize).await {
+                Ok(data) => data,
+                Err(Error::LeaseLapsed) => continue,
+                Err(error) => return self.reply(unique, Err(error.into())),
+            };
+            let (device, baton) = (self.device.clone(), self.baton.clone());
+            let (too_late, was_too_late) = oneshot::channel();
+            defer(move || {
+                if device.reply_by(deadline, unique, data) == Err(Errno::TIMEDOUT) {
+                    baton.enter(|_, _| too_late.send(()).is_ok());
+                }
+            });
+            if was_too_late.await.is_err() {
+                return;
+            }
+        }
+    }
+
+    pub(super) async fn write(&self, mut request: Request) -> Result<Reply> {
+        let WriteIn { fh, offset, size, write_flags, flags, .. } = request.record()?;
+        let data = request.bytes(size as usize)?;
+        if write_flags & abi::WRITE_CACHE != 0 {
+            self.client.write_back(Handle(fh), offset, data).await?;
+        } else {
+            if write_flags & abi::WRITE_KILL_SUIDGID != 0 {
+                self.drop_privileges(request.ino()).await?;
+            }
+            // The kernel's idea of where the file ends may be stale.
+            let place = if flags & libc::O_APPEND as u32 != 0 { Place::End } else { Place::At(offset) };
+            self.client.write(Handle(fh), place, data).await?;
+        }
+        Ok(Reply::of(&Size { size, padding: 0 }))
+    }
+
+    /// Left to itself, the kernel would copy through its page cache.
+    pub(super) async fn copy(&self, mut request: Request) -> Result<Reply> {
+        let CopyFileRangeIn { fh_in, off_in, fh_out, off_out, len, .. } = request.record()?;
+        let read = self.client.read(Handle(fh_in), off_in, len.min(COPY_BYTES_MAX as u64) as usize).await?;
+        let size = read.len() as u32;
+        if size > 0 {
+            let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;
+            self.client.write(Handle(fh_out), Place::At(off_out), data).await?;
+        }
+        Ok(Reply::of(&Size { size, padding: 0 }))
+    }
+
+    pub(super) async fn fallocate(&self, mut request: Request) -> Result<Reply> {
+        let FallocateIn { fh, offset, length, mode, .. } = request.record()?;
+        let zero = match mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => false,
+            libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => true,
+            _ => Err(Errno::OPNOTSUPP)?,
+        };
+        let how = Allocate { zero, grow: mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 };
+        self.client
+            .fallocate(Handle(fh), offset..offset.checked_add(length).ok_or(Errno::FBIG)?, how)
+            .await?;
+        Ok(Reply::default())
+    }
+
+    pub(super) async fn seek(&self, mut request: Request) -> Result<Reply> {
+        let LseekIn { fh, offset, whence, .. } = request.record()?;
+        let to = match whence as i32 {
+            libc::SEEK_DATA => Seek::Data,
+            libc::SEEK_HOLE => Seek::Hole,
+            _ => Err(Errno::INVAL)?,
+        };
+        Ok(Reply::of(&LseekOut { offset: self.client.seek(Handle(fh), offset, to).await? }))
+    }
+
+    pub(super) async fn fsync(&self, mut request: Request) -> Result<Reply> {
+        let HandleIn { fh } = request.record()?;
+        self.client.fsync(Handle(fh)).await?;
+        Ok(Reply::default())
+    }
+
+    pub(super) async fn flush(&self, mut request: Request) -> Result<Reply> {
+        let FlushIn { fh, lock_owner, .. } = request.record()?;
+        self.client.flush(Handle(fh), Some(LockOwner { family: LockFamily::Fcntl, id: lock_owner })).await?;
+        Ok(Reply::default())
+    }
+
+    pub(super) fn release(&self, mut request: Request) -> Result<Reply> {
+        let HandleIn { fh } = request.record()?;
+        self.client.release(Handle(fh));
+        self.pages.closed(request.ino());
+        Ok(Reply::default())
+    }
+}

@@ -1,0 +1,96 @@
+//! Requests that find, make, move and remove names.
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_client::{Error, Kind, NewInode, Refusal};
+use rustix::io::Errno;
+
+use super::Server;
+use super::records::{kind_of, permissions_of};
+use crate::errno::Result;
+use crate::wire::abi::{CreateIn, LinkIn, MkdirIn, MknodIn, Rename2In, RenameIn, op};
+use crate::wire::{Reply, Request};
+
+impl Server {
+    pub(super) async fn lookup(&self, mut request: Request) -> Result<Reply> {
+        let name = request.name()?;
+        let found = self.client.lookup(request.ino(), &name).await?;
+        let mut reply = Reply::default();
+        self.push_lookup(&mut reply, request.ino(), &name, found, Some(request.header.pid));
+        Ok(reply)
+    }
+
+    pub(super) async fn make(&self, mut request: Request) -> Result<Reply> {
+        let (name, inode) = match request.header.opcode {
+            op::MKNOD => {
+                let MknodIn { mode, rdev, umask, .. } = request.record()?;
+                let kind = kind_of(mode).ok_or(Errno::INVAL)?;
+                (request.name()?, NewInode { rdev, ..new_inode(&request, kind, mode, umask) })
+            }
+            op::MKDIR => {
+                let MkdirIn { mode, umask } = request.record()?;
+                (request.name()?, new_inode(&request, Kind::Directory, mode, umask))
+            }
+            _ => (
+                request.name()?,
+                NewInode { contents: request.name()?, ..new_inode(&request, Kind::Symlink, 0o777, 0) },
+            ),
+        };
+        let made = self.client.make(request.ino(), &name, inode).await?;
+        Ok(Reply::of(&self.entry(&made.stat.attr)))
+    }
+
+    pub(super) async fn create(&self, mut request: Request) -> Result<Reply> {
+        let CreateIn { flags, mode, umask, .. } = request.record()?;
+        let (name, inode) = (request.name()?, new_inode(&request, Kind::File, mode, umask));
+        let (made, handle) = match self.client.create(request.ino(), &name, inode).await {
+            // Another node was first. The kernel walks the path again, and checks that file's permissions.
+            Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL as u32 == 0 => Err(Errno::STALE)?,
+            created => created?,
+        };
+        let mut reply = Reply::of(&self.entry(&made.stat.attr));
+        reply.push(&self.opened(made.stat.attr.ino, handle));
+        Ok(reply)
+    }
+
+    pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
+        let LinkIn { oldnodeid } = request.record()?;
+        let linked = self.client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
+        Ok(Reply::of(&self.entry(&linked.stat.attr)))
+    }
+
+    pub(super) async fn remove(&self, mut request: Request) -> Result<Reply> {
+        let name = request.name()?;
+        match request.header.opcode {
+            op::RMDIR => self.client.rmdir(request.ino(), &name).await?,
+            _ => self.client.unlink(request.ino(), &name).await?,
+        }
+        Ok(Reply::default())
+    }
+
+    pub(super) async fn rename(&self, mut request: Request) -> Result<Reply> {
+        let (new_dir, flags) = match request.header.opcode {
+            op::RENAME => request.record().map(|RenameIn { newdir }| (Ino(newdir), 0))?,
+            _ => request.record().map(|Rename2In { newdir, flags, .. }| (Ino(newdir), flags))?,
+        };
+        if flags & !libc::RENAME_NOREPLACE != 0 {
+            return Err(Errno::INVAL.into());
+        }
+        let (name, new_name) = (request.name()?, request.name()?);
+        self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        self.grants.renamed(request.ino(), &name, new_dir, new_name).await;
+        Ok(Reply::default())
+    }
+}
+
+fn new_inode(request: &Request, kind: Kind, mode: u32, umask: u32) -> NewInode {
+    let (uid, gid) = (request.header.uid, request.header.gid);
+    NewInode {
+        kind,
+        mode: permissions_of(mode),
+        umask: umask as u16,
+        uid,
+        gid,
+        rdev: 0,
+        contents: Bytes::new(),
+    }
+}

@@ -1,0 +1,107 @@
+//! The client's answers as the kernel's records, with a timeout on whatever is granted.
+//!
+//! Only answers to questions are granted. The kernel takes the answer to a change as newer than
+//! anything that it has been told meanwhile, so a recall could not void one that is on its way.
+
+use std::mem::offset_of;
+
+use larkfs_base::{Bytes, Ino, Instant, MIB};
+use larkfs_client::{Attr, Kind, Lookup, Stat};
+
+use super::Server;
+use crate::grants::TIMEOUT;
+use crate::wire::Reply;
+use crate::wire::abi::{self, AttrOut, EntryOut};
+
+/// Programs size their buffers by this, and each call costs a round trip to the node.
+const PREFERRED_IO_BYTES: usize = MIB / 8;
+
+const KINDS: [(Kind, u32); 7] = [
+    (Kind::File, libc::S_IFREG),
+    (Kind::Directory, libc::S_IFDIR),
+    (Kind::Symlink, libc::S_IFLNK),
+    (Kind::Fifo, libc::S_IFIFO),
+    (Kind::Socket, libc::S_IFSOCK),
+    (Kind::CharDevice, libc::S_IFCHR),
+    (Kind::BlockDevice, libc::S_IFBLK),
+];
+
+pub(super) fn kind_bits(kind: Kind) -> u32 {
+    KINDS.iter().find(|(known, _)| *known == kind).map_or(0, |(_, bits)| *bits)
+}
+
+pub(super) fn kind_of(mode: u32) -> Option<Kind> {
+    KINDS.iter().find(|(_, bits)| *bits == mode & libc::S_IFMT).map(|(kind, _)| *kind)
+}
+
+pub(super) fn permissions_of(mode: u32) -> u16 {
+    (mode & !libc::S_IFMT) as u16
+}
+
+impl Server {
+    pub(super) fn attr_reply(&self, stat: Stat) -> Reply {
+        let mut reply = Reply::default();
+        let grant = self.grants.grant_attrs(stat.attr.ino, stat.keep_until);
+        let attr_valid_nsec = timeout(grant, &mut reply, offset_of!(AttrOut, attr_valid_nsec));
+        reply.push(&AttrOut { attr_valid_nsec, attr: self.attr(&stat.attr), ..AttrOut::default() });
+        reply
+    }
+
+    /// Adds the answer to a lookup to `reply`. See [`Grants`](crate::grants::Grants) for `refresher`.
+    pub(super) fn push_lookup(
+        &self,
+        reply: &mut Reply,
+        dir: Ino,
+        name: &Bytes,
+        found: Lookup,
+        refresher: Option<u32>,
+    ) {
+        let (mut entry, name_grant) = match found {
+            Lookup::Absent { keep_until } => {
+                (EntryOut::default(), self.grants.grant_name(dir, name, keep_until, None))
+            }
+            Lookup::Found(named) => {
+                let mut entry = self.entry(&named.stat.attr);
+                let grant = self.grants.grant_attrs(named.stat.attr.ino, named.stat.keep_until);
+                entry.attr_valid_nsec = timeout(grant, reply, offset_of!(EntryOut, attr_valid_nsec));
+                (entry, self.grants.grant_name(dir, name, named.keep_until, refresher))
+            }
+        };
+        entry.entry_valid_nsec = timeout(name_grant, reply, offset_of!(EntryOut, entry_valid_nsec));
+        reply.push(&entry);
+    }
+
+    /// With nothing granted.
+    pub(super) fn entry(&self, attr: &Attr) -> EntryOut {
+        EntryOut { nodeid: attr.ino.0, attr: self.attr(attr), ..EntryOut::default() }
+    }
+
+    fn attr(&self, attr: &Attr) -> abi::Attr {
+        self.note_privileges(attr);
+        abi::Attr {
+            ino: attr.ino.0,
+            size: attr.size,
+            blocks: attr.stored_bytes.div_ceil(512),
+            atime: attr.atime.seconds,
+            mtime: attr.mtime.seconds,
+            ctime: attr.ctime.seconds,
+            atimensec: attr.atime.nanos,
+            mtimensec: attr.mtime.nanos,
+            ctimensec: attr.ctime.nanos,
+            mode: kind_bits(attr.kind) | u32::from(attr.mode),
+            nlink: attr.nlink,
+            uid: attr.uid,
+            gid: attr.gid,
+            rdev: attr.rdev,
+            blksize: PREFERRED_IO_BYTES as u32,
+            flags: 0,
+        }
+    }
+}
+
+/// The value for a field of the record that is pushed next.
+fn timeout(grant: Option<Instant>, reply: &mut Reply, field: usize) -> u32 {
+    let Some(write_by) = grant else { return 0 };
+    reply.mark_timeout(field, write_by);
+    TIMEOUT.subsec_nanos()
+}

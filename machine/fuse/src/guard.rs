@@ -1,0 +1,35 @@
+//! The guard: a second process with a descriptor of the mount, started when it is first needed.
+//!
+//! It drops the kernel's pages when the node is stopped or dead. It also sends every notice that can
+//! block, for a thread that is blocked in one cannot be killed, and would keep a crashed node's
+//! ports and data directory for as long as the request that it waits for stays unanswered.
+
+mod lapse;
+mod link;
+mod process;
+mod threads;
+
+use larkfs_base::{Bytes, Ino, Instant, KIB};
+pub(crate) use link::Guard;
+pub use process::guard;
+use serde::{Deserialize, Serialize};
+
+const ORDER_BYTES_MAX: usize = 64 * KIB;
+
+/// From the node, one to a packet. The guard answers with the ticket of each that has one, when it is done.
+#[derive(Serialize, Deserialize)]
+enum Order {
+    /// Drop the pages of the watched files at this time, unless another is given first.
+    DropAt(Instant),
+    Watch(Ino),
+    Unwatch(Ino),
+    DropPages {
+        ticket: u64,
+        ino: Ino,
+    },
+    ExpireNames {
+        ticket: u64,
+        dir: Ino,
+        names: Vec<Bytes>,
+    },
+}

@@ -1,0 +1,209 @@
+//! The node's end: starts the guard, starts it again if it dies, and gives it orders without blocking.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use std::{io, thread};
+
+use futures::channel::oneshot;
+use larkfs_base::{Bytes, Ino, Instant, codec};
+use larkfs_host::Host;
+use larkfs_runtime::Baton;
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
+
+use super::{ORDER_BYTES_MAX, Order};
+use crate::wire::Device;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Guard {
+    host: Host,
+    device: Arc<Device>,
+    baton: Baton<()>,
+    process: RefCell<Option<Process>>,
+    next_start: Cell<Instant>,
+    watched: RefCell<BTreeSet<Ino>>,
+    next_ticket: Cell<u64>,
+}
+
+struct Process {
+    line: Arc<Line>,
+    /// What it has been told. A new process is told everything again.
+    watched: BTreeSet<Ino>,
+    drop_at: Instant,
+}
+
+struct Line {
+    socket: OwnedFd,
+    /// By ticket. `None` once the process has ended.
+    waiting: Mutex<Option<BTreeMap<u64, oneshot::Sender<()>>>>,
+}
+
+impl Guard {
+    pub fn new(host: &Host, device: Arc<Device>, baton: Baton<()>) -> Guard {
+        Guard {
+            host: host.clone(),
+            device,
+            baton,
+            process: RefCell::default(),
+            next_start: Cell::default(),
+            watched: RefCell::default(),
+            next_ticket: Cell::default(),
+        }
+    }
+
+    pub fn is_watching(&self, ino: Ino) -> bool {
+        self.watched.borrow().contains(&ino)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.watched.borrow().is_empty()
+    }
+
+    /// Once this ends, pages of `ino` that are filled before `drop_at` will not outlast the lease.
+    pub async fn watch(&self, ino: Ino, drop_at: Instant) {
+        self.watched.borrow_mut().insert(ino);
+        self.insist(|process| {
+            process.set_drop_time(drop_at.max(process.drop_at)).and_then(|()| process.watch(ino))
+        })
+        .await
+    }
+
+    pub fn unwatch(&self, ino: Ino) {
+        if self.watched.borrow_mut().remove(&ino)
+            && let Some(process) = &mut *self.process.borrow_mut()
+            && process.line.send(&Order::Unwatch(ino)).is_ok()
+        {
+            process.watched.remove(&ino);
+        }
+    }
+
+    pub async fn set_drop_time(&self, drop_at: Instant) {
+        self.insist(|process| {
+            process.set_drop_time(drop_at)?;
+            self.watched.borrow().iter().try_for_each(|&ino| process.watch(ino))
+        })
+        .await
+    }
+
+    pub async fn drop_pages(&self, ino: Ino) {
+        loop {
+            let done =
+                self.insist(|process| self.ask(process, |ticket| Order::DropPages { ticket, ino })).await;
+            if done.await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// Returns false if it could not be done.
+    pub async fn expire_names(&self, dir: Ino, names: Vec<Bytes>) -> bool {
+        match self.attempt(|process| self.ask(process, |ticket| Order::ExpireNames { ticket, dir, names })) {
+            Ok(done) => done.await.is_ok(),
+            Err(_) => false,
+        }
+    }
+
+    fn ask(&self, process: &Process, order: impl FnOnce(u64) -> Order) -> io::Result<oneshot::Receiver<()>> {
+        let ticket = self.next_ticket.replace(self.next_ticket.get() + 1);
+        let (sender, done) = oneshot::channel();
+        let mut waiting = process.line.waiting();
+        process.line.send(&order(ticket))?;
+        if let Some(waiting) = &mut *waiting {
+            waiting.retain(|_, waiter| !waiter.is_canceled());
+            waiting.insert(ticket, sender);
+        }
+        Ok(done)
+    }
+
+    async fn insist<T>(&self, tell: impl Fn(&mut Process) -> io::Result<T>) -> T {
+        loop {
+            match self.attempt(&tell) {
+                Ok(told) => return told,
+                Err(_) => self.host.sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    fn attempt<T>(&self, tell: impl FnOnce(&mut Process) -> io::Result<T>) -> io::Result<T> {
+        let mut process = self.process.borrow_mut();
+        if process.take_if(|process| process.line.waiting().is_none()).is_some() {
+            tracing::warn!("the mount's guard has died; starting another");
+        }
+        if process.is_none() && self.host.now() >= self.next_start.get() {
+            self.next_start.set(self.host.now() + RESTART_PAUSE);
+            *process = self
+                .start()
+                .inspect_err(|error| tracing::error!(%error, "cannot start the mount's guard"))
+                .ok();
+        }
+        tell(process.as_mut().ok_or(Errno::AGAIN)?)
+    }
+
+    fn start(&self) -> io::Result<Process> {
+        let (socket, theirs) =
+            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        // Through /proc, so that it is this very program even after an upgrade.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("larkfs").arg("guard").current_dir("/").process_group(0);
+        let mut child = command.stdin(self.device.sibling()?.0).stdout(theirs).spawn()?;
+        let line = Arc::new(Line { socket, waiting: Mutex::new(Some(BTreeMap::new())) });
+        let (listened, baton) = (line.clone(), self.baton.clone());
+        thread::Builder::new().name("guard".into()).spawn(move || {
+            listened.listen(&baton);
+            let _reaped = child.wait();
+        })?;
+        Ok(Process { line, watched: BTreeSet::new(), drop_at: Instant::default() })
+    }
+}
+
+impl Process {
+    fn watch(&mut self, ino: Ino) -> io::Result<()> {
+        if !self.watched.contains(&ino) {
+            self.line.send(&Order::Watch(ino))?;
+            self.watched.insert(ino);
+        }
+        Ok(())
+    }
+
+    fn set_drop_time(&mut self, drop_at: Instant) -> io::Result<()> {
+        if self.drop_at != drop_at {
+            self.line.send(&Order::DropAt(drop_at))?;
+            self.drop_at = drop_at;
+        }
+        Ok(())
+    }
+}
+
+impl Line {
+    fn waiting(&self) -> MutexGuard<'_, Option<BTreeMap<u64, oneshot::Sender<()>>>> {
+        self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn send(&self, order: &Order) -> io::Result<()> {
+        let packet = codec::encode(order);
+        if packet.len() > ORDER_BYTES_MAX {
+            return Err(Errno::MSGSIZE.into());
+        }
+        Ok(net::send(&self.socket, &packet, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).map(drop)?)
+    }
+
+    fn listen(&self, baton: &Baton<()>) {
+        let mut ticket = [0; 8];
+        while rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut ticket)) == Ok(ticket.len()) {
+            let waiter =
+                self.waiting().as_mut().and_then(|waiting| waiting.remove(&u64::from_le_bytes(ticket)));
+            if waiter.is_some_and(|waiter| waiter.send(()).is_ok()) {
+                baton.enter(|_, _| ());
+            }
+        }
+        self.waiting().take();
+        baton.enter(|_, _| ());
+    }
+}

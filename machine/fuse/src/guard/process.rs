@@ -1,0 +1,129 @@
+//! The guard's own end. Its standard input is the mount, and its standard output the node's socket.
+
+use std::collections::BTreeSet;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use larkfs_base::{Ino, Instant, codec};
+use rustix::event::{self, PollFd, PollFlags};
+use rustix::io::Errno;
+use rustix::net::SendFlags;
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use super::lapse::{WHOLE_FILE, drop_around_fills};
+use super::threads::Threads;
+use super::{ORDER_BYTES_MAX, Order};
+use crate::wire::Device;
+
+struct Shared {
+    device: Device,
+    socket: OwnedFd,
+    threads: Threads,
+}
+
+/// The whole life of a guard process: it returns once its node has ended.
+pub fn guard() -> io::Result<()> {
+    outlive_the_node();
+    let shared = Arc::new(Shared {
+        device: Device(io::stdin().as_fd().try_clone_to_owned()?),
+        socket: io::stdout().as_fd().try_clone_to_owned()?,
+        threads: Threads::default(),
+    });
+    if rustix::net::sockopt::socket_type(&shared.socket) != Ok(rustix::net::SocketType::SEQPACKET) {
+        return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
+    }
+    let watched = shared.obey()?;
+    // Nobody else will answer, and a page that is being filled cannot be dropped until somebody does.
+    let refuser = shared.clone();
+    thread::spawn(move || {
+        let mut buffer = Vec::new();
+        while let Ok(request) = refuser.device.receive(&mut buffer) {
+            refuser.device.reply(request.header.unique, Err(Errno::NOTCONN));
+        }
+    });
+    for ino in watched {
+        shared.device.drop_pages(ino, WHOLE_FILE);
+    }
+    // A thread that is still in a notice needs the refuser too.
+    while shared.threads.busy() > 0 {
+        thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+/// A service manager signals the node and its guard together.
+#[expect(unsafe_code)]
+fn outlive_the_node() {
+    for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
+        // SAFETY: ignoring a signal runs no code.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+}
+
+impl Shared {
+    /// Returns the files that were being watched when the node ended.
+    fn obey(self: &Arc<Self>) -> io::Result<BTreeSet<Ino>> {
+        let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK)?;
+        let (mut watched, mut drop_at) = (BTreeSet::new(), Instant::default());
+        let mut packet = vec![0; ORDER_BYTES_MAX];
+        loop {
+            let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
+            rustix::io::retry_on_intr(|| event::poll(&mut ready, None))?;
+            if rustix::io::read(&timer, &mut [0; 8]).is_ok() {
+                self.lapse(watched.clone());
+                continue;
+            }
+            let Ok(len @ 1..) = rustix::io::read(&self.socket, &mut packet) else { return Ok(watched) };
+            match codec::decode(&packet[..len]).map_err(io::Error::other)? {
+                Order::DropAt(at) => {
+                    // Setting the timer would hide that it has just run out.
+                    if drop_at <= larkfs_runtime::now() {
+                        self.lapse(watched.clone());
+                    }
+                    drop_at = at;
+                    set_timer(&timer, at)?;
+                }
+                Order::Watch(ino) => {
+                    watched.insert(ino);
+                    if drop_at <= larkfs_runtime::now() {
+                        self.lapse(BTreeSet::from([ino]));
+                    }
+                }
+                Order::Unwatch(ino) => drop(watched.remove(&ino)),
+                Order::DropPages { ticket, ino } => {
+                    self.carry_out(ticket, move |device| device.drop_pages(ino, WHOLE_FILE))
+                }
+                // The names run out by themselves.
+                Order::ExpireNames { .. } if self.threads.are_all_busy() => {}
+                Order::ExpireNames { ticket, dir, names } => self.carry_out(ticket, move |device| {
+                    names.iter().for_each(|name| device.expire_name(dir, name))
+                }),
+            }
+        }
+    }
+
+    fn carry_out(self: &Arc<Self>, ticket: u64, notices: impl FnOnce(&Device) + Send + 'static) {
+        let shared = self.clone();
+        self.threads.spawn(move || {
+            notices(&shared.device);
+            let _node_may_be_gone =
+                rustix::net::send(&shared.socket, &ticket.to_le_bytes(), SendFlags::NOSIGNAL);
+        });
+    }
+
+    fn lapse(self: &Arc<Self>, files: BTreeSet<Ino>) {
+        if !files.is_empty() {
+            let (shared, dropper) = (self.clone(), self.clone());
+            let drop_pages = move |ino, range| dropper.device.drop_pages(ino, range);
+            self.threads.spawn(move || drop_around_fills(&shared.threads, files, drop_pages));
+        }
+    }
+}
+
+fn set_timer(timer: &OwnedFd, at: Instant) -> io::Result<()> {
+    let it_value = Timespec::try_from(Duration::from_nanos(at.0.max(1))).map_err(io::Error::other)?;
+    let once = Itimerspec { it_interval: Timespec::default(), it_value };
+    Ok(time::timerfd_settime(timer, TimerfdTimerFlags::ABSTIME, &once).map(drop)?)
+}

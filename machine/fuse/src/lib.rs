@@ -1,0 +1,21 @@
+//! The mount: the kernel's FUSE requests, turned into calls of the client.
+//!
+//! Files are opened for direct I/O, so every `read` and `write` comes here. The kernel keeps three
+//! things by itself, and each has a file that says how it is taken back: names and attributes for
+//! a moment (`grants`), and the pages behind `mmap`, `exec` and `sendfile` (`pages`). Whatever can
+//! block inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node.
+
+mod bridge;
+mod calls;
+mod errno;
+mod grants;
+mod guard;
+mod mount;
+mod pages;
+mod patience;
+mod readers;
+mod wire;
+
+pub use bridge::Bridge;
+pub use guard::guard;
+pub use mount::{Mount, MountError, check};

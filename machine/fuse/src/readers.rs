@@ -1,0 +1,66 @@
+//! The threads that take requests from the kernel.
+//!
+//! Each runs its request under the baton, and writes the reply itself if no waiting was needed. They
+//! never wait for the cluster, so more than one is of use only for copying bytes on several cores.
+
+use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::{io, thread};
+
+use larkfs_runtime::Baton;
+use rustix::io::Errno;
+
+use crate::calls::Server;
+use crate::wire::Device;
+use crate::wire::abi::op;
+
+const THREADS_MAX: usize = 4;
+
+struct Readers {
+    device: Arc<Device>,
+    server: Baton<Rc<Server>>,
+    threads: AtomicUsize,
+    on_unmounted: Mutex<Option<Box<dyn FnOnce() + Send>>>,
+}
+
+pub(crate) fn start(
+    device: Arc<Device>,
+    server: Baton<Rc<Server>>,
+    on_unmounted: Box<dyn FnOnce() + Send>,
+) -> io::Result<()> {
+    let on_unmounted = Mutex::new(Some(on_unmounted));
+    Arc::new(Readers { device, server, threads: AtomicUsize::new(0), on_unmounted }).add_thread()
+}
+
+impl Readers {
+    fn add_thread(self: &Arc<Self>) -> io::Result<()> {
+        let one_more = |threads| (threads < THREADS_MAX).then_some(threads + 1);
+        if self.threads.fetch_update(Ordering::Relaxed, Ordering::Relaxed, one_more).is_ok() {
+            let readers = self.clone();
+            thread::Builder::new().name("fuse".into()).spawn(move || readers.serve())?;
+        }
+        Ok(())
+    }
+
+    fn serve(self: Arc<Self>) {
+        let mut buffer = Vec::new();
+        let errno = loop {
+            let request = match self.device.receive(&mut buffer) {
+                Ok(request) => request,
+                Err(errno) => break errno,
+            };
+            let is_bulk = matches!(request.header.opcode, op::READ | op::WRITE);
+            if is_bulk && self.threads.load(Ordering::Relaxed) < THREADS_MAX && self.device.has_request() {
+                let _fewer_will_do = self.add_thread();
+            }
+            self.server.enter(|server, _| server.receive(request));
+        };
+        if errno != Errno::NODEV {
+            tracing::error!(%errno, "cannot read the kernel's requests");
+        }
+        if let Some(on_unmounted) = self.on_unmounted.lock().ok().and_then(|mut once| once.take()) {
+            on_unmounted();
+        }
+    }
+}

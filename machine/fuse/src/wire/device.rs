@@ -1,0 +1,120 @@
+//! A descriptor of `/dev/fuse`: requests come out of it, and replies and notices go in.
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+
+use larkfs_base::{Ino, Instant, Rope};
+use rustix::buffer::spare_capacity;
+use rustix::event::{self, PollFd, PollFlags, Timespec};
+use rustix::io::{Errno, Result};
+use zerocopy::IntoBytes;
+
+use super::abi::{self, InvalEntryOut, InvalInodeOut, OutHeader};
+use super::request::REQUEST_BYTES_MAX;
+use super::{Reply, Request, punctual};
+
+/// A little under the kernel's limit on the parts of one write.
+const PIECES_MAX: usize = 1000;
+
+pub(crate) struct Device(pub OwnedFd);
+
+impl Device {
+    pub const PATH: &str = "/dev/fuse";
+
+    pub fn open() -> io::Result<Device> {
+        Ok(Device(File::options().read(true).write(true).open(Self::PATH)?.into()))
+    }
+
+    /// A descriptor of the same mount with a life of its own: closing this one fails the requests
+    /// that were read from it, even while that one stays open.
+    #[expect(unsafe_code)]
+    pub fn sibling(&self) -> io::Result<Device> {
+        const FUSE_DEV_IOC_CLONE: libc::Ioctl = libc::_IOR::<u32>(229, 0);
+        let (sibling, original) = (Device::open()?, self.0.as_raw_fd());
+        // SAFETY: this request reads one 32-bit descriptor through the pointer.
+        match unsafe { libc::ioctl(sibling.0.as_raw_fd(), FUSE_DEV_IOC_CLONE, &original) } {
+            0 => Ok(sibling),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    /// Waits for a request. Fails with `NODEV` once the file system is unmounted.
+    pub fn receive(&self, buffer: &mut Vec<u8>) -> Result<Request> {
+        buffer.reserve_exact(REQUEST_BYTES_MAX);
+        loop {
+            match rustix::io::read(&self.0, spare_capacity(buffer)) {
+                Ok(_) => return Request::take_from(buffer),
+                Err(Errno::INTR | Errno::AGAIN | Errno::NOENT) => {}
+                Err(errno) => return Err(errno),
+            }
+        }
+    }
+
+    pub fn has_request(&self) -> bool {
+        event::poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+    }
+
+    /// A reply that is too late for its timeouts goes without them.
+    pub fn reply(&self, unique: u64, reply: Result<Reply>) {
+        let written = match reply {
+            Err(errno) => self.write(unique, -errno.raw_os_error(), &Reply::default(), None),
+            Ok(mut reply) => match self.write(unique, 0, &reply, reply.write_by) {
+                Err(Errno::TIMEDOUT) => {
+                    reply.zero_timeouts();
+                    self.write(unique, 0, &reply, None)
+                }
+                other => other,
+            },
+        };
+        match written {
+            // The request, or the whole mount, is gone.
+            Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
+            Err(errno) => tracing::warn!(%errno, "the kernel refused a reply"),
+        }
+    }
+
+    /// Fails with `TIMEDOUT`, and leaves the request open, if it is too late.
+    pub fn reply_by(&self, deadline: Instant, unique: u64, data: Rope) -> Result<()> {
+        self.write(unique, 0, &Reply::data(data), Some(deadline))
+    }
+
+    /// Never blocks. Fails with `NOENT` if the kernel does not have the inode.
+    pub fn expire_attrs(&self, ino: Ino) -> Result<()> {
+        self.notify(abi::NOTIFY_INVAL_INODE, &Reply::of(&InvalInodeOut { ino: ino.0, off: -1, len: 0 }))
+    }
+
+    /// Blocks, and cannot be killed, while a page in the range is being filled or written back.
+    pub fn drop_pages(&self, ino: Ino, range: Range<u64>) {
+        let notice =
+            InvalInodeOut { ino: ino.0, off: range.start as i64, len: (range.end - range.start) as i64 };
+        let _nothing_to_drop = self.notify(abi::NOTIFY_INVAL_INODE, &Reply::of(&notice));
+    }
+
+    /// Makes the kernel ask again before it next uses the name. Blocks, and cannot be killed, while
+    /// any call has the directory locked.
+    pub fn expire_name(&self, dir: Ino, name: &[u8]) {
+        let mut notice =
+            Reply::of(&InvalEntryOut { parent: dir.0, namelen: name.len() as u32, flags: abi::EXPIRE_ONLY });
+        notice.push(name);
+        notice.push(&0u8);
+        let _nothing_to_expire = self.notify(abi::NOTIFY_INVAL_ENTRY, &notice);
+    }
+
+    fn notify(&self, code: i32, notice: &Reply) -> Result<()> {
+        self.write(0, code, notice, None)
+    }
+
+    fn write(&self, unique: u64, error: i32, body: &Reply, deadline: Option<Instant>) -> Result<()> {
+        let header = OutHeader { len: (size_of::<OutHeader>() + body.len()) as u32, error, unique };
+        let joined = (body.data.pieces().len() > PIECES_MAX).then(|| [body.data.to_bytes()]);
+        let pieces = joined.as_ref().map_or(body.data.pieces(), |joined| joined);
+        let mut parts = vec![IoSlice::new(header.as_bytes()), IoSlice::new(&body.records)];
+        parts.extend(pieces.iter().map(|piece| IoSlice::new(piece)));
+        match deadline {
+            Some(deadline) => punctual::write_by(deadline, self.0.as_fd(), header, &parts[1..]),
+            None => rustix::io::writev(&self.0, &parts).map(drop),
+        }
+    }
+}

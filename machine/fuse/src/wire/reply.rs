@@ -1,0 +1,44 @@
+//! One reply: some records, and then bulk bytes that are not copied.
+
+use larkfs_base::{Instant, Rope};
+use zerocopy::{Immutable, IntoBytes};
+
+#[derive(Default)]
+pub(crate) struct Reply {
+    pub(super) records: Vec<u8>,
+    pub(super) data: Rope,
+    /// Where `records` has a timeout, in nanoseconds.
+    timeouts: Vec<usize>,
+    /// The timeouts count from the moment of writing, and so are true only until then.
+    pub(super) write_by: Option<Instant>,
+}
+
+impl Reply {
+    pub fn of(record: &(impl IntoBytes + Immutable + ?Sized)) -> Reply {
+        Reply { records: record.as_bytes().to_vec(), ..Reply::default() }
+    }
+
+    pub fn data(data: Rope) -> Reply {
+        Reply { data, ..Reply::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len() + self.data.len()
+    }
+
+    pub fn push(&mut self, record: &(impl IntoBytes + Immutable + ?Sized)) {
+        self.records.extend_from_slice(record.as_bytes());
+    }
+
+    /// Says that the record which is pushed next has a timeout at this offset.
+    pub fn mark_timeout(&mut self, field: usize, write_by: Instant) {
+        self.timeouts.push(self.records.len() + field);
+        self.write_by.get_or_insert(write_by);
+    }
+
+    pub(super) fn zero_timeouts(&mut self) {
+        for at in self.timeouts.drain(..) {
+            self.records[at..at + size_of::<u32>()].fill(0);
+        }
+    }
+}
