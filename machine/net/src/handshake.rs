@@ -1,0 +1,119 @@
+//! Proving the cluster key: Noise NNpsk0, in two messages of fixed size.
+//!
+//! ```text
+//! opening   "larkfs" version:u16  noise
+//! answer    "larkfs" version:u16  verdict:u8  noise(boot)
+//! ```
+//! A stranger's opening is compared and decrypted, never parsed, and fails before any elliptic-curve
+//! work. A recorded opening can be replayed and is answered, so the dialler counts as a member only
+//! from its first sealed record. A refusal is not authenticated, and so only ever informs a person.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use snow::{Builder, HandshakeState};
+
+use crate::Boot;
+use crate::keys::{Key, Keys};
+use crate::record::Cipher;
+
+/// Of everything that nodes say to one another. 1: the first.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+const MAGIC: &[u8; 6] = b"larkfs";
+const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u16>();
+/// An ephemeral public key and a tag.
+const NOISE_BYTES: usize = 32 + 16;
+pub(crate) const OPENING_BYTES: usize = PREAMBLE_BYTES + NOISE_BYTES;
+pub(crate) const ANSWER_BYTES: usize = PREAMBLE_BYTES + 1 + NOISE_BYTES + size_of::<Boot>();
+const WELCOME: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum HandshakeError {
+    #[error("it holds a different cluster key; copy the cluster's key file to both machines")]
+    WrongKey,
+    #[error("it speaks protocol version {0} and this node version {PROTOCOL_VERSION}; upgrade the older one")]
+    WrongVersion(u16),
+    #[error("it is not a larkfs node")]
+    NotLarkfs,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+fn preamble() -> [u8; PREAMBLE_BYTES] {
+    let mut preamble = [0; PREAMBLE_BYTES];
+    preamble[..MAGIC.len()].copy_from_slice(MAGIC);
+    preamble[MAGIC.len()..].copy_from_slice(&PROTOCOL_VERSION.to_le_bytes());
+    preamble
+}
+
+fn after_preamble(message: &[u8]) -> Result<&[u8], HandshakeError> {
+    let rest = message.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+    let (version, rest) = rest.ok_or(HandshakeError::NotLarkfs)?;
+    match u16::from_le_bytes(*version) {
+        PROTOCOL_VERSION => Ok(rest),
+        other => Err(HandshakeError::WrongVersion(other)),
+    }
+}
+
+fn noise(key: &Key, dialling: bool) -> HandshakeState {
+    let preamble = preamble();
+    let build = || {
+        let builder = Builder::new(PATTERN.parse()?).prologue(&preamble)?.psk(0, key)?;
+        if dialling { builder.build_initiator() } else { builder.build_responder() }
+    };
+    build().expect("the pattern is one that this build supports")
+}
+
+/// A dialler that is waiting for its answer.
+pub(crate) struct Opened(Box<HandshakeState>);
+
+impl Opened {
+    pub(crate) fn new(key: &Key) -> (Opened, [u8; OPENING_BYTES]) {
+        let (mut noise, mut opening) = (noise(key, true), [0; OPENING_BYTES]);
+        opening[..PREAMBLE_BYTES].copy_from_slice(&preamble());
+        noise.write_message(&[], &mut opening[PREAMBLE_BYTES..]).expect("the opening has room");
+        (Opened(Box::new(noise)), opening)
+    }
+
+    pub(crate) fn finish(&mut self, answer: &[u8; ANSWER_BYTES]) -> Result<(Cipher, Boot), HandshakeError> {
+        let [WELCOME, sealed @ ..] = after_preamble(answer)? else { return Err(HandshakeError::WrongKey) };
+        let mut boot = Boot([0; 8]);
+        self.0.read_message(sealed, &mut boot.0).map_err(|_| HandshakeError::WrongKey)?;
+        Ok((Cipher::new(&self.0.dangerously_get_raw_split().0), boot))
+    }
+}
+
+/// What to send back, and the cipher and cluster key of the records that may follow.
+pub(crate) fn answer(
+    opening: &[u8; OPENING_BYTES],
+    keys: &Keys,
+    boot: Boot,
+) -> ([u8; ANSWER_BYTES], Result<(Cipher, Key), HandshakeError>) {
+    let mut answer = [0; ANSWER_BYTES];
+    answer[..PREAMBLE_BYTES].copy_from_slice(&preamble());
+    let outcome = after_preamble(opening).and_then(|sealed| {
+        let mut attempts = keys.accepted().iter().filter_map(|key| {
+            let mut noise = noise(key, false);
+            noise.read_message(sealed, &mut []).ok()?;
+            noise.write_message(&boot.0, &mut answer[PREAMBLE_BYTES + 1..]).ok()?;
+            answer[PREAMBLE_BYTES] = WELCOME;
+            Some((Cipher::new(&noise.dangerously_get_raw_split().0), *key))
+        });
+        attempts.next().ok_or(HandshakeError::WrongKey)
+    });
+    (answer, outcome)
+}
+
+/// Finds out, blocking, whether `peer` is a node that would talk to us.
+pub fn greet(peer: SocketAddr, keys: &Keys, limit: Duration) -> Result<(), HandshakeError> {
+    let mut stream = TcpStream::connect_timeout(&peer, limit)?;
+    stream.set_read_timeout(Some(limit))?;
+    let (mut opened, opening) = Opened::new(keys.spoken());
+    stream.write_all(&opening)?;
+    let mut answer = [0; ANSWER_BYTES];
+    stream.read_exact(&mut answer)?;
+    opened.finish(&answer).map(drop)
+}

@@ -1,0 +1,134 @@
+//! Authenticated, encrypted messages between nodes, with saves ahead of reads.
+//!
+//! A peer is named by the address at which it listens. A connection carries messages one way, from
+//! the node that dialled it, so that only the sender ever decides that it is idle or dead. There are
+//! at most two to a peer, opened when needed: one for [`Class::Control`], one for all bulk classes.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `keys`, `handshake`, `record` | proving the cluster key, and sealing what follows |
+//! | `gate` | accepting connections from strangers at a bounded cost |
+//! | `outbound`, `sender`, `shares`, `pacer` | dialling, and choosing whose bytes leave next |
+//! | `inbound`, `receiver` | putting messages together again |
+//! | `datagram` | lease renewals and probes, which must never queue |
+//! | `threads` | the three threads that drive all this |
+
+mod complaints;
+mod datagram;
+mod gate;
+mod handshake;
+mod inbound;
+mod keys;
+mod outbound;
+mod pacer;
+mod receiver;
+mod record;
+mod sender;
+mod shares;
+mod socket;
+mod threads;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use larkfs_host::{Class, Message, Parcel};
+use serde::{Deserialize, Serialize};
+
+pub use crate::handshake::{HandshakeError, PROTOCOL_VERSION, greet};
+pub use crate::keys::{KeyError, Keys};
+use crate::threads::Hub;
+pub use crate::threads::Threads;
+
+#[derive(Debug)]
+pub enum Event {
+    Message(SocketAddr, Message),
+    /// Messages to or from this peer may have been lost.
+    ConnectionLost(SocketAddr),
+}
+
+/// Stops its threads and closes its sockets when dropped.
+pub struct Network(Arc<Hub>);
+
+impl Network {
+    /// Takes the TCP and UDP port of `listen`. Peers will know this node as `advertised`.
+    pub fn bind(listen: SocketAddr, advertised: SocketAddr, keys: Keys) -> io::Result<(Network, Threads)> {
+        let local = Local {
+            address: advertised,
+            boot: Boot(keys::random()),
+            keys: Mutex::new(Arc::new(keys)),
+            backlog_bytes: Default::default(),
+            complaints: Default::default(),
+            stopped: AtomicBool::new(false),
+        };
+        let (hub, threads) = Hub::bind(listen, Arc::new(local))?;
+        Ok((Network(hub), threads))
+    }
+
+    /// Only queues. Returns true if nobody has yet been told to [`flush`](Self::flush) that queue.
+    #[must_use]
+    pub fn send(&self, parcel: Parcel) -> bool {
+        match parcel.class {
+            Class::Control => self.0.control.enqueue(parcel),
+            _ => self.0.bulk.enqueue(parcel),
+        }
+    }
+
+    /// Sets what is queued on its way. Control messages are written by the calling thread.
+    pub fn flush(&self) {
+        self.0.bulk.wake_if_needed();
+        self.0.control.flush();
+    }
+
+    pub fn send_datagram(&self, to: SocketAddr, head: &[u8]) {
+        self.0.datagrams.send(to, head);
+    }
+
+    pub fn backlog_bytes(&self, class: Class) -> usize {
+        self.0.local.backlog_bytes[class as usize].load(Ordering::Relaxed)
+    }
+
+    /// Connections that were opened with a key that is no longer listed end within seconds.
+    pub fn set_keys(&self, keys: Keys) {
+        *lock(&self.0.local.keys) = Arc::new(keys);
+        self.0.datagrams.keys_changed();
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+/// One run of one node's process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Boot([u8; 8]);
+
+/// Which of the two connections to a peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Channel {
+    Control,
+    Bulk,
+}
+
+/// What every part knows about this node.
+struct Local {
+    address: SocketAddr,
+    boot: Boot,
+    keys: Mutex<Arc<Keys>>,
+    backlog_bytes: [AtomicUsize; Class::ALL.len()],
+    complaints: complaints::Complaints,
+    stopped: AtomicBool,
+}
+
+impl Local {
+    fn keys(&self) -> Arc<Keys> {
+        lock(&self.keys).clone()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,143 @@
+//! The connections from peers that one thread reads, each in its turn.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Interest, Registry};
+use slab::Slab;
+
+use crate::inbound::{End, Inbound, Progress};
+use crate::record::RECORD_BYTES_MAX;
+use crate::sender::{IDLE_LIMIT, SWEEP_INTERVAL};
+use crate::threads::Source;
+use crate::{Event, Local};
+
+const CONNECTIONS_MAX: usize = 4096;
+/// A live dialler says goodbye well before this.
+const SILENCE_LIMIT: Duration = IDLE_LIMIT.saturating_mul(3);
+const SCRATCH_BYTES: usize = 4 * RECORD_BYTES_MAX;
+/// Before what has arrived is handed over, and other sockets are looked at.
+const READS_PER_TURN_MAX: usize = 8;
+
+pub(crate) struct Receiver {
+    local: Arc<Local>,
+    registry: Registry,
+    connections: Slab<Connection>,
+    by_peer: BTreeMap<SocketAddr, usize>,
+    readable: VecDeque<usize>,
+    scratch: Vec<u8>,
+    next_sweep: Instant,
+}
+
+struct Connection {
+    inbound: Inbound,
+    last_heard: Instant,
+    in_line: bool,
+    /// The peer has closed, so a short read is not the last word.
+    closed: bool,
+}
+
+impl Receiver {
+    pub(crate) fn new(local: Arc<Local>, registry: Registry) -> Receiver {
+        Receiver {
+            local,
+            registry,
+            connections: Slab::new(),
+            by_peer: BTreeMap::new(),
+            readable: VecDeque::new(),
+            scratch: vec![0; SCRATCH_BYTES],
+            next_sweep: Instant::now(),
+        }
+    }
+
+    pub(crate) fn adopt(&mut self, mut inbound: Inbound, now: Instant, events: &mut Vec<Event>) {
+        let peer = inbound.hello.address;
+        // The peer is done with its earlier connection. If that ends in a goodbye, nothing was lost.
+        if let Some(&earlier) = self.by_peer.get(&peer) {
+            while self.read(earlier, now, events) {}
+            self.close(earlier, End::Broken, events);
+        }
+        if self.connections.len() >= CONNECTIONS_MAX
+            && let Some((quietest, _)) = self.connections.iter().min_by_key(|(_, other)| other.last_heard)
+        {
+            self.close(quietest, End::Broken, events);
+        }
+        let id = self.connections.vacant_key();
+        if self.registry.register(&mut inbound.stream, Source::Inbound(id).into(), Interest::READABLE).is_ok()
+        {
+            self.connections.insert(Connection { inbound, last_heard: now, in_line: false, closed: false });
+            self.by_peer.insert(peer, id);
+        }
+    }
+
+    pub(crate) fn ready(&mut self, id: usize, closed: bool) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        connection.closed |= closed;
+        if !std::mem::replace(&mut connection.in_line, true) {
+            self.readable.push_back(id);
+        }
+    }
+
+    /// Reads a bounded amount. Returns when to call it again.
+    pub(crate) fn turn(&mut self, now: Instant, events: &mut Vec<Event>) -> Option<Instant> {
+        for _ in 0..READS_PER_TURN_MAX {
+            let Some(id) = self.readable.pop_front() else { break };
+            if self.read(id, now, events) {
+                self.ready(id, false);
+            }
+        }
+        if !self.readable.is_empty() {
+            return Some(now);
+        }
+        if self.next_sweep <= now {
+            self.sweep(now, events);
+        }
+        (!self.connections.is_empty()).then_some(self.next_sweep)
+    }
+
+    /// Returns true if there may be more.
+    fn read(&mut self, id: usize, now: Instant, events: &mut Vec<Event>) -> bool {
+        let Some(connection) = self.connections.get_mut(id) else { return false };
+        (connection.in_line, connection.last_heard) = (false, now);
+        let peer = connection.inbound.hello.address;
+        match connection
+            .inbound
+            .read(&mut self.scratch, &mut |message| events.push(Event::Message(peer, message)))
+        {
+            Ok(Progress::Filled) => true,
+            Ok(Progress::Drained) => std::mem::take(&mut connection.closed),
+            Err(end) => {
+                self.close(id, end, events);
+                false
+            }
+        }
+    }
+
+    fn sweep(&mut self, now: Instant, events: &mut Vec<Event>) {
+        self.next_sweep = now + SWEEP_INTERVAL;
+        let keys = self.local.keys();
+        let is_over = |connection: &Connection| {
+            now > connection.last_heard + SILENCE_LIMIT || !keys.accepted().contains(&connection.inbound.key)
+        };
+        let over: Vec<_> = self.connections.iter().filter(|(_, it)| is_over(it)).map(|(id, _)| id).collect();
+        over.into_iter().for_each(|id| self.close(id, End::Broken, events));
+    }
+
+    fn close(&mut self, id: usize, end: End, events: &mut Vec<Event>) {
+        let Some(connection) = self.connections.try_remove(id) else { return };
+        let peer = connection.inbound.hello.address;
+        self.by_peer.remove(&peer);
+        match end {
+            End::Goodbye => return,
+            End::Broken => {}
+            End::Malformed(why) => self.local.complaints.warn(
+                "closed a connection; check that node's build and network",
+                peer,
+                why,
+            ),
+        }
+        events.push(Event::ConnectionLost(peer));
+    }
+}

@@ -1,0 +1,314 @@
+//! All connections to peers on one channel: opening them on demand, feeding them, closing them when idle.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use larkfs_host::{Class, Message, Parcel};
+use mio::{Registry, Waker};
+use slab::Slab;
+
+use crate::handshake::HandshakeError;
+use crate::outbound::{Outbound, Queued};
+use crate::pacer::{self, Pacer};
+use crate::shares::Shares;
+use crate::threads::Source;
+use crate::{Boot, Channel, Event, Local, lock, socket};
+
+pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(60);
+pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// Beyond this, the connection that has been idle longest makes room.
+const CONNECTIONS_MAX: usize = 2048;
+/// A peer that falls this far behind is treated as lost.
+const QUEUED_BYTES_PER_PEER_MAX: usize = 256 << 20;
+/// Before new parcels and socket events are looked at.
+const BYTES_PER_TURN_MAX: usize = 512 << 10;
+const CONTROL_QUANTUM_BYTES: usize = 63 << 10;
+
+pub(crate) struct Sender {
+    local: Arc<Local>,
+    /// Apart from the rest, so that the holder of the baton never waits for encryption or a socket.
+    inbox: Mutex<Vec<Command>>,
+    connections: Mutex<Connections>,
+    waker: Waker,
+}
+
+enum Command {
+    Send(Queued),
+    /// Whatever run of the peer's process came before this one is gone.
+    Running(SocketAddr, Boot),
+}
+
+impl Sender {
+    pub(crate) fn new(local: Arc<Local>, channel: Channel, registry: Registry) -> std::io::Result<Sender> {
+        let waker = Waker::new(&registry, Source::Waker.into())?;
+        let connections = Connections {
+            local: local.clone(),
+            channel,
+            registry,
+            all: Slab::new(),
+            by_peer: BTreeMap::new(),
+            dialling: BTreeSet::new(),
+            flowing: BTreeSet::new(),
+            shares: Shares::default(),
+            pacer: Pacer::new(),
+            scratch: Vec::new(),
+            lost: Vec::new(),
+            next_sweep: Instant::now(),
+        };
+        Ok(Sender { local, inbox: Mutex::default(), connections: Mutex::new(connections), waker })
+    }
+
+    /// Returns true if the inbox was empty.
+    pub(crate) fn enqueue(&self, parcel: Parcel) -> bool {
+        let mut inbox = lock(&self.inbox);
+        inbox.push(Command::Send(Queued::new(parcel, self.local.clone())));
+        inbox.len() == 1
+    }
+
+    pub(crate) fn peer_is_running(&self, peer: SocketAddr, boot: Boot) {
+        lock(&self.inbox).push(Command::Running(peer, boot));
+        self.wake();
+    }
+
+    pub(crate) fn wake(&self) {
+        self.waker.wake().expect("an eventfd can be written");
+    }
+
+    pub(crate) fn wake_if_needed(&self) {
+        if !lock(&self.inbox).is_empty() {
+            self.wake();
+        }
+    }
+
+    /// Writes on the caller's thread, and wakes this channel's own only for what is left over.
+    pub(crate) fn flush(&self) {
+        if lock(&self.inbox).is_empty() {
+            return;
+        }
+        let now = Instant::now();
+        let mut connections = lock(&self.connections);
+        let dialling = connections.dialling.len();
+        connections.obey(&self.inbox, now);
+        let dialled = connections.dialling.len() != dialling;
+        if connections.feed(now).is_some() || dialled || !connections.lost.is_empty() {
+            drop(connections);
+            self.wake();
+        }
+    }
+
+    pub(crate) fn ready(&self, id: usize, readable: bool) {
+        lock(&self.connections).ready(id, readable);
+    }
+
+    /// Does a bounded amount of work. Returns when to call it again.
+    pub(crate) fn turn(&self, events: &mut Vec<Event>) -> Option<Instant> {
+        let now = Instant::now();
+        let mut connections = lock(&self.connections);
+        connections.obey(&self.inbox, now);
+        let next = [connections.feed(now), connections.check_dials(now), connections.sweep(now)];
+        events.extend(connections.lost.drain(..).map(Event::ConnectionLost));
+        next.into_iter().flatten().min()
+    }
+}
+
+struct Connections {
+    local: Arc<Local>,
+    channel: Channel,
+    registry: Registry,
+    all: Slab<Connection>,
+    by_peer: BTreeMap<SocketAddr, usize>,
+    dialling: BTreeSet<usize>,
+    /// Bulk connections that may have bytes in the kernel.
+    flowing: BTreeSet<usize>,
+    shares: Shares,
+    pacer: Pacer,
+    scratch: Vec<u8>,
+    lost: Vec<SocketAddr>,
+    next_sweep: Instant,
+}
+
+struct Connection {
+    outbound: Outbound,
+    last_used: Instant,
+    in_line: [bool; Class::ALL.len()],
+}
+
+impl Connections {
+    fn obey(&mut self, inbox: &Mutex<Vec<Command>>, now: Instant) {
+        let commands = std::mem::take(&mut *lock(inbox));
+        for command in commands {
+            match command {
+                Command::Send(queued) => self.push(queued, now),
+                Command::Running(peer, boot) => {
+                    if let Some(&id) = self.by_peer.get(&peer)
+                        && self.all[id].outbound.boot().is_some_and(|known| known != boot)
+                    {
+                        self.lose(id);
+                    }
+                }
+            }
+        }
+    }
+
+    fn push(&mut self, queued: Queued, now: Instant) {
+        let Parcel { to, ref message, .. } = queued.parcel;
+        if message.head.len() > Message::HEAD_BYTES_MAX || message.body.len() > Message::BODY_BYTES_MAX {
+            self.local.complaints.warn("dropped a message", to, "it is too long to send");
+            return self.lost.push(to);
+        }
+        let Some(id) = self.by_peer.get(&to).copied().or_else(|| self.dial(to, now)) else {
+            return self.lost.push(to);
+        };
+        let connection = &mut self.all[id];
+        connection.last_used = now;
+        connection.outbound.push(queued);
+        if connection.outbound.queued_bytes() > QUEUED_BYTES_PER_PEER_MAX {
+            self.lose(id)
+        } else {
+            self.line_up(id)
+        }
+    }
+
+    fn dial(&mut self, peer: SocketAddr, now: Instant) -> Option<usize> {
+        if self.all.len() >= CONNECTIONS_MAX {
+            let idle = self.all.iter().filter(|(_, other)| other.outbound.is_idle());
+            self.retire(idle.min_by_key(|(_, other)| other.last_used)?.0);
+        }
+        let (id, key) = (self.all.vacant_key(), *self.local.keys().spoken());
+        let outbound =
+            Outbound::dial(peer, self.channel, key, &self.registry, Source::Outbound(id).into()).ok()?;
+        self.all.insert(Connection { outbound, last_used: now, in_line: Default::default() });
+        self.by_peer.insert(peer, id);
+        self.dialling.insert(id);
+        Some(id)
+    }
+
+    fn ready(&mut self, id: usize, readable: bool) {
+        let Some(Connection { outbound, .. }) = self.all.get_mut(id) else { return };
+        match outbound.advance(readable, &self.local) {
+            Ok(()) => self.line_up(id),
+            Err(HandshakeError::Io(error)) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(HandshakeError::Io(_)) => self.lose(id),
+            Err(refusal) => {
+                self.local.complaints.warn("cannot talk to a peer", outbound.peer, refusal);
+                self.lose(id);
+            }
+        }
+    }
+
+    fn line_up(&mut self, id: usize) {
+        let connection = &mut self.all[id];
+        for class in Class::ALL {
+            if connection.outbound.can_send(class)
+                && !std::mem::replace(&mut connection.in_line[class as usize], true)
+            {
+                self.shares.line_up(class, id);
+            }
+        }
+    }
+
+    /// Writes what the link has room for. Returns when to go on, if anything is left.
+    fn feed(&mut self, now: Instant) -> Option<Instant> {
+        let (mut written, mut allowed) = (0, 0);
+        while !self.shares.is_empty() {
+            if written >= BYTES_PER_TURN_MAX {
+                return Some(now);
+            }
+            if written >= allowed {
+                match self.allowance_bytes() {
+                    0 => return Some(now + pacer::PAUSE),
+                    allowance => allowed = written + allowance,
+                }
+            }
+            let (class, id) = self.shares.next()?;
+            written += self.send(class, id);
+        }
+        None
+    }
+
+    fn allowance_bytes(&mut self) -> usize {
+        if self.channel == Channel::Control {
+            return BYTES_PER_TURN_MAX;
+        }
+        let mut at_link_bytes = 0;
+        self.flowing.retain(|&id| {
+            let outflow = socket::outflow(&self.all[id].outbound.stream);
+            at_link_bytes += outflow.at_link_bytes;
+            outflow.unacknowledged_bytes > 0
+        });
+        self.pacer.allowance_bytes(at_link_bytes)
+    }
+
+    fn send(&mut self, class: Class, id: usize) -> usize {
+        let Some(connection) = self.all.get_mut(id) else { return 0 };
+        connection.in_line[class as usize] = false;
+        if !connection.outbound.can_send(class) {
+            return 0;
+        }
+        let quantum = match self.channel {
+            Channel::Control => CONTROL_QUANTUM_BYTES,
+            Channel::Bulk => {
+                self.flowing.insert(id);
+                self.pacer.quantum_bytes()
+            }
+        };
+        let Ok(bytes) = connection.outbound.send(class, quantum, &mut self.scratch) else {
+            self.lose(id);
+            return 0;
+        };
+        self.shares.charge(class, bytes);
+        self.line_up(id);
+        bytes
+    }
+
+    fn check_dials(&mut self, now: Instant) -> Option<Instant> {
+        let mut soonest = None;
+        for id in std::mem::take(&mut self.dialling) {
+            match self.all[id].outbound.check_dial(now, &self.registry, Source::Outbound(id).into()) {
+                Ok(None) => {}
+                Ok(Some(next)) => {
+                    self.dialling.insert(id);
+                    soonest = Some(soonest.map_or(next, |soonest: Instant| soonest.min(next)));
+                }
+                Err(_) => self.lose(id),
+            }
+        }
+        soonest
+    }
+
+    fn sweep(&mut self, now: Instant) -> Option<Instant> {
+        if self.next_sweep <= now {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            let keys = self.local.keys();
+            let is_over = |Connection { outbound, last_used, .. }: &Connection| {
+                // With bytes still on their way, the next connection could overtake them.
+                (now > *last_used + IDLE_LIMIT || outbound.needs_new_key(keys.spoken()))
+                    && outbound.is_idle()
+                    && socket::outflow(&outbound.stream).unacknowledged_bytes == 0
+            };
+            let over: Vec<_> = self.all.iter().filter(|(_, it)| is_over(it)).map(|(id, _)| id).collect();
+            over.into_iter().for_each(|id| self.retire(id));
+        }
+        (!self.all.is_empty()).then_some(self.next_sweep)
+    }
+
+    fn retire(&mut self, id: usize) {
+        self.remove(id).say_goodbye();
+    }
+
+    fn lose(&mut self, id: usize) {
+        let peer = self.remove(id).peer;
+        self.lost.push(peer);
+    }
+
+    fn remove(&mut self, id: usize) -> Outbound {
+        let outbound = self.all.remove(id).outbound;
+        self.by_peer.remove(&outbound.peer);
+        self.dialling.remove(&id);
+        self.flowing.remove(&id);
+        outbound
+    }
+}

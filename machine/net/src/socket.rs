@@ -1,0 +1,80 @@
+//! How sockets are set up, and what the kernel can say about them.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream, UdpSocket};
+use rustix::net::sockopt;
+
+use crate::Channel;
+
+/// A connection on which nothing is acknowledged for this long is given up.
+const STALL_LIMIT: Duration = Duration::from_secs(3);
+/// Bytes that a bulk socket takes before it can send them. Once taken, nothing can overtake them.
+const UNSENT_BYTES_MAX: i32 = 32 * 1024;
+/// The kernel's floor of 200 ms is as long as several saves. This is above its delayed acknowledgement.
+const RETRANSMIT_MICROS_MIN: i32 = 50_000;
+/// The least that the kernel allows.
+const RETRANSMIT_MILLIS_MAX: i32 = 1000;
+const ACCEPT_BACKLOG: i32 = 4096;
+/// A council member hears from every node several times a second.
+const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
+
+// Since Linux 6.15.
+const TCP_RTO_MAX_MS: i32 = 44;
+const TCP_RTO_MIN_US: i32 = 45;
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+    let listener = TcpListener::bind(address)?;
+    rustix::net::listen(&listener, ACCEPT_BACKLOG)?;
+    let datagrams = UdpSocket::bind(address)?;
+    sockopt::set_socket_recv_buffer_size(&datagrams, DATAGRAM_BUFFER_BYTES)?;
+    Ok((listener, datagrams))
+}
+
+/// Options that a kernel lacks or forbids cost only time, and are left out.
+pub(crate) fn dial(peer: SocketAddr, channel: Channel) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(peer)?;
+    stream.set_nodelay(true)?;
+    let _ = sockopt::set_tcp_user_timeout(&stream, STALL_LIMIT.as_millis() as u32);
+    // Not BBR, which paces each flow at the rate that it last saw: ours come in bursts.
+    let _ = sockopt::set_tcp_congestion(&stream, "cubic")
+        .or_else(|_| sockopt::set_tcp_congestion(&stream, "reno"));
+    set_tcp_option(&stream, TCP_RTO_MIN_US, RETRANSMIT_MICROS_MIN);
+    set_tcp_option(&stream, TCP_RTO_MAX_MS, RETRANSMIT_MILLIS_MAX);
+    if channel == Channel::Bulk {
+        set_tcp_option(&stream, libc::TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX);
+    }
+    Ok(stream)
+}
+
+#[expect(unsafe_code)]
+fn set_tcp_option(stream: &TcpStream, option: i32, value: i32) {
+    let size = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the pointer and size are those of `value`, which the kernel only reads.
+    unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), size)
+    };
+}
+
+/// Where the bytes that were written to a socket are.
+#[derive(Default)]
+pub(crate) struct Outflow {
+    /// Sent by TCP, but still waiting for this machine's own link.
+    pub at_link_bytes: usize,
+    pub unacknowledged_bytes: usize,
+}
+
+#[expect(unsafe_code)]
+pub(crate) fn outflow(stream: &TcpStream) -> Outflow {
+    let mut counts = [0u32; libc::SK_MEMINFO_WMEM_QUEUED as usize + 1];
+    let (into, mut size) = (counts.as_mut_ptr().cast(), size_of_val(&counts) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes to `counts`. If it fails, they stay zero.
+    unsafe { libc::getsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut size) };
+    Outflow {
+        at_link_bytes: counts[libc::SK_MEMINFO_WMEM_ALLOC as usize] as usize,
+        unacknowledged_bytes: counts[libc::SK_MEMINFO_WMEM_QUEUED as usize] as usize,
+    }
+}

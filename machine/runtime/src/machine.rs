@@ -1,0 +1,93 @@
+//! The [`Machine`] of the product, put together from its parts.
+
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use larkfs_base::{Bytes, Instant, Timestamp};
+use larkfs_host::disk::Disk;
+use larkfs_host::rpc::Rpc;
+use larkfs_host::{Class, Job, Lane, Machine, Parcel};
+use larkfs_net::{Event, Network, Threads};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::lanes::Lanes;
+use crate::{Baton, DataDirectory, clock, defer};
+
+/// `EX_IOERR`.
+pub const HALT_EXIT_CODE: i32 = 74;
+
+/// Starts an executor with nothing on it but calls. `address` is the one that the network advertises.
+pub fn start(
+    disk: Arc<DataDirectory>,
+    network: Arc<Network>,
+    threads: Threads,
+    address: SocketAddr,
+) -> io::Result<Baton<Rpc>> {
+    let baton =
+        Baton::start(|nudge| Rc::new(RealMachine { disk, network, lanes: Lanes::new(move || nudge.run()) }))?;
+    let baton = baton.map(|(), host| Rpc::new(host, address));
+    let listener = baton.clone();
+    threads.start(move |events| {
+        listener.enter(|rpc, _| {
+            for event in events {
+                match event {
+                    Event::Message(from, message) => rpc.deliver(from, message),
+                    Event::ConnectionLost(peer) => rpc.connection_lost(peer),
+                }
+            }
+        })
+    })?;
+    Ok(baton)
+}
+
+struct RealMachine {
+    disk: Arc<DataDirectory>,
+    network: Arc<Network>,
+    lanes: Lanes,
+}
+
+/// System calls are deferred, so that the baton is held for logic alone.
+impl Machine for RealMachine {
+    fn now(&self) -> Instant {
+        clock::now()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        let time = clock_gettime(ClockId::Realtime);
+        Timestamp { seconds: time.tv_sec, nanos: time.tv_nsec as u32 }
+    }
+
+    fn send(&self, parcel: Parcel) {
+        if self.network.send(parcel) {
+            let network = self.network.clone();
+            defer(move || network.flush());
+        }
+    }
+
+    fn send_datagram(&self, to: SocketAddr, head: Bytes) {
+        let network = self.network.clone();
+        defer(move || network.send_datagram(to, &head));
+    }
+
+    fn backlog_bytes(&self, class: Class) -> usize {
+        self.network.backlog_bytes(class)
+    }
+
+    fn run_blocking(&self, lane: Lane, job: Job) {
+        let lanes = self.lanes.clone();
+        if lanes.enqueue(lane, job) {
+            defer(move || lanes.staff());
+        }
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    fn halt(&self, reason: &str) {
+        tracing::error!("stopping, because this node can no longer keep its promises: {reason}");
+        std::process::exit(HALT_EXIT_CODE);
+    }
+}
