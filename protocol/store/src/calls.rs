@@ -103,3 +103,16 @@ impl Request for Suspect {
     const METHOD: Method = Method(Service::Store, 4);
     type Reply = ();
 }
+
+/// The reply is those of `fragments` that the store does not keep as their slot's owner, by a map that is
+/// at least as new as `map_version`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Lacking {
+    pub map_version: u64,
+    pub fragments: Vec<Fragment>,
+}
+
+impl Request for Lacking {
+    const METHOD: Method = Method(Service::Store, 5);
+    type Reply = Result<Vec<Fragment>, StaleGroup>;
+}

@@ -28,8 +28,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub enum Change {
     Put(Fragment, Rope),
-    /// With no fragments, it just waits for the changes before it.
-    Delete(Vec<Fragment>),
+    /// Claims that have left the index. With none, it just waits for the changes before it.
+    Erase(Vec<Claim>),
 }
 
 type Answer = oneshot::Sender<Result<(), PutError>>;
@@ -87,7 +87,9 @@ impl Store {
             return Err(PutError::Disk);
         }
         self.0.queue.bytes.set(queued);
-        self.submit(Change::Put(fragment, body)).await
+        self.submit(Change::Put(fragment, body)).await?;
+        self.0.subscribers.borrow().iter().for_each(|subscriber| subscriber(fragment));
+        Ok(())
     }
 
     pub(crate) async fn submit(&self, change: Change) -> Result<(), PutError> {
@@ -154,9 +156,7 @@ impl Store {
                     batch_bytes += claim.bytes;
                     puts.push((fragment, claim, body));
                 }
-                Change::Delete(fragments) => {
-                    erasures.extend(fragments.iter().filter_map(|&it| index.remove(it)))
-                }
+                Change::Erase(claims) => erasures.extend(claims),
             }
         }
         queue.bytes.update(|bytes| bytes - batch_bytes);

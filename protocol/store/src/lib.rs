@@ -12,28 +12,32 @@ mod recover;
 mod room;
 mod serve;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use larkfs_base::{GroupId, SegmentId};
+use larkfs_base::{GroupId, Instant, SegmentId};
 use larkfs_host::disk::File;
-use larkfs_host::{Lane, Signal};
+use larkfs_host::{Class, Lane, Signal};
 use larkfs_map::{Space, View};
 use larkfs_stripe::{Blocks, Fragment};
 
 pub use crate::calls::{
-    Delete, LIST_PAGE_FRAGMENTS, List, Purpose, Put, PutError, PutReply, Read, ReadError, StaleGroup, Suspect,
+    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Purpose, Put, PutError, PutReply, Read, ReadError,
+    StaleGroup, Suspect,
 };
 use crate::commit::{Change, Queue};
 use crate::index::Index;
 pub use crate::recover::OpenError;
 pub use crate::room::user_limit_bytes;
+pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.
-const SUSPECTS_MAX: usize = 4096;
+const SUSPECTS_MAX: usize = 16_384;
+const BUSY_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Store(Rc<Shared>);
@@ -47,7 +51,11 @@ struct Shared {
     room: room::Room,
     suspects: RefCell<BTreeSet<Fragment>>,
     suspected: Signal,
+    subscribers: RefCell<Vec<Subscriber>>,
+    busy_until: Cell<Instant>,
 }
+
+type Subscriber = Box<dyn Fn(Fragment)>;
 
 impl Store {
     /// Reads the index and starts serving. Its file never takes more of the disk than `capacity_bytes`.
@@ -62,6 +70,8 @@ impl Store {
             room: room::Room::new(capacity_bytes),
             suspects: RefCell::default(),
             suspected: Signal::default(),
+            subscribers: RefCell::default(),
+            busy_until: Cell::default(),
         }));
         store.measure_disk().await;
         store.serve();
@@ -72,6 +82,26 @@ impl Store {
 
     /// Reads and checks blocks of a fragment. Damage is noted for mending.
     pub async fn read(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
+        self.note_user();
+        self.read_for_upkeep(fragment, blocks).await
+    }
+
+    /// The same, but it does not make the store [busy](Self::is_busy).
+    pub async fn read_for_upkeep(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
+        let read = self.read_quietly(fragment, blocks).await;
+        if matches!(read, Err(ReadError::Damaged)) {
+            self.0.view.host().meters().add("store_damaged_reads", 1);
+            self.suspect(fragment);
+        }
+        read
+    }
+
+    /// Whether all of the fragment is here and passes its checksums.
+    pub async fn is_sound(&self, fragment: Fragment) -> bool {
+        self.read_quietly(fragment, 0..fragment.blocks()).await.is_ok()
+    }
+
+    async fn read_quietly(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
         loop {
             let place = self.0.index.borrow().place(fragment).ok_or(ReadError::Absent)?;
             if blocks.is_empty() || blocks.end > fragment.blocks() {
@@ -86,11 +116,7 @@ impl Store {
                 }
                 // It was deleted or mended meanwhile, and its space may have been used again.
                 None if self.0.index.borrow().place(fragment) != Some(place) => {}
-                None => {
-                    host.meters().add("store_damaged_reads", 1);
-                    self.suspect(fragment);
-                    return Err(ReadError::Damaged);
-                }
+                None => return Err(ReadError::Damaged),
             }
         }
     }
@@ -102,15 +128,19 @@ impl Store {
 
     /// Returns once the fragments are durably gone, or the disk has failed to say so.
     pub async fn delete(&self, fragments: Vec<Fragment>) {
-        let _retried_by_the_next_batch = self.submit(Change::Delete(fragments)).await;
+        let claims: Vec<_> =
+            fragments.iter().filter_map(|&it| self.0.index.borrow_mut().remove(it)).collect();
+        if !claims.is_empty() {
+            let _retried_by_the_next_batch = self.submit(Change::Erase(claims)).await;
+        }
     }
 
     pub fn has(&self, fragment: Fragment) -> bool {
         self.0.index.borrow().place(fragment).is_some()
     }
 
-    /// Fragments of a group in the order of their segments' ids. A page holds the fragments of at most
-    /// `limit` segments, and only an empty page is the last.
+    /// Fragments of a group in the order of their segments' ids. A page never ends within a
+    /// segment, and is shorter than `limit` only if it is the last.
     pub fn list(&self, group: GroupId, after: Option<SegmentId>, limit: usize) -> Vec<Fragment> {
         self.0.index.borrow().list(group, after, limit)
     }
@@ -134,8 +164,28 @@ impl Store {
         }
     }
 
-    /// Waits for a fragment that was reported, and takes it off the list.
-    pub async fn next_suspect(&self) -> Fragment {
-        self.0.suspected.wait_for(|| self.0.suspects.borrow_mut().pop_first()).await
+    /// Waits until some fragments have been reported, and takes them off the list.
+    pub async fn take_suspects(&self) -> BTreeSet<Fragment> {
+        self.0.suspected.wait_until(|| !self.0.suspects.borrow().is_empty()).await;
+        self.0.suspects.take()
+    }
+
+    /// Calls `subscriber` for each fragment that is stored from now on. It must not hold the store.
+    pub fn on_stored(&self, subscriber: impl Fn(Fragment) + 'static) {
+        self.0.subscribers.borrow_mut().push(Box::new(subscriber));
+    }
+
+    /// Whether users have lately needed this node's disk or link, so that upkeep should make way.
+    pub fn is_busy(&self) -> bool {
+        let host = self.0.view.host();
+        if [Class::Save, Class::Read, Class::Prefetch].iter().any(|&it| host.machine().backlog_bytes(it) > 0)
+        {
+            self.note_user();
+        }
+        host.now() < self.0.busy_until.get()
+    }
+
+    fn note_user(&self) {
+        self.0.busy_until.set(self.0.view.host().now() + BUSY_MEMORY);
     }
 }

@@ -6,10 +6,15 @@
 use std::time::Duration;
 
 use larkfs_base::{GroupId, Rope};
+use larkfs_host::Class;
+use larkfs_map::{ClusterMap, Slot};
 use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
-use crate::{Delete, LIST_PAGE_FRAGMENTS, List, Put, PutError, PutReply, Read, StaleGroup, Store, Suspect};
+use crate::{
+    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Purpose, Put, PutError, PutReply, Read, StaleGroup, Store,
+    Suspect,
+};
 
 const MAP_WAIT_MAX: Duration = Duration::from_millis(500);
 
@@ -22,15 +27,20 @@ impl Store {
             async move { (PutReply { outcome: store.accept(put, body).await, space: store.space() }, Rope::new()) }
         });
         let store = self.clone();
-        rpc.serve_with_body(move |_, Read { fragment, blocks }, _| {
+        rpc.serve_with_body(move |caller, Read { fragment, blocks }, _| {
             let store = store.clone();
+            if caller.class != Class::Background {
+                store.note_user();
+            }
             async move {
-                match store.read(fragment, blocks).await {
+                match store.read_for_upkeep(fragment, blocks).await {
                     Ok(blocks) => (Ok(()), blocks.into_body()),
                     Err(error) => (Err(error), Rope::new()),
                 }
             }
         });
+        let store = self.clone();
+        rpc.serve(move |_, lacking: Lacking| store.clone().lacking(lacking));
         let store = self.clone();
         rpc.serve(move |_, list: List| store.clone().list_under_version(list));
         let store = self.clone();
@@ -50,33 +60,58 @@ impl Store {
         Put { fragment, group_version, purpose }: Put,
         body: Rope,
     ) -> Result<(), PutError> {
-        let (view, group) = (&self.0.view, fragment.segment.group);
-        if self.catch_up(group, group_version).await? != group_version {
+        let group = fragment.segment.group;
+        self.catch_up(|map| version_of(map, group) >= Some(group_version)).await?;
+        if version_of(&self.0.view.map(), group) != Some(group_version) {
             return Err(StaleGroup.into());
         }
-        let slot = view.map().group(group).and_then(|group| group.slot_of(view.me()));
-        if slot.is_none() || slot != fragment.slot() {
+        if !self.owns(fragment) {
             return Err(PutError::Invalid);
+        }
+        if purpose == Purpose::User {
+            self.note_user();
         }
         self.put(fragment, body, purpose).await
     }
 
     async fn list_under_version(self, list: List) -> Result<Vec<Fragment>, StaleGroup> {
-        self.catch_up(list.group, list.group_version).await?;
+        self.catch_up(|map| version_of(map, list.group) >= Some(list.group_version)).await?;
         if list.after.is_none() {
-            let _failed_puts_were_not_accepted = self.submit(Change::Delete(Vec::new())).await;
+            let _failed_puts_were_not_accepted = self.submit(Change::Erase(Vec::new())).await;
         }
         Ok(self.list(list.group, list.after, LIST_PAGE_FRAGMENTS))
     }
 
-    /// Fetches the map if the caller's is newer, and returns the version of the group that is then known.
-    async fn catch_up(&self, group: GroupId, version: u64) -> Result<u64, StaleGroup> {
-        let view = &self.0.view;
-        let known = || view.map().group(group).map(|group| group.version).filter(|&known| known >= version);
-        if let Some(known) = known() {
-            return Ok(known);
-        }
-        view.map_wanted().notify();
-        view.host().timeout(MAP_WAIT_MAX, view.map_changed().wait_for(known)).await.map_err(|_| StaleGroup)
+    async fn lacking(
+        self,
+        Lacking { map_version, mut fragments }: Lacking,
+    ) -> Result<Vec<Fragment>, StaleGroup> {
+        self.catch_up(|map| map.version >= map_version).await?;
+        fragments.retain(|&fragment| !(self.has(fragment) && self.owns(fragment)));
+        Ok(fragments)
     }
+
+    /// Whether the fragment's slot is this node's.
+    pub fn owns(&self, fragment: Fragment) -> bool {
+        slot_of(&self.0.view.map(), fragment).is_some_and(|slot| slot.node == self.0.view.me())
+    }
+
+    /// Fetches the map if the caller's is newer.
+    async fn catch_up(&self, is_new_enough: impl Fn(&ClusterMap) -> bool) -> Result<(), StaleGroup> {
+        let view = &self.0.view;
+        if !is_new_enough(&view.map()) {
+            view.map_wanted().notify();
+        }
+        let caught_up = view.map_changed().wait_until(|| is_new_enough(&view.map()));
+        view.host().timeout(MAP_WAIT_MAX, caught_up).await.map_err(|_| StaleGroup)
+    }
+}
+
+/// The slot that should keep a fragment, if `map` is new enough to have it.
+pub fn slot_of(map: &ClusterMap, fragment: Fragment) -> Option<Slot> {
+    map.group(fragment.segment.group)?.slots.get(fragment.slot()?).copied()
+}
+
+fn version_of(map: &ClusterMap, group: GroupId) -> Option<u64> {
+    map.group(group).map(|group| group.version)
 }

@@ -1,0 +1,110 @@
+//! Auditing a slot: listing its whole group, and restoring whatever belongs in the slot and is not there.
+//!
+//! Stores answer only once they have adopted the group's present version, so no segment can be saved behind
+//! the listing's back by a writer that still counts on the slot's previous owner.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use larkfs_base::{GroupId, NodeId, PARITY_FRAGMENTS, Segment, SegmentId};
+use larkfs_map::Group;
+use larkfs_store::{LIST_PAGE_FRAGMENTS, List};
+use larkfs_stripe::Fragment;
+
+use crate::mend::{RESTORES_AT_ONCE, Urgency};
+use crate::{CALL_TIME_MAX, Missing, Repair};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    Whole,
+    /// So far as any saved segment goes, but a node that should have answered did not.
+    LikelyWhole,
+    Unfinished,
+}
+
+/// What all the members have of one range of ids.
+struct Window {
+    /// Each segment, with a mask of the fragments that were seen.
+    segments: BTreeMap<Segment, u16>,
+    /// The last id that it covers, unless it runs to the end.
+    end: Option<SegmentId>,
+}
+
+impl Repair {
+    pub(crate) async fn audit(&self, id: GroupId, group: &Group, slot: usize, missing: &Missing) -> Finding {
+        let (view, store) = (&self.0.view, &self.0.store);
+        let (mut unheard, mut after, mut left) = (BTreeSet::new(), None, 0);
+        loop {
+            let window = self.list_window(id, group, after, &mut unheard).await;
+            let wanted: Vec<(Fragment, Urgency)> = (window.segments.iter())
+                .filter_map(|(&segment, &seen)| {
+                    let fragment = Fragment::in_slot(segment, slot).filter(|&it| !store.has(it))?;
+                    let (seen, needed) = (seen.count_ones() as usize, segment.layout.data_fragments());
+                    // With fewer, it is on its way in or out.
+                    let urgency = if seen > needed { Urgency::Routine } else { Urgency::Pressing };
+                    (seen + unheard.len() >= needed).then_some((fragment, urgency))
+                })
+                .collect();
+            missing.set(1 + left + wanted.len() as u64);
+            for pass in [Urgency::Pressing, Urgency::Routine] {
+                let mut attempts = stream::iter(wanted.iter().filter(|&&(_, urgency)| urgency == pass))
+                    .map(|&(fragment, urgency)| self.restore(fragment, urgency))
+                    .buffer_unordered(RESTORES_AT_ONCE);
+                while let Some(is_settled) = attempts.next().await {
+                    left += u64::from(!is_settled);
+                    missing.set(missing.count.get() - u64::from(is_settled));
+                }
+            }
+            after = window.end;
+            if after.is_none() {
+                break;
+            }
+        }
+
+        let is_dark = |slot: &&larkfs_map::Slot| {
+            unheard.contains(&slot.node) || slot.previous.is_some_and(|node| unheard.contains(&node))
+        };
+        // With more slots dark than there are parities, whole segments may have gone unseen.
+        if left > 0 || group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS {
+            Finding::Unfinished
+        } else if unheard.iter().any(|&node| view.map().is_up(node)) {
+            Finding::LikelyWhole
+        } else {
+            Finding::Whole
+        }
+    }
+
+    async fn list_window(
+        &self,
+        id: GroupId,
+        group: &Group,
+        after: Option<SegmentId>,
+        unheard: &mut BTreeSet<NodeId>,
+    ) -> Window {
+        let view = &self.0.view;
+        let holders = group.slots.iter().flat_map(|slot| [slot.node].into_iter().chain(slot.previous));
+        let asked = holders.filter(|&node| node != view.me() && view.map().members.contains_key(&node));
+        let list = List { group: id, group_version: group.version, after };
+        let pages = join_all(asked.filter(|node| !unheard.contains(node)).map(async |node| {
+            let reply = match view.is_responsive(node) {
+                true => view.rpc().call(node, &list, CALL_TIME_MAX).await.ok(),
+                false => None,
+            };
+            (node, reply.and_then(Result::ok))
+        }))
+        .await;
+
+        unheard.extend(pages.iter().filter(|(_, page)| page.is_none()).map(|&(node, _)| node));
+        let pages: Vec<Vec<Fragment>> = pages.into_iter().filter_map(|(_, page)| page).collect();
+        let full_pages = pages.iter().filter(|page| page.len() >= LIST_PAGE_FRAGMENTS);
+        let end = full_pages.filter_map(|page| page.last()).map(|last| last.segment.id).min();
+        let mut segments = BTreeMap::new();
+        for fragment in pages.iter().flatten().filter(|it| it.is_valid() && it.segment.group == id) {
+            if end.is_none_or(|end| fragment.segment.id <= end) {
+                *segments.entry(fragment.segment).or_default() |= 1 << fragment.index;
+            }
+        }
+        Window { segments, end }
+    }
+}

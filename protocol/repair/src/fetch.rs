@@ -1,0 +1,96 @@
+//! Getting blocks from the stores' disks, past all caches: from their holder, or else rebuilt from parity.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use larkfs_base::Rope;
+use larkfs_host::{Class, Lane};
+use larkfs_map::View;
+use larkfs_store::{Read, ReadError, slot_of};
+use larkfs_stripe::{Blocks, Fragment};
+
+const READ_TIME_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    /// Most likely it was deleted, or never whole. Only its shard can say.
+    #[error("the owners of its slots have too little of the segment")]
+    TooLittle,
+    #[error("too many of the segment's nodes are down")]
+    Unavailable,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Miss {
+    Absent,
+    Damaged,
+    Unheard,
+}
+
+/// The blocks come checked, and travel as background work.
+pub async fn fetch(view: &View, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, FetchError> {
+    let mut misses = match copy(view, fragment, blocks.clone()).await {
+        Ok(copied) => return Ok(copied),
+        Err(miss) => vec![miss],
+    };
+    let needed = fragment.segment.layout.data_fragments();
+    let mut others = Fragment::all_of(fragment.segment).filter(|&other| other != fragment);
+    let mut reads: FuturesUnordered<_> =
+        others.by_ref().take(needed).map(|other| copy(view, other, blocks.clone())).collect();
+    let mut sources = Vec::new();
+    while let Some(read) = reads.next().await {
+        match read {
+            Ok(source) => sources.push(source),
+            Err(miss) => {
+                misses.push(miss);
+                reads.extend(others.next().map(|other| copy(view, other, blocks.clone())));
+            }
+        }
+    }
+
+    let could_be_had = |kinds: &[Miss]| sources.len() + misses.iter().filter(|it| kinds.contains(it)).count();
+    if sources.len() >= needed {
+        view.host().meters().add("repair_rebuilds", 1);
+        let rebuild = move || larkfs_stripe::rebuild(fragment, &sources);
+        view.host().blocking(Lane::Compute, rebuild).await.map_err(|_| FetchError::TooLittle)
+    } else if could_be_had(&[Miss::Damaged]) >= needed && blocks.len() > 1 {
+        // Damage in several fragments is seldom in the same block of each.
+        let middle = blocks.start.midpoint(blocks.end);
+        let mut data = Rope::new();
+        for half in [blocks.start..middle, middle..blocks.end] {
+            data.append(Box::pin(fetch(view, fragment, half)).await?.data().clone());
+        }
+        Ok(Blocks::seal(fragment, blocks.start, data))
+    } else if could_be_had(&[Miss::Damaged, Miss::Unheard]) >= needed {
+        Err(FetchError::Unavailable)
+    } else {
+        Err(FetchError::TooLittle)
+    }
+}
+
+async fn copy(view: &View, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, Miss> {
+    let slot = slot_of(&view.map(), fragment).ok_or(Miss::Unheard)?;
+    let read = Read { fragment, blocks: blocks.clone() };
+    let mut miss = Miss::Absent;
+    for node in [slot.node].into_iter().chain(slot.previous) {
+        if !view.is_responsive(node) {
+            // A lost node's slot is not waited for. If it does return, it hands in what its successor lacks.
+            if node == slot.node || view.map().is_up(node) {
+                miss = Miss::Unheard;
+            }
+            continue;
+        }
+        match view.rpc().call_with_body(node, Class::Background, &read, Rope::new(), READ_TIME_MAX).await {
+            Ok((Ok(()), body)) => match Blocks::from_body(fragment, blocks.clone(), &body) {
+                Ok(copied) => return Ok(copied),
+                Err(_) => miss = Miss::Damaged,
+            },
+            Ok((Err(ReadError::Absent), _)) => {}
+            Ok((Err(ReadError::Damaged), _)) => miss = Miss::Damaged,
+            Err(_) => miss = Miss::Unheard,
+        }
+    }
+    Err(miss)
+}

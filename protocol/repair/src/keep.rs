@@ -1,0 +1,99 @@
+//! When to audit which slot.
+//!
+//! A slot is audited when it is given to this node, and the council is then told that it is filled. All are
+//! audited whenever the node has a new lease, because writers stop telling a node that is down what it has
+//! missed; and now and then regardless.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::select;
+use larkfs_base::GroupId;
+use larkfs_host::Task;
+use larkfs_map::{Group, Petition};
+
+use crate::Repair;
+use crate::audit::Finding;
+
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
+const ROUTINE_AUDIT_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+
+/// The work on one slot starts over whenever this changes.
+#[derive(PartialEq, Eq, Clone, Copy)]
+struct Charge {
+    slot: usize,
+    /// The group's version, while the slot has yet to be filled.
+    filling_under: Option<u64>,
+}
+
+impl Repair {
+    pub(crate) async fn keep_slots(self) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let mut keepers: BTreeMap<GroupId, (Charge, Task)> = BTreeMap::new();
+        let mut seen = None;
+        loop {
+            let now_seen = (view.map().version, view.lease().map(|lease| lease.id));
+            if seen == Some(now_seen) {
+                select(view.map_changed().notified(), view.lease_changed().notified()).await;
+                continue;
+            }
+            if seen.replace(now_seen).is_some_and(|(_, lease)| lease != now_seen.1) {
+                keepers.clear();
+            }
+            let mut old = std::mem::take(&mut keepers);
+            for (id, group) in view.map().each_group() {
+                let Some(slot) = group.slot_of(view.me()) else { continue };
+                let charge =
+                    Charge { slot, filling_under: group.slots[slot].previous.map(|_| group.version) };
+                // A slot that has just been filled keeps its keeper.
+                let goes_on =
+                    |was: Charge| was == charge || was.slot == slot && charge.filling_under.is_none();
+                let keeper = old.remove(&id).filter(|&(was, _)| goes_on(was)).map(|(_, keeper)| keeper);
+                let keeper = keeper.unwrap_or_else(|| host.spawn_scoped(self.clone().keep(id, slot)));
+                keepers.insert(id, (charge, keeper));
+            }
+        }
+    }
+
+    async fn keep(self, id: GroupId, slot: usize) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        // Until it has been audited, a slot counts as one missing fragment.
+        let missing = self.missing(1);
+        loop {
+            let mut pause = RETRY_PAUSE_MIN;
+            loop {
+                let Some(group) = view.map().group(id).cloned() else { return };
+                let finding = self.audit(id, &group, slot, &missing).await;
+                tracing::debug!(%id, slot, ?finding, "audited a slot");
+                if finding != Finding::Unfinished {
+                    self.announce_filled(id, &group, slot).await;
+                }
+                if finding == Finding::Whole {
+                    break;
+                }
+                host.sleep(host.jitter(pause)).await;
+                pause = (pause * 2).min(RETRY_PAUSE_MAX);
+            }
+            missing.set(0);
+            host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
+        }
+    }
+
+    /// Returns once the map shows the slot as filled.
+    async fn announce_filled(&self, id: GroupId, audited: &Group, slot: usize) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let is_filled = || {
+            let map = view.map();
+            map.group(id).and_then(|group| group.slots.get(slot)).is_none_or(|slot| slot.previous.is_none())
+        };
+        let petition = Petition::SlotFilled { group: id, version: audited.version, node: view.me() };
+        let mut pause = RETRY_PAUSE_MIN * 5;
+        while !is_filled() {
+            let _the_map_will_tell = view.petition(&petition).await;
+            view.map_wanted().notify();
+            let _or_ask_again = host.timeout(pause, view.map_changed().wait_until(is_filled)).await;
+            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+        }
+    }
+}

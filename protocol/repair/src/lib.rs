@@ -1,0 +1,85 @@
+//! Keeping a node's slots whole.
+//!
+//! Each node answers for its own slots, so repair needs no coordinator and spreads over all the nodes that
+//! take a lost one's places. It keeps nothing on disk, and can always start over. It never decides that a
+//! segment is dead: the only fragments that it deletes are those that their new owner has.
+
+mod audit;
+mod fetch;
+mod keep;
+mod mend;
+mod neighbours;
+mod scrub;
+mod strays;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_host::Budget;
+use larkfs_map::View;
+use larkfs_store::Store;
+
+pub use crate::fetch::{FetchError, fetch};
+
+/// The time that the scrub takes to read a large store once, unless it is told otherwise.
+pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
+const CALL_TIME_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Repair(Rc<Shared>);
+
+struct Shared {
+    view: View,
+    store: Store,
+    /// Bytes of fragments that are being restored.
+    restoring: Budget,
+    /// Held while one is restored at a busy node, and through the rest that follows.
+    gentle_turn: Budget,
+    missing: Cell<u64>,
+}
+
+/// Counts fragments as missing in the node's report, for as long as it lives.
+struct Missing {
+    repair: Repair,
+    count: Cell<u64>,
+}
+
+impl Repair {
+    pub fn start(view: &View, store: &Store, scrub_period: Duration) {
+        let repair = Repair(Rc::new(Shared {
+            view: view.clone(),
+            store: store.clone(),
+            restoring: Budget::new(mend::RESTORING_BYTES_MAX),
+            gentle_turn: Budget::new(1),
+            missing: Cell::new(0),
+        }));
+        let host = view.host();
+        host.spawn(repair.clone().keep_slots());
+        host.spawn(repair.clone().mend_suspects());
+        host.spawn(repair.clone().check_on_neighbours());
+        host.spawn(repair.clone().shed_strays());
+        host.spawn(repair.scrub(scrub_period));
+    }
+
+    fn missing(&self, count: u64) -> Missing {
+        let missing = Missing { repair: self.clone(), count: Cell::new(0) };
+        missing.set(count);
+        missing
+    }
+}
+
+impl Missing {
+    fn set(&self, count: u64) {
+        let shared = &self.repair.0;
+        shared.missing.update(|total| total - self.count.replace(count) + count);
+        shared.view.update_report(|report| report.fragments_missing = shared.missing.get());
+        shared.view.host().meters().set("repair_fragments_missing", shared.missing.get());
+    }
+}
+
+impl Drop for Missing {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}

@@ -1,0 +1,105 @@
+//! Letting go of fragments whose slots now belong to others.
+//!
+//! One is deleted only once its new owner says that it has it. What the owner lacks is handed in, so data
+//! that was beyond rebuilding while several nodes were away comes back when they do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_base::{GroupId, Instant, NodeId};
+use larkfs_host::Class;
+use larkfs_store::{LIST_PAGE_FRAGMENTS, Lacking, Purpose, Put, slot_of};
+use larkfs_stripe::Fragment;
+
+use crate::{CALL_TIME_MAX, Repair};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// Readers learn of a move within a lease renewal or two.
+const GRACE: Duration = Duration::from_secs(1);
+/// Most of what an owner lacks was deleted while this node was away. The cleaner gets this long to say so.
+const HAND_IN_DELAY: Duration = Duration::from_secs(15);
+
+impl Repair {
+    pub(crate) async fn shed_strays(self) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        // The slots of each group that was last found to have no strays here.
+        let mut tidy = BTreeMap::new();
+        let mut untidy_since: Option<Instant> = None;
+        loop {
+            let changed = view.map_changed().notified();
+            host.sleep(GRACE).await;
+            let may_hand_in = untidy_since.is_some_and(|since| host.now() - since > HAND_IN_DELAY);
+            let mut is_all_tidy = true;
+            for id in self.0.store.groups() {
+                let group = view.map().group(id).cloned();
+                if tidy.get(&id) == Some(&group) {
+                    continue;
+                }
+                match self.shed_group(id, may_hand_in).await {
+                    true => drop(tidy.insert(id, group)),
+                    false => is_all_tidy = false,
+                }
+            }
+            if is_all_tidy {
+                untidy_since = None;
+                changed.await;
+            } else {
+                untidy_since.get_or_insert(host.now());
+                host.sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    /// Returns whether no strays are left.
+    async fn shed_group(&self, id: GroupId, may_hand_in: bool) -> bool {
+        let (view, store) = (&self.0.view, &self.0.store);
+        let (mut after, mut is_tidy) = (None, true);
+        loop {
+            let page = store.list(id, after, LIST_PAGE_FRAGMENTS);
+            let Some(last) = page.last() else { return is_tidy };
+            after = Some(last.segment.id);
+            let mut by_owner: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
+            for fragment in page {
+                let slot = slot_of(&view.map(), fragment);
+                if let Some(slot) = slot.filter(|it| it.node != view.me() && it.previous != Some(view.me())) {
+                    by_owner.entry(slot.node).or_default().push(fragment);
+                }
+            }
+            for (owner, strays) in by_owner {
+                is_tidy &= view.is_responsive(owner) && self.shed(id, owner, strays, may_hand_in).await;
+            }
+        }
+    }
+
+    async fn shed(&self, id: GroupId, owner: NodeId, mut strays: Vec<Fragment>, may_hand_in: bool) -> bool {
+        let (view, store) = (&self.0.view, &self.0.store);
+        let version = || view.map().group(id).map_or(0, |group| group.version);
+        let (group_version, map_version) = (version(), view.map().version);
+        let ask = Lacking { map_version, fragments: strays.clone() };
+        let Ok(Ok(mut lacking)) = view.rpc().call(owner, &ask, CALL_TIME_MAX).await else { return false };
+        // If the slot has moved again, the owner may by now have let go of its copy on our word.
+        if version() != group_version {
+            return false;
+        }
+        lacking.sort();
+        strays.retain(|stray| lacking.binary_search(stray).is_err());
+        view.host().meters().add("repair_strays_dropped", strays.len() as u64);
+        store.delete(strays).await;
+
+        for &fragment in lacking.iter().filter(|_| may_hand_in) {
+            if let Ok(blocks) = store.read_for_upkeep(fragment, 0..fragment.blocks()).await {
+                let put = Put { fragment, group_version, purpose: Purpose::Upkeep };
+                let body = blocks.into_body();
+                if view
+                    .rpc()
+                    .call_with_body(owner, Class::Background, &put, body, CALL_TIME_MAX)
+                    .await
+                    .is_err()
+                {
+                    break;
+                }
+            }
+        }
+        lacking.is_empty()
+    }
+}
