@@ -1,0 +1,58 @@
+//! POSIX ACLs, as Linux spells them in extended attributes.
+//!
+//! The kernel enforces them. What is left to a file system is to keep an ACL and the mode bits in
+//! step, and to hand a directory's default ACL on to what is created in it.
+
+use larkfs_base::Bytes;
+use larkfs_meta::Refusal;
+
+pub(crate) const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+pub(crate) const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
+
+const HEADER: [u8; 4] = 2u32.to_le_bytes();
+const OWNER: u8 = 0x01;
+const OWNING_GROUP: u8 = 0x04;
+const MASK: u8 = 0x10;
+const OTHERS: u8 = 0x20;
+
+/// A tag, permissions and an id, little-endian. Only the low bytes of the first two are in use.
+type Rule = [u8; 8];
+const TAG: usize = 0;
+const PERMISSIONS: usize = 2;
+
+pub(crate) struct Acl {
+    rules: Vec<Rule>,
+    /// The rules that the mode shows, from its lowest three bits up.
+    shown: [usize; 3],
+}
+
+impl Acl {
+    pub fn parse(bytes: &[u8]) -> Result<Acl, Refusal> {
+        let (rules, []) = bytes.strip_prefix(&HEADER).ok_or(Refusal::Invalid)?.as_chunks() else {
+            return Err(Refusal::Invalid);
+        };
+        let find = |tag| rules.iter().position(|rule: &Rule| rule[TAG] == tag).ok_or(Refusal::Invalid);
+        let shown = [find(OTHERS)?, find(MASK).or(find(OWNING_GROUP))?, find(OWNER)?];
+        Ok(Acl { rules: rules.to_vec(), shown })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        [&HEADER[..], self.rules.as_flattened()].concat().into()
+    }
+
+    /// `mode`, with its nine permission bits taken from this ACL.
+    pub fn over_mode(&self, mode: u16) -> u16 {
+        let bits = |class: usize| u16::from(self.rules[self.shown[class]][PERMISSIONS] & 7) << (3 * class);
+        mode & !0o777 | bits(0) | bits(1) | bits(2)
+    }
+
+    pub fn set_mode(&mut self, mode: u16) {
+        for (class, &rule) in self.shown.iter().enumerate() {
+            self.rules[rule][PERMISSIONS] = (mode >> (3 * class)) as u8 & 7;
+        }
+    }
+
+    pub fn says_more_than_mode(&self) -> bool {
+        self.rules.len() > self.shown.len()
+    }
+}

@@ -1,0 +1,183 @@
+//! Reading a shard's records, and planning a change to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use itertools::{EitherOrBoth, Itertools};
+use larkfs_base::{Bytes, Ino, SegmentId, ShardId, Timestamp, codec};
+use larkfs_meta::{Refusal, Token};
+use larkfs_replica::{Batch, Read};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Usage;
+use crate::keys::Key;
+
+/// Why a plan came to nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Obstacle {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("what it was planned on has changed, or is about to")]
+    Retry,
+}
+
+/// A shard's records at one instant.
+#[derive(Clone, Copy)]
+pub struct State<'a>(pub &'a dyn Read);
+
+impl<'a> State<'a> {
+    pub(crate) fn get<V: DeserializeOwned>(self, key: Key<V>) -> Option<V> {
+        self.0.get(&key.bytes).map(|value| decode_record(&value))
+    }
+
+    /// Up to `limit` of a family's records from `from` on, each with the rest of its key.
+    pub(crate) fn scan_keyed<V: DeserializeOwned>(
+        self,
+        from: Key<V>,
+        limit: usize,
+    ) -> impl Iterator<Item = (Bytes, V)> {
+        let records = self.0.scan(&from.bytes, &from.family_end(), limit);
+        records.into_iter().map(move |(key, value)| (key.slice(from.family_len()..), decode_record(&value)))
+    }
+
+    pub(crate) fn scan<V: DeserializeOwned>(self, from: Key<V>, limit: usize) -> Vec<V> {
+        self.scan_keyed(from, limit).map(|(_, value)| value).collect()
+    }
+
+    /// A family's records from `from` on, for as long as they are `wanted`. Reads little ahead.
+    pub(crate) fn scan_while<V: DeserializeOwned>(
+        self,
+        from: Key<V>,
+        mut wanted: impl FnMut(&V) -> bool,
+    ) -> Vec<V> {
+        let (end, mut next, mut found) = (from.family_end(), from.bytes, Vec::new());
+        loop {
+            let limit = found.len() + 4;
+            let page = self.0.scan(&next, &end, limit);
+            for (_, value) in &page {
+                let value = decode_record(value);
+                if !wanted(&value) {
+                    return found;
+                }
+                found.push(value);
+            }
+            match page.get(limit - 1) {
+                Some((last, _)) => next = [&last[..], &[0]].concat(),
+                None => return found,
+            }
+        }
+    }
+}
+
+fn decode_record<V: DeserializeOwned>(bytes: &[u8]) -> V {
+    codec::decode(bytes)
+        .expect("a record that passed its checksum, in a store of our format, is one that we wrote")
+}
+
+/// A change in the making. After an error it is good only for [`Draft::effects`].
+pub struct Draft<'a> {
+    base: &'a dyn Read,
+    pub(crate) shard: ShardId,
+    pub(crate) now: Timestamp,
+    writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// Kept aside until the end, because a segment's live bytes may touch zero on the way.
+    pub(crate) usages: BTreeMap<SegmentId, Usage>,
+    pub(crate) effects: Effects,
+}
+
+/// What a change means to those who read the shard.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effects {
+    /// What it makes false. These must be recalled before it is proposed.
+    pub falsified: BTreeSet<Token>,
+    /// What it was planned on, and so must not be part of a prepared transaction.
+    pub needed: BTreeSet<Token>,
+    /// Directories whose times it changes, which readers may learn of a little late.
+    pub stamped: BTreeSet<Ino>,
+    /// It needs the shape of the directory tree to itself.
+    pub holds_tree: bool,
+    pub born: Option<Ino>,
+    pub orphaned: bool,
+    pub segments_died: bool,
+}
+
+impl Effects {
+    /// Whether this change must wait for one that is prepared but undecided.
+    pub fn must_wait_for(&self, prepared: &Effects) -> bool {
+        self.holds_tree && prepared.holds_tree || !self.needed.is_disjoint(&prepared.falsified)
+    }
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(base: &'a dyn Read, shard: ShardId, now: Timestamp) -> Draft<'a> {
+        Draft {
+            base,
+            shard,
+            now,
+            writes: BTreeMap::new(),
+            usages: BTreeMap::new(),
+            effects: Effects::default(),
+        }
+    }
+
+    /// As it would be after what has been drafted so far.
+    pub fn state(&self) -> State<'_> {
+        State(self)
+    }
+
+    pub fn effects(&self) -> &Effects {
+        &self.effects
+    }
+
+    pub fn finish(mut self) -> (Batch, Effects) {
+        self.settle_usages();
+        let mut batch = Batch::default();
+        for (key, value) in self.writes {
+            match value {
+                Some(value) => batch.put(key, value),
+                None => batch.delete(key),
+            }
+        }
+        (batch, self.effects)
+    }
+
+    pub(crate) fn put<V: Serialize>(&mut self, key: Key<V>, value: &V) {
+        self.writes.insert(key.bytes, Some(codec::encode(value)));
+    }
+
+    pub(crate) fn delete<V>(&mut self, key: Key<V>) {
+        self.writes.insert(key.bytes, None);
+    }
+}
+
+impl Read for Draft<'_> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        match self.writes.get(key) {
+            Some(written) => written.as_deref().map(Bytes::copy_from_slice),
+            None => self.base.get(key),
+        }
+    }
+
+    fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        let mut found = Vec::new();
+        let mut from = from.to_vec();
+        while found.len() < limit && from.as_slice() < below {
+            // A full page of the base says nothing of the keys after its last.
+            let page = self.base.scan(&from, below, limit);
+            let end =
+                page.get(limit - 1).map_or_else(|| below.to_vec(), |(last, _)| [&last[..], &[0]].concat());
+            let written = self.writes.range::<[u8], _>((Bound::Included(&*from), Bound::Excluded(&*end)));
+            let merged = page.into_iter().merge_join_by(written, |old, new| old.0[..].cmp(new.0));
+            let records = merged.filter_map(|record| match record {
+                EitherOrBoth::Left(old) => Some(old),
+                EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => {
+                    value.clone().map(|value| (key.clone().into(), value.into()))
+                }
+            });
+            found.extend(records.take(limit - found.len()));
+            from = end;
+        }
+        found
+    }
+}

@@ -1,0 +1,275 @@
+//! Inodes: their birth, attributes, extended attributes and end.
+
+use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
+use larkfs_meta::{
+    Attr, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, InodeView, Kind, NewInode, Refusal, SetAttr, Token,
+    XattrMode, Xattrs,
+};
+use larkfs_replica::{Batch, Read};
+use serde::{Deserialize, Serialize};
+
+use crate::acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
+use crate::{Draft, State, keys};
+
+/// Names and values together, for one inode. They travel with every view of it.
+const XATTR_BYTES_MAX: usize = 128 * KIB;
+const MODE_BITS: u16 = 0o7777;
+const SETGID: u16 = 0o2000;
+
+/// A shard's first records. Every founder must arrive at the same bytes.
+pub fn founding_batch(shard: ShardId) -> Batch {
+    let mut draft = Draft::new(&Nothing, shard, Timestamp::default());
+    draft.put(keys::next_ino(), &Ino::new(shard, 1));
+    if shard == Ino::ROOT.shard() {
+        // Open to all, like /tmp, until an administrator says otherwise.
+        let inode = NewInode {
+            kind: Kind::Directory,
+            mode: 0o1777,
+            umask: 0,
+            uid: 0,
+            gid: 0,
+            rdev: 0,
+            contents: Bytes::new(),
+        };
+        let ino = draft.take_ino();
+        draft.add_inode(&Newborn { ino, parent: Ino::ROOT, inode, xattrs: Xattrs::new() });
+    }
+    draft.finish().0
+}
+
+struct Nothing;
+
+impl Read for Nothing {
+    fn get(&self, _: &[u8]) -> Option<Bytes> {
+        None
+    }
+
+    fn scan(&self, _: &[u8], _: &[u8], _: usize) -> Vec<(Bytes, Bytes)> {
+        Vec::new()
+    }
+}
+
+/// A new inode, with all that it inherits from its directory worked in.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Newborn {
+    /// Zero until its shard has numbered it.
+    pub(crate) ino: Ino,
+    parent: Ino,
+    inode: NewInode,
+    xattrs: Xattrs,
+}
+
+impl State<'_> {
+    pub fn attr(self, ino: Ino) -> Result<Attr, Refusal> {
+        self.get(keys::inode(ino)).ok_or(Refusal::Stale)
+    }
+
+    pub fn directory(self, ino: Ino) -> Result<Attr, Refusal> {
+        let attr = self.attr(ino)?;
+        if attr.kind == Kind::Directory { Ok(attr) } else { Err(Refusal::NotDirectory) }
+    }
+
+    /// With at most `extents_max` extents, starting at offset `from`.
+    pub fn view(self, ino: Ino, from: u64, extents_max: usize) -> Result<InodeView, Refusal> {
+        let attr = self.attr(ino)?;
+        let mut extents = match attr.stored_bytes {
+            0 => Vec::new(),
+            _ => self.scan(keys::extent(ino, from).successor(), extents_max + 1),
+        };
+        let end = extents.get(extents_max).map_or(u64::MAX, |next| next.offset);
+        extents.truncate(extents_max);
+        Ok(InodeView { attr, xattrs: self.xattrs(ino), extents, mapped: from..end })
+    }
+
+    fn xattrs(self, ino: Ino) -> Xattrs {
+        self.get(keys::xattrs(ino)).unwrap_or_default()
+    }
+
+    /// What `inode` would be if it were created in `dir`.
+    pub fn newborn(self, dir: Ino, inode: &NewInode) -> Result<Newborn, Refusal> {
+        let parent = self.directory(dir)?;
+        match (inode.kind, inode.contents.len()) {
+            (Kind::Symlink, 0) => return Err(Refusal::NotFound),
+            (Kind::Symlink, len) if len >= INLINE_BYTES_MAX => return Err(Refusal::NameTooLong),
+            (Kind::Symlink, _) | (_, 0) => {}
+            _ => return Err(Refusal::Invalid),
+        }
+        let mut inode = NewInode { mode: inode.mode & MODE_BITS, ..inode.clone() };
+        if parent.mode & SETGID != 0 {
+            inode.gid = parent.gid;
+            inode.mode |= if inode.kind == Kind::Directory { SETGID } else { 0 };
+        }
+        let mut xattrs = Xattrs::new();
+        match self.xattrs(dir).get(DEFAULT_ACL).and_then(|acl| Acl::parse(acl).ok()) {
+            _ if inode.kind == Kind::Symlink => inode.mode = 0o777,
+            None => inode.mode &= !inode.umask,
+            Some(mut acl) => {
+                if inode.kind == Kind::Directory {
+                    xattrs.insert(DEFAULT_ACL.into(), acl.to_bytes());
+                }
+                inode.mode &= acl.over_mode(inode.mode);
+                acl.set_mode(inode.mode);
+                if acl.says_more_than_mode() {
+                    xattrs.insert(ACCESS_ACL.into(), acl.to_bytes());
+                }
+            }
+        }
+        Ok(Newborn { ino: Ino::default(), parent: dir, inode, xattrs })
+    }
+
+    pub fn next_ino(self) -> Ino {
+        self.get(keys::next_ino()).expect("every shard is founded with this record")
+    }
+
+    /// Inodes with no name left, from `from` on.
+    pub fn orphans(self, from: Ino, limit: usize) -> Vec<Ino> {
+        self.scan(keys::orphan(from), limit)
+    }
+}
+
+impl Draft<'_> {
+    pub(crate) fn take_ino(&mut self) -> Ino {
+        let ino = self.state().next_ino();
+        self.put(keys::next_ino(), &Ino(ino.0 + 1));
+        ino
+    }
+
+    pub(crate) fn add_inode(&mut self, Newborn { ino, parent, inode, xattrs }: &Newborn) -> Attr {
+        let is_directory = inode.kind == Kind::Directory;
+        let size = inode.contents.len() as u64;
+        let mut attr = Attr {
+            ino: *ino,
+            kind: inode.kind,
+            mode: inode.mode,
+            uid: inode.uid,
+            gid: inode.gid,
+            nlink: if is_directory { 2 } else { 1 },
+            rdev: inode.rdev,
+            size,
+            stored_bytes: size,
+            atime: self.now,
+            mtime: self.now,
+            ctime: self.now,
+            parent: if is_directory { *parent } else { Ino::default() },
+            version: 0,
+        };
+        if size > 0 {
+            self.add_extent(*ino, &Extent { offset: 0, data: Data::Inline(inode.contents.clone()) });
+        }
+        if !xattrs.is_empty() {
+            self.put(keys::xattrs(*ino), xattrs);
+        }
+        self.effects.born = Some(*ino);
+        self.store_attr(&mut attr);
+        attr
+    }
+
+    /// Reads an inode that the change depends on.
+    pub(crate) fn load_attr(&mut self, ino: Ino) -> Result<Attr, Refusal> {
+        self.effects.needed.insert(Token::Inode(ino));
+        self.state().attr(ino)
+    }
+
+    pub(crate) fn store_attr(&mut self, attr: &mut Attr) {
+        self.effects.falsified.insert(Token::Inode(attr.ino));
+        self.store_attr_without_recall(attr);
+    }
+
+    pub(crate) fn store_attr_without_recall(&mut self, attr: &mut Attr) {
+        attr.ctime = self.now;
+        attr.version += 1;
+        self.put(keys::inode(attr.ino), attr);
+    }
+
+    pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
+        let mut attr = self.load_attr(ino)?;
+        if let Some(size) = set.size {
+            check_is_file(&attr)?;
+            if size > FILE_BYTES_MAX {
+                return Err(Refusal::FileTooLarge);
+            }
+            attr.stored_bytes -= self.punch(ino, size..attr.size);
+            (attr.size, attr.mtime) = (size, self.now);
+        }
+        if let Some(mode) = set.mode {
+            attr.mode = mode & MODE_BITS;
+            let mut xattrs = self.state().xattrs(ino);
+            if let Some(mut acl) = xattrs.get(ACCESS_ACL).and_then(|acl| Acl::parse(acl).ok()) {
+                acl.set_mode(mode);
+                xattrs.insert(ACCESS_ACL.into(), acl.to_bytes());
+                self.put(keys::xattrs(ino), &xattrs);
+            }
+        }
+        attr.uid = set.uid.unwrap_or(attr.uid);
+        attr.gid = set.gid.unwrap_or(attr.gid);
+        attr.atime = set.atime.unwrap_or(attr.atime);
+        attr.mtime = set.mtime.unwrap_or(attr.mtime);
+        self.store_attr(&mut attr);
+        Ok(attr)
+    }
+
+    pub fn set_xattr(
+        &mut self,
+        ino: Ino,
+        name: &Bytes,
+        value: Option<&Bytes>,
+        mode: XattrMode,
+    ) -> Result<Attr, Refusal> {
+        let mut attr = self.load_attr(ino)?;
+        let mut xattrs = self.state().xattrs(ino);
+        let is_acl = name == ACCESS_ACL || name == DEFAULT_ACL;
+        match (xattrs.contains_key(name), mode) {
+            (true, XattrMode::Create) => return Err(Refusal::Exists),
+            (false, XattrMode::Replace) => return Err(Refusal::NoXattr),
+            // As on a local disk, an ACL that is not there can be removed.
+            (false, _) if value.is_none() && !is_acl => return Err(Refusal::NoXattr),
+            _ => {}
+        }
+        let mut value = value.cloned();
+        if let Some(acl) = value.as_deref().filter(|_| is_acl).map(Acl::parse).transpose()?
+            && name == ACCESS_ACL
+        {
+            attr.mode = acl.over_mode(attr.mode);
+            value = value.filter(|_| acl.says_more_than_mode());
+        }
+        match value {
+            Some(value) => xattrs.insert(name.clone(), value),
+            None => xattrs.remove(name),
+        };
+        match xattrs.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() {
+            0 => self.delete(keys::xattrs(ino)),
+            1..=XATTR_BYTES_MAX => self.put(keys::xattrs(ino), &xattrs),
+            _ => return Err(Refusal::XattrsFull),
+        }
+        self.store_attr(&mut attr);
+        Ok(attr)
+    }
+
+    /// Deletes an orphan that nobody has open, and at most `extents_max` of its extents, which it
+    /// counts. If that many go, it stays on the orphan list for the rest.
+    pub fn reap(&mut self, ino: Ino, extents_max: usize) -> usize {
+        if self.state().get(keys::orphan(ino)).is_none() {
+            return 0;
+        }
+        if self.load_attr(ino).is_ok() {
+            self.effects.falsified.insert(Token::Inode(ino));
+            self.delete(keys::inode(ino));
+            self.delete(keys::xattrs(ino));
+            self.delete(keys::locks(ino));
+        }
+        let extents = self.state().scan(keys::extent(ino, 0), extents_max);
+        extents.iter().for_each(|extent| self.remove_extent(ino, extent));
+        if extents.len() < extents_max {
+            self.delete(keys::orphan(ino));
+        }
+        extents.len()
+    }
+}
+
+pub(crate) fn check_is_file(attr: &Attr) -> Result<(), Refusal> {
+    match attr.kind {
+        Kind::File => Ok(()),
+        Kind::Directory => Err(Refusal::IsDirectory),
+        _ => Err(Refusal::Invalid),
+    }
+}

@@ -1,0 +1,144 @@
+//! The layout of a shard's records: every key, with the type of its value.
+//!
+//! A key is a tag and then big-endian fields, so that records which are read together sort together.
+
+use std::marker::PhantomData;
+
+use larkfs_base::{Ino, NodeId, Segment, SegmentId};
+use larkfs_meta::{Attr, Entry, Extent, Name, Serial, Xattrs};
+
+use crate::locks::HeldLock;
+use crate::roll::Run;
+use crate::{Decision, Enrolment, Intent, Piece, Receipt, Ticket, Usage};
+
+pub(crate) struct Key<V> {
+    pub bytes: Vec<u8>,
+    /// A scan from this key covers the keys that share this many bytes with it.
+    family_len: usize,
+    value: PhantomData<V>,
+}
+
+impl<V> Key<V> {
+    fn new(tag: u8) -> Key<V> {
+        let mut bytes = Vec::with_capacity(32);
+        bytes.push(tag);
+        Key { bytes, family_len: 1, value: PhantomData }
+    }
+
+    fn bytes(mut self, field: &[u8]) -> Key<V> {
+        self.bytes.extend_from_slice(field);
+        self
+    }
+
+    fn number(self, field: u64) -> Key<V> {
+        self.bytes(&field.to_be_bytes())
+    }
+
+    fn node(self, node: NodeId) -> Key<V> {
+        self.bytes(&node.0.to_be_bytes())
+    }
+
+    fn segment(self, id: SegmentId) -> Key<V> {
+        self.node(id.writer.node).number(id.writer.epoch).number(id.counter)
+    }
+
+    fn serial(self, serial: Serial) -> Key<V> {
+        self.number(serial.term.0).number(serial.count)
+    }
+
+    fn family(mut self) -> Key<V> {
+        self.family_len = self.bytes.len();
+        self
+    }
+
+    /// The least key above this one.
+    pub fn successor(self) -> Key<V> {
+        self.bytes(&[0])
+    }
+
+    pub fn family_len(&self) -> usize {
+        self.family_len
+    }
+
+    /// The least key above the whole family. There is one, since no tag is 0xff.
+    pub fn family_end(&self) -> Vec<u8> {
+        let mut end = self.bytes[..self.family_len].to_vec();
+        while end.pop_if(|last| *last == u8::MAX).is_some() {}
+        if let Some(last) = end.last_mut() {
+            *last += 1;
+        }
+        end
+    }
+}
+
+/// The inode number to give out next.
+pub(crate) fn next_ino() -> Key<Ino> {
+    Key::new(b'#')
+}
+
+pub(crate) fn inode(ino: Ino) -> Key<Attr> {
+    Key::new(b'i').number(ino.0)
+}
+
+pub(crate) fn xattrs(ino: Ino) -> Key<Xattrs> {
+    Key::new(b'x').number(ino.0)
+}
+
+pub(crate) fn entries(dir: Ino) -> Key<Entry> {
+    Key::new(b'n').number(dir.0).family()
+}
+
+pub(crate) fn entry(dir: Ino, name: &Name) -> Key<Entry> {
+    entries(dir).bytes(name.as_bytes())
+}
+
+/// Keyed by its end, so that a forward scan from an offset starts with the extent that covers it.
+pub(crate) fn extent(ino: Ino, end: u64) -> Key<Extent> {
+    Key::new(b'e').number(ino.0).family().number(end)
+}
+
+pub(crate) fn locks(ino: Ino) -> Key<Vec<HeldLock>> {
+    Key::new(b'l').number(ino.0)
+}
+
+pub(crate) fn orphan(ino: Ino) -> Key<Ino> {
+    Key::new(b'o').number(ino.0)
+}
+
+pub(crate) fn usage(segment: SegmentId) -> Key<Usage> {
+    Key::new(b's').segment(segment)
+}
+
+/// The way back from a segment's bytes to the extent that points to them, keyed by their end.
+pub(crate) fn piece(segment: SegmentId, end: u32) -> Key<Piece> {
+    Key::new(b'p').segment(segment).family().bytes(&end.to_be_bytes())
+}
+
+pub(crate) fn dead(segment: SegmentId) -> Key<Segment> {
+    Key::new(b'd').segment(segment)
+}
+
+/// The least segment id that the shard still accepts from a writer.
+pub(crate) fn fence(writer: NodeId) -> Key<SegmentId> {
+    Key::new(b'f').node(writer)
+}
+
+pub(crate) fn enrolment(node: NodeId) -> Key<Enrolment> {
+    Key::new(b'r').node(node)
+}
+
+pub(crate) fn run(node: NodeId) -> Key<Run> {
+    Key::new(b'u').node(node)
+}
+
+pub(crate) fn receipt(node: NodeId, count: u64) -> Key<(u64, Receipt)> {
+    Key::new(b'c').node(node).family().number(count)
+}
+
+pub(crate) fn intent(ticket: Ticket) -> Key<Intent> {
+    Key::new(b't').serial(ticket.0)
+}
+
+pub(crate) fn decision(transaction: Serial) -> Key<Decision> {
+    Key::new(b'y').serial(transaction)
+}

@@ -1,0 +1,174 @@
+//! Changes to the namespace, as steps that each concern one shard.
+//!
+//! A rename, say, is two [`Step::Entry`]s, a [`Step::Move`] and perhaps a [`Step::Unlink`]. The same
+//! steps serve whether they all fall in one shard or are spread over a transaction. A directory's
+//! size is the number of its entries.
+
+use larkfs_base::Ino;
+use larkfs_meta::{Attr, Entry, Kind, Name, Refusal, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::{Draft, Newborn, Obstacle, State, keys};
+
+const LINKS_MAX: u32 = 65_000;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// Sets a name, if it still is what the change was planned on.
+    Entry {
+        dir: Ino,
+        name: Name,
+        expect: Option<Entry>,
+        set: Option<Entry>,
+    },
+    Add(Newborn),
+    /// An inode gains a name.
+    Link(Ino),
+    /// An inode loses a name. A directory must be empty.
+    Unlink(Ino),
+    /// An inode's name changes.
+    Move {
+        ino: Ino,
+        to: Ino,
+    },
+    /// In the root's shard: while this is prepared, no other directory changes its parent.
+    HoldTree,
+}
+
+impl Step {
+    /// The inode in whose shard it happens, unless any shard will do.
+    pub fn ino(&self) -> Option<Ino> {
+        match *self {
+            Step::Entry { dir: ino, .. } | Step::Link(ino) | Step::Unlink(ino) | Step::Move { ino, .. } => {
+                Some(ino)
+            }
+            Step::HoldTree => Some(Ino::ROOT),
+            Step::Add(_) => None,
+        }
+    }
+}
+
+impl State<'_> {
+    pub fn entry(self, dir: Ino, name: &Name) -> Result<Option<Entry>, Refusal> {
+        self.directory(dir)?;
+        Ok(self.get(keys::entry(dir, name)))
+    }
+
+    pub fn entries(
+        self,
+        dir: Ino,
+        after: Option<&Name>,
+        limit: usize,
+    ) -> Result<Vec<(Name, Entry)>, Refusal> {
+        self.directory(dir)?;
+        let from = after.map_or_else(|| keys::entries(dir), |name| keys::entry(dir, name).successor());
+        self.scan_keyed(from, limit).map(|(name, entry)| Ok((name.try_into()?, entry))).collect()
+    }
+}
+
+impl Draft<'_> {
+    /// Returns the inode that was added or linked, if any.
+    pub fn take_steps(&mut self, steps: &[Step]) -> Result<Option<Attr>, Obstacle> {
+        steps.iter().try_fold(None, |subject, step| Ok(self.take_step(step)?.or(subject)))
+    }
+
+    fn take_step(&mut self, step: &Step) -> Result<Option<Attr>, Obstacle> {
+        match step {
+            Step::Entry { dir, name, expect, set } => self.set_entry(*dir, name, *expect, *set)?,
+            Step::Add(newborn) => {
+                let mut newborn = newborn.clone();
+                self.number(&mut newborn);
+                return Ok(Some(self.add_inode(&newborn)));
+            }
+            Step::Link(ino) => return Ok(Some(self.link(*ino)?)),
+            Step::Unlink(ino) => self.unlink(*ino)?,
+            Step::Move { ino, to } => {
+                let mut attr = self.load_named(*ino)?;
+                if attr.kind == Kind::Directory {
+                    attr.parent = *to;
+                }
+                self.store_attr(&mut attr);
+            }
+            Step::HoldTree => self.effects.holds_tree = true,
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn number(&mut self, newborn: &mut Newborn) {
+        if newborn.ino == Ino::default() {
+            newborn.ino = self.take_ino();
+        }
+    }
+
+    fn set_entry(
+        &mut self,
+        dir: Ino,
+        name: &Name,
+        expect: Option<Entry>,
+        set: Option<Entry>,
+    ) -> Result<(), Obstacle> {
+        let token = Token::Name(dir, name.clone());
+        self.effects.needed.insert(token.clone());
+        let mut attr = self.load_attr(dir)?;
+        if attr.kind != Kind::Directory {
+            return Err(Refusal::NotDirectory.into());
+        } else if attr.nlink == 0 {
+            return Err(Refusal::NotFound.into());
+        } else if self.state().get(keys::entry(dir, name)) != expect {
+            return Err(Obstacle::Retry);
+        }
+        match set {
+            Some(entry) => self.put(keys::entry(dir, name), &entry),
+            None => self.delete(keys::entry(dir, name)),
+        }
+        self.effects.falsified.extend([token, Token::Listing(dir)]);
+        self.effects.stamped.insert(dir);
+
+        let subdirectories =
+            |entry: Option<Entry>| u32::from(entry.is_some_and(|entry| entry.kind == Kind::Directory));
+        attr.size = attr.size + u64::from(set.is_some()) - u64::from(expect.is_some());
+        attr.nlink = attr.nlink + subdirectories(set) - subdirectories(expect);
+        attr.mtime = self.now;
+        // Tools skip subdirectories on the word of the link count, so that may not lag as times do.
+        match subdirectories(set) == subdirectories(expect) {
+            true => self.store_attr_without_recall(&mut attr),
+            false => self.store_attr(&mut attr),
+        }
+        Ok(())
+    }
+
+    fn link(&mut self, ino: Ino) -> Result<Attr, Refusal> {
+        let mut attr = self.load_attr(ino)?;
+        match attr.nlink {
+            _ if attr.kind == Kind::Directory => return Err(Refusal::NotPermitted),
+            0 => return Err(Refusal::NotFound),
+            LINKS_MAX.. => return Err(Refusal::TooManyLinks),
+            _ => attr.nlink += 1,
+        }
+        self.store_attr(&mut attr);
+        Ok(attr)
+    }
+
+    fn unlink(&mut self, ino: Ino) -> Result<(), Obstacle> {
+        let mut attr = self.load_named(ino)?;
+        attr.nlink -= 1;
+        if attr.kind == Kind::Directory {
+            self.effects.needed.insert(Token::Listing(ino));
+            if attr.size > 0 {
+                return Err(Refusal::NotEmpty.into());
+            }
+            attr.nlink = 0;
+        }
+        if attr.nlink == 0 {
+            self.put(keys::orphan(ino), &ino);
+            self.effects.orphaned = true;
+        }
+        self.store_attr(&mut attr);
+        Ok(())
+    }
+
+    /// An inode that a name pointed to when the change was planned.
+    fn load_named(&mut self, ino: Ino) -> Result<Attr, Obstacle> {
+        self.load_attr(ino).ok().filter(|attr| attr.nlink > 0).ok_or(Obstacle::Retry)
+    }
+}

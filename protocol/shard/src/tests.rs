@@ -1,0 +1,269 @@
+use std::collections::BTreeMap;
+
+use larkfs_base::{
+    Bytes, GroupId, Ino, Layout, LeaseId, NodeId, Segment, SegmentId, ShardId, Span, Timestamp,
+};
+use larkfs_meta::{
+    ChangeId, Data, Done, Entry, Kind, Lock, LockFamily, LockOwner, Name, NewInode, Refusal, Serial, SetAttr,
+    Write, XattrMode,
+};
+use larkfs_replica::{Batch, Read};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::*;
+
+const SHARD: ShardId = ShardId(0);
+const NOW: Timestamp = Timestamp { seconds: 1, nanos: 0 };
+const ALICE: LeaseId = LeaseId { node: NodeId(1), epoch: 1 };
+const BOB: LeaseId = LeaseId { node: NodeId(2), epoch: 2 };
+
+#[derive(Default)]
+struct Shard(BTreeMap<Bytes, Bytes>);
+
+impl Read for Shard {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key).cloned()
+    }
+
+    fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        let range = Bytes::copy_from_slice(from)..Bytes::copy_from_slice(below);
+        self.0.range(range).take(limit).map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+}
+
+impl Shard {
+    fn new() -> Shard {
+        let mut shard = Shard::default();
+        shard.apply(&founding_batch(SHARD));
+        shard
+    }
+
+    fn apply(&mut self, batch: &Batch) {
+        for (key, value) in batch.iter() {
+            match value {
+                Some(value) => self.0.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
+                None => self.0.remove(key),
+            };
+        }
+    }
+
+    fn try_change<T, E>(&mut self, plan: impl FnOnce(&mut Draft<'_>) -> Result<T, E>) -> Result<T, E> {
+        let mut draft = Draft::new(self, SHARD, NOW);
+        let planned = plan(&mut draft)?;
+        let (batch, _) = draft.finish();
+        self.apply(&batch);
+        Ok(planned)
+    }
+
+    fn change<T>(&mut self, plan: impl FnOnce(&mut Draft<'_>) -> T) -> T {
+        self.try_change(|draft| Ok::<_, ()>(plan(draft))).unwrap()
+    }
+
+    fn add(&mut self, kind: Kind, parent: Ino) -> Ino {
+        let inode =
+            NewInode { kind, mode: 0o666, umask: 0o077, uid: 0, gid: 0, rdev: 0, contents: Bytes::new() };
+        let step = Step::Add(State(self).newborn(parent, &inode).unwrap());
+        self.try_change(|draft| draft.take_steps(&[step])).unwrap().unwrap().ino
+    }
+
+    /// Where each byte of a file is, fetched through small windows.
+    fn addresses(&self, ino: Ino) -> Vec<Option<(u64, u32)>> {
+        let mut addresses = vec![None; State(self).attr(ino).unwrap().size as usize];
+        let mut from = 0;
+        while from != u64::MAX {
+            let view = State(self).view(ino, from, 3).unwrap();
+            for extent in view.extents {
+                let Data::Stored(span) = extent.data else { unreachable!() };
+                (0..span.len).for_each(|i| {
+                    addresses[extent.offset as usize + i as usize] =
+                        Some((span.segment.id.counter, span.offset + i))
+                });
+            }
+            from = view.mapped.end;
+        }
+        addresses
+    }
+}
+
+fn segment(counter: u64, len: u32) -> Span {
+    let id = SegmentId { writer: ALICE, counter };
+    Span::whole(Segment { id, shard: SHARD, group: GroupId(0), layout: Layout::new(0b111, 0).unwrap(), len })
+}
+
+fn write(offset: u64, span: Span) -> Write {
+    Write::At(offset, Data::Stored(span))
+}
+
+#[test]
+fn extents_and_live_bytes_follow_a_plain_model_through_writes_truncates_and_moves() {
+    for seed in 0..40 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut shard = Shard::new();
+        let file = shard.add(Kind::File, Ino::ROOT);
+        let mut model: Vec<Option<(u64, u32)>> = Vec::new();
+        for counter in 0..150 {
+            let live = State(&shard).usages(SegmentId::default(), usize::MAX);
+            match random.random_range(0..10) {
+                0 => {
+                    let size = random.random_range(0..600);
+                    shard
+                        .try_change(|draft| {
+                            draft.set_attr(file, &SetAttr { size: Some(size), ..SetAttr::default() })
+                        })
+                        .unwrap();
+                    model.resize(size as usize, None);
+                }
+                1 | 2 if !live.is_empty() => {
+                    let victim = live[random.random_range(0..live.len())].segment;
+                    let skip = random.random_range(0..victim.len);
+                    let from = Span::whole(victim).slice(skip, victim.len - skip);
+                    shard
+                        .try_change(|draft| draft.relocate(&[Move { from, to: segment(counter, from.len) }]))
+                        .unwrap();
+                    let moved =
+                        model.iter_mut().flatten().filter(|at| at.0 == victim.id.counter && at.1 >= skip);
+                    moved.for_each(|at| *at = (counter, at.1 - skip));
+                }
+                _ => {
+                    let (whole, mut writes) = (segment(counter, 400), Vec::new());
+                    for part in 0..random.random_range(1..10) {
+                        let (offset, span) = (
+                            random.random_range(0..500),
+                            whole.slice(part * 40, random.random_range(1..=40)),
+                        );
+                        writes.push(write(offset as u64, span));
+                        model.resize(model.len().max(offset + span.len as usize), None);
+                        (0..span.len)
+                            .for_each(|i| model[offset + i as usize] = Some((counter, span.offset + i)));
+                    }
+                    shard.try_change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+                }
+            }
+            assert_eq!(shard.addresses(file), model, "seed {seed}");
+            let mut expected = BTreeMap::new();
+            model.iter().flatten().for_each(|at| *expected.entry(at.0).or_insert(0) += 1);
+            let usages = State(&shard).usages(SegmentId::default(), usize::MAX);
+            assert_eq!(
+                usages
+                    .iter()
+                    .map(|usage| (usage.segment.id.counter, usage.live_bytes))
+                    .collect::<BTreeMap<_, _>>(),
+                expected
+            );
+            assert_eq!(State(&shard).attr(file).unwrap().stored_bytes, model.iter().flatten().count() as u64);
+        }
+    }
+}
+
+#[test]
+fn a_fenced_segment_is_dead_and_cannot_be_committed() {
+    let mut shard = Shard::new();
+    let file = shard.add(Kind::File, Ino::ROOT);
+    shard.try_change(|draft| draft.commit_writes(file, &[write(0, segment(1, 9))], NOW)).unwrap();
+    shard.change(|draft| draft.raise_fence(segment(3, 9).segment.id));
+    let fates = [1, 2, 3].map(|counter| State(&shard).fate(segment(counter, 9).segment.id));
+    assert_eq!(fates, [Fate::Live, Fate::Dead, Fate::Open]);
+    assert_eq!(
+        shard.try_change(|draft| draft.commit_writes(file, &[write(0, segment(2, 9))], NOW)),
+        Err(Refusal::Fenced)
+    );
+}
+
+#[test]
+fn a_large_orphan_is_reaped_in_parts_and_leaves_only_dead_segments() {
+    let mut shard = Shard::new();
+    let records = shard.0.len();
+    let file = shard.add(Kind::File, Ino::ROOT);
+    let writes: Vec<_> = (0..5).map(|counter| write(counter * 9, segment(counter, 9))).collect();
+    shard.try_change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+    assert_eq!(shard.change(|draft| draft.reap(file, 3)), 0, "it still has a name");
+    shard.try_change(|draft| draft.take_steps(&[Step::Unlink(file)])).unwrap();
+    assert_eq!([(); 2].map(|()| shard.change(|draft| draft.reap(file, 3))), [3, 2]);
+    assert_eq!(State(&shard).dead_segments(SegmentId::default(), 9).len(), 5);
+    assert_eq!(shard.0.len(), records + 5);
+}
+
+#[test]
+fn removing_a_directory_waits_for_a_prepared_entry_in_it_and_the_reverse() {
+    let mut shard = Shard::new();
+    let dir = shard.add(Kind::Directory, Ino::ROOT);
+    let effects_of = |step: Step| {
+        let mut draft = Draft::new(&shard, SHARD, NOW);
+        draft.take_steps(&[step]).unwrap();
+        draft.finish().1
+    };
+    let set = Some(Entry { ino: Ino(99), kind: Kind::File });
+    let [one, other] = [b"a", b"b"]
+        .map(|name| effects_of(Step::Entry { dir, name: Name::new(name).unwrap(), expect: None, set }));
+    let removal = effects_of(Step::Unlink(dir));
+    assert!(removal.must_wait_for(&one) && one.must_wait_for(&removal) && one.must_wait_for(&one));
+    assert!(!one.must_wait_for(&other));
+}
+
+#[test]
+fn an_intent_changes_nothing_until_it_is_resolved_and_then_only_once() {
+    let mut shard = Shard::new();
+    let file = shard.add(Kind::File, Ino::ROOT);
+    let transaction = TransactionId { coordinator: ShardId(1), serial: Serial::default() };
+    shard.try_change(|draft| draft.prepare(Ticket::default(), transaction, &[Step::Link(file)])).unwrap();
+    assert_eq!(State(&shard).attr(file).unwrap().nlink, 1);
+    shard.change(|draft| draft.resolve(Ticket::default(), true));
+    shard.change(|draft| draft.resolve(Ticket::default(), true));
+    assert_eq!(State(&shard).attr(file).unwrap().nlink, 2);
+}
+
+#[test]
+fn a_lock_splits_on_unlock_and_dies_with_its_lease() {
+    let mut shard = Shard::new();
+    let file = shard.add(Kind::File, Ino::ROOT);
+    shard.change(|draft| [ALICE, BOB].map(|lease| draft.set_presence(lease, Presence::OnRoll)));
+    let owner = LockOwner { family: LockFamily::Fcntl, id: 1 };
+    let lock = |range| Lock { owner, range, exclusive: true, pid: 1 };
+    shard.try_change(|draft| draft.lock(file, ALICE, &lock(0..30))).unwrap();
+    shard.change(|draft| draft.unlock(file, ALICE, owner, &(10..20)));
+    assert_eq!(shard.try_change(|draft| draft.lock(file, BOB, &lock(10..20))), Ok(()));
+    assert_eq!(shard.try_change(|draft| draft.lock(file, BOB, &lock(10..21))), Err(Refusal::Locked));
+
+    shard.change(|draft| draft.set_presence(ALICE, Presence::StruckOff { next_ino: file }));
+    shard.change(|draft| draft.set_presence(ALICE, Presence::OnRoll));
+    assert_eq!(shard.try_change(|draft| draft.lock(file, BOB, &lock(0..30))), Ok(()));
+}
+
+#[test]
+fn a_settled_change_is_never_made_again_though_its_receipt_is_gone() {
+    let mut shard = Shard::new();
+    let id = |run, count| ChangeId { run, count };
+    shard.change(|draft| draft.keep_receipt(ALICE.node, id(1, 5), 5, Err(Refusal::Exists)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 5)), Some(Err(Refusal::Exists)));
+    let records = shard.0.len();
+    shard.change(|draft| draft.keep_receipt(ALICE.node, id(1, 6), 6, Ok(Done::Applied)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 5)), Some(Ok(Done::Withdrawn)));
+    shard.change(|draft| draft.keep_receipt(ALICE.node, id(2, 0), 0, Ok(Done::Applied)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(2, 6)), None);
+    assert_eq!(shard.0.len(), records);
+}
+
+#[test]
+fn a_default_acl_replaces_the_umask_and_follows_chmod() {
+    let mut shard = Shard::new();
+    let acl = |mask: u8, owner: u8, others: u8| -> Bytes {
+        let rules = [(1, owner), (2, 7), (4, 5), (0x10, mask), (0x20, others)];
+        [2, 0, 0, 0]
+            .into_iter()
+            .chain(rules.into_iter().flat_map(|(tag, bits)| [tag, 0, bits, 0, 9, 0, 0, 0]))
+            .collect()
+    };
+    let name = Bytes::from_static(acl::DEFAULT_ACL);
+    shard
+        .try_change(|draft| draft.set_xattr(Ino::ROOT, &name, Some(&acl(7, 7, 5)), XattrMode::Either))
+        .unwrap();
+    let file = shard.add(Kind::File, Ino::ROOT);
+    let view = State(&shard).view(file, 0, 0).unwrap();
+    assert_eq!((view.attr.mode, &view.xattrs[acl::ACCESS_ACL]), (0o664, &acl(6, 6, 4)));
+
+    shard
+        .try_change(|draft| draft.set_attr(file, &SetAttr { mode: Some(0o740), ..SetAttr::default() }))
+        .unwrap();
+    assert_eq!(State(&shard).view(file, 0, 0).unwrap().xattrs[acl::ACCESS_ACL], acl(4, 7, 0));
+}
