@@ -1,0 +1,140 @@
+//! The one road by which a shard changes: plan, recall, propose.
+//!
+//! A plan reads the tip of the log, so changes to one directory follow each other into Raft without
+//! waiting for a round trip each. That is safe because an entry commits only if all before it do.
+//! Nothing is locked. Whenever a change has had to wait, it is simply planned again, and the last
+//! plan is proposed with no `await` in between.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkfs_base::Timestamp;
+use larkfs_meta::{Redirect, Refusal, Token};
+use larkfs_replica::Batch;
+use larkfs_shard::{Draft, Effects, Obstacle};
+
+use crate::Manager;
+
+/// How long a change waits for another's intent. It may have intents of its own standing in other
+/// shards, so giving up and starting over is what breaks a deadlock.
+const INTENT_WAIT_MAX: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// Nothing was changed. It may rest on proposals still in flight, so it is not yet a fact.
+    #[error(transparent)]
+    Obstacle(#[from] Obstacle),
+    #[error(transparent)]
+    Redirect(#[from] Redirect),
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Failure {
+        Failure::Obstacle(refusal.into())
+    }
+}
+
+/// Keeps tokens from being granted until it is dropped.
+struct Withheld<'a> {
+    manager: &'a Manager,
+    tokens: BTreeSet<Token>,
+}
+
+impl Withheld<'_> {
+    fn extend(&mut self, tokens: &BTreeSet<Token>) {
+        for token in tokens {
+            if self.tokens.insert(token.clone()) {
+                self.manager.tokens.borrow_mut().begin_change(token.clone());
+            }
+        }
+    }
+}
+
+impl Drop for Withheld<'_> {
+    fn drop(&mut self) {
+        self.tokens.iter().for_each(|token| self.manager.tokens.borrow_mut().end_change(token));
+    }
+}
+
+impl Manager {
+    /// Makes a change that clients could notice, and returns once it is durable and applied. `plan`
+    /// may run several times. This must not be dropped midway unless the term is over.
+    pub async fn commit<T>(
+        &self,
+        now: Timestamp,
+        plan: impl Fn(&mut Draft<'_>) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        self.commit_then(now, plan, |_| ()).await
+    }
+
+    /// Calls `proposed` at the instant at which the change enters the log.
+    pub(crate) async fn commit_then<T>(
+        &self,
+        now: Timestamp,
+        plan: impl Fn(&mut Draft<'_>) -> Result<T, Failure>,
+        proposed: impl FnOnce(&T),
+    ) -> Result<T, Failure> {
+        self.unblocked.wait_until(|| self.roll_called.get()).await;
+        let mut withheld = Withheld { manager: self, tokens: BTreeSet::new() };
+        loop {
+            let (planned, batch, effects) = self.draft(now, &plan);
+            let is_free = || !self.prepared.borrow().values().any(|prepared| effects.must_wait_for(prepared));
+            if !is_free() {
+                let freed = self.host().timeout(INTENT_WAIT_MAX, self.unblocked.wait_until(is_free)).await;
+                freed.map_err(|_| Obstacle::Retry)?;
+                continue;
+            }
+            let planned = planned?;
+            withheld.extend(&effects.falsified);
+            let holders = self.tokens.borrow().holders(&effects.falsified);
+            if holders.is_empty() {
+                proposed(&planned);
+                self.propose(batch, &effects).await?;
+                return Ok(planned);
+            }
+            for token in holders.values().flatten().collect::<BTreeSet<_>>() {
+                self.tokens.borrow_mut().note_recall(token, self.host().now());
+            }
+            self.recall(holders).await;
+        }
+    }
+
+    /// Makes a change that no holder of a token could notice, and that so waits for none.
+    pub async fn record<T>(&self, plan: impl FnOnce(&mut Draft<'_>) -> T) -> Result<T, Redirect> {
+        let (planned, batch, effects) = self.draft(self.host().wall_clock(), plan);
+        self.propose(batch, &effects).await?;
+        Ok(planned)
+    }
+
+    /// Returns once all that was proposed before it is applied, which also proves that this was
+    /// still the manager when it was called.
+    pub async fn barrier(&self) -> Result<(), Redirect> {
+        self.record(|_| ()).await
+    }
+
+    fn draft<T>(&self, now: Timestamp, plan: impl FnOnce(&mut Draft<'_>) -> T) -> (T, Batch, Effects) {
+        let tip = self.leader.tip();
+        let mut draft = Draft::new(&tip, self.shard, now);
+        let planned = plan(&mut draft);
+        let (batch, effects) = draft.finish();
+        (planned, batch, effects)
+    }
+
+    async fn propose(&self, batch: Batch, effects: &Effects) -> Result<(), Redirect> {
+        if let Some(ino) = effects.born {
+            self.orphans.note_birth(ino);
+        }
+        self.leader.propose(batch).await.map_err(|_| Redirect::NotManager { hint: None })?;
+        for &dir in &effects.stamped {
+            self.tokens.borrow_mut().note_lag(dir, self.next_serial().count);
+            self.times_lag.notify();
+        }
+        if effects.orphaned {
+            self.orphans.added.notify();
+        }
+        if effects.segments_died {
+            self.segments_died.notify();
+        }
+        Ok(())
+    }
+}

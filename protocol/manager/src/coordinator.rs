@@ -1,0 +1,133 @@
+//! Coordinating a change that spans shards.
+//!
+//! The other shards prepare their steps. This shard then commits its own steps, the client's receipt
+//! and the decision as one entry, and answers at once: what is prepared cannot be read until it is
+//! resolved, so the change is already visible everywhere. A change within one shard is the same
+//! thing with nobody to prepare.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use larkfs_base::ShardId;
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_meta::{Attr, Done, Redirect, Submit};
+use larkfs_shard::{Decision, Draft, Obstacle, Receipt, Step, Ticket, TransactionId};
+use serde::{Deserialize, Serialize};
+
+use crate::participant::{Prepare, Resolve};
+use crate::{Failure, Manager};
+
+/// From a participant that has waited too long: is this intent to be committed?
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Enquire {
+    pub transaction: TransactionId,
+    pub intent: (ShardId, Ticket),
+    pub complaint: bool,
+}
+
+impl Request for Enquire {
+    const METHOD: Method = Method(Service::Manager, 5);
+    /// `None` while it is undecided.
+    type Reply = Result<Option<bool>, Redirect>;
+}
+
+/// Aborts when dropped, unless it got as far as proposing its decision.
+pub(crate) struct Transaction<'a> {
+    manager: &'a Rc<Manager>,
+    submit: &'a Submit,
+    decision: Decision,
+}
+
+impl Manager {
+    pub(crate) fn begin<'a>(self: &'a Rc<Self>, submit: &'a Submit) -> Transaction<'a> {
+        let serial = self.next_serial();
+        self.undecided.borrow_mut().insert(serial);
+        Transaction { manager: self, submit, decision: Decision { serial, intents: Vec::new() } }
+    }
+
+    /// Tells every participant of a committed decision, and then forgets it.
+    pub(crate) async fn announce(self: Rc<Self>, decision: Decision) -> Result<(), Redirect> {
+        self.resolve_all(&decision.intents, true).await?;
+        self.record(|draft| draft.forget_decision(decision.serial)).await
+    }
+
+    async fn resolve_all(&self, intents: &[(ShardId, Ticket)], commit: bool) -> Result<(), Redirect> {
+        let calls = intents.iter().map(|&(shard, ticket)| {
+            self.router.call(shard, move |complaint| Resolve { shard, ticket, commit, complaint })
+        });
+        join_all(calls).await.into_iter().collect()
+    }
+
+    pub(crate) async fn enquire(
+        self: Rc<Self>,
+        Enquire { transaction, intent, .. }: Enquire,
+    ) -> Result<Option<bool>, Redirect> {
+        if self.undecided.borrow().contains(&transaction.serial) {
+            return Ok(None);
+        }
+        // "No decision" is final only from the present manager, with all earlier entries applied.
+        self.barrier().await?;
+        let decision = self.applied(|state| state.decision(transaction.serial));
+        Ok(Some(decision.is_some_and(|decision| decision.intents.contains(&intent))))
+    }
+}
+
+impl Transaction<'_> {
+    /// Returns the inode that the steps would add or link, if any.
+    pub async fn prepare(&mut self, shard: ShardId, steps: Vec<Step>) -> Result<Option<Attr>, Failure> {
+        let transaction = TransactionId { coordinator: self.manager.shard, serial: self.decision.serial };
+        let request =
+            |complaint| Prepare { shard, transaction, steps: steps.clone(), now: self.submit.now, complaint };
+        let (ticket, subject) = self.manager.router.call(shard, request).await??;
+        self.decision.intents.push((shard, ticket));
+        Ok(subject)
+    }
+
+    /// Takes each step in its own shard, all or none.
+    pub async fn take_steps(mut self, steps: Vec<Step>) -> Result<Receipt, Failure> {
+        let mut by_shard: BTreeMap<ShardId, Vec<Step>> = BTreeMap::new();
+        for step in steps {
+            by_shard.entry(step.ino().map_or(self.manager.shard, |ino| ino.shard())).or_default().push(step);
+        }
+        let here = by_shard.remove(&self.manager.shard).unwrap_or_default();
+        for (shard, steps) in by_shard {
+            self.prepare(shard, steps).await?;
+        }
+        self.commit(|draft| draft.take_steps(&here).map(|_| Done::Applied)).await
+    }
+
+    pub async fn commit(
+        mut self,
+        plan: impl Fn(&mut Draft<'_>) -> Result<Done, Obstacle>,
+    ) -> Result<Receipt, Failure> {
+        // From here on an abort may be wrong, so being dropped must say nothing.
+        let decision =
+            Decision { serial: self.decision.serial, intents: std::mem::take(&mut self.decision.intents) };
+        let spans_shards = !decision.intents.is_empty();
+        let committed = self.manager.commit_once(self.submit, |draft| {
+            let done = plan(draft)?;
+            if spans_shards {
+                draft.decide(&decision);
+            }
+            Ok(Ok(done))
+        });
+        let committed = committed.await;
+        match committed {
+            Ok(_) if spans_shards => self.manager.spawn(self.manager.clone().announce(decision)),
+            Err(Failure::Obstacle(_)) => self.decision = decision,
+            Ok(_) | Err(Failure::Redirect(_)) => {}
+        }
+        committed
+    }
+}
+
+impl Drop for Transaction<'_> {
+    fn drop(&mut self) {
+        self.manager.undecided.borrow_mut().remove(&self.decision.serial);
+        let (manager, intents) = (self.manager.clone(), std::mem::take(&mut self.decision.intents));
+        if !intents.is_empty() {
+            self.manager.spawn(async move { manager.resolve_all(&intents, false).await });
+        }
+    }
+}

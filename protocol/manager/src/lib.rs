@@ -1,0 +1,24 @@
+//! A shard's manager: the node that leads its Raft group, for one term.
+//!
+//! Reads are answered from applied state with no quorum. That is safe because a manager answers only
+//! leases on the shard's replicated roll, and its successor changes nothing until all of them have
+//! heard of it (`roll`). A change is planned on the tip of the log, has the tokens that it would
+//! make false recalled, and is proposed as plain writes (`commit`). All that is in memory is lost
+//! with the term, and need not be recovered.
+
+mod ask;
+mod commit;
+mod coordinator;
+mod manager;
+mod managers;
+mod namespace;
+mod orphans;
+mod participant;
+mod recall;
+mod roll;
+mod submit;
+mod tokens;
+
+pub use commit::Failure;
+pub use manager::Manager;
+pub use managers::Managers;

@@ -1,0 +1,120 @@
+//! What a manager keeps in memory, and the tasks that live as long as its term.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::future::{Either, select};
+use larkfs_base::{NodeId, ShardId};
+use larkfs_host::{Host, Signal};
+use larkfs_map::View;
+use larkfs_meta::{Router, Serial, Term};
+use larkfs_replica::Leader;
+use larkfs_shard::{Effects, State, Ticket};
+
+use crate::orphans::Orphans;
+use crate::tokens::Tokens;
+
+pub struct Manager {
+    pub(crate) view: View,
+    pub(crate) router: Rc<Router>,
+    pub(crate) shard: ShardId,
+    pub(crate) leader: Leader,
+    last_serial: Cell<u64>,
+    pub(crate) tokens: RefCell<Tokens>,
+    /// Whether every lease on the roll has heard of this term, or ended.
+    pub(crate) roll_called: Cell<bool>,
+    /// Holders whose leases are live, but who answer no recall.
+    pub(crate) unreachable: RefCell<BTreeSet<NodeId>>,
+    /// Intents, from when they are proposed until their resolution is applied.
+    pub(crate) prepared: RefCell<BTreeMap<Ticket, Effects>>,
+    /// Transactions that this manager coordinates, and may yet commit.
+    pub(crate) undecided: RefCell<BTreeSet<Serial>>,
+    pub(crate) orphans: Orphans,
+    /// The roll has been called, or an intent resolved.
+    pub(crate) unblocked: Signal,
+    pub(crate) unlocked: Signal,
+    pub(crate) times_lag: Signal,
+    pub(crate) segments_died: Signal,
+}
+
+impl Manager {
+    pub(crate) fn start(view: &View, router: &Rc<Router>, shard: ShardId, leader: Leader) -> Rc<Manager> {
+        let manager = Rc::new(Manager {
+            view: view.clone(),
+            router: router.clone(),
+            shard,
+            leader,
+            last_serial: Cell::new(0),
+            tokens: RefCell::default(),
+            roll_called: Cell::new(false),
+            unreachable: RefCell::default(),
+            prepared: RefCell::default(),
+            undecided: RefCell::default(),
+            orphans: Orphans::default(),
+            unblocked: Signal::default(),
+            unlocked: Signal::default(),
+            times_lag: Signal::default(),
+            segments_died: Signal::default(),
+        });
+        manager.applied(|state| {
+            state.intents().into_iter().for_each(|intent| manager.watch_intent(intent));
+            state
+                .decisions()
+                .into_iter()
+                .for_each(|decision| manager.spawn(manager.clone().announce(decision)));
+            manager.spawn(manager.clone().call_roll(state.roll().collect()));
+        });
+        manager.spawn(manager.clone().strike_ended_leases());
+        manager.spawn(manager.clone().recall_lagging_times());
+        manager.spawn(manager.clone().reap_orphans());
+        manager
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn term(&self) -> Term {
+        Term(self.leader.term())
+    }
+
+    /// Notified when the dead list has grown.
+    pub fn segments_died(&self) -> &Signal {
+        &self.segments_died
+    }
+
+    /// Reads committed state, which is stale if this manager has been deposed without knowing it.
+    pub fn applied<T>(&self, read: impl FnOnce(State<'_>) -> T) -> T {
+        read(State(&self.leader.applied()))
+    }
+
+    /// Reads the state as it will be if all that has been proposed commits.
+    pub(crate) fn tip<T>(&self, read: impl FnOnce(State<'_>) -> T) -> T {
+        read(State(&self.leader.tip()))
+    }
+
+    /// Starts a task that ends with the term.
+    pub fn spawn<T>(self: &Rc<Self>, work: impl Future<Output = T> + 'static) {
+        let manager = self.clone();
+        self.host().spawn(async move { drop(manager.unless_deposed(work).await) });
+    }
+
+    /// `work` takes no further step once the term is known to be over.
+    pub(crate) async fn unless_deposed<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(self.leader.deposed()), pin!(work)).await {
+            Either::Left(_) => None,
+            Either::Right((result, _)) => Some(result),
+        }
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        self.view.host()
+    }
+
+    pub(crate) fn next_serial(&self) -> Serial {
+        self.last_serial.update(|count| count + 1);
+        Serial { term: self.term(), count: self.last_serial.get() }
+    }
+}

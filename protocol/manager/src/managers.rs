@@ -1,0 +1,185 @@
+//! A node's part in the manager map: the shards that it keeps replicas of, and those that it manages.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::ShardId;
+use larkfs_host::Signal;
+use larkfs_host::rpc::Request;
+use larkfs_map::View;
+use larkfs_meta::{Ask, Redirect, Router, Submit};
+use larkfs_replica::{Leader, RaftGroup, Replicas};
+use larkfs_shard::founding_batch;
+
+use crate::Manager;
+use crate::coordinator::Enquire;
+use crate::participant::{Peek, Prepare, Resolve};
+
+const MOVING_SHARDS_POLL: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub struct Managers(Rc<Shared>);
+
+struct Shared {
+    view: View,
+    replicas: Replicas,
+    router: Rc<Router>,
+    managed: RefCell<BTreeMap<ShardId, Rc<Manager>>>,
+    changed: Signal,
+}
+
+impl Managers {
+    pub fn start(view: &View, replicas: &Replicas) -> Managers {
+        let managers = Managers(Rc::new(Shared {
+            view: view.clone(),
+            replicas: replicas.clone(),
+            router: Rc::new(Router::new(view)),
+            managed: RefCell::default(),
+            changed: Signal::default(),
+        }));
+        managers.serve(|ask: &Ask| (ask.query.shard(), ask.complaint), Manager::ask);
+        managers.serve(|submit: &Submit| (submit.shard, submit.complaint), Manager::submit);
+        managers.serve(|peek: &Peek| (peek.dir.shard(), peek.complaint), Manager::peek);
+        managers.serve(|prepare: &Prepare| (prepare.shard, prepare.complaint), Manager::prepare);
+        managers.serve(|resolve: &Resolve| (resolve.shard, resolve.complaint), Manager::resolve);
+        managers.serve(
+            |enquire: &Enquire| (enquire.transaction.coordinator, enquire.complaint),
+            Manager::enquire,
+        );
+
+        let (weak, host) = (Rc::downgrade(&managers.0), view.host().clone());
+        replicas.on_leadership(move |leader| {
+            if let (RaftGroup::Shard(shard), Some(shared)) = (leader.group(), weak.upgrade()) {
+                host.spawn(Managers(shared).manage(shard, leader));
+            }
+        });
+        view.host().spawn(managers.clone().follow_map());
+        view.host().spawn(managers.clone().report());
+        managers
+    }
+
+    pub fn get(&self, shard: ShardId) -> Option<Rc<Manager>> {
+        self.0.managed.borrow().get(&shard).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Rc<Manager>> {
+        self.0.managed.borrow().values().cloned().collect()
+    }
+
+    /// Notified when the node starts or stops managing a shard, and when the map changes.
+    pub fn changed(&self) -> &Signal {
+        &self.0.changed
+    }
+
+    pub fn router(&self) -> &Router {
+        &self.0.router
+    }
+
+    /// Hands requests to the manager of their shard, for as long as it is that. `address` gives a
+    /// request's shard, and whether it is a complaint.
+    pub fn serve<R, T, F>(
+        &self,
+        address: fn(&R) -> (ShardId, bool),
+        handler: impl Fn(Rc<Manager>, R) -> F + 'static,
+    ) where
+        R: Request<Reply = Result<T, Redirect>>,
+        F: Future<Output = Result<T, Redirect>> + 'static,
+    {
+        let managers = self.clone();
+        self.0.view.rpc().serve(move |_, request: R| {
+            let (shard, complaint) = address(&request);
+            let work = managers.get(shard).map(|manager| (manager.clone(), handler(manager, request)));
+            let replicas = managers.0.replicas.clone();
+            async move {
+                let group = RaftGroup::Shard(shard);
+                let reply = match work {
+                    Some((manager, work)) => manager.unless_deposed(work).await,
+                    None => None,
+                };
+                match reply {
+                    None | Some(Err(Redirect::NotManager { .. })) => {
+                        if complaint {
+                            replicas.complain(group);
+                        }
+                        Err(Redirect::NotManager { hint: replicas.leader_hint(group) })
+                    }
+                    Some(reply) => reply,
+                }
+            }
+        });
+    }
+
+    async fn manage(self, shard: ShardId, leader: Leader) {
+        if leader.is_deposed() {
+            return;
+        }
+        let Shared { view, router, managed, changed, .. } = &*self.0;
+        self.steer(shard);
+        view.host().meters().add("manager_terms", 1);
+        let manager = Manager::start(view, router, shard, leader.clone());
+        managed.borrow_mut().insert(shard, manager.clone());
+        changed.notify();
+        let _forget = ForgetWhenDeposed { managers: &self, shard, manager };
+        leader.deposed().await;
+    }
+
+    async fn follow_map(self) {
+        let Shared { view, replicas, changed, .. } = &*self.0;
+        loop {
+            let map_changed = view.map_changed().notified();
+            let held: BTreeSet<RaftGroup> = replicas.held().into_iter().collect();
+            for (id, shard) in view.map().each_shard() {
+                let group = RaftGroup::Shard(id);
+                let founds = !held.contains(&group) && shard.founders.contains(&view.replica());
+                if founds {
+                    replicas.found(group, &shard.founders, founding_batch(id));
+                }
+                if founds || held.contains(&group) || shard.replicas.contains(&view.replica()) {
+                    replicas.steer(group, &shard.replicas);
+                }
+            }
+            changed.notify();
+            map_changed.await;
+        }
+    }
+
+    fn steer(&self, id: ShardId) {
+        if let Some(shard) = self.0.view.map().shard(id) {
+            self.0.replicas.steer(RaftGroup::Shard(id), &shard.replicas);
+        }
+    }
+
+    async fn report(self) {
+        let Shared { view, managed, changed, .. } = &*self.0;
+        loop {
+            let changed = changed.notified();
+            let moving = managed.borrow().values().filter(|manager| !manager.leader.is_settled()).count();
+            view.update_report(|report| {
+                report.shards_managed = managed.borrow().len() as u32;
+                report.shards_moving = moving as u32;
+            });
+            match moving {
+                0 => changed.await,
+                _ => view.host().sleep(MOVING_SHARDS_POLL).await,
+            }
+        }
+    }
+}
+
+struct ForgetWhenDeposed<'a> {
+    managers: &'a Managers,
+    shard: ShardId,
+    manager: Rc<Manager>,
+}
+
+impl Drop for ForgetWhenDeposed<'_> {
+    fn drop(&mut self) {
+        // The node may have won a later term already.
+        if self.managers.get(self.shard).is_some_and(|current| Rc::ptr_eq(&current, &self.manager)) {
+            self.managers.0.managed.borrow_mut().remove(&self.shard);
+        }
+        self.managers.0.changed.notify();
+    }
+}

@@ -1,0 +1,172 @@
+//! Create, link, remove and rename: looking up what they concern, and spelling them out as steps.
+//!
+//! Names are read without locks. Each step says what it expects to find, so a change whose names
+//! have moved on in the meantime is simply planned again.
+
+use std::rc::Rc;
+
+use larkfs_base::{Ino, ShardId};
+use larkfs_meta::{Done, Entry, Kind, Name, NewInode, Refusal, Submit};
+use larkfs_shard::{Obstacle, Receipt, Step};
+use rand::Rng;
+
+use crate::participant::{Peek, Peeked};
+use crate::{Failure, Manager};
+
+/// A directory keeps its files in its own shard until it has this many.
+const HUGE_DIRECTORY_ENTRIES: u64 = 100_000;
+/// Draws before a shard whose manager is away will do.
+const PLACEMENT_DRAWS_MAX: usize = 8;
+const TREE_DEPTH_MAX: usize = 4096;
+
+impl Manager {
+    pub(crate) async fn create(
+        self: &Rc<Self>,
+        submit: &Submit,
+        dir: Ino,
+        name: &Name,
+        inode: &NewInode,
+    ) -> Result<Receipt, Failure> {
+        self.check_absent(dir, name).await?;
+        let (parent, newborn) =
+            self.tip(|state| Ok::<_, Refusal>((state.attr(dir)?, state.newborn(dir, inode)?)))?;
+        let spreads = inode.kind == Kind::Directory || parent.size >= HUGE_DIRECTORY_ENTRIES;
+        let home = if spreads { self.draw_shard() } else { self.shard };
+        self.give_name(submit, dir, name, home, Step::Add(newborn)).await
+    }
+
+    pub(crate) async fn link(
+        self: &Rc<Self>,
+        submit: &Submit,
+        dir: Ino,
+        name: &Name,
+        target: Ino,
+    ) -> Result<Receipt, Failure> {
+        self.check_absent(dir, name).await?;
+        self.give_name(submit, dir, name, target.shard(), Step::Link(target)).await
+    }
+
+    /// Names the inode that `step` adds or links in shard `home`.
+    async fn give_name(
+        self: &Rc<Self>,
+        submit: &Submit,
+        dir: Ino,
+        name: &Name,
+        home: ShardId,
+        step: Step,
+    ) -> Result<Receipt, Failure> {
+        let mut transaction = self.begin(submit);
+        let (elsewhere, here) = match home == self.shard {
+            true => (None, vec![step]),
+            false => (transaction.prepare(home, vec![step]).await?, Vec::new()),
+        };
+        let named = transaction.commit(|draft| {
+            let attr = draft.take_steps(&here)?.or(elsewhere).ok_or(Obstacle::Retry)?;
+            let set = Some(Entry { ino: attr.ino, kind: attr.kind });
+            draft.take_steps(&[Step::Entry { dir, name: name.clone(), expect: None, set }])?;
+            Ok(Done::Inode(attr))
+        });
+        named.await
+    }
+
+    pub(crate) async fn remove(
+        self: &Rc<Self>,
+        submit: &Submit,
+        dir: Ino,
+        name: &Name,
+        directory: bool,
+    ) -> Result<Receipt, Failure> {
+        let entry = self.find(dir, name).await?.ok_or(Refusal::NotFound)?;
+        check_replaceable(entry, directory)?;
+        let unname = Step::Entry { dir, name: name.clone(), expect: Some(entry), set: None };
+        self.begin(submit).take_steps(vec![unname, Step::Unlink(entry.ino)]).await
+    }
+
+    pub(crate) async fn rename(
+        self: &Rc<Self>,
+        submit: &Submit,
+        (dir, name): (Ino, &Name),
+        (new_dir, new_name): (Ino, &Name),
+        replace: bool,
+    ) -> Result<Receipt, Failure> {
+        let moved = self.find(dir, name).await?.ok_or(Refusal::NotFound)?;
+        let replaced = self.find(new_dir, new_name).await?;
+        // Refusals below rest on both names, so the first must have held while the second was read.
+        if self.find(dir, name).await? != Some(moved) {
+            return Err(Obstacle::Retry.into());
+        }
+        let mut transaction = self.begin(submit);
+        let mut steps = vec![
+            Step::Entry { dir, name: name.clone(), expect: Some(moved), set: None },
+            Step::Entry { dir: new_dir, name: new_name.clone(), expect: replaced, set: Some(moved) },
+            Step::Move { ino: moved.ino, to: new_dir },
+        ];
+        match replaced {
+            Some(_) if !replace => return Err(Refusal::Exists.into()),
+            Some(same) if same == moved => return transaction.take_steps(Vec::new()).await,
+            Some(parent) if parent.ino == dir => return Err(Refusal::NotEmpty.into()),
+            Some(replaced) => {
+                check_replaceable(replaced, moved.kind == Kind::Directory)?;
+                steps.push(Step::Unlink(replaced.ino));
+            }
+            None => {}
+        }
+        if moved.kind == Kind::Directory && new_dir != dir {
+            transaction.prepare(Ino::ROOT.shard(), vec![Step::HoldTree]).await?;
+            self.check_outside(new_dir, moved.ino).await?;
+        }
+        transaction.take_steps(steps).await
+    }
+
+    /// Refuses to move a directory into itself. No ancestor can change while the tree is held.
+    async fn check_outside(&self, mut dir: Ino, moved: Ino) -> Result<(), Failure> {
+        for _ in 0..TREE_DEPTH_MAX {
+            if dir == moved {
+                break;
+            } else if dir == Ino::ROOT {
+                return Ok(());
+            }
+            dir = self.peek_at(dir, None).await?.parent;
+        }
+        Err(Refusal::Invalid.into())
+    }
+
+    async fn check_absent(&self, dir: Ino, name: &Name) -> Result<(), Failure> {
+        self.find(dir, name).await?.map_or(Ok(()), |_| Err(Refusal::Exists.into()))
+    }
+
+    async fn find(&self, dir: Ino, name: &Name) -> Result<Option<Entry>, Failure> {
+        if dir.shard() != self.shard {
+            return Ok(self.peek_at(dir, Some(name)).await?.entry);
+        }
+        self.await_name(dir, name).await;
+        Ok(self.tip(|state| state.entry(dir, name))?)
+    }
+
+    async fn peek_at(&self, dir: Ino, name: Option<&Name>) -> Result<Peeked, Failure> {
+        Ok(self.router.call(dir.shard(), |complaint| Peek { dir, name: name.cloned(), complaint }).await??)
+    }
+
+    fn draw_shard(&self) -> ShardId {
+        let map = self.view.map();
+        let mut draws = (0..PLACEMENT_DRAWS_MAX)
+            .map(|_| self.host().random(|random| random.random_range(0..map.shards.len().max(1))));
+        let is_served = |&index: &usize| {
+            let manager = map
+                .shards
+                .get(index)
+                .and_then(|shard| shard.replicas.iter().find(|&&replica| map.is_replica_up(replica)));
+            manager.is_some_and(|manager| self.view.is_responsive(manager.node))
+        };
+        draws.find(is_served).map_or(self.shard, |index| ShardId(index as u16))
+    }
+}
+
+/// Only a directory may take the place of a directory, and only `rmdir` may remove one.
+fn check_replaceable(entry: Entry, as_directory: bool) -> Result<(), Refusal> {
+    match (entry.kind == Kind::Directory, as_directory) {
+        (true, false) => Err(Refusal::IsDirectory),
+        (false, true) => Err(Refusal::NotDirectory),
+        _ => Ok(()),
+    }
+}

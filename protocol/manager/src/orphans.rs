@@ -1,0 +1,150 @@
+//! Deleting inodes that have no name left, once nobody has them open.
+//!
+//! Opens and closes cost the manager nothing. Instead it asks, for a batch of orphans, each node
+//! that could have one open. That is every node that the shard has answered, unless the inode is
+//! young enough for this manager to remember who was told of it.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::{Ino, Instant, NodeId};
+use larkfs_host::Signal;
+use larkfs_meta::WhichOpen;
+use larkfs_shard::{Enrolment, Obstacle, Presence};
+
+use crate::{Failure, Manager};
+
+/// Between losing its name and being asked about, so that an open that had looked it up still works.
+const GRACE: Duration = Duration::from_secs(1);
+/// A node that is away keeps what it may have open for this long.
+const ABSENCE_MAX: Duration = Duration::from_secs(600);
+const ORPHANS_PER_ROUND_MAX: usize = 16_384;
+/// Inodes and extents together.
+const RECORDS_PER_COMMIT_MAX: usize = 512;
+const YOUNG_INODES_MAX: usize = 8192;
+const TOLD_NODES_MAX: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Orphans {
+    pub added: Signal,
+    /// For inodes born in this term, every node that has been told of them.
+    told: RefCell<BTreeMap<Ino, Vec<NodeId>>>,
+    /// Orphans of this round that nobody has claimed so far.
+    unclaimed: RefCell<BTreeSet<Ino>>,
+    absent_since: RefCell<BTreeMap<NodeId, Instant>>,
+}
+
+impl Orphans {
+    pub fn note_birth(&self, ino: Ino) {
+        let mut told = self.told.borrow_mut();
+        told.entry(ino).or_default();
+        if told.len() > YOUNG_INODES_MAX {
+            told.pop_first();
+        }
+    }
+
+    pub fn note_told(&self, ino: Ino, node: NodeId) {
+        let mut told = self.told.borrow_mut();
+        match told.get_mut(&ino) {
+            Some(nodes) if nodes.contains(&node) => {}
+            Some(nodes) if nodes.len() < TOLD_NODES_MAX => nodes.push(node),
+            Some(_) => drop(told.remove(&ino)),
+            None => {}
+        }
+    }
+
+    /// The node may have said just before that it did not have it open.
+    pub fn note_open(&self, ino: Ino) {
+        self.unclaimed.borrow_mut().remove(&ino);
+    }
+
+    fn could_have_open(&self, Enrolment { lease, presence }: Enrolment, ino: Ino) -> bool {
+        let was_answered = match presence {
+            Presence::OnRoll => true,
+            Presence::Left => false,
+            Presence::StruckOff { next_ino } => ino < next_ino,
+        };
+        was_answered && self.told.borrow().get(&ino).is_none_or(|nodes| nodes.contains(&lease.node))
+    }
+}
+
+impl Manager {
+    pub(crate) async fn reap_orphans(self: Rc<Self>) -> Result<(), Failure> {
+        self.unblocked.wait_until(|| self.roll_called.get()).await;
+        let mut from = Ino::default();
+        loop {
+            let added = self.orphans.added.notified();
+            let round = self.applied(|state| state.orphans(from, ORPHANS_PER_ROUND_MAX));
+            if round.is_empty() && from == Ino::default() {
+                added.await;
+                continue;
+            }
+            from = round.get(ORPHANS_PER_ROUND_MAX - 1).map_or(Ino::default(), |last| Ino(last.0 + 1));
+            self.host().sleep(GRACE).await;
+
+            self.orphans.unclaimed.replace(round.iter().copied().collect());
+            let enrolments = self.applied(|state| state.enrolments());
+            for claimed in
+                join_all(enrolments.into_iter().map(|enrolment| self.claims(enrolment, &round))).await
+            {
+                claimed.into_iter().for_each(|ino| self.orphans.note_open(ino));
+            }
+            self.reap_unclaimed().await?;
+        }
+    }
+
+    /// Those of `orphans` that a node has open, or cannot say that it has not.
+    async fn claims(&self, enrolment: Enrolment, orphans: &[Ino]) -> Vec<Ino> {
+        let node = enrolment.lease.node;
+        let question = WhichOpen(
+            orphans.iter().copied().filter(|&ino| self.orphans.could_have_open(enrolment, ino)).collect(),
+        );
+        let (is_up, is_forgotten) = {
+            let map = self.view.map();
+            (map.is_up(node), !map.members.contains_key(&node) && map.has_ended(enrolment.lease))
+        };
+        if is_up {
+            self.orphans.absent_since.borrow_mut().remove(&node);
+        }
+        if question.0.is_empty() || is_forgotten {
+            Vec::new()
+        } else if is_up {
+            self.reach(node, &question).await.unwrap_or(question.0)
+        } else {
+            let now = self.host().now();
+            let since = *self.orphans.absent_since.borrow_mut().entry(node).or_insert(now);
+            if now - since < ABSENCE_MAX { question.0 } else { Vec::new() }
+        }
+    }
+
+    async fn reap_unclaimed(&self) -> Result<(), Failure> {
+        while !self.orphans.unclaimed.borrow().is_empty() {
+            let reaped = self.commit(self.host().wall_clock(), |draft| {
+                let (mut room, mut finished) = (RECORDS_PER_COMMIT_MAX, Vec::new());
+                for &ino in self.orphans.unclaimed.borrow().iter() {
+                    match room.checked_sub(1 + draft.reap(ino, room)) {
+                        Some(left) => room = left,
+                        None => break,
+                    }
+                    finished.push(ino);
+                }
+                Ok(finished)
+            });
+            match reaped.await {
+                Ok(finished) => {
+                    self.host().meters().add("manager_orphans_reaped", finished.len() as u64);
+                    for ino in finished {
+                        self.orphans.unclaimed.borrow_mut().remove(&ino);
+                        self.orphans.told.borrow_mut().remove(&ino);
+                    }
+                }
+                Err(Failure::Obstacle(Obstacle::Retry)) => {}
+                Err(failure) => return Err(failure),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! Taking part in another shard's transaction.
+//!
+//! Tokens are recalled when an intent is prepared, and none is granted while it stands, so resolving
+//! it waits for nobody. An intent that hears nothing asks its coordinator, and so ends without the
+//! client, and whichever managers die.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, ShardId, Timestamp};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_meta::{Attr, Entry, Name, Redirect, Refusal, Token};
+use larkfs_shard::{Intent, Obstacle, Step, Ticket, TransactionId};
+use serde::{Deserialize, Serialize};
+
+use crate::coordinator::Enquire;
+use crate::{Failure, Manager};
+
+const ENQUIRE_AFTER: Duration = Duration::from_millis(250);
+
+/// Reads the latest state of a directory, and of one name in it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Peek {
+    pub dir: Ino,
+    pub name: Option<Name>,
+    pub complaint: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Peeked {
+    pub parent: Ino,
+    pub entry: Option<Entry>,
+}
+
+impl Request for Peek {
+    const METHOD: Method = Method(Service::Manager, 2);
+    type Reply = Result<Result<Peeked, Refusal>, Redirect>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub shard: ShardId,
+    pub transaction: TransactionId,
+    pub steps: Vec<Step>,
+    pub now: Timestamp,
+    pub complaint: bool,
+}
+
+impl Request for Prepare {
+    const METHOD: Method = Method(Service::Manager, 3);
+    type Reply = Result<Result<(Ticket, Option<Attr>), Obstacle>, Redirect>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Resolve {
+    pub shard: ShardId,
+    pub ticket: Ticket,
+    pub commit: bool,
+    pub complaint: bool,
+}
+
+impl Request for Resolve {
+    const METHOD: Method = Method(Service::Manager, 4);
+    type Reply = Result<(), Redirect>;
+}
+
+impl Manager {
+    pub(crate) async fn peek(self: Rc<Self>, Peek { dir, name, .. }: Peek) -> <Peek as Request>::Reply {
+        match &name {
+            Some(name) => self.await_name(dir, name).await,
+            None => self.await_intents(&[Token::Inode(dir)]).await,
+        }
+        let peeked = self.record(|draft| {
+            let entry = name.map(|name| draft.state().entry(dir, &name)).transpose()?.flatten();
+            Ok(Peeked { parent: draft.state().directory(dir)?.parent, entry })
+        });
+        peeked.await
+    }
+
+    pub(crate) async fn prepare(self: Rc<Self>, prepare: Prepare) -> <Prepare as Request>::Reply {
+        let ticket = Ticket(self.next_serial());
+        let prepared = self.commit_then(
+            prepare.now,
+            |draft| Ok(draft.prepare(ticket, prepare.transaction, &prepare.steps)?),
+            |(intent, _)| self.watch_intent(intent.clone()),
+        );
+        match prepared.await {
+            Ok((_, subject)) => Ok(Ok((ticket, subject))),
+            Err(Failure::Obstacle(Obstacle::Retry)) => Ok(Err(Obstacle::Retry)),
+            Err(Failure::Obstacle(refused)) => self.barrier().await.map(|()| Err(refused)),
+            Err(Failure::Redirect(redirect)) => Err(redirect),
+        }
+    }
+
+    pub(crate) async fn resolve(
+        self: Rc<Self>,
+        Resolve { ticket, commit, .. }: Resolve,
+    ) -> Result<(), Redirect> {
+        self.record(|draft| draft.resolve(ticket, commit)).await?;
+        self.prepared.borrow_mut().remove(&ticket);
+        self.unblocked.notify();
+        Ok(())
+    }
+
+    pub(crate) fn watch_intent(self: &Rc<Self>, Intent { ticket, transaction, effects, .. }: Intent) {
+        self.prepared.borrow_mut().insert(ticket, effects);
+        let (manager, shard) = (self.clone(), self.shard);
+        self.spawn(async move {
+            loop {
+                manager.host().sleep(ENQUIRE_AFTER).await;
+                if !manager.prepared.borrow().contains_key(&ticket) {
+                    return Ok(());
+                }
+                let enquiry = |complaint| Enquire { transaction, intent: (shard, ticket), complaint };
+                if let Some(commit) = manager.router.call(transaction.coordinator, enquiry).await? {
+                    return manager.resolve(Resolve { shard, ticket, commit, complaint: false }).await;
+                }
+            }
+        });
+    }
+
+    pub(crate) fn is_prepared(&self, token: &Token) -> bool {
+        self.prepared.borrow().values().any(|effects| effects.falsified.contains(token))
+    }
+
+    pub(crate) async fn await_name(&self, dir: Ino, name: &Name) {
+        self.await_intents(&[Token::Inode(dir), Token::Name(dir, name.clone())]).await;
+    }
+
+    /// Waits for the intents that stand over these now, since their changes may have been answered
+    /// already. One that is prepared later belongs to a change that is concurrent with the caller.
+    pub(crate) async fn await_intents(&self, tokens: &[Token]) {
+        let standing: Vec<Ticket> = (self.prepared.borrow().iter())
+            .filter(|(_, effects)| tokens.iter().any(|token| effects.falsified.contains(token)))
+            .map(|(&ticket, _)| ticket)
+            .collect();
+        self.unblocked
+            .wait_until(|| !standing.iter().any(|ticket| self.prepared.borrow().contains_key(ticket)))
+            .await;
+    }
+}

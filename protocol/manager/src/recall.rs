@@ -1,0 +1,96 @@
+//! Getting tokens back. A recall ends in one of two ways: the holder answers, or its lease ends.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::select;
+use futures::stream::FuturesUnordered;
+use larkfs_base::{LeaseId, NodeId};
+use larkfs_host::rpc::Request;
+use larkfs_map::Petition;
+use larkfs_meta::Recall;
+use rand::seq::IndexedRandom;
+
+use crate::Manager;
+use crate::tokens::Holders;
+
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A dead holder's lease ends by itself well within this. One that outlasts it is alive but deaf.
+const DEAFNESS_MAX: Duration = Duration::from_secs(3);
+/// If more holders than this seem deaf, the fault is more likely ours.
+const DEAF_HOLDERS_MAX: usize = 2;
+/// How long changes to a directory's times gather before its holders are told.
+const TIMES_LAG: Duration = Duration::from_millis(500);
+
+impl Manager {
+    pub(crate) async fn recall(&self, holders: Holders) {
+        let recalls = holders.into_iter().map(|(lease, tokens)| async move {
+            let recall = Recall { shard: self.shard, serial: self.next_serial(), tokens };
+            self.host().meters().add("manager_recalls", 1);
+            let ended = self.view.map_changed().wait_until(|| self.view.map().has_ended(lease));
+            select(pin!(ended), pin!(self.insist(lease, &recall))).await;
+            self.unreachable.borrow_mut().remove(&lease.node);
+            let mut table = self.tokens.borrow_mut();
+            recall.tokens.iter().for_each(|token| table.release(token.clone(), lease, recall.serial.count));
+        });
+        recalls.collect::<FuturesUnordered<_>>().count().await;
+    }
+
+    /// Returns once the holder has answered.
+    async fn insist(&self, lease: LeaseId, recall: &Recall) {
+        let mut deadline = self.host().now() + DEAFNESS_MAX;
+        while self.reach(lease.node, recall).await.is_none() {
+            // The news that its lease has ended should not wait for our next renewal.
+            self.view.map_wanted().notify();
+            self.host().sleep(RETRY_PAUSE).await;
+            if self.host().now() < deadline {
+                continue;
+            }
+            // Only a manager that is still in touch with its shard may accuse anyone.
+            if self.barrier().await.is_ok() && self.reach(lease.node, recall).await.is_none() {
+                self.accuse(lease).await;
+            }
+            deadline = self.host().now() + ANSWER_TIME_MAX;
+        }
+    }
+
+    /// Calls a client directly, and then by way of a member of the council.
+    pub(crate) async fn reach<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Reply> {
+        let rpc = self.view.rpc();
+        if let Ok(reply) = rpc.call(node, request, ANSWER_TIME_MAX).await {
+            return Some(reply);
+        }
+        let mut relays: Vec<NodeId> = self.view.map().council.seats.iter().map(|seat| seat.node).collect();
+        relays.retain(|&relay| relay != node && relay != self.view.me() && self.view.is_responsive(relay));
+        let relay = self.host().random(|random| relays.choose(random).copied())?;
+        rpc.call_via(relay, node, request, ANSWER_TIME_MAX).await.ok()
+    }
+
+    async fn accuse(&self, lease: LeaseId) {
+        if !self.view.map().is_up(lease.node) {
+            return;
+        }
+        // The first time round only counts, so that all who seem deaf are known before any is ended.
+        if self.unreachable.borrow_mut().insert(lease.node) {
+            return;
+        }
+        if self.unreachable.borrow().len() > DEAF_HOLDERS_MAX {
+            tracing::warn!(shard = %self.shard, "cannot reach several live nodes; handing the shard over");
+            self.leader.abdicate();
+        } else if self.view.petition(&Petition::EndLease(lease)).await.is_ok() {
+            tracing::warn!(shard = %self.shard, node = %lease.node, "a node answers no recall; ending its lease");
+        }
+    }
+
+    pub(crate) async fn recall_lagging_times(self: Rc<Self>) {
+        loop {
+            self.times_lag.wait_until(|| self.tokens.borrow().has_lag()).await;
+            self.host().sleep(TIMES_LAG).await;
+            let (manager, holders) = (self.clone(), self.tokens.borrow_mut().take_lagging());
+            self.spawn(async move { manager.recall(holders).await });
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! A client's change, from its arrival to its answer. Whatever the answer, refusals included, a
+//! receipt for it is committed first, so that no copy of the request can have a different fate.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_meta::{Answer, Change, Done, Redirect, Refusal, Submit, Token};
+use larkfs_shard::{Draft, Obstacle, Presence, Receipt};
+
+use crate::ask::{Answering, EXTENTS_ASKED_MAX};
+use crate::{Failure, Manager};
+
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(1);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(100);
+
+impl Manager {
+    pub(crate) async fn submit(self: Rc<Self>, submit: Submit) -> Result<Answer<Done>, Redirect> {
+        let lease = submit.lease;
+        for (token, serial) in submit.surrendered.iter().filter(|(_, serial)| serial.term == self.term()) {
+            self.tokens.borrow_mut().release(token.clone(), lease, serial.count);
+        }
+        let Some(change) = &submit.change else {
+            return Ok(self.answering(lease).finish(Ok(Done::Applied)));
+        };
+        self.host().meters().add("manager_changes", 1);
+        let receipt = self.settle(&submit, change).await?;
+
+        // Also when the change was made by an earlier copy of the request, which may not be this far.
+        if let Ok(Done::Inode(attr)) = &receipt
+            && may_change_contents(change)
+        {
+            let mut holders = self.tokens.borrow().holders([&Token::Pages(attr.ino)]);
+            holders.remove(&lease);
+            self.recall(holders).await;
+        }
+        let mut answer = self.answering(lease);
+        if self.may_answer(lease) {
+            offer_facts(&mut answer, change, &receipt);
+        }
+        Ok(answer.finish(receipt))
+    }
+
+    async fn settle(self: &Rc<Self>, submit: &Submit, change: &Change) -> Result<Receipt, Redirect> {
+        let mut pause = RETRY_PAUSE_MIN;
+        loop {
+            self.enrol(submit.lease).await?;
+            if let Some(receipt) = self.tip(|state| state.receipt(submit.lease.node, submit.id)) {
+                // It may be still in flight, or come from a term whose readers have yet to hear of ours.
+                self.unblocked.wait_until(|| self.roll_called.get()).await;
+                return self.barrier().await.map(|()| receipt);
+            }
+            let settled = match self.attempt(submit, change).await {
+                Err(Failure::Obstacle(Obstacle::Refused(refusal))) => {
+                    self.commit_once(submit, |_| Ok(Err(refusal))).await
+                }
+                attempted => attempted,
+            };
+            match settled {
+                Ok(receipt) => return Ok(receipt),
+                Err(Failure::Redirect(redirect)) => return Err(redirect),
+                Err(Failure::Obstacle(_)) => self.host().sleep(self.host().jitter(pause)).await,
+            }
+            pause = RETRY_PAUSE_MAX.min(pause * 2);
+        }
+    }
+
+    async fn attempt(self: &Rc<Self>, submit: &Submit, change: &Change) -> Result<Receipt, Failure> {
+        let lease = submit.lease;
+        match change {
+            Change::Create { dir, name, inode } => self.create(submit, *dir, name, inode).await,
+            Change::Link { dir, name, target } => self.link(submit, *dir, name, *target).await,
+            Change::Remove { dir, name, directory } => self.remove(submit, *dir, name, *directory).await,
+            Change::Rename { dir, name, new_dir, new_name, replace } => {
+                self.rename(submit, (*dir, name), (*new_dir, new_name), *replace).await
+            }
+            Change::SetAttr { ino, set } => {
+                self.commit_here(submit, |draft| draft.set_attr(*ino, set).map(Done::Inode)).await
+            }
+            Change::SetXattr { ino, name, value, mode } => {
+                self.commit_here(submit, |draft| {
+                    draft.set_xattr(*ino, name, value.as_ref(), *mode).map(Done::Inode)
+                })
+                .await
+            }
+            Change::Commit { ino, writes, mtime } => {
+                self.commit_here(submit, |draft| draft.commit_writes(*ino, writes, *mtime).map(Done::Inode))
+                    .await
+            }
+            Change::Lock { ino, lock } => {
+                let locked = self
+                    .commit_here(submit, |draft| draft.lock(*ino, lease, lock).map(|()| Done::Applied))
+                    .await;
+                // A shared lock may have replaced an exclusive one.
+                locked.inspect(|_| self.unlocked.notify())
+            }
+            Change::Unlock { ino, owner, range } => {
+                let unlocked = self.commit_here(submit, |draft| {
+                    draft.unlock(*ino, lease, *owner, range);
+                    Ok(Done::Applied)
+                });
+                unlocked.await.inspect(|_| self.unlocked.notify())
+            }
+            Change::LeaveRoll => {
+                let left = self.commit_here(submit, |draft| {
+                    draft.set_presence(lease, Presence::Left);
+                    Ok(Done::Applied)
+                });
+                left.await
+            }
+            Change::Withdraw => self.commit_here(submit, |_| Ok(Done::Withdrawn)).await,
+        }
+    }
+
+    async fn commit_here(
+        &self,
+        submit: &Submit,
+        plan: impl Fn(&mut Draft<'_>) -> Result<Done, Refusal>,
+    ) -> Result<Receipt, Failure> {
+        self.commit_once(submit, |draft| Ok(Ok(plan(draft)?))).await
+    }
+
+    /// Commits a plan together with its receipt, if there is none yet and the lease is on the roll.
+    pub(crate) async fn commit_once(
+        &self,
+        submit: &Submit,
+        plan: impl Fn(&mut Draft<'_>) -> Result<Receipt, Obstacle>,
+    ) -> Result<Receipt, Failure> {
+        let Submit { lease, id, settled_below, now, .. } = *submit;
+        self.commit(now, |draft| {
+            if !draft.state().is_on_roll(lease) || draft.state().receipt(lease.node, id).is_some() {
+                return Err(Obstacle::Retry.into());
+            }
+            let receipt = plan(draft)?;
+            draft.keep_receipt(lease.node, id, settled_below, receipt.clone());
+            Ok(receipt)
+        })
+        .await
+    }
+}
+
+fn may_change_contents(change: &Change) -> bool {
+    match change {
+        Change::Commit { .. } | Change::Withdraw => true,
+        Change::SetAttr { set, .. } => set.size.is_some(),
+        _ => false,
+    }
+}
+
+/// Tells the client what it would otherwise ask next.
+fn offer_facts(answer: &mut Answering<'_>, change: &Change, receipt: &Receipt) {
+    match change {
+        Change::Create { dir, name, .. }
+        | Change::Link { dir, name, .. }
+        | Change::Remove { dir, name, .. } => {
+            answer.offer_name(*dir, name);
+            answer.offer_inode(*dir, 0);
+        }
+        Change::Rename { dir, name, new_dir, new_name, .. } => {
+            answer.offer_name(*dir, name);
+            answer.offer_name(*new_dir, new_name);
+            answer.offer_inode(*dir, 0);
+            if new_dir != dir {
+                answer.offer_inode(*new_dir, 0);
+            }
+        }
+        Change::SetAttr { ino, .. } | Change::SetXattr { ino, .. } | Change::Commit { ino, .. } => {
+            answer.offer_inode(*ino, EXTENTS_ASKED_MAX);
+        }
+        // Whoever takes a lock is about to read.
+        Change::Lock { ino, .. } if receipt.is_ok() => drop(answer.offer_inode(*ino, EXTENTS_ASKED_MAX)),
+        Change::Lock { .. } | Change::Unlock { .. } | Change::LeaveRoll | Change::Withdraw => {}
+    }
+}

@@ -1,0 +1,161 @@
+//! The token table: who may be relying on what.
+//!
+//! It may name holders that have let go, which costs a needless recall. It never omits one that
+//! has not. Grants are ordered by the count of their serial.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant, LeaseId, NodeId};
+use larkfs_meta::Token;
+
+/// For one shard. Past this, reads are answered without tokens.
+const GRANTS_MAX: usize = 500_000;
+/// Something recalled again within this time changes often. It is withheld for a while, a little
+/// longer each time, so that its writers do not pay for a recall on every change.
+const RESTLESS_WITHIN: Duration = Duration::from_secs(2);
+const WITHHOLD_STEP: Duration = Duration::from_millis(100);
+const WITHHOLD_STEPS_MAX: u32 = 10;
+
+pub(crate) type Holders = BTreeMap<LeaseId, Vec<Token>>;
+
+#[derive(Default)]
+pub(crate) struct Tokens {
+    grants: BTreeMap<(Token, LeaseId), u64>,
+    /// How many changes to each are under way.
+    changing: BTreeMap<Token, u32>,
+    recalled: BTreeMap<Token, Recalled>,
+    recalled_in_order: VecDeque<(Instant, Token)>,
+    /// Directories whose times are newer than the grants up to some count say.
+    lagging: BTreeMap<Ino, u64>,
+}
+
+struct Recalled {
+    at: Instant,
+    streak: u32,
+}
+
+impl Tokens {
+    pub fn try_grant(&mut self, token: &Token, lease: LeaseId, count: u64, now: Instant) -> bool {
+        let restless =
+            self.recalled.get(token).is_some_and(|last| now < last.at + WITHHOLD_STEP * last.streak);
+        let withheld = restless || self.changing.contains_key(token) || self.grants.len() >= GRANTS_MAX;
+        let granted = !withheld || matches!(token, Token::Pages(_));
+        if granted {
+            self.grants.insert((token.clone(), lease), count);
+        }
+        granted
+    }
+
+    /// Forgets a grant, unless it is later than `count`.
+    pub fn release(&mut self, token: Token, lease: LeaseId, count: u64) {
+        let key = (token, lease);
+        if self.grants.get(&key).is_some_and(|&granted| granted <= count) {
+            self.grants.remove(&key);
+        }
+    }
+
+    pub fn release_all(&mut self, lease: LeaseId) {
+        self.grants.retain(|(_, holder), _| *holder != lease);
+    }
+
+    pub fn holders<'a>(&self, tokens: impl IntoIterator<Item = &'a Token>) -> Holders {
+        let mut holders = Holders::new();
+        for token in tokens {
+            self.grants_of(token)
+                .for_each(|(lease, _)| holders.entry(lease).or_default().push(token.clone()));
+        }
+        holders
+    }
+
+    pub fn begin_change(&mut self, token: Token) {
+        *self.changing.entry(token).or_default() += 1;
+    }
+
+    pub fn end_change(&mut self, token: &Token) {
+        match self.changing.get_mut(token) {
+            Some(changes @ 2..) => *changes -= 1,
+            _ => drop(self.changing.remove(token)),
+        }
+    }
+
+    /// Notes that a change has had to wait for this token to be recalled.
+    pub fn note_recall(&mut self, token: &Token, now: Instant) {
+        while let Some((at, old)) = self.recalled_in_order.pop_front_if(|(at, _)| now - *at > RESTLESS_WITHIN)
+        {
+            if self.recalled.get(&old).is_some_and(|last| last.at == at) {
+                self.recalled.remove(&old);
+            }
+        }
+        let streak = self.recalled.get(token).map_or(0, |last| WITHHOLD_STEPS_MAX.min(last.streak + 1));
+        self.recalled.insert(token.clone(), Recalled { at: now, streak });
+        self.recalled_in_order.push_back((now, token.clone()));
+    }
+
+    /// Notes that a directory's times have changed after the grants up to `count`.
+    pub fn note_lag(&mut self, dir: Ino, count: u64) {
+        if self.grants_of(&Token::Inode(dir)).next().is_some() {
+            self.lagging.insert(dir, count);
+        }
+    }
+
+    pub fn has_lag(&self) -> bool {
+        !self.lagging.is_empty()
+    }
+
+    /// Those who hold old times of a directory.
+    pub fn take_lagging(&mut self) -> Holders {
+        let mut holders = Holders::new();
+        for (dir, count) in std::mem::take(&mut self.lagging) {
+            for (lease, _) in self.grants_of(&Token::Inode(dir)).filter(|&(_, granted)| granted <= count) {
+                holders.entry(lease).or_default().push(Token::Inode(dir));
+            }
+        }
+        holders
+    }
+
+    fn grants_of(&self, token: &Token) -> impl Iterator<Item = (LeaseId, u64)> + use<'_> {
+        let last = LeaseId { node: NodeId(u32::MAX), epoch: u64::MAX };
+        let all = (token.clone(), LeaseId::default())..=(token.clone(), last);
+        self.grants.range(all).map(|((_, lease), &count)| (*lease, count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: Token = Token::Inode(Ino(7));
+    const READER: LeaseId = LeaseId { node: NodeId(1), epoch: 1 };
+
+    #[test]
+    fn a_late_surrender_leaves_a_newer_grant_alone() {
+        let mut tokens = Tokens::default();
+        assert!(tokens.try_grant(&FILE, READER, 9, Instant(0)));
+        tokens.release(FILE, READER, 5);
+        assert!(tokens.holders([&FILE]).contains_key(&READER));
+        tokens.release(FILE, READER, 9);
+        assert!(tokens.holders([&FILE]).is_empty());
+    }
+
+    #[test]
+    fn nothing_is_granted_until_the_last_of_several_changes_ends() {
+        let mut tokens = Tokens::default();
+        tokens.begin_change(FILE);
+        tokens.begin_change(FILE);
+        tokens.end_change(&FILE);
+        assert!(!tokens.try_grant(&FILE, READER, 1, Instant(0)));
+        tokens.end_change(&FILE);
+        assert!(tokens.try_grant(&FILE, READER, 2, Instant(0)));
+    }
+
+    #[test]
+    fn one_recall_withholds_nothing_but_a_second_soon_after_does() {
+        let mut tokens = Tokens::default();
+        tokens.note_recall(&FILE, Instant(0));
+        assert!(tokens.try_grant(&FILE, READER, 1, Instant(1)));
+        tokens.note_recall(&FILE, Instant(2));
+        assert!(!tokens.try_grant(&FILE, READER, 2, Instant(3)));
+        assert!(tokens.try_grant(&FILE, READER, 3, Instant(3) + WITHHOLD_STEP));
+    }
+}
