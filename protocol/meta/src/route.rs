@@ -96,6 +96,11 @@ impl Search<'_> {
         Err(NOBODY)
     }
 
+    /// The last answer came from a manager that has been deposed, and may not know it.
+    pub fn distrust(&mut self) {
+        self.router.managers.borrow_mut().remove(&self.shard);
+    }
+
     fn guess(&mut self) -> Option<NodeId> {
         let view = &self.router.view;
         let known = self.router.managers.borrow().get(&self.shard).copied();

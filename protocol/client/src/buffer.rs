@@ -1,0 +1,242 @@
+//! One file's writes that are not yet committed, in the order issued.
+//!
+//! They gather in batches of at most one segment. A write is never split between batches, and a
+//! commit takes whole batches from the front, so others see a prefix of whole writes.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use larkfs_base::{Bytes, Instant, KIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
+use larkfs_host::{Permit, Task};
+use larkfs_log::Saved;
+use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, Write};
+
+use crate::{Error, Place};
+
+const EDITS_PER_BATCH_MAX: usize = 2048;
+/// Adjacent pieces are copied together while they are smaller than this.
+const PIECE_BYTES_MIN: usize = 16 * KIB;
+/// Bytes past this offset never go into the shard, or a database would end up there page by page.
+const INLINE_OFFSET_MAX: u64 = 16 * KIB as u64;
+
+pub(crate) enum Edit {
+    Put(Place, Pieces),
+    Punch(Range<u64>),
+    GrowTo(u64),
+}
+
+pub(crate) struct Pieces {
+    pieces: Vec<Bytes>,
+    pub len: u64,
+}
+
+impl From<Bytes> for Pieces {
+    fn from(bytes: Bytes) -> Pieces {
+        Pieces { len: bytes.len() as u64, pieces: vec![bytes] }
+    }
+}
+
+impl Pieces {
+    fn append(&mut self, more: Pieces) {
+        self.len += more.len;
+        for piece in more.pieces {
+            match self.pieces.last_mut() {
+                Some(last) if last.len() + piece.len() <= PIECE_BYTES_MIN => {
+                    *last = [&last[..], &piece].concat().into()
+                }
+                _ => self.pieces.push(piece),
+            }
+        }
+    }
+
+    fn rope(&self) -> Rope {
+        self.pieces.iter().cloned().collect()
+    }
+}
+
+impl Edit {
+    pub fn bytes(&self) -> usize {
+        if let Edit::Put(_, data) = self { data.len as usize } else { 0 }
+    }
+}
+
+pub(crate) enum Stage {
+    Open,
+    Saving {
+        _task: Task,
+    },
+    /// Without a segment if its bytes go into the commit itself.
+    Ready(Option<Saved>),
+}
+
+pub(crate) struct Batch {
+    pub number: u64,
+    pub begun: Instant,
+    pub bytes: usize,
+    pub stage: Stage,
+    /// Why it cannot be saved for now.
+    pub stuck: Option<Error>,
+    /// Named in a commit that has no answer yet.
+    pub sent: bool,
+    pub mtime: Timestamp,
+    /// Whether all of it lies near the start of the file.
+    shallow: bool,
+    edits: Vec<Edit>,
+    /// Its share of the node's bound on dirty bytes.
+    room: Vec<Permit>,
+}
+
+impl Batch {
+    pub fn needs_segment(&self) -> bool {
+        self.bytes > if self.shallow { INLINE_BYTES_MAX } else { 0 }
+    }
+
+    pub fn has_appends(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::Put(Place::End, _)))
+    }
+
+    pub fn data(&self) -> Rope {
+        let puts = self
+            .edits
+            .iter()
+            .filter_map(|edit| if let Edit::Put(_, data) = edit { Some(data) } else { None });
+        puts.flat_map(|data| data.pieces.iter().cloned()).collect()
+    }
+
+    pub fn saved(&self) -> Option<&Saved> {
+        if let Stage::Ready(saved) = &self.stage { saved.as_ref() } else { None }
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = Write> {
+        let mut offset = 0;
+        self.edits.iter().map(move |edit| match edit {
+            Edit::Put(place, pieces) => {
+                let data = match self.saved() {
+                    Some(saved) => {
+                        Data::Stored(Span::whole(saved.segment()).slice(offset, pieces.len as u32))
+                    }
+                    None => Data::Inline(pieces.rope().to_bytes()),
+                };
+                offset += pieces.len as u32;
+                match place {
+                    Place::At(at) => Write::At(*at, data),
+                    Place::End => Write::Append(data),
+                }
+            }
+            Edit::Punch(range) => Write::Punch(range.clone()),
+            Edit::GrowTo(size) => Write::GrowTo(*size),
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Buffer {
+    pub batches: VecDeque<Batch>,
+    pub last_number: u64,
+    /// The last batch of each flush that is waiting, in rising order.
+    pub flushes: VecDeque<u64>,
+    /// The last batch that was given up, and why.
+    pub lost: Option<(u64, Error)>,
+    /// About where an append will land.
+    pub size_hint: u64,
+}
+
+impl Buffer {
+    /// Whether the open batch must be sealed before `bytes` more.
+    pub fn is_full_for(&self, bytes: usize) -> bool {
+        let last = self.batches.back();
+        last.is_some_and(|last| {
+            last.bytes + bytes > SEGMENT_BYTES_MAX || last.edits.len() >= EDITS_PER_BATCH_MAX
+        })
+    }
+
+    pub fn open_batch(&mut self) -> Option<&mut Batch> {
+        self.batches.back_mut().filter(|last| matches!(last.stage, Stage::Open))
+    }
+
+    pub fn batch(&mut self, number: u64) -> Option<&mut Batch> {
+        self.batches.iter_mut().find(|batch| batch.number == number)
+    }
+
+    pub fn push(&mut self, edit: Edit, room: Option<Permit>, now: Instant, mtime: Timestamp) {
+        let end = match &edit {
+            Edit::Put(Place::At(offset), data) => offset + data.len,
+            Edit::Put(Place::End, data) => self.size_hint.saturating_add(data.len),
+            Edit::Punch(_) | Edit::GrowTo(_) => 0,
+        };
+        self.size_hint = self.size_hint.max(end);
+        if self.open_batch().is_none() {
+            self.last_number += 1;
+            self.batches.push_back(Batch {
+                number: self.last_number,
+                begun: now,
+                bytes: 0,
+                stage: Stage::Open,
+                stuck: None,
+                sent: false,
+                mtime,
+                shallow: true,
+                edits: Vec::new(),
+                room: Vec::new(),
+            });
+        }
+        let batch = self.open_batch().expect("one was just opened");
+        batch.bytes += edit.bytes();
+        batch.mtime = mtime;
+        batch.shallow &= end <= INLINE_OFFSET_MAX;
+        batch.room.extend(room);
+        match (batch.edits.last_mut(), edit) {
+            (Some(Edit::Put(Place::End, data)), Edit::Put(Place::End, more)) => data.append(more),
+            (Some(Edit::Put(Place::At(start), data)), Edit::Put(Place::At(next), more))
+                if *start + data.len == next =>
+            {
+                data.append(more)
+            }
+            (_, edit) => batch.edits.push(edit),
+        }
+    }
+
+    /// Calls `visit` with the range that each edit covers and its bytes, if any, on a file of `size`.
+    /// Returns the size after them all.
+    fn replay(&self, mut size: u64, mut visit: impl FnMut(Range<u64>, Option<&Pieces>)) -> u64 {
+        for edit in self.batches.iter().flat_map(|batch| &batch.edits) {
+            match edit {
+                Edit::Put(place, data) => {
+                    let start = if let Place::At(offset) = place { *offset } else { size };
+                    let end = start.saturating_add(data.len);
+                    visit(start..end, Some(data));
+                    size = size.max(end);
+                }
+                Edit::Punch(range) => visit(range.clone(), None),
+                Edit::GrowTo(end) => size = size.max(*end),
+            }
+        }
+        size
+    }
+
+    /// Makes committed attributes look as they will after these writes.
+    pub fn count_into(&self, attr: &mut Attr) {
+        let Some(last) = self.batches.back() else { return };
+        let mut written = 0;
+        attr.size = self.replay(attr.size, |_, data| written += data.map_or(0, |data| data.len));
+        attr.stored_bytes = attr.stored_bytes.saturating_add(written).min(attr.size);
+        (attr.mtime, attr.ctime) = (last.mtime, last.mtime);
+    }
+
+    /// Calls `paint` in order with what falls within `range`: bytes, or `None` for a hole. Returns the
+    /// size of the file with these writes.
+    pub fn paint(
+        &self,
+        size: u64,
+        range: &Range<u64>,
+        mut paint: impl FnMut(Range<u64>, Option<Rope>),
+    ) -> u64 {
+        self.replay(size, |covers, data| {
+            let (start, end) = (covers.start.max(range.start), covers.end.min(range.end));
+            if start < end {
+                let within = || (start - covers.start) as usize..(end - covers.start) as usize;
+                paint(start..end, data.map(|data| data.rope().slice(within())));
+            }
+        })
+    }
+}

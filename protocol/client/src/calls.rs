@@ -1,0 +1,226 @@
+//! Calls to managers, under the rules of [`larkfs_meta::Ask`].
+//!
+//! An answer is checked against the lease and the shard's term, and its tokens are taken into the
+//! cache, all in the step in which it arrives. A change runs in a task of its own and is sent again
+//! under the same id until it has an answer that passes, so it is never left in doubt.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use larkfs_base::{Instant, LeaseId, ShardId};
+use larkfs_host::Signal;
+use larkfs_host::rpc::Request;
+use larkfs_meta::{Answer, Ask, Change, ChangeId, Done, Found, Query, Redirect, Serial, Submit, Term, Token};
+
+use crate::{Client, Error, Result};
+
+/// How long a change waits for news of the first shards before it says that there are none.
+const FIRST_SHARDS_WAIT: Duration = Duration::from_secs(1);
+
+/// This process's dealings with one shard.
+#[derive(Default)]
+pub(crate) struct Dealings {
+    /// The latest that it has met. Kept across leases.
+    pub term: Term,
+    next_count: u64,
+    unsettled: BTreeSet<u64>,
+    /// Calls that have begun and not ended, however many attempts they take.
+    pub calls: usize,
+    /// When it last made a call, while it may be on the roll.
+    pub last_call: Option<Instant>,
+    pub leaving: bool,
+}
+
+/// A change, with what goes with it.
+pub(crate) struct Order {
+    pub shard: ShardId,
+    pub change: Change,
+    /// The tokens to give up first, which saves the manager their recall.
+    pub touches: Vec<Token>,
+    /// If this lease ends, the change is withdrawn rather than sent again.
+    pub only_under: Option<LeaseId>,
+}
+
+impl Order {
+    pub fn new(shard: ShardId, change: Change, touches: Vec<Token>) -> Order {
+        Order { shard, change, touches, only_under: None }
+    }
+}
+
+/// Runs a closure when it goes out of scope, also in a future that is dropped.
+pub(crate) struct OnDrop<F: FnMut()>(pub F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}
+
+impl Client {
+    /// Runs `work` to its end, whether or not the result is waited for.
+    pub(crate) async fn see_through<T: 'static>(&self, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        let client = self.clone();
+        self.host().spawn(async move { drop(sender.send(work(client).await)) });
+        match result.await {
+            Ok(result) => result,
+            Err(oneshot::Canceled) => std::future::pending().await, // The node has crashed.
+        }
+    }
+
+    pub(crate) fn dealings<T>(&self, shard: ShardId, with: impl FnOnce(&mut Dealings) -> T) -> T {
+        with(self.0.shards.borrow_mut().entry(shard).or_default())
+    }
+
+    pub(crate) fn has_shards(&self) -> bool {
+        !self.0.view.map().shards.is_empty()
+    }
+
+    pub(crate) async fn require_shards(&self) -> Result<()> {
+        if self.has_shards() {
+            return Ok(());
+        }
+        self.wait_for_lease().await;
+        self.0.view.map_wanted().notify();
+        let founded = self.0.view.map_changed().wait_until(|| self.has_shards());
+        self.host().timeout(FIRST_SHARDS_WAIT, founded).await.map_err(|_| Error::TooFewNodes)
+    }
+
+    pub(crate) async fn ask(&self, query: Query) -> Answer<Found> {
+        let shard = query.shard();
+        let _call = self.begin_call(shard, false).await;
+        self.host().meters().add("client_asks", 1);
+        let request = |lease, complaint| Ask { lease, query: query.clone(), complaint };
+        let (answer, granted) = self.call(shard, request).await;
+        if let (Query::List { dir, after, .. }, Ok(Found::Page { entries, last })) = (&query, &answer.outcome)
+            && granted.contains(&Token::Listing(*dir))
+        {
+            self.0.tokens.borrow_mut().learn_page(*dir, after.as_ref(), entries, *last);
+        }
+        answer
+    }
+
+    /// Waits for the same question if it is being asked already, and then returns `None`: that answer
+    /// is good for this caller only if it left a token in the cache.
+    pub(crate) async fn ask_unless_asked(&self, subject: Token, query: Query) -> Option<Answer<Found>> {
+        if self.wait_if_asked(&subject).await {
+            return None;
+        }
+        let answered = Rc::new(Signal::default());
+        self.0.asking.borrow_mut().insert(subject.clone(), answered.clone());
+        let _asking = OnDrop(|| {
+            self.0.asking.borrow_mut().remove(&subject);
+            answered.notify();
+        });
+        Some(self.ask(query).await)
+    }
+
+    pub(crate) async fn wait_if_asked(&self, subject: &Token) -> bool {
+        let Some(answered) = self.0.asking.borrow().get(subject).cloned() else { return false };
+        answered.notified().await;
+        true
+    }
+
+    /// Must be awaited to its end: call it from a task, or through [`Client::see_through`].
+    pub(crate) async fn submit(&self, order: Order) -> Answer<Done> {
+        let Order { shard, change, touches, only_under } = order;
+        let mut surrendered = self.let_go(touches);
+        surrendered.retain(|(token, _)| token.ino().shard() == shard);
+        self.send(shard, surrendered, Some(change), only_under).await
+    }
+
+    /// Tells the manager of tokens that have been let go of.
+    pub(crate) async fn surrender(&self, shard: ShardId, tokens: Vec<(Token, Serial)>) {
+        self.send(shard, tokens, None, None).await;
+    }
+
+    async fn send(
+        &self,
+        shard: ShardId,
+        surrendered: Vec<(Token, Serial)>,
+        change: Option<Change>,
+        only_under: Option<LeaseId>,
+    ) -> Answer<Done> {
+        let _call = self.begin_call(shard, change == Some(Change::LeaveRoll)).await;
+        self.wait_until_forgotten(shard, |_, pages| {
+            pages.is_none_or(|ino| surrendered.iter().any(|(token, _)| *token == Token::Pages(ino)))
+        })
+        .await;
+        let lease = self.wait_for_lease().await.id;
+        let run = *self.0.run.get_or_init(|| lease.epoch);
+        let count = self.dealings(shard, |dealings| {
+            dealings.next_count += 1;
+            dealings.unsettled.insert(dealings.next_count);
+            dealings.next_count
+        });
+        let now = self.host().wall_clock();
+        let request = |lease, complaint| Submit {
+            lease,
+            shard,
+            id: ChangeId { run, count },
+            settled_below: self
+                .dealings(shard, |dealings| dealings.unsettled.first().copied().unwrap_or(count)),
+            now,
+            surrendered: surrendered.clone(),
+            change: match only_under {
+                Some(bound) if bound != lease => Some(Change::Withdraw),
+                _ => change.clone(),
+            },
+            complaint,
+        };
+        self.host().meters().add("client_submits", 1);
+        let (answer, _) = self.call(shard, request).await;
+        self.dealings(shard, |dealings| dealings.unsettled.remove(&count));
+        answer
+    }
+
+    /// Keeps this node from leaving the shard's roll until the result is dropped.
+    async fn begin_call(&self, shard: ShardId, to_leave: bool) -> impl Drop {
+        self.0.left_roll.wait_until(|| to_leave || !self.dealings(shard, |dealings| dealings.leaving)).await;
+        self.dealings(shard, |dealings| dealings.calls += 1);
+        OnDrop(move || {
+            self.dealings(shard, |dealings| {
+                dealings.calls -= 1;
+                dealings.last_call = Some(self.host().now());
+            });
+            self.start_sweeping();
+        })
+    }
+
+    /// Returns an answer that may be used at this instant, and the tokens that were taken from it.
+    async fn call<R, T>(
+        &self,
+        shard: ShardId,
+        request: impl Fn(LeaseId, bool) -> R,
+    ) -> (Answer<T>, Vec<Token>)
+    where
+        R: Request<Reply = std::result::Result<Answer<T>, Redirect>>,
+    {
+        let mut search = self.0.router.search(shard);
+        loop {
+            let lease = self.wait_for_lease().await.id;
+            let ticket = self.0.tokens.borrow_mut().begin_call();
+            let _attempt = OnDrop(|| self.0.tokens.borrow_mut().end_call(ticket));
+            let answer = match search.attempt(|complaint| request(lease, complaint)).await {
+                Ok(answer) => answer,
+                Err(Redirect::NotManager { .. }) => continue,
+                // The search pauses before it tries again, by when the council may have told us too.
+                Err(Redirect::LeaseEnded) => {
+                    self.0.view.map_wanted().notify();
+                    continue;
+                }
+            };
+            if self.valid_lease().is_none_or(|held| held.id != lease) {
+                continue;
+            }
+            if !self.meet_term(shard, answer.serial.term) {
+                search.distrust();
+                continue;
+            }
+            let granted = self.learn(ticket, &answer);
+            return (answer, granted);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Changes to names and attributes.
+//!
+//! Each gives up the tokens that it would otherwise have recalled from this node, and its answer
+//! brings them back. Buffered writes to a file are committed before a change to it, so that a file
+//! renamed into place is whole.
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_meta::{
+    Attr, Change, Done, Entry, Fact, Kind, Name, NewInode, Refusal, SetAttr, Token, XattrMode,
+};
+
+use crate::calls::{OnDrop, Order};
+use crate::{Client, Error, Handle, Named, Result, Stat};
+
+impl Client {
+    /// `mknod`, `mkdir` and `symlink`.
+    pub async fn make(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<Named> {
+        let name = Name::new(name)?;
+        let order = self.creation(dir, &name, inode).await?;
+        let done = self.see_through(async move |client| client.change_names(order, &[dir]).await).await?;
+        Ok(self.named(dir, &name, attr_after(done)?))
+    }
+
+    /// Makes a file and opens it for writing. Always exclusive, because opening a file that exists
+    /// needs a permission check: after `Exists`, look the name up again.
+    pub async fn create(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<(Named, Handle)> {
+        let name = Name::new(name)?;
+        let order = self.creation(dir, &name, inode).await?;
+        let created = self.see_through(async move |client| {
+            let _creating = client.begin_creating();
+            let attr = attr_after(client.change_names(order, &[dir]).await?)?;
+            Ok::<_, Error>((attr, client.count_open(attr.ino)))
+        });
+        let (attr, open) = created.await?;
+        Ok((self.named(dir, &name, attr), self.add_handle(open, true)))
+    }
+
+    pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Named> {
+        let name = Name::new(name)?;
+        self.require_shards().await?;
+        self.commit_writes(target).await?;
+        let mut touches = self.tokens_on_name(dir, &name);
+        touches.push(Token::Inode(target));
+        let order = Order::new(dir.shard(), Change::Link { dir, name: name.clone(), target }, touches);
+        let done = self.see_through(async move |client| client.change_names(order, &[dir]).await).await?;
+        let attr = if self.has_writes(target) { self.getattr(target).await?.attr } else { attr_after(done)? };
+        Ok(self.named(dir, &name, attr))
+    }
+
+    pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<()> {
+        self.remove(dir, Name::new(name)?, false).await
+    }
+
+    pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
+        self.remove(dir, Name::new(name)?, true).await
+    }
+
+    pub async fn rename(
+        &self,
+        dir: Ino,
+        name: &[u8],
+        new_dir: Ino,
+        new_name: &[u8],
+        replace: bool,
+    ) -> Result<()> {
+        let (name, new_name) = (Name::new(name)?, Name::new(new_name)?);
+        self.require_shards().await?;
+        if self.has_any_writes()
+            && let (Some(entry), _) = self.entry(dir, &name).await?
+        {
+            self.commit_writes(entry.ino).await?;
+        }
+        let mut touches = self.tokens_on_name(dir, &name);
+        touches.extend(self.tokens_on_name(new_dir, &new_name));
+        let order =
+            Order::new(dir.shard(), Change::Rename { dir, name, new_dir, new_name, replace }, touches);
+        self.see_through(async move |client| client.change_names(order, &[dir, new_dir]).await)
+            .await
+            .map(drop)
+    }
+
+    pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
+        self.require_shards().await?;
+        let open = self.count_open(ino);
+        let done = self.see_through(async move |client| {
+            let file = &open.file;
+            let truncations = u32::from(set.size.is_some());
+            file.truncations.update(|count| count + truncations);
+            let _truncating = OnDrop(|| file.truncations.update(|count| count - truncations));
+            match client.commit_writes(ino).await {
+                // Emptying a file must work on a full cluster, and makes its writes moot.
+                Err(Error::NoSpace) if set.size == Some(0) => file.discard_writes(),
+                committed => committed?,
+            }
+            // Later writes wait their turn, even if the caller has stopped waiting for this.
+            let _turn = file.take_turn().await;
+            let order = Order::new(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
+            let outcome = client.submit(order).await.outcome;
+            // A manager recalls no pages from the node that made the change.
+            client.let_go(set.size.map(|_| Token::Pages(ino)).into_iter().collect());
+            Ok::<_, Error>(outcome?)
+        });
+        let attr = attr_after(done.await?)?;
+        if self.has_writes(ino) { self.getattr(ino).await } else { Ok(self.stat(attr)) }
+    }
+
+    pub async fn setxattr(&self, ino: Ino, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {
+        self.change_xattr(ino, name, Some(Bytes::copy_from_slice(value)), mode).await
+    }
+
+    pub async fn removexattr(&self, ino: Ino, name: &[u8]) -> Result<()> {
+        self.change_xattr(ino, name, None, XattrMode::Replace).await
+    }
+
+    async fn change_xattr(&self, ino: Ino, name: &[u8], value: Option<Bytes>, mode: XattrMode) -> Result<()> {
+        self.require_shards().await?;
+        let change = Change::SetXattr { ino, name: Bytes::copy_from_slice(name), value, mode };
+        let order = Order::new(ino.shard(), change, vec![Token::Inode(ino)]);
+        self.see_through(async move |client| client.submit(order).await.outcome).await?;
+        Ok(())
+    }
+
+    async fn creation(&self, dir: Ino, name: &Name, inode: NewInode) -> Result<Order> {
+        self.require_shards().await?;
+        if self.0.log.space().is_full {
+            return Err(Error::NoSpace);
+        }
+        let mut touches = self.tokens_on_name(dir, name);
+        touches.extend((inode.kind == Kind::Directory).then_some(Token::Inode(dir)));
+        Ok(Order::new(dir.shard(), Change::Create { dir, name: name.clone(), inode }, touches))
+    }
+
+    async fn remove(&self, dir: Ino, name: Name, directory: bool) -> Result<()> {
+        self.require_shards().await?;
+        let touches = self.tokens_on_name(dir, &name);
+        let order = Order::new(dir.shard(), Change::Remove { dir, name, directory }, touches);
+        self.see_through(async move |client| client.change_names(order, &[dir]).await).await.map(drop)
+    }
+
+    /// What a change to this name would recall, as far as is known here.
+    fn tokens_on_name(&self, dir: Ino, name: &Name) -> Vec<Token> {
+        let mut tokens = vec![Token::Name(dir, name.clone()), Token::Listing(dir)];
+        if let Some(Some(entry)) = self.cached_entry(dir, name) {
+            tokens.push(Token::Inode(entry.ino));
+            // Its link count changes with a subdirectory.
+            tokens.extend((entry.kind == Kind::Directory).then_some(Token::Inode(dir)));
+        }
+        tokens
+    }
+
+    /// Other nodes may see a directory's times late, but this one must see its own change at once.
+    async fn change_names(&self, order: Order, dirs: &[Ino]) -> Result<Done> {
+        for &dir in dirs {
+            self.0.interest.borrow_mut().pause_listing(dir, self.host().now());
+        }
+        let answer = self.submit(order).await;
+        let is_current = |dir: Ino| {
+            let told =
+                answer.facts.iter().any(|fact| matches!(fact, Fact::Inode(view) if view.attr.ino == dir));
+            told && self.cached_inode(dir, None).is_some()
+        };
+        self.let_go(dirs.iter().filter(|&&dir| !is_current(dir)).map(|&dir| Token::Inode(dir)).collect());
+        Ok(answer.outcome?)
+    }
+
+    fn named(&self, dir: Ino, name: &Name, attr: Attr) -> Named {
+        let keep_until = self.lend_name(dir, name, Some(Entry { ino: attr.ino, kind: attr.kind }));
+        let stat = if self.has_writes(attr.ino) { Stat { attr, keep_until: None } } else { self.stat(attr) };
+        Named { stat, keep_until }
+    }
+}
+
+fn attr_after(done: Done) -> Result<Attr> {
+    match done {
+        Done::Inode(attr) => Ok(attr),
+        Done::Applied | Done::Withdrawn => Err(Refusal::Invalid.into()),
+    }
+}

@@ -1,0 +1,268 @@
+//! Finding out about names and inodes: from the cache under a valid lease, or else by asking.
+//!
+//! A directory in which lookups keep needing the manager is listed whole, which answers the rest of
+//! them, misses on search paths included, and brings its small files along.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino, Instant, Timestamp};
+use larkfs_meta::{
+    Answer, Attr, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal, Token,
+};
+
+use crate::tokens::{Page, Tokens};
+use crate::{Client, Error, Lookup, Named, Result, Stat};
+
+/// Lookups in one directory that go to its manager before it is listed instead.
+const LOOKUPS_BEFORE_LISTING: u32 = 2;
+/// For this long after a listing, or a change from here, another would probably be wasted.
+const LISTING_PAUSE: Duration = Duration::from_secs(10);
+const DIRECTORIES_WATCHED_MAX: usize = 4096;
+const CACHED_PAGE_NAMES_MAX: usize = 1024;
+
+/// How lookups have gone in directories that are not listed here. Only a hint.
+#[derive(Default)]
+pub(crate) struct Interest(BTreeMap<Ino, Lookups>);
+
+#[derive(Default)]
+struct Lookups {
+    asked: u32,
+    found_files: bool,
+    no_listing_until: Instant,
+}
+
+impl Interest {
+    fn of(&mut self, dir: Ino) -> &mut Lookups {
+        if self.0.len() >= DIRECTORIES_WATCHED_MAX {
+            self.0.clear();
+        }
+        self.0.entry(dir).or_default()
+    }
+
+    pub fn pause_listing(&mut self, dir: Ino, now: Instant) {
+        *self.of(dir) = Lookups { no_listing_until: now + LISTING_PAUSE, ..Lookups::default() };
+    }
+
+    /// The listing to ask for in place of a lookup, if it is time for one.
+    fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Query> {
+        let lookups = self.of(dir);
+        lookups.asked += u32::from(now >= lookups.no_listing_until);
+        let inodes = lookups.found_files;
+        (lookups.asked > LOOKUPS_BEFORE_LISTING).then(|| {
+            self.pause_listing(dir, now);
+            Query::List { dir, after: None, inodes }
+        })
+    }
+}
+
+impl Client {
+    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Lookup> {
+        let name = Name::new(name)?;
+        let mut vanished = None;
+        loop {
+            let (entry, attr) = self.entry(dir, &name).await?;
+            let Some(entry) = entry else {
+                return Ok(Lookup::Absent { keep_until: self.lend_name(dir, &name, None) });
+            };
+            let stat = match attr.filter(|_| !self.has_writes(entry.ino)) {
+                Some(attr) => Ok(self.stat(attr)),
+                None => self.getattr(entry.ino).await,
+            };
+            match stat {
+                Ok(stat) if stat.attr.nlink > 0 => {
+                    return Ok(Lookup::Found(Named {
+                        stat,
+                        keep_until: self.lend_name(dir, &name, Some(entry)),
+                    }));
+                }
+                // The name has gone since, or leads elsewhere.
+                Ok(_) | Err(Error::Refused(Refusal::Stale)) if vanished.replace(entry) != Some(entry) => {}
+                Ok(_) => return Err(Refusal::Stale.into()),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// `lookup`, if it needs no call and finds something: for `readdirplus`.
+    pub fn lookup_cached(&self, dir: Ino, name: &[u8]) -> Option<Named> {
+        let name = Name::new(name).ok()?;
+        let entry = self.cached_entry(dir, &name)??;
+        let view = self.cached_inode(entry.ino, None).filter(|_| !self.has_writes(entry.ino))?;
+        Some(Named { stat: self.stat(view.attr), keep_until: self.lend_name(dir, &name, Some(entry)) })
+    }
+
+    pub async fn getattr(&self, ino: Ino) -> Result<Stat> {
+        let Some(file) = self.file(ino) else { return Ok(self.stat(self.inode(ino, None).await?.attr)) };
+        let _no_commit = file.hold_commits().await;
+        let mut stat = self.stat(self.inode(ino, None).await?.attr);
+        file.buffer.borrow().count_into(&mut stat.attr);
+        Ok(stat)
+    }
+
+    pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {
+        let view = self.inode(ino, Some(0)).await?;
+        match (view.attr.kind, view.extents.first().map(|extent| &extent.data)) {
+            (Kind::Symlink, Some(Data::Inline(target))) => Ok(target.clone()),
+            _ => Err(Refusal::Invalid.into()),
+        }
+    }
+
+    pub async fn getxattr(&self, ino: Ino, name: &[u8]) -> Result<Bytes> {
+        Ok(self.inode(ino, None).await?.xattrs.get(name).cloned().ok_or(Refusal::NoXattr)?)
+    }
+
+    pub async fn listxattr(&self, ino: Ino) -> Result<Vec<Bytes>> {
+        Ok(self.inode(ino, None).await?.xattrs.keys().cloned().collect())
+    }
+
+    /// Lets the kernel keep attributes, if they are the ones that a token covers.
+    pub(crate) fn stat(&self, attr: Attr) -> Stat {
+        match self.cached_inode(attr.ino, None) {
+            Some(view) if view.attr.version >= attr.version => {
+                Stat { attr: view.attr, keep_until: self.lend(&Token::Inode(attr.ino)) }
+            }
+            _ => Stat { attr, keep_until: None },
+        }
+    }
+
+    /// Lets the kernel keep a name, if a token says that it leads to `entry`.
+    pub(crate) fn lend_name(&self, dir: Ino, name: &Name, entry: Option<Entry>) -> Option<Instant> {
+        let (known, token) = self.cached(|tokens, now| tokens.name(dir, name, now))?;
+        if known == entry { self.lend(&token) } else { None }
+    }
+
+    fn cached<T>(&self, look: impl FnOnce(&mut Tokens, Instant) -> Option<T>) -> Option<T> {
+        self.valid_lease()?;
+        look(&mut self.0.tokens.borrow_mut(), self.host().now())
+    }
+
+    pub(crate) fn cached_inode(&self, ino: Ino, offset: Option<u64>) -> Option<Rc<InodeView>> {
+        self.cached(|tokens, now| tokens.inode(ino, offset, now))
+    }
+
+    pub(crate) fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
+        Some(self.cached(|tokens, now| tokens.name(dir, name, now))?.0)
+    }
+
+    /// Waits out a lapse, after which the cache may well have the answer. False if the cluster has
+    /// no shards yet.
+    async fn is_founded(&self) -> bool {
+        self.wait_for_lease().await;
+        self.has_shards()
+    }
+
+    /// The inode at some instant during this call, with the extents at `offset` if that is given.
+    pub(crate) async fn inode(&self, ino: Ino, offset: Option<u64>) -> Result<Rc<InodeView>> {
+        if !self.is_founded().await {
+            return if ino == Ino::ROOT { Ok(Rc::new(unborn_root())) } else { Err(Refusal::Stale.into()) };
+        }
+        let query = || Query::Inode { ino, from: offset.unwrap_or(0), purpose: Purpose::Look };
+        match self.cached_or_asked(Token::Inode(ino), query, || self.cached_inode(ino, offset)).await {
+            Ok(view) => Ok(view),
+            Err(answer) => inode_in(answer, ino).map(Rc::new),
+        }
+    }
+
+    /// With the attributes of what it leads to, if they came in the same answer.
+    pub(crate) async fn entry(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
+        if !self.is_founded().await {
+            return Ok((None, None));
+        }
+        if let Some(entry) = self.cached_entry(dir, name) {
+            return Ok((entry, None));
+        }
+        let listing = self.0.interest.borrow_mut().listing_due(dir, self.host().now());
+        if let Some(listing) = listing {
+            self.ask_unless_asked(Token::Listing(dir), listing).await;
+        } else {
+            self.wait_if_asked(&Token::Listing(dir)).await;
+        }
+        let query = || Query::Lookup { dir, name: name.clone() };
+        let answer = match self
+            .cached_or_asked(Token::Name(dir, name.clone()), query, || self.cached_entry(dir, name))
+            .await
+        {
+            Ok(entry) => return Ok((entry, None)),
+            Err(answer) => answer,
+        };
+        let entry = answer.facts.iter().find_map(|fact| match fact {
+            Fact::Name { entry, .. } => Some(*entry),
+            Fact::Inode(_) => None,
+        });
+        match (entry, &answer.outcome) {
+            (Some(Some(entry)), _) => {
+                self.0.interest.borrow_mut().of(dir).found_files |= entry.kind != Kind::Directory;
+                Ok((Some(entry), inode_in(answer, entry.ino).ok().map(|view| view.attr)))
+            }
+            (Some(None), _) | (None, Ok(_) | Err(Refusal::NotFound)) => Ok((None, None)),
+            (None, Err(refusal)) => Err((*refusal).into()),
+        }
+    }
+
+    pub(crate) async fn page(&self, dir: Ino, after: Option<&Name>) -> Result<Page> {
+        if !self.is_founded().await {
+            return Ok((Vec::new(), true));
+        }
+        let query = || Query::List { dir, after: after.cloned(), inodes: true };
+        let look = || self.cached(|tokens, now| tokens.page(dir, after, CACHED_PAGE_NAMES_MAX, now));
+        match self.cached_or_asked(Token::Listing(dir), query, look).await {
+            Ok(page) => Ok(page),
+            Err(answer) => match answer.outcome? {
+                Found::Page { entries, last } => Ok((entries, last)),
+                _ => Err(Refusal::Invalid.into()),
+            },
+        }
+    }
+
+    /// What `look` finds in the cache, or failing that the answer to a query made for this caller.
+    async fn cached_or_asked<T>(
+        &self,
+        subject: Token,
+        query: impl Fn() -> Query,
+        look: impl Fn() -> Option<T>,
+    ) -> std::result::Result<T, Answer<Found>> {
+        if let Some(found) = look() {
+            return Ok(found);
+        }
+        if let Some(answer) = self.ask_unless_asked(subject, query()).await {
+            return Err(answer);
+        }
+        match look() {
+            Some(found) => Ok(found),
+            None => Err(self.ask(query()).await),
+        }
+    }
+}
+
+pub(crate) fn inode_in<T>(answer: Answer<T>, ino: Ino) -> Result<InodeView> {
+    answer.outcome?;
+    let view = answer.facts.into_iter().find_map(|fact| match fact {
+        Fact::Inode(view) if view.attr.ino == ino => Some(view),
+        _ => None,
+    });
+    Ok(view.ok_or(Refusal::Stale)?)
+}
+
+/// What a mount shows until the cluster has nodes enough for its first shards.
+fn unborn_root() -> InodeView {
+    let never = Timestamp::default();
+    let attr = Attr {
+        ino: Ino::ROOT,
+        kind: Kind::Directory,
+        mode: 0o1777,
+        uid: 0,
+        gid: 0,
+        nlink: 2,
+        rdev: 0,
+        size: 0,
+        stored_bytes: 0,
+        atime: never,
+        mtime: never,
+        ctime: never,
+        parent: Ino::ROOT,
+        version: 0,
+    };
+    InodeView { attr, xattrs: Default::default(), extents: Vec::new(), mapped: 0..u64::MAX }
+}

@@ -1,0 +1,221 @@
+//! Open files: the handles on each, and the count that keeps an unlinked file alive.
+//!
+//! A file is counted as open before anything is asked about it. So either the manager learns of it
+//! when it asks [`WhichOpen`], or the open learns that the file is gone.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, ShardId};
+use larkfs_cache::ReadAhead;
+use larkfs_host::{Budget, Permit, Signal};
+use larkfs_meta::{Kind, Purpose, Query, Refusal, SetAttr, WhichOpen};
+
+use crate::buffer::Buffer;
+use crate::calls::OnDrop;
+use crate::facts::inode_in;
+use crate::locks::Locks;
+use crate::{Access, Client, Error, Handle, Result};
+
+const LOOKS_AT_ONCE_MAX: usize = 1 << 20;
+const SEGMENTS_IN_FLIGHT_PER_FILE_MAX: usize = 8;
+/// How long an answer to [`WhichOpen`] waits to learn which files are being created here.
+const CREATION_WAIT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Files {
+    by_ino: BTreeMap<Ino, Rc<File>>,
+    handles: BTreeMap<Handle, Rc<OpenFile>>,
+    creating: BTreeSet<u64>,
+    last_number: u64,
+}
+
+/// What all of this node's handles on a file share.
+pub(crate) struct File {
+    pub ino: Ino,
+    opens: Cell<usize>,
+    pub handles: RefCell<BTreeSet<Handle>>,
+    pub buffer: RefCell<Buffer>,
+    /// Notified when the buffer changes, or somebody wants it committed.
+    pub changed: Signal,
+    /// How many commits have been answered.
+    pub commits: Cell<u64>,
+    pub truncations: Cell<u32>,
+    /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
+    /// once: in the buffer, or in the manager's answer.
+    gate: Budget,
+    pub saving: Budget,
+    pub locks: RefCell<Locks>,
+    /// Lets one change of locks go at a time.
+    pub locking: Budget,
+}
+
+impl File {
+    pub async fn hold_commits(&self) -> Permit {
+        self.gate.take(1).await
+    }
+
+    pub async fn take_turn(&self) -> Permit {
+        self.gate.take(LOOKS_AT_ONCE_MAX).await
+    }
+}
+
+/// Counts a file as open until it is dropped.
+pub(crate) struct Open {
+    files: std::rc::Weak<RefCell<Files>>,
+    pub file: Rc<File>,
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.file.opens.update(|opens| opens - 1);
+        if let Some(files) = self.files.upgrade().filter(|_| self.file.opens.get() == 0) {
+            files.borrow_mut().by_ino.remove(&self.file.ino);
+        }
+    }
+}
+
+pub(crate) struct OpenFile {
+    pub open: Open,
+    pub writable: bool,
+    pub has_locked: Cell<bool>,
+    /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
+    pub failure: Cell<Option<Error>>,
+    pub failure_reported: Cell<bool>,
+    pub read_ahead: RefCell<ReadAhead>,
+}
+
+impl OpenFile {
+    pub fn file(&self) -> &Rc<File> {
+        &self.open.file
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.failure.get().inspect(|_| self.failure_reported.set(true)).map_or(Ok(()), Err)
+    }
+}
+
+impl Client {
+    /// Fails with `Stale` if the file is gone: look its name up again.
+    pub async fn open(&self, ino: Ino, access: Access) -> Result<Handle> {
+        self.require_shards().await?;
+        let open = self.count_open(ino);
+        let attr = match self.cached_inode(ino, None) {
+            Some(view) if view.attr.nlink > 0 => view.attr,
+            _ => inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?.attr,
+        };
+        match attr.kind {
+            Kind::File => {}
+            Kind::Directory => return Err(Refusal::IsDirectory.into()),
+            _ => return Err(Refusal::Invalid.into()),
+        }
+        open.file.buffer.borrow_mut().size_hint = attr.size;
+        if access == Access::Truncate {
+            self.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await?;
+            open.file.buffer.borrow_mut().size_hint = 0;
+        }
+        Ok(self.add_handle(open, access != Access::Read))
+    }
+
+    /// Closes a file, and lets go of the locks taken through this handle.
+    pub fn release(&self, handle: Handle) {
+        let Some(opened) = self.0.files.borrow_mut().handles.remove(&handle) else { return };
+        opened.file().handles.borrow_mut().remove(&handle);
+        opened.file().changed.notify();
+        if opened.has_locked.get() {
+            self.host().spawn(self.clone().unlock_handle(handle, opened));
+        }
+    }
+
+    pub(crate) fn count_open(&self, ino: Ino) -> Open {
+        let new = || File {
+            ino,
+            opens: Cell::new(0),
+            handles: RefCell::default(),
+            buffer: RefCell::default(),
+            changed: Signal::default(),
+            commits: Cell::new(0),
+            truncations: Cell::new(0),
+            gate: Budget::new(LOOKS_AT_ONCE_MAX),
+            saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
+            locks: RefCell::default(),
+            locking: Budget::new(1),
+        };
+        let file = self.0.files.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
+        file.opens.update(|opens| opens + 1);
+        Open { files: Rc::downgrade(&self.0.files), file }
+    }
+
+    pub(crate) fn new_handle(&self) -> Handle {
+        let mut files = self.0.files.borrow_mut();
+        files.last_number += 1;
+        Handle(files.last_number)
+    }
+
+    pub(crate) fn add_handle(&self, open: Open, writable: bool) -> Handle {
+        let handle = self.new_handle();
+        open.file.handles.borrow_mut().insert(handle);
+        let opened = OpenFile {
+            open,
+            writable,
+            has_locked: Cell::new(false),
+            failure: Cell::new(None),
+            failure_reported: Cell::new(false),
+            read_ahead: RefCell::default(),
+        };
+        self.0.files.borrow_mut().handles.insert(handle, Rc::new(opened));
+        handle
+    }
+
+    pub(crate) fn opened(&self, handle: Handle) -> Result<Rc<OpenFile>> {
+        self.0.files.borrow().handles.get(&handle).cloned().ok_or(Error::BadHandle)
+    }
+
+    pub(crate) fn file(&self, ino: Ino) -> Option<Rc<File>> {
+        self.0.files.borrow().by_ino.get(&ino).cloned()
+    }
+
+    pub(crate) fn all_files(&self) -> Vec<Rc<File>> {
+        self.0.files.borrow().by_ino.values().cloned().collect()
+    }
+
+    pub(crate) fn is_open(&self, ino: Ino) -> bool {
+        self.file(ino).is_some()
+    }
+
+    pub(crate) fn is_truncating(&self, ino: Ino) -> bool {
+        self.file(ino).is_some_and(|file| file.truncations.get() > 0)
+    }
+
+    pub(crate) fn has_files_in(&self, shard: ShardId) -> bool {
+        self.0
+            .files
+            .borrow()
+            .by_ino
+            .range(Ino::new(shard, 0)..)
+            .next()
+            .is_some_and(|(ino, _)| ino.shard() == shard)
+    }
+
+    /// A file that is being created is open before its number is known here.
+    pub(crate) fn begin_creating(&self) -> impl Drop {
+        let Handle(number) = self.new_handle();
+        self.0.files.borrow_mut().creating.insert(number);
+        OnDrop(move || {
+            self.0.files.borrow_mut().creating.remove(&number);
+            self.0.created.notify();
+        })
+    }
+
+    pub(crate) async fn answer_which_open(self, WhichOpen(mut inos): WhichOpen) -> Vec<Ino> {
+        let last = self.0.files.borrow().last_number;
+        let created =
+            self.0.created.wait_until(|| self.0.files.borrow().creating.range(..=last).next().is_none());
+        if self.host().timeout(CREATION_WAIT, created).await.is_ok() {
+            inos.retain(|&ino| self.is_open(ino));
+        }
+        inos
+    }
+}

@@ -1,0 +1,219 @@
+//! Letting go of tokens: when they are recalled, when a term or the lease ends, and when they are
+//! no longer worth holding.
+//!
+//! A token leaves the cache at once, and the kernel is told to forget what it was lent under it.
+//! Nobody is told that the token is gone until the kernel has done so, whoever began it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use larkfs_base::{Ino, Instant, ShardId};
+use larkfs_host::Signal;
+use larkfs_map::HeldLease;
+use larkfs_meta::{Answer, Change, Recall, Serial, Term, Token};
+
+use crate::Client;
+use crate::calls::Order;
+use crate::kernel::Forgetting;
+use crate::tokens::Ticket;
+
+const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+/// A holder that dies holds up changes until its lease ends, so tokens are not kept idly.
+const TOKEN_IDLE_MAX: Duration = Duration::from_secs(300);
+const ROLL_IDLE_MAX: Duration = Duration::from_secs(60);
+/// See [`Client::wait_until_forgotten`].
+const TRUNCATION_PATIENCE: Duration = Duration::from_millis(250);
+
+/// The term that granted a token, and the inode if it is for pages.
+type Lent = (Term, Option<Ino>);
+
+/// What the kernel has been told to forget, and has not yet forgotten.
+#[derive(Default)]
+pub(crate) struct Unforgotten {
+    items: RefCell<BTreeMap<(ShardId, u64), Lent>>,
+    next: Cell<u64>,
+    pub changed: Signal,
+}
+
+impl Unforgotten {
+    fn any(&self, shard: ShardId, before: u64, matters: impl Fn(Term, Option<Ino>) -> bool) -> bool {
+        self.items.borrow().range((shard, 0)..(shard, before)).any(|(_, &(term, pages))| matters(term, pages))
+    }
+
+    pub fn has_pages(&self, ino: Ino) -> bool {
+        self.any(ino.shard(), u64::MAX, |_, pages| pages == Some(ino))
+    }
+}
+
+impl Client {
+    /// The lease, if it is valid at this instant. Whatever was held under an earlier one is gone.
+    pub(crate) fn valid_lease(&self) -> Option<HeldLease> {
+        let latest = self.0.view.lease().map(|lease| lease.id);
+        if self.0.lease.replace(latest) != latest {
+            let all = self.0.tokens.borrow().all();
+            self.let_go(all);
+            self.0.shards.borrow_mut().values_mut().for_each(|dealings| dealings.last_call = None);
+            self.lose_locks();
+        }
+        self.0.view.valid_lease()
+    }
+
+    pub(crate) async fn wait_for_lease(&self) -> HeldLease {
+        self.0.view.lease_changed().wait_for(|| self.valid_lease()).await
+    }
+
+    /// Until when the kernel may keep what it is about to be told under `token`.
+    pub(crate) fn lend(&self, token: &Token) -> Option<Instant> {
+        let lease = self.valid_lease()?;
+        let mut tokens = self.0.tokens.borrow_mut();
+        let held = tokens.get(token, self.host().now())?;
+        held.lent_until = held.lent_until.max(lease.valid_until);
+        Some(lease.valid_until)
+    }
+
+    pub(crate) fn learn<T>(&self, call: Ticket, answer: &Answer<T>) -> Vec<Token> {
+        let granted = self.0.tokens.borrow_mut().learn(call, answer, self.host().now());
+        let excess = self.0.tokens.borrow().excess();
+        self.give_back(excess);
+        granted
+    }
+
+    /// False if `term` is over.
+    pub(crate) fn meet_term(&self, shard: ShardId, term: Term) -> bool {
+        let known = self.dealings(shard, |dealings| dealings.term);
+        if term > known {
+            self.dealings(shard, |dealings| dealings.term = term);
+            let old = self.0.tokens.borrow().of_shard(shard).cloned().collect();
+            self.let_go(old);
+        }
+        term >= known
+    }
+
+    pub(crate) async fn answer_recall(self, recall: Recall) {
+        let Recall { shard, serial, tokens } = recall;
+        self.host().meters().add("client_recalls", 1);
+        self.meet_term(shard, serial.term);
+        self.let_go(tokens.clone());
+        self.wait_until_forgotten(shard, |term, pages| {
+            term < serial.term || pages.is_none_or(|ino| tokens.contains(&Token::Pages(ino)))
+        })
+        .await;
+    }
+
+    /// Returns those that were held, with the serials of their grants.
+    pub(crate) fn let_go(&self, tokens: Vec<Token>) -> Vec<(Token, Serial)> {
+        let (now, kernel) = (self.host().now(), &self.0.kernel);
+        let mut were_held = Vec::new();
+        for token in tokens {
+            let Some(held) = self.0.tokens.borrow_mut().let_go(&token) else { continue };
+            if now < held.lent_until {
+                let (forgetting, pages) = match &token {
+                    Token::Inode(ino) => (kernel.forget_attrs(*ino), None),
+                    Token::Name(dir, name) => (kernel.forget_names(*dir, Some(name)), None),
+                    Token::Listing(dir) => (kernel.forget_names(*dir, None), None),
+                    Token::Pages(ino) => (kernel.drop_pages(*ino), Some(*ino)),
+                };
+                self.see_forgotten(token.ino().shard(), held.serial.term, pages, forgetting);
+            }
+            were_held.push((token, held.serial));
+        }
+        were_held
+    }
+
+    fn see_forgotten(&self, shard: ShardId, term: Term, pages: Option<Ino>, mut forgetting: Forgetting) {
+        if (&mut forgetting).now_or_never().is_some() {
+            return;
+        }
+        let unforgotten = &self.0.unforgotten;
+        let key = (shard, unforgotten.next.replace(unforgotten.next.get() + 1));
+        unforgotten.items.borrow_mut().insert(key, (term, pages));
+        unforgotten.changed.notify();
+        let client = self.clone();
+        self.host().spawn(async move {
+            forgetting.await;
+            client.0.unforgotten.items.borrow_mut().remove(&key);
+            client.0.unforgotten.changed.notify();
+        });
+    }
+
+    /// Waits for what the kernel is forgetting now, where it `matters`.
+    ///
+    /// While it truncates a file, the kernel writes none of its dirty pages and so cannot drop them;
+    /// it drops them all by itself afterwards. Waiting for those would be waiting for ourselves.
+    pub(crate) async fn wait_until_forgotten(
+        &self,
+        shard: ShardId,
+        matters: impl Fn(Term, Option<Ino>) -> bool,
+    ) {
+        let unforgotten = &self.0.unforgotten;
+        let before = unforgotten.next.get();
+        let mut patient = true;
+        loop {
+            let awaited = |term, pages: Option<Ino>| {
+                matters(term, pages) && (patient || !pages.is_some_and(|ino| self.is_truncating(ino)))
+            };
+            let forgotten = unforgotten.changed.wait_until(|| !unforgotten.any(shard, before, awaited));
+            if self.host().timeout(TRUNCATION_PATIENCE, forgotten).await.is_ok() {
+                return;
+            }
+            patient = false;
+        }
+    }
+
+    /// Lets go of tokens, and tells their managers in the background.
+    pub(crate) fn give_back(&self, tokens: Vec<Token>) {
+        let mut by_shard: BTreeMap<ShardId, Vec<(Token, Serial)>> = BTreeMap::new();
+        for (token, serial) in self.let_go(tokens) {
+            by_shard.entry(token.ino().shard()).or_default().push((token, serial));
+        }
+        for (shard, surrendered) in by_shard {
+            let client = self.clone();
+            self.host().spawn(async move { client.surrender(shard, surrendered).await });
+        }
+    }
+
+    pub(crate) fn start_sweeping(&self) {
+        if !self.0.sweeping.replace(true) {
+            let client = self.clone();
+            self.host().spawn(async move {
+                while client.0.shards.borrow().values().any(|dealings| dealings.last_call.is_some()) {
+                    client.host().sleep(client.host().jitter(SWEEP_PERIOD)).await;
+                    client.sweep().await;
+                }
+                client.0.sweeping.set(false);
+            });
+        }
+    }
+
+    async fn sweep(&self) {
+        let now = self.host().now();
+        let mut idle = self.0.tokens.borrow().unused_for(TOKEN_IDLE_MAX, now);
+        idle.retain(|token| !matches!(token, Token::Pages(ino) if self.is_open(*ino)));
+        self.give_back(idle);
+        self.host().meters().set("client_tokens", self.0.tokens.borrow().len() as u64);
+
+        let Some(lease) = self.valid_lease() else { return };
+        let mut quiet = Vec::new();
+        for (&shard, dealings) in self.0.shards.borrow_mut().iter_mut() {
+            if dealings.calls == 0
+                && dealings.last_call.is_some_and(|last| now - last >= ROLL_IDLE_MAX)
+                && self.0.tokens.borrow().of_shard(shard).next().is_none()
+                && !self.has_files_in(shard)
+                && !self.0.unforgotten.any(shard, u64::MAX, |_, _| true)
+            {
+                dealings.leaving = true;
+                quiet.push(shard);
+            }
+        }
+        join_all(quiet.into_iter().map(async |shard| {
+            let leave = Order::new(shard, Change::LeaveRoll, Vec::new());
+            self.submit(Order { only_under: Some(lease.id), ..leave }).await;
+            self.dealings(shard, |dealings| (dealings.leaving, dealings.last_call) = (false, None));
+            self.0.left_roll.notify();
+        }))
+        .await;
+    }
+}

@@ -1,0 +1,267 @@
+//! The facts that this node may keep, each under the token that covers it.
+//!
+//! A grant can be overtaken by its own recall or surrender. So a token that is let go of is not
+//! taken from any call that was in flight at that moment, which is stricter than comparing serials
+//! and needs remembering only until those calls end.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+use std::rc::Rc;
+
+use larkfs_base::{Ino, Instant, MIB, ShardId};
+use larkfs_meta::{Answer, Data, Entry, Extent, Fact, InodeView, Name, Serial, Token};
+
+const CACHE_BYTES_MAX: usize = 48 * MIB;
+const TOKEN_BYTES: usize = 256;
+const WINDOWS_PER_INODE_MAX: usize = 256;
+/// A longer listing is read in pages each time, rather than push everything else out.
+const LISTING_BYTES_MAX: usize = CACHE_BYTES_MAX / 4;
+
+/// Orders calls and lettings-go.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+pub(crate) struct Held {
+    pub serial: Serial,
+    /// The call that brought it. It has been held ever since.
+    pub since: Ticket,
+    /// Until when the kernel may have something under it.
+    pub lent_until: Instant,
+    used: Instant,
+    bytes: usize,
+    known: Known,
+}
+
+enum Known {
+    Nothing,
+    Inode(Inode),
+    Name(Option<Entry>),
+    Listing(Listing),
+}
+
+struct Inode {
+    latest: Rc<InodeView>,
+    /// Of the latest version, newest first.
+    windows: VecDeque<Rc<InodeView>>,
+}
+
+/// All of a directory's names, or all up to the last one here.
+#[derive(Default)]
+struct Listing {
+    names: BTreeMap<Name, Entry>,
+    complete: bool,
+}
+
+/// Names in order, and whether they are the directory's last.
+pub(crate) type Page = (Vec<(Name, Entry)>, bool);
+
+#[derive(Default)]
+pub(crate) struct Tokens {
+    held: BTreeMap<Token, Held>,
+    bytes: usize,
+    last_ticket: Ticket,
+    calls: BTreeSet<Ticket>,
+    /// The latest call that had begun when each token was let go of.
+    let_go: BTreeMap<Token, Ticket>,
+    let_go_order: VecDeque<(Ticket, Token)>,
+}
+
+impl Tokens {
+    pub fn begin_call(&mut self) -> Ticket {
+        self.last_ticket.0 += 1;
+        self.calls.insert(self.last_ticket);
+        self.last_ticket
+    }
+
+    pub fn end_call(&mut self, ticket: Ticket) {
+        self.calls.remove(&ticket);
+        let oldest = self.calls.first().copied().unwrap_or(Ticket(u64::MAX));
+        while let Some((ticket, token)) = self.let_go_order.pop_front_if(|(ticket, _)| *ticket < oldest) {
+            if self.let_go.get(&token) == Some(&ticket) {
+                self.let_go.remove(&token);
+            }
+        }
+    }
+
+    pub fn let_go(&mut self, token: &Token) -> Option<Held> {
+        if !self.calls.is_empty() {
+            self.let_go.insert(token.clone(), self.last_ticket);
+            self.let_go_order.push_back((self.last_ticket, token.clone()));
+        }
+        self.held.remove(token).inspect(|held| self.bytes -= held.bytes)
+    }
+
+    /// Takes the tokens of an answer, with their facts, and says which it took.
+    pub fn learn<T>(&mut self, call: Ticket, answer: &Answer<T>, now: Instant) -> Vec<Token> {
+        let mut granted = answer.tokens.clone();
+        granted.retain(|token| self.let_go.get(token).is_none_or(|&last| last < call));
+        granted.sort();
+        for token in &granted {
+            let held = self.held.entry(token.clone()).or_insert_with(|| {
+                self.bytes += TOKEN_BYTES;
+                let (lent_until, known) = (Instant::default(), Known::Nothing);
+                Held { serial: answer.serial, since: call, lent_until, used: now, bytes: TOKEN_BYTES, known }
+            });
+            held.serial = held.serial.max(answer.serial);
+        }
+        for fact in &answer.facts {
+            match fact {
+                Fact::Inode(view) => {
+                    let token = Token::Inode(view.attr.ino);
+                    self.learn_inode(&token, view, granted.binary_search(&token).is_ok());
+                }
+                Fact::Name { dir, name, entry } => {
+                    let token = Token::Name(*dir, name.clone());
+                    if let Some(held) = self.held.get_mut(&token)
+                        && granted.binary_search(&token).is_ok()
+                    {
+                        held.known = Known::Name(*entry);
+                    }
+                }
+            }
+        }
+        granted
+    }
+
+    /// A directory's times change under its token, so a later version counts even without a grant.
+    fn learn_inode(&mut self, token: &Token, view: &InodeView, granted: bool) {
+        let Some(held) = self.held.get_mut(token) else { return };
+        let mut windows = match &mut held.known {
+            Known::Inode(known) if known.latest.attr.version > view.attr.version => return,
+            Known::Inode(known) if known.latest.attr.version == view.attr.version => {
+                std::mem::take(&mut known.windows)
+            }
+            Known::Nothing if !granted => return,
+            _ => VecDeque::new(),
+        };
+        let latest = Rc::new(view.clone());
+        windows.retain(|old| old.mapped.start < view.mapped.start || old.mapped.end > view.mapped.end);
+        windows.push_front(latest.clone());
+        windows.truncate(WINDOWS_PER_INODE_MAX);
+        self.bytes -= held.bytes;
+        held.bytes = TOKEN_BYTES + windows.iter().map(|window| weigh(window)).sum::<usize>();
+        self.bytes += held.bytes;
+        held.known = Known::Inode(Inode { latest, windows });
+    }
+
+    /// Adds a page that came with the listing's token, if it joins on to what is known.
+    pub fn learn_page(&mut self, dir: Ino, after: Option<&Name>, entries: &[(Name, Entry)], last: bool) {
+        let Some(held) = self.held.get_mut(&Token::Listing(dir)) else { return };
+        if matches!(held.known, Known::Nothing) && after.is_none() {
+            held.known = Known::Listing(Listing::default());
+        }
+        let Known::Listing(listing) = &mut held.known else { return };
+        if listing.complete || after > listing.names.keys().next_back() || held.bytes > LISTING_BYTES_MAX {
+            return;
+        }
+        for (name, entry) in entries {
+            if listing.names.insert(name.clone(), *entry).is_none() {
+                held.bytes += weigh_name(name);
+                self.bytes += weigh_name(name);
+            }
+        }
+        listing.complete = last;
+    }
+
+    pub fn get(&mut self, token: &Token, now: Instant) -> Option<&mut Held> {
+        let held = self.held.get_mut(token)?;
+        held.used = now;
+        Some(held)
+    }
+
+    /// With `offset`, only a view whose window holds it.
+    pub fn inode(&mut self, ino: Ino, offset: Option<u64>, now: Instant) -> Option<Rc<InodeView>> {
+        let Known::Inode(inode) = &self.get(&Token::Inode(ino), now)?.known else { return None };
+        match offset {
+            Some(offset) if offset < inode.latest.attr.size => {
+                inode.windows.iter().find(|window| window.mapped.contains(&offset)).cloned()
+            }
+            _ => Some(inode.latest.clone()),
+        }
+    }
+
+    /// The cleaner moves bytes without a recall, so an extent map can age under its token.
+    pub fn forget_extents(&mut self, ino: Ino) {
+        if let Some(Held { known: Known::Inode(inode), .. }) = self.held.get_mut(&Token::Inode(ino)) {
+            inode.windows.clear();
+        }
+    }
+
+    /// What the name leads to, and the token that says so.
+    pub fn name(&mut self, dir: Ino, name: &Name, now: Instant) -> Option<(Option<Entry>, Token)> {
+        let token = Token::Name(dir, name.clone());
+        if let Some(Held { known: Known::Name(entry), .. }) = self.get(&token, now) {
+            return Some((*entry, token));
+        }
+        let token = Token::Listing(dir);
+        let Known::Listing(listing) = &self.get(&token, now)?.known else { return None };
+        let covered = listing.complete || Some(name) <= listing.names.keys().next_back();
+        covered.then(|| (listing.names.get(name).copied(), token))
+    }
+
+    pub fn page(&mut self, dir: Ino, after: Option<&Name>, limit: usize, now: Instant) -> Option<Page> {
+        let Known::Listing(listing) = &self.get(&Token::Listing(dir), now)?.known else { return None };
+        let mut rest =
+            listing.names.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let entries: Vec<_> = rest.by_ref().take(limit).map(|(name, entry)| (name.clone(), *entry)).collect();
+        let last = listing.complete && rest.next().is_none();
+        (last || !entries.is_empty()).then_some((entries, last))
+    }
+
+    pub fn all(&self) -> Vec<Token> {
+        self.held.keys().cloned().collect()
+    }
+
+    pub fn of_shard(&self, shard: ShardId) -> impl Iterator<Item = &Token> {
+        let first = Ino::new(shard, 0);
+        let name = Name::new(&[1]).expect("the least of all names");
+        [Token::Inode(first), Token::Name(first, name), Token::Listing(first), Token::Pages(first)]
+            .into_iter()
+            .flat_map(move |from| {
+                let kind = std::mem::discriminant(&from);
+                let tokens = self.held.range(from..).map(|(token, _)| token);
+                tokens.take_while(move |token| {
+                    std::mem::discriminant(*token) == kind && token.ino().shard() == shard
+                })
+            })
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = &Token> {
+        self.held.range(Token::Pages(Ino(0))..).map(|(token, _)| token)
+    }
+
+    pub fn unused_for(&self, idle: std::time::Duration, now: Instant) -> Vec<Token> {
+        self.held.iter().filter(|(_, held)| now - held.used >= idle).map(|(token, _)| token.clone()).collect()
+    }
+
+    /// Once the cache is over its bound, the eighth of it that was used longest ago.
+    pub fn excess(&self) -> Vec<Token> {
+        if self.bytes <= CACHE_BYTES_MAX {
+            return Vec::new();
+        }
+        let mut by_age: Vec<_> = self.held.iter().collect();
+        // The kernel uses pages without telling us, so they go last.
+        by_age.sort_by_key(|(token, held)| (matches!(token, Token::Pages(_)), held.used));
+        let mut left = self.bytes;
+        let oldest = by_age.into_iter().take_while(|(_, held)| {
+            left -= held.bytes;
+            left + held.bytes > CACHE_BYTES_MAX / 8 * 7
+        });
+        oldest.map(|(token, _)| token.clone()).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.held.len()
+    }
+}
+
+fn weigh(view: &InodeView) -> usize {
+    let inline = |extent: &Extent| if let Data::Inline(bytes) = &extent.data { bytes.len() } else { 0 };
+    size_of::<InodeView>()
+        + view.extents.iter().map(|extent| size_of::<Extent>() + inline(extent)).sum::<usize>()
+        + view.xattrs.iter().map(|(name, value)| TOKEN_BYTES + name.len() + value.len()).sum::<usize>()
+}
+
+fn weigh_name(name: &Name) -> usize {
+    2 * size_of::<(Name, Entry)>() + name.as_bytes().len()
+}
