@@ -1,14 +1,49 @@
-//! The read path.
+//! The read path: every node's memory as one cache of blocks, named by address.
+//!
+//! A read is cut into `chunk`s. Those not in `memory` become `flight`s, which wait for the `window`
+//! and then `fetch` from the node that stores them. That holder either `serve`s the bytes or, by its
+//! `referrals`, names an earlier reader. If a flight fails or is late, a `degraded` read rebuilds the
+//! chunk from parity. Who has a copy is only ever a hint, and the reader checks every block against
+//! its writer's checksum, so nothing here can make a read wrong.
 
+mod calls;
+mod chunk;
+mod degraded;
+mod fetch;
+mod flight;
+mod memory;
+mod pace;
+mod prefetch;
 mod read_ahead;
+mod referrals;
+mod serve;
+mod window;
 
-use larkfs_base::{Rope, Segment, Span};
-use larkfs_host::Class;
-pub use read_ahead::ReadAhead;
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use futures::future::try_join_all;
+use larkfs_base::{MIB, Rope, Segment, Span};
+use larkfs_host::{Class, Host};
+use larkfs_map::View;
+use larkfs_store::Store;
+use larkfs_stripe::Blocks;
+
+use crate::chunk::chunks_of;
+use crate::flight::{Flights, Progress};
+use crate::memory::Memory;
+use crate::pace::Pace;
+use crate::prefetch::Prefetcher;
+pub use crate::read_ahead::ReadAhead;
+use crate::referrals::Referrals;
+use crate::window::Window;
+
+/// Small writes are often read back at once. Large ones seldom are, and copying them would slow saves.
+const OFFER_BYTES_MAX: usize = MIB / 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    /// Its holders say that they do not have it. The extent map that named it is probably old.
+    /// Too many of its holders say that they lack it. The extent map that named it is probably old.
     #[error("the segment is no longer stored")]
     Gone,
     /// It may be there, but too few of its holders answer with good bytes. Try again later.
@@ -17,17 +52,86 @@ pub enum ReadError {
 }
 
 #[derive(Clone)]
-pub struct Cache;
+pub struct Cache(Rc<Shared>);
+
+struct Shared {
+    view: View,
+    store: Store,
+    memory: RefCell<Memory>,
+    flights: Flights,
+    window: Window,
+    pace: RefCell<Pace>,
+    prefetcher: RefCell<Prefetcher>,
+    referrals: RefCell<Referrals>,
+}
 
 impl Cache {
-    /// Verified bytes. Ready at the first poll if they are in memory. May be dropped at any time.
-    pub async fn read(&self, _span: Span, _class: Class) -> Result<Rope, ReadError> {
-        Err(ReadError::Unavailable)
+    pub fn start(view: &View, store: &Store, limit_bytes: usize) -> Cache {
+        let pace = Pace::default();
+        let cache = Cache(Rc::new(Shared {
+            view: view.clone(),
+            store: store.clone(),
+            memory: RefCell::new(Memory::new(limit_bytes)),
+            flights: Flights::default(),
+            window: Window::new(pace.window_bytes()),
+            pace: RefCell::new(pace),
+            prefetcher: RefCell::default(),
+            referrals: RefCell::default(),
+        }));
+        view.host().meters().set("cache_limit_bytes", limit_bytes as u64);
+        cache.serve();
+        view.host().spawn(cache.clone().dispatch_for_ever());
+        cache
     }
 
-    /// Asks for `spans` to be fetched, in order, as the link and the memory allow.
-    pub fn prefetch(&self, _spans: &[Span]) {}
+    /// Verified bytes. Ready at the first poll, and not copied, if they are in memory. The future
+    /// may be dropped at any time.
+    pub async fn read(&self, span: Span, class: Class) -> Result<Rope, ReadError> {
+        if !span.is_within_segment() || !chunks_of(span).all(|(chunk, _)| chunk.is_valid()) {
+            return Err(ReadError::Gone);
+        }
+        let parts = chunks_of(span).map(|(chunk, bytes)| {
+            self.note_demand(&chunk);
+            let direct = self.gather(&chunk, class);
+            async move {
+                let (blocks, meter) = match direct.progress() {
+                    Progress::Landed(blocks) => (blocks, "cache_hit_bytes"),
+                    _ => (Box::pin(self.obtain(&chunk, direct, class)).await?, "cache_miss_bytes"),
+                };
+                self.host().meters().add(meter, bytes.len() as u64);
+                if class != Class::Background {
+                    self.0.memory.borrow_mut().touch(&chunk, &bytes);
+                }
+                Ok(blocks.bytes(bytes))
+            }
+        });
+        let parts: Vec<_> = parts.collect();
+        self.grant_wishes();
+        let mut all = Rope::new();
+        try_join_all(parts).await?.into_iter().for_each(|part| all.append(part));
+        Ok(all)
+    }
 
     /// Offers the whole of a segment that this node has just saved.
-    pub fn offer(&self, _segment: Segment, _data: Rope) {}
+    pub fn offer(&self, segment: Segment, data: Rope) {
+        if data.len() != segment.len as usize || data.len() > OFFER_BYTES_MAX {
+            return;
+        }
+        let mut offset = 0;
+        for (chunk, bytes) in chunks_of(Span::whole(segment)) {
+            // A copy, since the writer's buffers may be much larger than what they hold.
+            let mut padded = Vec::with_capacity(chunk.bytes());
+            data.slice(offset..offset + bytes.len())
+                .pieces()
+                .iter()
+                .for_each(|piece| padded.extend_from_slice(piece));
+            padded.resize(chunk.bytes(), 0);
+            offset += bytes.len();
+            self.land(&Blocks::seal(chunk.fragment, chunk.blocks.start, Rope::from_iter([padded.into()])));
+        }
+    }
+
+    fn host(&self) -> &Host {
+        self.0.view.host()
+    }
 }

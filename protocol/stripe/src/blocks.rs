@@ -76,6 +76,15 @@ impl Blocks {
         self.data.slice(bytes.start.saturating_sub(base)..bytes.end.saturating_sub(base))
     }
 
+    /// These blocks and then `next`, which must follow them in the same fragment.
+    pub fn joined(mut self, next: Blocks) -> Blocks {
+        assert!(self.fragment == next.fragment && self.range.end == next.range.start);
+        self.range.end = next.range.end;
+        self.data.append(next.data);
+        self.checksums = [self.checksums, next.checksums].concat().into();
+        self
+    }
+
     /// What it has of `range`.
     pub fn slice(&self, range: Range<u32>) -> Blocks {
         let start = range.start.clamp(self.range.start, self.range.end);

@@ -1,0 +1,73 @@
+//! What caches ask of one another. Every answer is a hint or is checked, so none needs a lease.
+
+use std::time::Duration;
+
+use larkfs_base::NodeId;
+use larkfs_host::rpc::{Method, Request, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::Chunk;
+
+/// To the node that stores the chunk.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub chunk: Chunk,
+    pub terms: Terms,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Terms {
+    /// The reader will follow a referral, and will pass the chunk on in its turn.
+    Open(Offer),
+    /// The peer that the reader was referred to has failed it, so the holder must send the bytes.
+    Insist { failed: NodeId },
+}
+
+/// How good a source a reader expects to be.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Offer {
+    /// The serial of the flight that brings it the chunk.
+    pub flight: u64,
+    /// What a full chunk takes on its link.
+    pub chunk_time: Duration,
+    /// How long its link is already spoken for, in chunk times.
+    pub load: u32,
+    /// How long it expects to keep the chunk.
+    pub stay: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// The body is for [`Blocks::from_body`](larkfs_stripe::Blocks::from_body).
+    Bytes,
+    Refer(Referral),
+    Absent {
+        map_version: u64,
+    },
+    Damaged,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Referral {
+    pub peer: NodeId,
+    pub flight: u64,
+}
+
+impl Request for Fetch {
+    const METHOD: Method = Method(Service::Cache, 0);
+    type Reply = Answer;
+}
+
+/// To a peer that a holder has named. It answers from memory, or when the named flight lands, and
+/// never asks further. That flight reached the holder before the caller's did, so waits form no circle.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub chunk: Chunk,
+    pub flight: u64,
+}
+
+impl Request for Share {
+    const METHOD: Method = Method(Service::Cache, 1);
+    /// Whether the body is the chunk.
+    type Reply = bool;
+}

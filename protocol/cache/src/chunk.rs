@@ -1,0 +1,79 @@
+//! The unit of fetching and of caching.
+
+use std::ops::Range;
+
+use larkfs_base::{SegmentId, Span};
+use larkfs_stripe::{BLOCK_BYTES, Fragment, Piece, locate};
+use serde::{Deserialize, Serialize};
+
+/// A chunk is passed on only once it is whole, so each level of a referral tree costs its time on
+/// the wire. Smaller chunks cost more messages.
+const CHUNK_BLOCKS_MAX: u32 = 32;
+pub const CHUNK_BYTES_MAX: usize = CHUNK_BLOCKS_MAX as usize * BLOCK_BYTES;
+
+/// Blocks of one fragment, all in one cell of a fixed grid. The grid makes all who read the same
+/// bytes ask for the same chunks, while a small read asks for its own blocks alone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub fragment: Fragment,
+    pub blocks: Range<u32>,
+}
+
+/// Names one block. The blocks of a fragment sort together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Address {
+    segment: SegmentId,
+    fragment: u8,
+    pub block: u32,
+}
+
+impl Chunk {
+    /// Check this of whatever came from a peer.
+    pub fn is_valid(&self) -> bool {
+        self.fragment.is_valid()
+            && !self.blocks.is_empty()
+            && self.blocks.end <= self.fragment.blocks()
+            && self.blocks.end - self.cell().block <= CHUNK_BLOCKS_MAX
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.blocks.len() * BLOCK_BYTES
+    }
+
+    pub fn address_of(&self, block: u32) -> Address {
+        Address { segment: self.fragment.segment.id, fragment: self.fragment.index, block }
+    }
+
+    pub fn start(&self) -> Address {
+        self.address_of(self.blocks.start)
+    }
+
+    /// The start of its cell.
+    pub fn cell(&self) -> Address {
+        self.address_of(self.blocks.start - self.blocks.start % CHUNK_BLOCKS_MAX)
+    }
+
+    /// Where any chunk that overlaps this one starts.
+    pub fn surroundings(&self) -> Range<Address> {
+        self.cell()..self.address_of(self.blocks.end)
+    }
+
+    pub fn with_blocks(&self, blocks: Range<u32>) -> Chunk {
+        Chunk { fragment: self.fragment, blocks }
+    }
+}
+
+pub fn covers(outer: &Range<u32>, inner: &Range<u32>) -> bool {
+    outer.start <= inner.start && inner.end <= outer.end
+}
+
+/// The chunks of a span in order, each with the bytes of its fragment that the span takes from it.
+pub fn chunks_of(span: Span) -> impl Iterator<Item = (Chunk, Range<usize>)> {
+    locate(span).flat_map(|Piece { fragment, bytes }| {
+        (bytes.start / CHUNK_BYTES_MAX..bytes.end.div_ceil(CHUNK_BYTES_MAX)).map(move |cell| {
+            let bytes = bytes.start.max(cell * CHUNK_BYTES_MAX)..bytes.end.min((cell + 1) * CHUNK_BYTES_MAX);
+            let piece = Piece { fragment, bytes };
+            (Chunk { fragment, blocks: piece.blocks() }, piece.bytes)
+        })
+    })
+}

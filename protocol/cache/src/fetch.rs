@@ -1,0 +1,177 @@
+//! Flying one flight: to the holder, perhaps on to a peer, and if that fails back to the holder.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{NodeId, Rope};
+use larkfs_map::Slot;
+use larkfs_stripe::{Blocks, Fragment};
+
+use crate::Cache;
+use crate::calls::{Answer, Fetch, Referral, Share, Terms};
+use crate::chunk::Chunk;
+use crate::flight::{Failure, Flight, Progress};
+use crate::window::Seat;
+
+/// A silent node fails a call much sooner, and parity stands in for a slow one sooner still.
+pub const HOLDER_TIME_MAX: Duration = Duration::from_secs(10);
+const PEER_TIME_MAX: Duration = Duration::from_secs(2);
+
+impl Cache {
+    pub(crate) fn slot_of(&self, fragment: Fragment) -> Option<Slot> {
+        self.0.view.map().group(fragment.segment.group)?.slots.get(fragment.slot()?).copied()
+    }
+
+    /// Sends a new flight to the disk, or has it wait for room in the window.
+    pub(crate) fn launch(&self, flight: &Rc<Flight>) {
+        let fragment = flight.chunk.fragment;
+        if self.0.store.has(fragment) {
+            return self.host().spawn(self.clone().fly(flight.clone(), None));
+        }
+        let Some(slot) = self.slot_of(fragment) else {
+            return flight.advance(Progress::Failed(Failure::OldMap(self.0.view.map().version + 1)));
+        };
+        match holders(slot).find(|&holder| self.0.view.is_responsive(holder)) {
+            Some(holder) => self.0.window.enqueue(flight, holder),
+            None => flight.advance(Progress::Failed(Failure::Unreachable)),
+        }
+    }
+
+    /// Lets flights leave as the window allows.
+    pub(crate) async fn dispatch_for_ever(self) {
+        loop {
+            let (flight, seat) = self.0.window.next().await;
+            self.host().spawn(self.clone().fly(flight, Some(seat)));
+        }
+    }
+
+    /// A flight without a seat goes to this node's own disk.
+    async fn fly(self, flight: Rc<Flight>, seat: Option<Seat>) {
+        let began = self.host().now();
+        let mut trip = pin!(async {
+            match &seat {
+                Some(seat) => self.fetch(&flight, seat).await,
+                None => self.load(&flight.chunk).await,
+            }
+        });
+        let outcome = loop {
+            let patience = self.0.pace.borrow().patience();
+            if let Ok(outcome) = self.host().timeout(patience, &mut trip).await {
+                break outcome;
+            }
+            if self.0.pace.borrow_mut().may_hedge() {
+                self.host().meters().add("cache_late_fetches", 1);
+                flight.advance(Progress::Late);
+                seat.iter().for_each(Seat::vacate);
+                break trip.await;
+            }
+        };
+        match outcome {
+            Ok(blocks) => {
+                if seat.is_some() {
+                    let (now, mut pace) = (self.host().now(), self.0.pace.borrow_mut());
+                    pace.landed(flight.chunk.bytes(), began, now);
+                    self.0.window.set_limit(pace.window_bytes());
+                    self.host().meters().observe("cache_fetch_seconds", now - began);
+                }
+                self.land(&blocks);
+            }
+            Err(failure) => flight.advance(Progress::Failed(failure)),
+        }
+    }
+
+    async fn load(&self, chunk: &Chunk) -> Result<Blocks, Failure> {
+        match self.0.store.read(chunk.fragment, chunk.blocks.clone()).await {
+            Ok(blocks) => {
+                self.host().meters().add("cache_disk_bytes", chunk.bytes() as u64);
+                Ok(blocks)
+            }
+            Err(larkfs_store::ReadError::Absent) => Err(Failure::Absent),
+            Err(larkfs_store::ReadError::Damaged) => Err(Failure::Damaged),
+        }
+    }
+
+    /// While a slot moves, the fragment may be with either of its nodes.
+    async fn fetch(&self, flight: &Flight, seat: &Seat) -> Result<Blocks, Failure> {
+        let map_version = self.0.view.map().version;
+        let mut failure = Failure::Absent;
+        for holder in holders(self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?) {
+            let outcome = match self.0.view.is_responsive(holder) {
+                true => self.fetch_from(holder, flight, seat, map_version).await,
+                false => Err(Failure::Unreachable),
+            };
+            match outcome {
+                Ok(blocks) => return Ok(blocks),
+                Err(Failure::Absent) => {}
+                Err(worse) => failure = worse,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn fetch_from(
+        &self,
+        holder: NodeId,
+        flight: &Flight,
+        seat: &Seat,
+        map_version: u64,
+    ) -> Result<Blocks, Failure> {
+        let ask = async |terms| {
+            seat.set_source(holder);
+            let (rpc, request) = (self.0.view.rpc(), Fetch { chunk: flight.chunk.clone(), terms });
+            let call = rpc.call_with_body(holder, flight.class.get(), &request, Rope::new(), HOLDER_TIME_MAX);
+            call.await.map_err(|_| Failure::Unreachable)
+        };
+        let mut reply = ask(Terms::Open(self.offer_for(flight))).await?;
+        if let Answer::Refer(referral) = reply.0 {
+            seat.set_source(referral.peer);
+            if let Some(blocks) = self.follow(referral, flight).await {
+                self.host().meters().add("cache_peer_bytes", flight.chunk.bytes() as u64);
+                return Ok(blocks);
+            }
+            self.host().meters().add("cache_failed_referrals", 1);
+            reply = ask(Terms::Insist { failed: referral.peer }).await?;
+        }
+        match reply {
+            (Answer::Bytes, body) => {
+                self.host().meters().add("cache_holder_bytes", flight.chunk.bytes() as u64);
+                self.verify(&flight.chunk, &body, holder).ok_or(Failure::Damaged)
+            }
+            // A holder with a newer map may have handed its slot on.
+            (Answer::Absent { map_version: newer }, _) if newer > map_version => Err(Failure::OldMap(newer)),
+            (Answer::Absent { .. }, _) => Err(Failure::Absent),
+            (Answer::Damaged, _) => Err(Failure::Damaged),
+            (Answer::Refer(_), _) => Err(Failure::Unreachable),
+        }
+    }
+
+    async fn follow(&self, referral: Referral, flight: &Flight) -> Option<Blocks> {
+        if !self.0.view.is_responsive(referral.peer) {
+            return None;
+        }
+        let (rpc, request) =
+            (self.0.view.rpc(), Share { chunk: flight.chunk.clone(), flight: referral.flight });
+        match rpc
+            .call_with_body(referral.peer, flight.class.get(), &request, Rope::new(), PEER_TIME_MAX)
+            .await
+        {
+            Ok((true, body)) => self.verify(&flight.chunk, &body, referral.peer),
+            _ => None,
+        }
+    }
+
+    /// The one way in for bytes from another node.
+    pub(crate) fn verify(&self, chunk: &Chunk, body: &Rope, sender: NodeId) -> Option<Blocks> {
+        let checked = Blocks::from_body(chunk.fragment, chunk.blocks.clone(), body);
+        if checked.is_err() {
+            self.host().meters().add("cache_damaged_fetches", 1);
+            tracing::warn!(%sender, segment = %chunk.fragment.segment.id, "a peer sent damaged blocks; check its memory");
+        }
+        checked.ok()
+    }
+}
+
+pub fn holders(slot: Slot) -> impl Iterator<Item = NodeId> {
+    [Some(slot.node), slot.previous].into_iter().flatten()
+}

@@ -1,0 +1,220 @@
+//! Chunks on their way here. All who miss the same blocks wait for the same flight.
+//!
+//! A flight only ever fetches the blocks that it names. Rebuilding from parity is a layer above, made
+//! of flights, so two rebuilds can never wait for each other. A flight that nobody wants any more is
+//! dropped if it has not left yet, and otherwise runs to its end.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+
+use futures::future::select_all;
+use larkfs_host::{Class, Signal};
+use larkfs_stripe::Blocks;
+
+use crate::Cache;
+use crate::chunk::{Address, Chunk, covers};
+use crate::memory::Found;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// Every node that could be its holder says that it lacks the fragment.
+    Absent,
+    /// A holder lacks it, and has a map of this version, which is newer than the one we went by.
+    OldMap(u64),
+    Damaged,
+    Unreachable,
+}
+
+#[derive(Clone)]
+pub enum Progress {
+    Coming,
+    /// Still coming, but no longer worth waiting for if there is another way.
+    Late,
+    Landed(Blocks),
+    Failed(Failure),
+}
+
+impl Progress {
+    pub fn is_over(&self) -> bool {
+        matches!(self, Progress::Landed(_) | Progress::Failed(_))
+    }
+}
+
+pub struct Flight {
+    pub chunk: Chunk,
+    /// Rises from one flight to the next.
+    pub serial: u64,
+    /// Of the most urgent who waits for it.
+    pub class: Cell<Class>,
+    progress: RefCell<Progress>,
+    changed: Signal,
+    table: Table,
+}
+
+/// The flights that are not over. No two overlap.
+type Table = Rc<RefCell<BTreeMap<Address, Weak<Flight>>>>;
+
+impl Flight {
+    pub fn is_over(&self) -> bool {
+        self.progress.borrow().is_over()
+    }
+
+    /// Does nothing once it is over.
+    pub fn advance(&self, progress: Progress) {
+        if self.is_over() || matches!((&*self.progress.borrow(), &progress), (Progress::Late, Progress::Late))
+        {
+            return;
+        }
+        if progress.is_over() {
+            self.table.borrow_mut().remove(&self.chunk.start());
+        }
+        self.progress.replace(progress);
+        self.changed.notify();
+    }
+
+    pub async fn outcome(&self) -> Result<Blocks, Failure> {
+        self.changed
+            .wait_for(|| match &*self.progress.borrow() {
+                Progress::Coming | Progress::Late => None,
+                Progress::Landed(blocks) => Some(Ok(blocks.clone())),
+                Progress::Failed(failure) => Some(Err(*failure)),
+            })
+            .await
+    }
+}
+
+impl Drop for Flight {
+    fn drop(&mut self) {
+        if !self.is_over() {
+            self.table.borrow_mut().remove(&self.chunk.start());
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Flights {
+    table: Table,
+    next_serial: Cell<u64>,
+}
+
+impl Flights {
+    pub fn overlapping(&self, chunk: &Chunk) -> Vec<Rc<Flight>> {
+        let table = self.table.borrow();
+        let near = table.range(chunk.surroundings()).filter_map(|(_, flight)| flight.upgrade());
+        near.filter(|flight| flight.chunk.blocks.end > chunk.blocks.start).collect()
+    }
+
+    fn begin(&self, chunk: Chunk, class: Class) -> Rc<Flight> {
+        let flight = Rc::new(Flight {
+            chunk,
+            serial: self.next_serial.replace(self.next_serial.get() + 1),
+            class: Cell::new(class),
+            progress: RefCell::new(Progress::Coming),
+            changed: Signal::default(),
+            table: self.table.clone(),
+        });
+        self.table.borrow_mut().insert(flight.chunk.start(), Rc::downgrade(&flight));
+        flight
+    }
+}
+
+enum Part {
+    Have(Blocks),
+    Awaited(Rc<Flight>, Range<u32>),
+}
+
+/// One chunk, as it comes together from memory and from flights.
+pub struct Gathering(Vec<Part>);
+
+impl Gathering {
+    /// That of its worst part.
+    pub fn progress(&self) -> Progress {
+        let parts = self.0.iter().map(|part| match part {
+            Part::Have(blocks) => Progress::Landed(blocks.clone()),
+            Part::Awaited(flight, range) => match &*flight.progress.borrow() {
+                Progress::Landed(blocks) => Progress::Landed(blocks.slice(range.clone())),
+                other => other.clone(),
+            },
+        });
+        let worst = parts.reduce(|all, next| match (all, next) {
+            (Progress::Landed(all), Progress::Landed(next)) => Progress::Landed(all.joined(next)),
+            (Progress::Failed(failure), _) | (_, Progress::Failed(failure)) => Progress::Failed(failure),
+            (Progress::Late, _) | (_, Progress::Late) => Progress::Late,
+            _ => Progress::Coming,
+        });
+        worst.unwrap_or(Progress::Failed(Failure::Absent))
+    }
+
+    pub async fn outcome(&self) -> Result<Blocks, Failure> {
+        loop {
+            match self.progress() {
+                Progress::Landed(blocks) => return Ok(blocks),
+                Progress::Failed(failure) => return Err(failure),
+                Progress::Coming | Progress::Late => Gathering::any_change(std::slice::from_ref(self)).await,
+            }
+        }
+    }
+
+    pub async fn any_change(gatherings: &[Gathering]) {
+        let parts = gatherings.iter().flat_map(|gathering| &gathering.0);
+        let changes: Vec<_> = parts
+            .filter_map(|part| match part {
+                Part::Awaited(flight, _) if !flight.is_over() => Some(flight.changed.notified()),
+                _ => None,
+            })
+            .collect();
+        if !changes.is_empty() {
+            select_all(changes).await;
+        }
+    }
+}
+
+impl Cache {
+    /// Takes what is in memory, joins the flights that exist, and begins flights for the rest.
+    pub(crate) fn gather(&self, chunk: &Chunk, class: Class) -> Gathering {
+        let mut parts = Vec::new();
+        let begin = |blocks: Range<u32>| {
+            let flight = self.0.flights.begin(chunk.with_blocks(blocks.clone()), class);
+            self.launch(&flight);
+            Part::Awaited(flight, blocks)
+        };
+        let found = self.0.memory.borrow().find(chunk);
+        for found in found {
+            let mut gap = match found {
+                Found::Have(blocks) => {
+                    parts.push(Part::Have(blocks));
+                    continue;
+                }
+                Found::Gap(gap) => gap,
+            };
+            for flight in self.0.flights.overlapping(&chunk.with_blocks(gap.clone())) {
+                let shared = gap.start.max(flight.chunk.blocks.start)..gap.end.min(flight.chunk.blocks.end);
+                if gap.start < shared.start {
+                    parts.push(begin(gap.start..shared.start));
+                }
+                gap.start = shared.end;
+                self.0.window.hurry(&flight, class);
+                parts.push(Part::Awaited(flight, shared));
+            }
+            if !gap.is_empty() {
+                parts.push(begin(gap));
+            }
+        }
+        Gathering(parts)
+    }
+
+    /// Takes in a verified chunk, wherever it came from, and ends the flights that it makes needless.
+    pub(crate) fn land(&self, blocks: &Blocks) {
+        let mut memory = self.0.memory.borrow_mut();
+        memory.insert(blocks, self.host().now());
+        self.host().meters().set("cache_used_bytes", memory.used_bytes() as u64);
+        let chunk = Chunk { fragment: blocks.fragment(), blocks: blocks.range() };
+        for flight in self.0.flights.overlapping(&chunk) {
+            if covers(&chunk.blocks, &flight.chunk.blocks) {
+                flight.advance(Progress::Landed(blocks.clone()));
+            }
+        }
+    }
+}

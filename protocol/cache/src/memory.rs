@@ -1,0 +1,172 @@
+//! Verified blocks in memory, under a limit. An address never changes its bytes, so nothing here is stale.
+//!
+//! New blocks go on probation, first in and first out. Only those that are used again meanwhile, or
+//! that come back soon after they were dropped, join the protected queue (this is S3-FIFO). So a scan
+//! passes through probation and leaves the rest alone. Reading on through a chunk is one use.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+use larkfs_stripe::Blocks;
+
+use crate::chunk::{Address, CHUNK_BYTES_MAX, Chunk};
+
+/// Probation keeps one part in this many, however much wants protecting. Read-ahead and the copies
+/// that peers are referred to both live there.
+const PROBATION_SHARE: usize = 3;
+/// Charged for each entry beside its bytes: its keys, its checksums and its ghost.
+const ENTRY_OVERHEAD_BYTES: usize = 640;
+const USES_MAX: u8 = 3;
+
+#[derive(Default)]
+pub struct Memory {
+    limit_bytes: usize,
+    /// No two overlap.
+    entries: BTreeMap<Address, Entry>,
+    probation: Queue,
+    protected: Queue,
+    /// What was lately dropped from probation.
+    ghosts: Queue,
+    is_ghost: BTreeSet<Address>,
+    /// How long the last entry to leave probation had been there.
+    probation_time: Option<Duration>,
+}
+
+struct Entry {
+    blocks: Blocks,
+    arrived: Instant,
+    uses: u8,
+    /// How far into the fragment it has been read.
+    read_to: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    order: VecDeque<(Address, usize)>,
+    bytes: usize,
+}
+
+impl Queue {
+    fn push(&mut self, address: Address, bytes: usize) {
+        self.order.push_back((address, bytes));
+        self.bytes += bytes;
+    }
+
+    fn pop(&mut self) -> Option<(Address, usize)> {
+        self.order.pop_front().inspect(|(_, bytes)| self.bytes -= bytes)
+    }
+}
+
+pub enum Found {
+    Have(Blocks),
+    Gap(Range<u32>),
+}
+
+impl Memory {
+    pub fn new(limit_bytes: usize) -> Memory {
+        Memory { limit_bytes, ..Memory::default() }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.probation.bytes + self.protected.bytes
+    }
+
+    /// How much may be read ahead without pushing itself out, with room for what passes by meanwhile.
+    pub fn read_ahead_bytes_max(&self) -> usize {
+        self.limit_bytes / PROBATION_SHARE / 2
+    }
+
+    /// How long a new chunk is likely to stay. `None` if nothing has had to leave yet.
+    pub fn stay(&self) -> Option<Duration> {
+        if self.limit_bytes < CHUNK_BYTES_MAX { Some(Duration::ZERO) } else { self.probation_time }
+    }
+
+    /// All of `chunk`, in order.
+    pub fn find(&self, chunk: &Chunk) -> Vec<Found> {
+        let (mut found, mut next) = (Vec::new(), chunk.blocks.start);
+        for entry in self.entries.range(chunk.surroundings()).map(|(_, entry)| entry) {
+            let range = entry.blocks.range();
+            if range.end <= next {
+                continue;
+            }
+            if range.start > next {
+                found.push(Found::Gap(next..range.start));
+            }
+            found.push(Found::Have(entry.blocks.slice(chunk.blocks.clone())));
+            next = range.end;
+        }
+        if next < chunk.blocks.end {
+            found.push(Found::Gap(next..chunk.blocks.end));
+        }
+        found
+    }
+
+    pub fn get(&self, chunk: &Chunk) -> Option<Blocks> {
+        let have = |found| if let Found::Have(blocks) = found { Some(blocks) } else { None };
+        self.find(chunk).into_iter().map(have).reduce(|all, next| Some(all?.joined(next?)))?
+    }
+
+    /// Notes that `bytes` of the chunk's fragment were wanted.
+    pub fn touch(&mut self, chunk: &Chunk, bytes: &Range<usize>) {
+        for (_, entry) in self.entries.range_mut(chunk.surroundings()) {
+            if entry.blocks.range().end > chunk.blocks.start {
+                if bytes.start < entry.read_to {
+                    entry.uses = USES_MAX.min(entry.uses + 1);
+                }
+                entry.read_to = bytes.end;
+            }
+        }
+    }
+
+    /// Keeps those of a chunk's blocks that it lacks.
+    pub fn insert(&mut self, blocks: &Blocks, now: Instant) {
+        let chunk = Chunk { fragment: blocks.fragment(), blocks: blocks.range() };
+        for found in self.find(&chunk) {
+            let Found::Gap(gap) = found else { continue };
+            // A slice keeps the whole buffer alive.
+            let (address, bytes) = (chunk.address_of(gap.start), chunk.bytes() + ENTRY_OVERHEAD_BYTES);
+            let has_returned = self.is_ghost.remove(&address);
+            let queue = if has_returned { &mut self.protected } else { &mut self.probation };
+            queue.push(address, bytes);
+            self.entries
+                .insert(address, Entry { blocks: blocks.slice(gap), arrived: now, uses: 0, read_to: 0 });
+        }
+        while self.used_bytes() > self.limit_bytes {
+            match self.probation.bytes > self.limit_bytes / PROBATION_SHARE {
+                true => self.end_probation(now),
+                false => self.review_protection(),
+            }
+        }
+    }
+
+    fn end_probation(&mut self, now: Instant) {
+        let Some((address, bytes)) = self.probation.pop() else { return };
+        let Some(entry) = self.entries.get_mut(&address) else { return };
+        self.probation_time = Some(now - entry.arrived);
+        if entry.uses > 0 {
+            entry.uses -= 1;
+            return self.protected.push(address, bytes);
+        }
+        self.entries.remove(&address);
+        self.ghosts.push(address, bytes);
+        self.is_ghost.insert(address);
+        while self.ghosts.bytes > self.limit_bytes
+            && let Some((forgotten, _)) = self.ghosts.pop()
+        {
+            self.is_ghost.remove(&forgotten);
+        }
+    }
+
+    fn review_protection(&mut self) {
+        let Some((address, bytes)) = self.protected.pop() else { return };
+        match self.entries.get_mut(&address) {
+            Some(entry) if entry.uses > 0 => {
+                entry.uses -= 1;
+                self.protected.push(address, bytes);
+            }
+            _ => drop(self.entries.remove(&address)),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Answering other caches: as the holder of a chunk, and as a peer that was named by one.
+
+use std::time::Duration;
+
+use larkfs_base::Rope;
+use larkfs_host::Class;
+use larkfs_host::rpc::Caller;
+use larkfs_stripe::{BLOCK_BYTES, Blocks};
+
+use crate::Cache;
+use crate::calls::{Answer, Fetch, Offer, Share, Terms};
+use crate::chunk::{CHUNK_BYTES_MAX, Chunk, covers};
+use crate::flight::{Failure, Flight};
+
+/// A node with a save on its link claims this load, so that nearly any other source is preferred.
+const SAVING_LOAD: u32 = 32;
+
+impl Cache {
+    pub(crate) fn serve(&self) {
+        let (rpc, cache) = (self.0.view.rpc(), self.clone());
+        rpc.serve_with_body(move |caller, request, _| cache.clone().answer_as_holder(caller, request));
+        let cache = self.clone();
+        rpc.serve_with_body(move |_, request, _| cache.clone().answer_as_peer(request));
+    }
+
+    /// How long this node's link is spoken for, in chunk times.
+    fn link_load(&self) -> u32 {
+        let backlog = |class| self.host().machine().backlog_bytes(class);
+        let reads = (backlog(Class::Read) + backlog(Class::Prefetch)).div_ceil(CHUNK_BYTES_MAX) as u32;
+        reads + if backlog(Class::Save) > 0 { SAVING_LOAD } else { 0 }
+    }
+
+    pub(crate) fn offer_for(&self, flight: &Flight) -> Offer {
+        Offer {
+            flight: flight.serial,
+            chunk_time: self.0.pace.borrow().chunk_time(),
+            load: self.link_load(),
+            stay: self.0.memory.borrow().stay().map_or(Duration::MAX, |stay| stay * 3 / 4),
+        }
+    }
+
+    async fn answer_as_holder(self, caller: Caller, Fetch { chunk, terms }: Fetch) -> (Answer, Rope) {
+        let absent = || (Answer::Absent { map_version: self.0.view.map().version }, Rope::new());
+        if !chunk.is_valid() || !self.0.store.has(chunk.fragment) {
+            return absent();
+        }
+        match terms {
+            Terms::Insist { failed } => self.0.referrals.borrow_mut().forget(&chunk, failed),
+            Terms::Open(offer) => {
+                let (load, now) = (self.link_load(), self.host().now());
+                if let Some(referral) =
+                    self.0.referrals.borrow_mut().assign(&chunk, caller.node, offer, load, now)
+                {
+                    self.host().meters().add("cache_referrals", 1);
+                    return (Answer::Refer(referral), Rope::new());
+                }
+            }
+        }
+        match self.gather(&chunk, caller.class).outcome().await {
+            Ok(blocks) => {
+                let bytes =
+                    chunk.blocks.start as usize * BLOCK_BYTES..chunk.blocks.end as usize * BLOCK_BYTES;
+                self.0.memory.borrow_mut().touch(&chunk, &bytes);
+                (Answer::Bytes, self.body_of(blocks))
+            }
+            Err(Failure::Absent) => absent(),
+            Err(_) => (Answer::Damaged, Rope::new()),
+        }
+    }
+
+    async fn answer_as_peer(self, Share { chunk, flight }: Share) -> (bool, Rope) {
+        match self.copy_of(&chunk, flight).await {
+            Some(blocks) => (true, self.body_of(blocks)),
+            None => (false, Rope::new()),
+        }
+    }
+
+    async fn copy_of(&self, chunk: &Chunk, serial: u64) -> Option<Blocks> {
+        if !chunk.is_valid() {
+            return None;
+        }
+        if let Some(blocks) = self.0.memory.borrow().get(chunk) {
+            return Some(blocks);
+        }
+        let mut flights = self.0.flights.overlapping(chunk).into_iter();
+        let flight =
+            flights.find(|flight| flight.serial == serial && covers(&flight.chunk.blocks, &chunk.blocks))?;
+        Some(flight.outcome().await.ok()?.slice(chunk.blocks.clone()))
+    }
+
+    fn body_of(&self, blocks: Blocks) -> Rope {
+        self.host().meters().add("cache_served_bytes", blocks.data().len() as u64);
+        blocks.into_body()
+    }
+}
