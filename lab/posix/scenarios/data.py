@@ -1,0 +1,137 @@
+"""A file's bytes, by every route that the kernel has to them."""
+
+import mmap
+import os
+import shutil
+
+from scenario import *
+
+MIB = 1 << 20
+
+
+@scenario
+def a_mapping_shows_what_another_node_has_saved(a, b, *_):
+    (a / "f").write_bytes(bytes(MIB))
+    with opened(b / "f", "rb") as file:
+        maps = [mmap.mmap(file.fileno(), 0, kind, mmap.PROT_READ) for kind in (mmap.MAP_SHARED, mmap.MAP_PRIVATE)]
+    for turn in range(200):
+        offset, data = turn % 7 * 100_000, os.urandom(10_000)
+        save((a, a, b)[turn % 3] / "f", data, offset)
+        equal([map[offset : offset + len(data)] for map in maps], [data, data])
+
+
+@scenario
+def a_busy_mapping_never_goes_back_in_time(a, b, *_):
+    (a / "f").write_bytes(bytes(MIB))
+    saved = multiprocessing.RawValue("i", 0)
+
+    def watch():
+        with opened(b / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as map:
+            while (floor := saved.value) < 250:
+                assert min(map[::50_000]) >= floor
+
+    watchers = [start(watch), start(watch)]
+    for turn in range(1, 251):
+        save(a / "f", bytes([turn]) * MIB)
+        saved.value = turn
+    finish(*watchers)
+
+
+@scenario
+def stores_to_a_mapping_reach_other_nodes(a, b, *_):
+    (a / "f").write_bytes(bytes(20_000))
+    with opened(a / "f") as mine, opened(b / "f") as theirs:
+        maps = [mmap.mmap(file.fileno(), 0) for file in (mine, theirs)]
+        for turn in range(100):
+            maps[turn % 2][19_000 + turn] = turn + 1
+            maps[turn % 2].flush()
+            equal(maps[1 - turn % 2][19_000 : 19_001 + turn], bytes(range(1, turn + 2)))
+    maps[0][0] = 7
+    maps[0].close()
+    eventually(lambda: (b / "f").read_bytes()[0] == 7)
+    equal((b / "f").stat().st_size, 20_000)
+
+
+@scenario
+def sendfile_and_copy_file_range_are_fresh(a, b, *_):
+    (a / "f").touch()
+    reader, writer = os.pipe()
+    with opened(b / "f", "rb") as source, opened(b / "copy", "wb") as copy:
+        for turn in range(50):
+            data = os.urandom(10_000 + turn * 100)
+            save(a / "f", data)
+            equal(os.read(reader, os.sendfile(writer, source.fileno(), 0, MIB)), data)
+            data = os.urandom(len(data) + 50)
+            save(a / "f", data)
+            equal(os.copy_file_range(source.fileno(), copy.fileno(), MIB, 0, 0), len(data))
+            os.fsync(copy.fileno())
+            equal((a / "copy").read_bytes(), data)
+
+
+@scenario
+def a_program_that_is_rebuilt_elsewhere_runs_as_rebuilt(a, b, *_):
+    for turn in range(20):
+        shutil.copy(shutil.which(("true", "false")[turn % 2]), a / "program")
+        equal(subprocess.call([b / "program"]), turn % 2)
+
+
+@scenario
+def appends_from_all_nodes_stay_whole(*dirs):
+    sizes = [8, 100, 5000, 70_000, MIB // 2] * 6
+
+    def append(dir, me):
+        with opened(dir / "log", "ab") as log:
+            for turn, size in enumerate(sizes):
+                equal(log.write(bytes([me]) * size), size)
+                if turn % 4 == 0:
+                    os.fsync(log.fileno())
+
+    together(append, dirs * 2, range(2 * len(dirs)))
+    log, at = (dirs[0] / "log").read_bytes(), 0
+    due = [list(sizes) for _ in dirs * 2]
+    while at < len(log):
+        size = due[log[at]].pop(0)
+        equal(log[at : at + size], bytes([log[at]]) * size)
+        at += size
+    assert not any(due)
+
+
+@scenario
+def nodes_that_write_neighbouring_bytes_keep_their_own(*dirs):
+    (dirs[0] / "f").touch()
+    together(lambda dir, me: [save(dir / "f", bytes([me]), at) for at in range(me, 250, 5)], dirs, range(5))
+    equal((dirs[1] / "f").read_bytes(), bytes(range(5)) * 50)
+
+
+@scenario
+def an_open_file_outlives_its_name(a, b, *_):
+    data = os.urandom(3 * MIB)
+    for name in ("removed", "replaced", "draft"):
+        (a / name).write_bytes(data if name != "draft" else b"")
+    with opened(b / "removed") as removed, opened(b / "replaced") as replaced:
+        (a / "removed").unlink()
+        (a / "draft").rename(a / "replaced")
+        # Longer than a manager waits before it deletes an orphan that nobody has open.
+        time.sleep(8)
+        for file in (removed, replaced):
+            equal(os.fstat(file.fileno()).st_nlink, 0)
+            os.pwrite(file.fileno(), b"more", len(data))
+            os.fsync(file.fileno())
+            equal(file.read(), data + b"more")
+    equal(os.listdir(b), ["replaced"])
+
+
+@scenario
+def holes_take_no_space(a, b, *_):
+    (a / "f").write_bytes(b"x" * 3 * MIB)
+    save(a / "f", b"end", 1 << 40)
+    sh(f"fallocate --punch-hole --offset {MIB} --length {MIB} {a}/f")
+    with opened(b / "f") as file:
+        assert os.fstat(file.fileno()).st_blocks * 512 < 3 * MIB
+        equal([file.seek(0, os.SEEK_HOLE), file.seek(MIB, os.SEEK_DATA), file.seek(3 * MIB, os.SEEK_DATA)], [MIB, 2 * MIB, 1 << 40])
+        equal(os.pread(file.fileno(), 4, 2 * MIB - 2), b"\0\0xx")
+        os.posix_fallocate(file.fileno(), 1 << 41, 1)
+    equal((a / "f").stat().st_size, (1 << 41) + 1)
+
+
+main()

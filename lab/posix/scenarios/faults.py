@@ -1,0 +1,145 @@
+"""What programs see on a node that is stopped, dead or without a cluster."""
+
+import mmap
+import os
+import signal
+
+from scenario import *
+
+
+def blocks_or_is_fresh(prepare, look, change, by):
+    """`look` runs on node 1, which is down, once `change` has returned. It may wait or crash."""
+    ready, changed, stale, fresh = Event(), Event(), Event(), Event()
+
+    def looker():
+        state = prepare()
+        ready.set()
+        changed.wait()
+        (fresh if look(state) else stale).set()
+        os._exit(0)
+
+    process = start(looker)
+    assert ready.wait(WAIT_SECONDS_MAX)
+    with down(1, by=by):
+        change()
+        changed.set()
+        assert not stale.wait(1)
+    process.join()
+    assert not stale.is_set()
+    if by == "pause":
+        assert fresh.is_set(), f"the program ended with {process.exitcode}"
+
+
+def mapped(path):
+    with opened(path, "rb") as file:
+        map = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    assert map[0] == ord("1")
+    return map
+
+
+@scenario
+def the_guard_drops_the_pages_of_a_stopped_or_dead_node(a, b, *_):
+    for by in ("pause", "kill"):
+        (a / by).write_bytes(b"1" * 100_000)
+        blocks_or_is_fresh(lambda: mapped(b / by), lambda map: map[0] == ord("2"), lambda: save(a / by, b"2"), by)
+
+
+@scenario
+def a_fill_that_a_stopped_node_leaves_unanswered_shields_no_other_page(a, b, *_):
+    size = 8 << 20
+    (a / "f").write_bytes(b"1" * size)
+    stopped = Event()
+
+    def prepare():
+        with opened(b / "f", "rb") as file:
+            map = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+        assert map[size - 1] == ord("1")
+        if os.fork() == 0:
+            stopped.wait()
+            os._exit(map[0])
+        return map
+
+    def change():
+        stopped.set()
+        save(a / "f", b"2", size - 1)
+
+    blocks_or_is_fresh(prepare, lambda map: map[size - 1] == ord("2"), change, "pause")
+
+
+@scenario
+def a_guard_that_is_killed_is_replaced(a, b, *_):
+    (a / "f").write_bytes(b"1")
+    map = mapped(b / "f")
+    (guard,) = (pid for file in Path(f"/proc/{fault('none', 1)}/task").glob("*/children") for pid in file.read_text().split())
+    os.kill(int(guard), signal.SIGKILL)
+    save(a / "f", b"2")
+    equal(map[0], ord("2"))
+    map.close()
+
+
+@scenario
+def a_node_that_is_stopped_in_mid_reply_shows_no_stale_size(a, b, *_):
+    (a / "f").touch()
+    saved, done = multiprocessing.RawValue("i", 0), Event()
+
+    def watch():
+        while not done.is_set():
+            floor = saved.value
+            assert (b / "f").stat().st_size >= floor
+
+    watchers = [start(watch) for _ in range(3)]
+    try:
+        for turn in range(1, 3):
+            with down(1, by="pause"):
+                os.truncate(a / "f", turn)
+                saved.value = turn
+    finally:
+        done.set()
+    finish(*watchers)
+
+
+@scenario
+def a_program_that_waits_for_an_unreachable_cluster_can_be_killed_or_interrupted(a, *_):
+    ready, cut = Event(), Event()
+
+    def write():
+        with opened(a / "f", "wb") as file:
+            file.write(b"kept")
+            ready.set()
+            cut.wait()
+            os.fsync(file.fileno())
+
+    def look():
+        signal.signal(signal.SIGINT, lambda *_: os._exit(0))
+        (a / "absent").stat()
+
+    writer = start(write)
+    assert ready.wait(WAIT_SECONDS_MAX)
+    with down(1, 2, 3, 4, by="pause"):
+        time.sleep(3)
+        cut.set()
+        maker, looker = start((a / "new").mkdir), start(look)
+        time.sleep(1)
+        writer.kill()
+        maker.terminate()
+        os.kill(looker.pid, signal.SIGINT)
+        eventually(lambda: not any(process.is_alive() for process in (writer, maker, looker)))
+        equal(looker.exitcode, 0)
+    equal((a / "f").read_bytes(), b"kept")
+
+
+@scenario
+def a_harmless_signal_does_not_fail_a_call_that_waits_out_a_failover(a, *_):
+    def make():
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+        for number in range(40):
+            (a / str(number)).mkdir()
+            (a / str(number) / "sub").mkdir()
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+    with down(3, by="pause"):
+        finish(start(make))
+
+
+main()

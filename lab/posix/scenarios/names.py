@@ -1,0 +1,281 @@
+"""Names, attributes and permissions: changed through one mount, and seen at once through another."""
+
+import ctypes
+import os
+import socket
+import stat
+
+from scenario import *
+
+
+def rename2(old, new, flags):
+    if ctypes.CDLL(None, use_errno=True).renameat2(-100, bytes(old), -100, bytes(new), flags):
+        raise OSError(ctypes.get_errno(), "renameat2")
+
+
+@scenario
+def a_name_that_the_kernel_has_cached_is_never_stale(a, b, *_):
+    # In new directories, because the kernel is given no names of one that has just changed.
+    for turn in range(100):
+        here, there = a / str(turn), b / str(turn)
+        here.mkdir()
+        (here / "old").write_text("1")
+        if turn % 2:
+            os.listdir(there)
+        assert (there / "old").exists() and not (there / "new").exists()
+        (here / "old").rename(here / "new")
+        assert (there / "new").exists() and not (there / "old").exists()
+
+
+@scenario
+def a_name_is_not_stale_after_its_own_node_changed_a_neighbour(a, b, *_):
+    for turn in range(50):
+        here, there = a / str(turn), b / str(turn)
+        here.mkdir()
+        (here / "x").touch()
+        (here / "y").touch()
+        os.listdir(there)
+        assert (there / "x").exists()
+        (there / "y").rename(there / "z")
+        (here / "x").unlink()
+        (here / "z").unlink()
+        assert not (there / "x").exists() and not (there / "z").exists()
+
+
+@scenario
+def attributes_that_the_kernel_has_cached_are_never_stale(a, b, *_):
+    for turn in range(100):
+        name = str(turn)
+        (a / name).touch()
+        with opened(b / name, "rb") as file:
+            equal(os.fstat(file.fileno()).st_size, 0)
+            save(a / name, b"x", turn)
+            equal(file.seek(0, os.SEEK_END), turn + 1)
+            (a / name).chmod(0o600)
+            equal((b / name).stat().st_mode & 0o777, 0o600)
+
+
+@scenario
+def the_working_directory_survives_changes_around_it(a, b, *_):
+    (a / "work").mkdir()
+    done = Event()
+
+    def ask():
+        os.chdir(b / "work")
+        while not done.is_set():
+            equal(os.getcwd(), str(b / "work"))
+
+    asker = start(ask)
+    for turn in range(200):
+        os.listdir(b)
+        (b / "work").stat()
+        (a / str(turn)).touch()
+    done.set()
+    finish(asker)
+
+
+@scenario
+def a_file_that_is_replaced_all_the_time_always_opens(a, b, c, d, *_):
+    (a / "scene").write_bytes(b"0" * 100)
+    done = Event()
+
+    def read(dir):
+        while not done.is_set():
+            equal((dir / "scene").stat().st_size, 100)
+            equal(len(set((dir / "scene").read_bytes())), 1)
+
+    def replace(dir, draft):
+        for turn in range(200):
+            (dir / draft).write_bytes(bytes([turn]) * 100)
+            (dir / draft).rename(dir / "scene")
+
+    readers = [start(read, dir) for dir in (a, c, c, d)]
+    try:
+        together(replace, (a, b), "ab")
+    finally:
+        done.set()
+    finish(*readers)
+
+
+@scenario
+def exclusive_creation_has_one_winner(*dirs):
+    def race(dir, me):
+        for name in map(str, range(100)):
+            with contextlib.suppress(FileExistsError), open(dir / name, "x"):
+                (dir / f"won-{name}-{me}").touch()
+
+    together(race, dirs, range(len(dirs)))
+    winners = [name.split("-")[1] for name in os.listdir(dirs[0]) if name.startswith("won")]
+    equal(sorted(winners), sorted(map(str, range(100))))
+
+
+@scenario
+def plain_creation_never_fails_in_a_race(*dirs):
+    def race(dir):
+        for name in map(str, range(100)):
+            with opened(dir / name, "ab") as file:
+                file.write(b"x")
+
+    together(race, dirs)
+    equal({path.read_bytes() for path in dirs[0].iterdir()}, {b"x" * len(dirs)})
+
+
+@scenario
+def rename_without_replacing_has_one_winner(*dirs):
+    (dirs[0] / "to").mkdir()
+
+    def race(dir, me):
+        (dir / me).mkdir()
+        for name in map(str, range(30)):
+            (dir / me / name).touch()
+            with contextlib.suppress(FileExistsError):
+                rename2(dir / me / name, dir / "to" / name, 1)
+
+    together(race, dirs, "abcde")
+    equal(len(os.listdir(dirs[0] / "to")), 30)
+    equal(sum(len(os.listdir(dirs[0] / me)) for me in "abcde"), 30 * (len(dirs) - 1))
+
+
+@scenario
+def crossing_renames_make_no_loop(a, b, *_):
+    def move(dir, source, target):
+        for turn in map(str, range(50)):
+            with contextlib.suppress(OSError):
+                (dir / turn / source).rename(dir / turn / target / "in" / source)
+
+    for turn in map(str, range(50)):
+        (a / turn / "x" / "in").mkdir(parents=True)
+        (a / turn / "y" / "in").mkdir(parents=True)
+    together(move, (a, b), "xy", "yx")
+    for turn in map(str, range(50)):
+        equal((len(os.listdir(a / turn)), len(list((a / turn).rglob("*")))), (1, 4))
+
+
+@scenario
+def a_listing_shows_each_lasting_name_once_while_others_come_and_go(a, b, c, *_):
+    lasting = [f"{number:04}-stays" for number in range(1500)]
+    together(lambda part: [os.mknod(a / name) for name in lasting[part::4]], range(4))
+    done = Event()
+
+    def churn():
+        while not done.is_set():
+            for path in [b / f"{number:04}-goes" for number in range(0, 1500, 50)]:
+                path.unlink() if path.exists() else path.touch()
+
+    churner = start(churn)
+    try:
+        for _ in range(20):
+            equal(sorted(name for name in os.listdir(c) if name.endswith("stays")), lasting)
+    finally:
+        done.set()
+    finish(churner)
+    sh(f"rm -r {c}")
+    assert not a.exists()
+
+
+@scenario
+def links_special_files_and_times_look_the_same_everywhere(a, b, *_):
+    (a / "sub").mkdir()
+    (a / "file").write_text("text")
+    os.link(a / "file", a / "sub" / "hard")
+    os.symlink("x" * 4095, a / "soft")
+    os.mkfifo(a / "fifo")
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(f"/proc/self/fd/{os.open(a, os.O_PATH)}/socket")
+    os.utime(a / "file", ns=(-1_000_000_001, 5_000_000_000_123_456_789))
+
+    linked = (b / "sub" / "hard").stat()
+    equal((linked.st_ino, linked.st_nlink), ((a / "file").stat().st_ino, 2))
+    equal((linked.st_atime_ns, linked.st_mtime_ns), (-1_000_000_001, 5_000_000_000_123_456_789))
+    equal(os.readlink(b / "soft"), "x" * 4095)
+    assert (b / "fifo").is_fifo() and (b / "socket").is_socket()
+    (b / "file").rename(b / "sub" / "moved")
+    equal((a / "sub" / "moved").stat().st_ino, linked.st_ino)
+    equal(a.stat().st_nlink, 3)
+
+
+@scenario
+def extended_attributes_are_shared(a, b, *_):
+    (a / "f").touch()
+    with fails("ENODATA"):
+        os.getxattr(b / "f", "user.take")
+    os.setxattr(a / "f", "user.take", b"1" * 3000)
+    equal((os.listxattr(b / "f"), os.getxattr(b / "f", "user.take")), (["user.take"], b"1" * 3000))
+    with fails("EEXIST"):
+        os.setxattr(b / "f", "user.take", b"2", os.XATTR_CREATE)
+    os.removexattr(b / "f", "user.take")
+    with fails("ENODATA"):
+        os.setxattr(a / "f", "user.take", b"2", os.XATTR_REPLACE)
+
+
+@root_scenario
+def acls_are_inherited_and_enforced(a, b, *_):
+    def is_refused():
+        with fails("EACCES"):
+            (b / "sub" / "f").read_text()
+
+    sh(f"setfacl -d -m u:{NOBODY}:rx,o::- {a}; umask 077; mkdir {a}/sub; echo secret > {a}/sub/f")
+    equal((b / "sub" / "f").stat().st_mode & 0o777, 0o640)
+    as_user(NOBODY, lambda: equal((b / "sub" / "f").read_text(), "secret\n"))
+    as_user(1234, is_refused)
+    (a / "sub" / "f").chmod(0o600)
+    as_user(NOBODY, is_refused)
+    sh(f"setfacl -m u:{NOBODY}:rw {a}/sub/f")
+    equal((b / "sub" / "f").stat().st_mode & 0o777, 0o670)
+    as_user(NOBODY, lambda: (b / "sub" / "f").write_text("mine"))
+    sh(f"setfacl -b {a}/sub/f")
+    as_user(NOBODY, is_refused)
+    equal(os.listxattr(b / "sub" / "f"), [])
+
+
+@root_scenario
+def setgid_sticky_and_umask_apply(a, b, *_):
+    os.chown(a, 0, 500)
+    a.chmod(0o3777)
+    as_user(1000, lambda: (os.umask(0o027), (b / "sub").mkdir(), (b / "f").touch()))
+    equal([((a / name).stat().st_gid, (a / name).stat().st_mode & 0o7777) for name in ("sub", "f")], [(500, 0o2750), (500, 0o640)])
+
+    def may_not_remove():
+        with fails("EPERM"):
+            (a / "f").unlink()
+
+    as_user(1001, may_not_remove)
+    os.mknod(a / "device", stat.S_IFCHR | 0o600, os.makedev(259, 70000))
+    equal((b / "device").stat().st_rdev, os.makedev(259, 70000))
+
+
+@root_scenario
+def a_changed_program_loses_its_privileges(a, b, *_):
+    (a / "f").touch()
+    for change in (
+        lambda: save(b / "f", b"x"),
+        lambda: os.truncate(b / "f", 1),
+        lambda: opened(b / "f", "wb"),
+        lambda: os.posix_fallocate(os.open(b / "f", os.O_RDWR), 0, 10),
+    ):
+        (a / "f").chmod(0o6777)
+        as_user(NOBODY, change)
+        equal(((a / "f").stat().st_mode & 0o7777, (b / "f").stat().st_mode & 0o7777), (0o777, 0o777))
+
+
+@scenario
+def what_cannot_be_done_gets_its_errno(a, *_):
+    (a / "x").touch()
+    (a / "y").touch()
+    for call in (Path.touch, Path.mkdir, Path.stat, (a / "x").rename):
+        with fails("ENAMETOOLONG"):
+            call(a / ("n" * 256))
+    with fails("EINVAL"):
+        rename2(a / "x", a / "y", 2)
+    with fails("ENOTSUP"):
+        os.open(a, os.O_TMPFILE | os.O_RDWR)
+    with fails("ENOTSUP"):
+        os.setxattr(a / "x", "unknown.name", b"")
+    with opened(a / "x") as file:
+        with fails("EFBIG", "EINVAL"):
+            os.pwrite(file.fileno(), b"xx", 2**63 - 1)
+        with fails("ENXIO"):
+            file.seek(1, os.SEEK_DATA)
+
+
+main()

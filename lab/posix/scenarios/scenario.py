@@ -1,0 +1,137 @@
+"""What the scenario files share. A scenario gets one new directory, as seen through each mount."""
+
+import contextlib
+import errno
+import multiprocessing
+import os
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+
+MOUNTS = [Path(mount) for mount in sys.argv[1:]]
+NOBODY = 65534
+# Only turns a hang into a failure.
+WAIT_SECONDS_MAX = 120
+
+_scenarios = []
+_forks = multiprocessing.get_context("fork")
+Event = _forks.Event
+
+
+def scenario(function):
+    _scenarios.append(function)
+    return function
+
+
+def root_scenario(function):
+    if os.geteuid() == 0:
+        return scenario(function)
+    print(f"skipped, as it needs root: {function.__name__}", file=sys.stderr)
+
+
+def main():
+    failed = False
+    for function in _scenarios:
+        if os.environ.get("SCENARIO", "") not in function.__name__:
+            continue
+        began, name = time.monotonic(), f"{function.__name__[:24]}-{os.getpid()}-{_scenarios.index(function)}"
+        try:
+            (MOUNTS[0] / name).mkdir()
+            function(*(mount / name for mount in MOUNTS))
+            print(f"ok {function.__name__} ({time.monotonic() - began:.1f} s)", flush=True)
+        except Exception:
+            print(f"FAILED {function.__name__}\n{traceback.format_exc()}", flush=True)
+            failed = True
+    for child in multiprocessing.active_children():
+        child.kill()
+    sys.exit(failed)
+
+
+def fault(kind, node):
+    """Has the test that runs us do something to a node. Returns the node's process id."""
+    print(f"fault {kind} {node}", flush=True)
+    return int(sys.stdin.readline())
+
+
+@contextlib.contextmanager
+def down(*nodes, by="kill-with-guard"):
+    for node in nodes:
+        fault(by, node)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            fault("resume" if by == "pause" else "restart", node)
+        fault("await-health", 0)
+
+
+def start(function, *arguments):
+    process = _forks.Process(target=function, args=arguments)
+    process.start()
+    return process
+
+
+def finish(*processes):
+    for process in processes:
+        process.join()
+    assert all(process.exitcode == 0 for process in processes), "a child process failed"
+
+
+def together(function, *argument_lists):
+    finish(*[start(function, *arguments) for arguments in zip(*argument_lists)])
+
+
+def as_user(uid, function, groups=()):
+    def switched():
+        os.setgroups(groups)
+        os.setgid(uid)
+        os.setuid(uid)
+        function()
+
+    finish(start(switched))
+
+
+def eventually(holds):
+    limit = time.monotonic() + WAIT_SECONDS_MAX
+    while not holds():
+        assert time.monotonic() < limit, "it never happened"
+        time.sleep(0.01)
+
+
+@contextlib.contextmanager
+def fails(*expected):
+    try:
+        yield
+    except OSError as error:
+        assert errno.errorcode[error.errno] in expected, f"{error}, not {expected}"
+    else:
+        raise AssertionError(f"it succeeded, instead of {expected}")
+
+
+def equal(found, expected):
+    assert found == expected, f"{found!r:.300}, not {expected!r:.300}"
+
+
+def opened(path, mode="r+b"):
+    return open(path, mode, buffering=0)
+
+
+def save(path, data, offset=0):
+    with opened(path) as file:
+        os.pwrite(file.fileno(), data, offset)
+        os.fsync(file.fileno())
+
+
+def sh(command, cwd=None):
+    done = subprocess.run(
+        ["bash", "-euo", "pipefail", "-c", command],
+        cwd=cwd,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        errors="replace",
+    )
+    assert done.returncode == 0, f"{command}\nexited with {done.returncode}:\n{done.stdout[-6000:]}"
+    return done.stdout

@@ -1,0 +1,104 @@
+//! Runs a file of `scenarios/` on a cluster of its own.
+//!
+//! The scenarios are other processes, so that they can block on a stalled mount or be killed there.
+//! They ask for faults on their standard output, and wait for a line in answer.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+use std::{env, fs, process, thread};
+
+use larkfs_cluster::{Cluster, Options, Result, Scope};
+use rustix::process::{Pid, Signal, kill_process_group};
+
+const NODES: usize = 5;
+/// Only turns a hang into a failure.
+const SILENCE_MAX: Duration = Duration::from_secs(3600);
+
+/// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, and panics if any fails.
+pub fn run(file: &str) {
+    static CLUSTERS: AtomicUsize = AtomicUsize::new(0);
+    let name = format!("larkfs-posix-{}-{}", process::id(), CLUSTERS.fetch_add(1, Ordering::Relaxed));
+    let dir = env::temp_dir().join(name);
+    let options = Options {
+        nodes: NODES,
+        capacity: Some("2GiB".into()),
+        cache: Some("32MiB".into()),
+        ..Options::default()
+    };
+    let outcome = Cluster::up(&dir, &options).map(|cluster| drive(&cluster, file));
+    let cluster = Cluster::open(&dir).expect("the cluster was planned");
+    if !matches!(outcome, Ok(true)) {
+        for node in cluster.nodes() {
+            eprintln!(
+                "--- node {} ---\n{}",
+                node.index(),
+                fs::read_to_string(node.log_file()).unwrap_or_default()
+            );
+        }
+    }
+    cluster.down().expect("the cluster comes down");
+    assert!(outcome.expect("the cluster comes up"), "a scenario in {file}.py failed");
+}
+
+fn drive(cluster: &Cluster, file: &str) -> bool {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let tools = root.join("../../target/tools/bin");
+    let mut script = Command::new("python3")
+        .args(["-B".as_ref(), root.join(format!("scenarios/{file}.py")).as_os_str()])
+        .args(cluster.mounts())
+        .env("PATH", format!("{}:{}", tools.display(), env::var("PATH").unwrap_or_default()))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .process_group(0)
+        .spawn()
+        .expect("python3 is installed");
+    let (mut answers, output) = (script.stdin.take().unwrap(), script.stdout.take().unwrap());
+    let (sender, lines) = mpsc::channel();
+    thread::spawn(move || {
+        BufReader::new(output).lines().map_while(|line| line.ok()).try_for_each(|line| sender.send(line))
+    });
+    loop {
+        let served = match lines.recv_timeout(SILENCE_MAX) {
+            Err(RecvTimeoutError::Disconnected) => return script.wait().is_ok_and(|status| status.success()),
+            Err(silence) => Err(silence.to_string()),
+            Ok(line) => serve(cluster, &line).map_err(|error| format!("{line}: {error}")),
+        };
+        match served {
+            Ok(Some(answer)) => drop(writeln!(answers, "{answer}")),
+            Ok(None) => {}
+            Err(error) => {
+                eprintln!("{error}");
+                let _ = kill_process_group(Pid::from_child(&script), Signal::KILL);
+                thread::spawn(move || script.wait());
+                return false;
+            }
+        }
+    }
+}
+
+/// Answers with the node's process id from before the fault. A line that asks for none is shown.
+fn serve(cluster: &Cluster, line: &str) -> Result<Option<u32>> {
+    let request = line.strip_prefix("fault ").and_then(|request| request.split_once(' '));
+    let Some((fault, index)) = request else {
+        println!("{line}");
+        return Ok(None);
+    };
+    let node = cluster.node(index.parse().unwrap_or(usize::MAX))?;
+    let pid = node.pid().unwrap_or(0);
+    match fault {
+        "kill" => node.kill(Scope::NodeOnly)?,
+        "kill-with-guard" => node.kill(Scope::WithGuard)?,
+        "pause" => node.pause(Scope::NodeOnly)?,
+        "resume" => node.resume()?,
+        "restart" => node.restart()?,
+        "await-health" => cluster.wait_ready()?,
+        "none" => {}
+        _ => panic!("no such fault: {fault}"),
+    }
+    Ok(Some(pid))
+}

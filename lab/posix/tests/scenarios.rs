@@ -1,0 +1,39 @@
+//! `make test` runs these, and `make test-long` those that are ignored.
+
+use larkfs_posix::run;
+
+#[test]
+fn names_and_attributes_are_shared_between_nodes() {
+    run("names");
+}
+
+#[test]
+fn bytes_are_shared_between_nodes() {
+    run("data");
+}
+
+#[test]
+fn locks_hold_across_nodes() {
+    run("locks");
+}
+
+#[test]
+fn a_stopped_or_dead_node_shows_nothing_stale() {
+    run("faults");
+}
+
+#[test]
+fn other_peoples_test_suites_pass() {
+    run("suites");
+}
+
+#[test]
+fn real_programs_work() {
+    run("programs");
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn long_runs_pass() {
+    run("long");
+}
