@@ -1,7 +1,7 @@
 # `make demo` and `make test` first install whatever is missing.
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 
-.PHONY: build demo demo-down lint setup test
+.PHONY: build demo demo-down lint setup test test-long
 
 build: setup
 	cargo build --release --workspace
@@ -14,8 +14,15 @@ demo-down:
 
 # Tests start real clusters, so the programs are built first.
 test: lint
+	@scripts/setup tests
 	cargo build --workspace
 	cargo test --workspace
+
+# A million fsx operations, a million names in one directory, and Blender.
+test-long:
+	@scripts/setup long-tests
+	cargo build --release --workspace
+	cargo test --release -p larkfs-posix -- --ignored --nocapture
 
 lint: setup
 	cargo fmt --all --check
