@@ -42,9 +42,9 @@ fn a_busy_peer_is_waited_for_and_a_silent_one_is_not() {
     assert_eq!(call(&nodes[0], 2, LIMIT * 2), Err(CallError::TimedOut));
 
     nodes[1].pause();
-    let elapsed = world.stopwatch();
+    let began = world.now();
     assert_eq!(call(&nodes[0], 2, Duration::ZERO), Err(CallError::Silent));
-    assert!(elapsed() < Duration::from_millis(500));
+    assert!(world.now() - began < Duration::from_millis(500));
     assert!(nodes[0].rpc().is_silent(NodeId(2)));
 
     nodes[1].resume();
