@@ -32,6 +32,10 @@ impl Client {
             Ok::<_, Error>((attr, client.count_open(attr.ino)))
         });
         let (attr, open) = created.await?;
+        // A huge directory puts its files in other shards, which have yet to hear of this node.
+        if attr.ino.shard() != dir.shard() {
+            self.confirm_open(attr.ino).await?;
+        }
         Ok((self.named(dir, &name, attr), self.add_handle(open, true)))
     }
 

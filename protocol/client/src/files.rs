@@ -5,13 +5,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use larkfs_base::{Ino, ShardId};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
-use larkfs_meta::{Kind, Purpose, Query, Refusal, SetAttr, WhichOpen};
+use larkfs_meta::{Attr, Kind, Purpose, Query, Refusal, SetAttr, WhichOpen};
 
 use crate::buffer::Buffer;
 use crate::calls::OnDrop;
@@ -64,7 +64,7 @@ impl File {
 
 /// Counts a file as open until it is dropped.
 pub(crate) struct Open {
-    files: std::rc::Weak<RefCell<Files>>,
+    files: Weak<RefCell<Files>>,
     pub file: Rc<File>,
 }
 
@@ -102,10 +102,7 @@ impl Client {
     pub async fn open(&self, ino: Ino, access: Access) -> Result<Handle> {
         self.require_shards().await?;
         let open = self.count_open(ino);
-        let attr = match self.cached_inode(ino, None) {
-            Some(view) if view.attr.nlink > 0 => view.attr,
-            _ => inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?.attr,
-        };
+        let attr = self.confirm_open(ino).await?;
         match attr.kind {
             Kind::File => {}
             Kind::Directory => return Err(Refusal::IsDirectory.into()),
@@ -117,6 +114,16 @@ impl Client {
             open.file.buffer.borrow_mut().size_hint = 0;
         }
         Ok(self.add_handle(open, access != Access::Read))
+    }
+
+    /// Makes sure that a file which is counted as open was not deleted before that.
+    pub(crate) async fn confirm_open(&self, ino: Ino) -> Result<Attr> {
+        match self.cached_inode(ino, None) {
+            Some(view) if view.attr.nlink > 0 => Ok(view.attr),
+            _ => {
+                Ok(inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?.attr)
+            }
+        }
     }
 
     /// Closes a file, and lets go of the locks taken through this handle.

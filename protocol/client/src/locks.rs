@@ -105,7 +105,10 @@ impl Client {
 
     /// A lock that is in the way of this one, and the node that holds it.
     pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<(NodeId, Lock)>> {
-        self.conflict(self.opened(handle)?.file(), &lock, Duration::ZERO).await
+        let opened = self.opened(handle)?;
+        // A handle that has just been released may still be giving up its locks.
+        drop(opened.file().locking.take(1).await);
+        self.conflict(opened.file(), &lock, Duration::ZERO).await
     }
 
     async fn conflict(&self, file: &File, lock: &Lock, wait: Duration) -> Result<Option<(NodeId, Lock)>> {

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_meta::{Entry, Kind, Name, Refusal};
 
+use crate::files::Open;
 use crate::{Client, DirEntry, Error, Handle, Result};
 
 /// Beyond this, the older half of the offsets can no longer be gone back to.
@@ -18,7 +19,7 @@ const AFTER_DOT: u64 = 1;
 const AFTER_DOTS: u64 = 2;
 
 pub(crate) struct OpenDir {
-    dir: Ino,
+    dir: Open,
     /// Each name behind a byte that gives its length.
     trail: Vec<u8>,
     /// The offset of the first name in `trail`.
@@ -76,7 +77,7 @@ impl Client {
     pub async fn opendir(&self, dir: Ino) -> Result<Handle> {
         let handle = self.new_handle();
         let open = OpenDir {
-            dir,
+            dir: self.count_open(dir),
             trail: Vec::new(),
             trail_start: AFTER_DOTS + 1,
             page: Vec::new(),
@@ -90,7 +91,7 @@ impl Client {
     /// Up to `limit` entries, with `.` and `..` first. None means the end.
     pub async fn readdir(&self, handle: Handle, offset: u64, limit: usize) -> Result<Vec<DirEntry>> {
         let open = self.0.dirs.borrow().get(&handle).cloned().ok_or(Error::BadHandle)?;
-        let dir = open.borrow().dir;
+        let dir = open.borrow().dir.file.ino;
         if offset == 0 {
             open.borrow_mut().page_after = None;
         }

@@ -194,12 +194,26 @@ impl Client {
         idle.retain(|token| !matches!(token, Token::Pages(ino) if self.is_open(*ino)));
         self.give_back(idle);
         self.host().meters().set("client_tokens", self.0.tokens.borrow().len() as u64);
+        self.leave_rolls(ROLL_IDLE_MAX).await;
+    }
 
+    /// Before a clean stop. A shard whose roll a node has left need not keep deleted files for it.
+    pub async fn leave(&self) {
+        let all = self.0.tokens.borrow().all();
+        self.let_go(all);
+        let unforgotten = &self.0.unforgotten;
+        unforgotten.changed.wait_until(|| unforgotten.items.borrow().is_empty()).await;
+        self.see_through(async |client| client.leave_rolls(Duration::ZERO).await).await;
+    }
+
+    async fn leave_rolls(&self, idle: Duration) {
         let Some(lease) = self.valid_lease() else { return };
+        let now = self.host().now();
         let mut quiet = Vec::new();
         for (&shard, dealings) in self.0.shards.borrow_mut().iter_mut() {
             if dealings.calls == 0
-                && dealings.last_call.is_some_and(|last| now - last >= ROLL_IDLE_MAX)
+                && !dealings.leaving
+                && dealings.last_call.is_some_and(|last| now - last >= idle)
                 && self.0.tokens.borrow().of_shard(shard).next().is_none()
                 && !self.has_files_in(shard)
                 && !self.0.unforgotten.any(shard, u64::MAX, |_, _| true)

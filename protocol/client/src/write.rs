@@ -256,7 +256,7 @@ impl Client {
                     last_commit = self.host().now();
                 }
                 Step::Wait(Some(deadline)) => {
-                    drop(self.host().until(deadline, file.changed.notified()).await)
+                    drop(select(file.changed.notified(), self.host().sleep_until(deadline)).await)
                 }
                 Step::Wait(None) => file.changed.notified().await,
                 Step::End => break,
