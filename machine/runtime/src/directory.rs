@@ -62,8 +62,8 @@ impl Disk for DataDirectory {
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            // The directory may be the top of a disk of its own, with a lost+found.
-            if !entry.file_type()?.is_dir() {
+            // Not the control socket, nor the lost+found of a disk of its own.
+            if entry.file_type()?.is_file() {
                 names.extend(entry.file_name().into_string());
             }
         }

@@ -1,0 +1,153 @@
+//! How operator commands reach a node: one line of JSON each way, on a socket in its data directory.
+//!
+//! The mount table names that directory as the mount's source. So a command finds the node from any
+//! network namespace, and never touches the mount, which may be waiting for the cluster.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const SOCKET_NAME: &str = "control";
+const MOUNT_TYPE: &[u8] = b"fuse.larkfs";
+const REQUEST_BYTES_MAX: u64 = 64 << 10;
+/// For a command that is slow to say what it wants, or to take its answer.
+const COMMAND_LIMIT: Duration = Duration::from_secs(1);
+const ANSWER_LIMIT: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Status,
+    Meters,
+}
+
+pub struct Listener(UnixListener);
+
+impl Listener {
+    /// The directory must be locked: whatever socket is there is taken to be a dead node's.
+    pub fn bind(data: &Path) -> io::Result<Listener> {
+        let listener = with_socket_path(data, |path| {
+            let _stale = fs::remove_file(path);
+            UnixListener::bind(path)
+        })?;
+        listener.set_nonblocking(true)?;
+        Ok(Listener(listener))
+    }
+
+    /// The next request from the node's user or root, if one is waiting.
+    pub fn accept(&self) -> Option<(Request, Replier)> {
+        let (stream, _) = self.0.accept().ok()?;
+        let user = rustix::net::sockopt::socket_peercred(&stream).ok()?.uid;
+        stream.set_read_timeout(Some(COMMAND_LIMIT)).ok()?;
+        stream.set_write_timeout(Some(COMMAND_LIMIT)).ok()?;
+        let request = match user.is_root() || user == rustix::process::geteuid() {
+            true => read_line((&stream).take(REQUEST_BYTES_MAX))
+                .map_err(|_| "the node does not know that command"),
+            false => Err("only the node's user and root may do that"),
+        };
+        match request {
+            Ok(request) => Some((request, Replier(stream))),
+            Err(why) => {
+                Replier(stream).reply::<()>(Err(why.into()));
+                None
+            }
+        }
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+pub struct Replier(UnixStream);
+
+impl Replier {
+    pub fn reply<T: Serialize>(self, answer: Result<T, String>) {
+        let _asker_may_be_gone = write_line(&self.0, &answer);
+    }
+}
+
+/// Asks the node whose mount, or data directory, is `place`.
+pub fn ask<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<T> {
+    let (data, shown) = (find_data_directory(place)?, place.display());
+    let stream =
+        with_socket_path(&data, |path| UnixStream::connect(path)).map_err(|error| match error.kind() {
+            io::ErrorKind::PermissionDenied => {
+                anyhow!("only the node's user and root may ask the node of {shown}")
+            }
+            _ => anyhow!("the node of {shown} is not running ({error}): start it with `larkfs node`"),
+        })?;
+    stream.set_read_timeout(Some(ANSWER_LIMIT))?;
+    // A node that refuses us may do so before reading.
+    let _ = write_line(&stream, request);
+    let answer: Result<T, String> = read_line(&stream).with_context(|| {
+        format!("the node of {shown} does not answer; is it paused, or of another version?")
+    })?;
+    answer.map_err(|why| anyhow!(why))
+}
+
+fn write_line(mut stream: &UnixStream, value: &impl Serialize) -> io::Result<()> {
+    stream.write_all((serde_json::to_string(value)? + "\n").as_bytes())
+}
+
+fn read_line<T: DeserializeOwned>(stream: impl Read) -> io::Result<T> {
+    let mut line = String::new();
+    BufReader::new(stream).read_line(&mut line)?;
+    Ok(serde_json::from_str(&line)?)
+}
+
+/// A socket's path may be only 107 bytes long, and this one is, however deep the directory.
+fn with_socket_path<T>(data: &Path, use_path: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    let directory = File::open(data)?;
+    use_path(Path::new(&format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd())))
+}
+
+fn find_data_directory(place: &Path) -> Result<PathBuf> {
+    let table = fs::read("/proc/self/mounts").context("cannot read the mount table")?;
+    let source_of = |path: &Path| {
+        let mut newest_first = table.rsplit(|&byte| byte == b'\n');
+        newest_first.find_map(|line| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
+            [source, mount, MOUNT_TYPE, ..] if path.starts_with(unescape(mount)) => Some(unescape(source)),
+            _ => None,
+        })
+    };
+    // Each way of spelling it looks at more of the path, and so is likelier to touch the mount.
+    let absolute = std::path::absolute(place)?;
+    let by_parent = || Some(absolute.parent()?.canonicalize().ok()?.join(absolute.file_name()?));
+    let plain = !absolute.components().any(|part| part == std::path::Component::ParentDir);
+    let source = plain.then(|| source_of(&absolute)).flatten();
+    match source.or_else(|| source_of(&by_parent()?)).or_else(|| source_of(&absolute.canonicalize().ok()?)) {
+        Some(data) => Ok(data),
+        None if absolute.join(SOCKET_NAME).exists() => Ok(absolute),
+        None => bail!(
+            "{} is not a larkfs mount; if its node is still starting, give its data directory",
+            place.display()
+        ),
+    }
+}
+
+/// The mount table writes a space, for one, as `\040`.
+fn unescape(mut field: &[u8]) -> PathBuf {
+    let mut bytes = Vec::new();
+    loop {
+        let (byte, rest) = match field {
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', rest @ ..] => {
+                ((a & 7) << 6 | (b & 7) << 3 | c & 7, rest)
+            }
+            [byte, rest @ ..] => (*byte, rest),
+            [] => return OsString::from_vec(bytes).into(),
+        };
+        bytes.push(byte);
+        field = rest;
+    }
+}

@@ -1,0 +1,35 @@
+//! The file that holds the cluster key. Whoever can read it can read and change every file.
+
+use std::fs::File;
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use larkfs_net::Keys;
+
+const FILE_BYTES_MAX: u64 = 4096;
+
+pub fn create(path: &Path) -> Result<()> {
+    let shown = path.display();
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    if file.as_ref().is_err_and(|error| error.kind() == ErrorKind::AlreadyExists) {
+        bail!("{shown} exists, and may be a cluster's only key: choose another name, or remove it first");
+    }
+    file.and_then(|mut file| file.write_all(Keys::generate().as_bytes()).and_then(|()| file.sync_all()))
+        .with_context(|| format!("cannot write the key file {shown}"))
+}
+
+pub fn read(path: &Path) -> Result<Keys> {
+    let shown = path.display();
+    let advice =
+        || format!("cannot use the key file {shown} (copy the cluster's, or make one with `larkfs keygen`)");
+    let file = File::open(path).with_context(advice)?;
+    let mode = file.metadata().with_context(advice)?.mode();
+    let mut text = Vec::new();
+    file.take(FILE_BYTES_MAX).read_to_end(&mut text).with_context(advice)?;
+    if mode & 0o077 != 0 {
+        bail!("the key file {shown} is open to other users: run `chmod 600 {shown}`");
+    }
+    String::from_utf8_lossy(&text).parse().with_context(advice)
+}

@@ -1,0 +1,188 @@
+//! `larkfs node`: the life of the process, on its main thread.
+//!
+//! Everything that an operator can have got wrong is checked before anything is written. After that
+//! this thread only waits: for a signal, an operator's command, or news from the node.
+
+mod inbox;
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use larkfs_fuse::{Bridge, Mount};
+use larkfs_host::rpc::Rpc;
+use larkfs_host::{Host, Readings};
+use larkfs_net::{Keys, Network, Threads};
+use larkfs_node::{Config, Node};
+use larkfs_runtime::{Baton, DataDirectory, defer, memory};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::{Value, json};
+
+use self::inbox::{Inbox, News, Post};
+use crate::control::{Listener, Replier, Request};
+use crate::options::NodeOptions;
+use crate::{address, key_file};
+
+/// A stop that takes longer is waiting for a cluster that is not there.
+const STOP_LIMIT: Duration = Duration::from_secs(30);
+const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What lives under the baton.
+struct Parts {
+    rpc: Rpc,
+    bridge: Bridge,
+    /// Set once the node has joined.
+    node: OnceCell<Node>,
+}
+
+pub fn run(options: NodeOptions) -> Result<()> {
+    memory::keep_freed_buffers();
+    let descriptors = getrlimit(Resource::Nofile).maximum;
+    let _fewer_peers_at_once =
+        setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors });
+    // A panic in a build that unwinds would leave the other threads holding a lease.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+
+    let keys = key_file::read(&options.key_file)?;
+    let shown = options.data.display();
+    let disk = DataDirectory::open(&options.data)
+        .with_context(|| format!("cannot use the data directory {shown}"))?;
+    let address = address::advertised(options.listen, &options.join)?;
+    address::check_seeds(&options.join, &keys)?;
+    let (network, threads) = bind(options.listen, address, keys)?;
+    larkfs_fuse::check(&options.mount)?;
+    ensure!(
+        !disk.path().starts_with(options.mount.canonicalize()?),
+        "the mount would hide the data directory: choose a --data outside --mount"
+    );
+    let config = options.config(&disk)?;
+    let listener =
+        Listener::bind(disk.path()).with_context(|| format!("cannot write in the data directory {shown}"))?;
+    let (mut inbox, post) = Inbox::new(listener)?;
+
+    let (source, network) = (disk.path().to_string_lossy().into_owned(), Arc::new(network));
+    let baton = larkfs_runtime::start(Arc::new(disk), network.clone(), threads, address)?;
+    let baton = baton.map(|rpc, host| {
+        Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host), node: OnceCell::new() })
+    });
+    start(&baton, config, post.clone());
+
+    let mut mount = None;
+    let mut trimmer = memory::Trimmer::default();
+    let outcome = loop {
+        trimmer.trim_if_quiet();
+        match inbox.next(TRIM_INTERVAL) {
+            News::Nothing => {}
+            News::Command(request, replier) => {
+                baton.enter(|parts, host| answer(parts, host, request, replier))
+            }
+            News::Reload => match key_file::read(&options.key_file) {
+                Ok(keys) => {
+                    network.set_keys(keys);
+                    tracing::info!("read the key file again");
+                }
+                Err(error) => tracing::error!("keeping the old keys: {error:#}"),
+            },
+            News::Started(Err(error)) => return Err(error),
+            News::Started(Ok(())) => {
+                let post = post.clone();
+                let unmounted = move || post.send(News::Unmounted);
+                match Mount::start(baton.clone(), |parts| &parts.bridge, &options.mount, &source, unmounted) {
+                    Ok(mounted) => mount = Some(mounted),
+                    Err(error) => break Err(error.into()),
+                }
+                tracing::info!(%address, mount = %options.mount.display(), "serving");
+            }
+            News::Unmounted => {
+                mount = None;
+                break Ok(());
+            }
+            News::Terminate | News::Stopped { .. } => break Ok(()),
+        }
+    };
+    mount.iter().for_each(Mount::unmount);
+    outcome.and(stop(&baton, &mut inbox, post.clone()))
+}
+
+fn bind(listen: SocketAddr, advertised: SocketAddr, keys: Keys) -> Result<(Network, Threads)> {
+    Network::bind(listen, advertised, keys).map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => {
+            anyhow!("the port of {listen} is in use: stop what uses it, or --listen on another")
+        }
+        ErrorKind::AddrNotAvailable => {
+            anyhow!("{} is not an address of this machine: correct --listen", listen.ip())
+        }
+        _ => anyhow!("cannot listen on {listen}: {error}"),
+    })
+}
+
+fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
+    baton.enter(|parts, host| {
+        let parts = parts.clone();
+        host.spawn(async move {
+            let started = Node::start(&parts.rpc, config, parts.bridge.kernel()).await.map(|node| {
+                parts.bridge.attach(&node.client(), node.view());
+                parts.node.get_or_init(|| node);
+            });
+            post.send(News::Started(started.map_err(|error| anyhow!("{error}"))));
+        });
+    });
+}
+
+fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
+    tracing::info!("stopping");
+    baton.enter(|parts, host| {
+        let (node, clock) = (parts.node.get().cloned(), host.clone());
+        host.spawn(async move {
+            let in_time = match node {
+                Some(node) => clock.timeout(STOP_LIMIT, node.stop()).await.is_ok(),
+                None => true,
+            };
+            post.send(News::Stopped { in_time });
+        });
+    });
+    loop {
+        match inbox.next(STOP_LIMIT) {
+            News::Stopped { in_time: true } => return Ok(()),
+            News::Stopped { in_time: false } | News::Terminate => {
+                bail!("stopped without handing over: writes that no fsync or close had confirmed may be lost")
+            }
+            News::Command(_, replier) => replier.reply::<()>(Err("the node is stopping".into())),
+            _ => {}
+        }
+    }
+}
+
+fn answer(parts: &Parts, host: &Host, request: Request, replier: Replier) {
+    match (request, parts.node.get().cloned()) {
+        (Request::Meters, _) => {
+            let readings = host.meters().read();
+            defer(move || replier.reply(Ok(meters_as_json(readings))));
+        }
+        (_, None) => {
+            let why = "the node is waiting to hear from its cluster: start most of the other nodes";
+            defer(move || replier.reply::<()>(Err(why.into())));
+        }
+        (Request::Status, Some(node)) => host.spawn(async move {
+            let status = node.status().await;
+            defer(move || replier.reply(Ok(status)));
+        }),
+    }
+}
+
+fn meters_as_json(Readings { counters, gauges, histograms }: Readings) -> Value {
+    let histograms: BTreeMap<_, _> = histograms
+        .into_iter()
+        .map(|(name, it)| (name, json!({ "buckets": it.buckets, "total_seconds": it.total.as_secs_f64() })))
+        .collect();
+    json!({ "counters": counters, "gauges": gauges, "histograms": histograms })
+}

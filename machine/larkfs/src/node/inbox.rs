@@ -1,0 +1,78 @@
+//! All that the main thread waits for, as one stream of news.
+
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::low_level::pipe;
+
+use crate::control::{Listener, Replier, Request};
+
+pub enum News {
+    Nothing,
+    Command(Request, Replier),
+    Reload,
+    Terminate,
+    Started(anyhow::Result<()>),
+    Unmounted,
+    Stopped { in_time: bool },
+}
+
+pub struct Inbox {
+    listener: Listener,
+    /// Each gets a byte for each piece of news of its kind.
+    terminate: UnixStream,
+    reload: UnixStream,
+    bell: UnixStream,
+    posted: mpsc::Receiver<News>,
+}
+
+/// For other threads, and tasks.
+#[derive(Clone)]
+pub struct Post(mpsc::Sender<News>, Arc<UnixStream>);
+
+impl Post {
+    pub fn send(&self, news: News) {
+        let _main_thread_may_be_done = (self.0.send(news), (&*self.1).write(&[0]));
+    }
+}
+
+impl Inbox {
+    pub fn new(listener: Listener) -> io::Result<(Inbox, Post)> {
+        let (terminate, reload) = (catch(&[SIGTERM, SIGINT])?, catch(&[SIGHUP])?);
+        let (bell, ringer) = UnixStream::pair()?;
+        bell.set_nonblocking(true)?;
+        let (sender, posted) = mpsc::channel();
+        Ok((Inbox { listener, terminate, reload, bell, posted }, Post(sender, Arc::new(ringer))))
+    }
+
+    /// Waits at most `limit`.
+    pub fn next(&mut self, limit: Duration) -> News {
+        let sockets = [&self.terminate, &self.reload, &self.bell];
+        let mut ready = sockets.map(|socket| PollFd::new(socket, PollFlags::IN)).to_vec();
+        ready.push(PollFd::new(&self.listener, PollFlags::IN));
+        let _interrupted = poll(&mut ready, Timespec::try_from(limit).ok().as_ref());
+        let take_byte = |mut socket: &UnixStream| socket.read(&mut [0]).is_ok_and(|count| count > 0);
+        if take_byte(&self.bell) {
+            self.posted.try_recv().unwrap_or(News::Nothing)
+        } else if take_byte(&self.terminate) {
+            News::Terminate
+        } else if take_byte(&self.reload) {
+            News::Reload
+        } else {
+            self.listener.accept().map_or(News::Nothing, |(request, replier)| News::Command(request, replier))
+        }
+    }
+}
+
+fn catch(signals: &[i32]) -> io::Result<UnixStream> {
+    let (ours, handlers) = UnixStream::pair()?;
+    ours.set_nonblocking(true)?;
+    for &signal in signals {
+        pipe::register(signal, handlers.try_clone()?)?;
+    }
+    Ok(ours)
+}

@@ -1,0 +1,77 @@
+//! What an operator can say about a node, and the defaults for what is left unsaid.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{ArgGroup, Args};
+use larkfs_host::disk::Disk;
+use larkfs_node::{Config, Entry, Settings};
+use larkfs_runtime::DataDirectory;
+
+use crate::{address, units};
+
+const DEFAULT_CACHE_BYTES_MIN: u64 = 64 << 20;
+const DEFAULT_CACHE_BYTES_MAX: u64 = 1 << 30;
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("entry").required(true))]
+pub struct NodeOptions {
+    /// Where this node keeps its share of the cluster's data.
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// The address at which other nodes reach this one, by TCP and UDP.
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+    /// The cluster's key, as made by `larkfs keygen`.
+    #[arg(long, value_name = "FILE")]
+    pub key_file: PathBuf,
+    /// Where the file system appears.
+    #[arg(long, value_name = "DIR")]
+    pub mount: PathBuf,
+    /// Found a cluster, unless the data directory already belongs to one.
+    #[arg(long, group = "entry")]
+    pub new: bool,
+    /// Join the cluster of these nodes. One that answers is enough.
+    #[arg(long, group = "entry", value_name = "IP:PORT", value_delimiter = ',', value_parser = address::resolve)]
+    pub join: Vec<SocketAddr>,
+    /// The most disk space to use, such as 2GiB [default: half of the disk]
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    pub capacity: Option<u64>,
+    /// The most memory to use for cached data, such as 256MiB [default: 1/32 of memory, up to 1GiB]
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    pub cache: Option<u64>,
+    /// Nodes that may fail together, such as those on one switch, share a zone.
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<String>,
+    /// What people call this node [default: the host's name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// How long a node may be away before its data is rebuilt elsewhere. Give all nodes the same.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=1 << 25))]
+    pub lost_after: Option<u64>,
+}
+
+impl NodeOptions {
+    pub fn config(&self, disk: &DataDirectory) -> Result<Config> {
+        let entry = if self.new { Entry::New } else { Entry::Join(self.join.clone()) };
+        let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let capacity_bytes = match self.capacity {
+            Some(bytes) => bytes,
+            None => {
+                disk.space().context("cannot tell the size of the disk: give --capacity")?.total_bytes / 2
+            }
+        };
+        let mut settings = Settings::new(entry, self.name.clone().unwrap_or_else(host_name), capacity_bytes);
+        settings.zone = self.zone.clone();
+        settings.lost_after = self.lost_after.map_or(settings.lost_after, Duration::from_secs);
+        Ok(Config { settings, cache_bytes: self.cache.unwrap_or_else(default_cache_bytes) as usize })
+    }
+}
+
+fn default_cache_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    let memory_bytes = system.totalram * u64::from(system.mem_unit);
+    (memory_bytes / 32).clamp(DEFAULT_CACHE_BYTES_MIN, DEFAULT_CACHE_BYTES_MAX)
+}

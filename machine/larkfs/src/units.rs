@@ -1,0 +1,45 @@
+//! Sizes as people write and read them. GB is 10^9 bytes, and GiB is 2^30.
+
+const PREFIXES: [&str; 5] = ["k", "m", "g", "t", "p"];
+const SIZE_BYTES_MIN: f64 = (1u64 << 20) as f64;
+const SIZE_BYTES_MAX: f64 = (1u64 << 52) as f64;
+
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let text = text.to_ascii_lowercase();
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let mut factors = (1..).zip(PREFIXES).filter_map(|(power, prefix)| match unit.strip_prefix(prefix)? {
+        "b" => Some(1000f64.powi(power)),
+        "" | "ib" => Some(1024f64.powi(power)),
+        _ => None,
+    });
+    let factor = if matches!(unit, "" | "b") { Some(1.0) } else { factors.next() };
+    let bytes = number.trim().parse().ok().zip(factor).map(|(number, factor): (f64, f64)| number * factor);
+    match bytes.filter(|bytes| (SIZE_BYTES_MIN..=SIZE_BYTES_MAX).contains(bytes)) {
+        Some(bytes) => Ok(bytes as u64),
+        None => Err("expected a size of at least 1MiB, such as 256MiB or 2GiB".into()),
+    }
+}
+
+pub fn size(bytes: u64) -> String {
+    match bytes.max(1).ilog(1024).min(5) {
+        0 => format!("{bytes} B"),
+        power => {
+            let prefix = PREFIXES[power as usize - 1].to_ascii_uppercase();
+            format!("{:.1} {prefix}iB", bytes as f64 / 1024f64.powi(power as i32))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_need_a_known_unit_and_a_sane_value() {
+        assert_eq!(["2GiB", "1.5 g", "8MB"].map(parse_size), [Ok(2 << 30), Ok(3 << 29), Ok(8_000_000)]);
+        assert!(
+            ["2", "-1GiB", "GiB", "2 GiBs", "nan", "1e30", ""].iter().all(|text| parse_size(text).is_err())
+        );
+        assert_eq!(size(3 << 29), "1.5 GiB");
+    }
+}

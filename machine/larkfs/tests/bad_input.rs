@@ -1,0 +1,201 @@
+//! Each mistake that an operator can make ends the node with a message that says what to do, and
+//! leaves its data as it was.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, Permissions};
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::{LARKFS, TestCluster};
+use tempfile::TempDir;
+
+/// A command line that would work, for a test to spoil.
+struct Attempt {
+    dir: TempDir,
+    data: PathBuf,
+    key: PathBuf,
+    mount: PathBuf,
+    listen: String,
+    entry: String,
+}
+
+impl Attempt {
+    fn new() -> Attempt {
+        let dir = TempDir::new().unwrap();
+        let [data, key, mount] = ["data", "key", "mount"].map(|name| dir.path().join(name));
+        fs::create_dir(&mount).unwrap();
+        assert!(Command::new(LARKFS).arg("keygen").arg(&key).status().unwrap().success());
+        Attempt { dir, data, key, mount, listen: unused_address(), entry: "--new".into() }
+    }
+
+    fn joining(cluster: &TestCluster) -> Attempt {
+        let entry = format!("--join={}", cluster.nodes()[0].address());
+        Attempt { key: cluster.key_file(), entry, ..Attempt::new() }
+    }
+
+    fn add_arguments<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.args(["node", "--listen", &self.listen, &self.entry]).arg("--data").arg(&self.data);
+        command.arg("--key-file").arg(&self.key).arg("--mount").arg(&self.mount)
+    }
+
+    fn fails_saying(&self, words: &str) {
+        assert_fails_saying(self.add_arguments(&mut Command::new(LARKFS)), words);
+    }
+
+    fn fails_harmlessly_saying(&self, words: &str) {
+        let before = files(&self.data);
+        self.fails_saying(words);
+        assert!(files(&self.data) == before, "the data directory was changed");
+    }
+}
+
+fn unused_address() -> String {
+    format!("127.{}.{}.1:{}", fastrand::u8(128..), fastrand::u8(..), fastrand::u16(10_000..30_000))
+}
+
+fn assert_fails_saying(command: &mut Command, words: &str) {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(matches!(output.status.code(), Some(1..=3)) && said.contains(words), "{}: {said}", output.status);
+}
+
+fn files(dir: &Path) -> BTreeMap<OsString, Vec<u8>> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten().filter(|entry| entry.path().is_file());
+    entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
+}
+
+#[test]
+fn keygen_never_overwrites_a_key() {
+    let attempt = Attempt::new();
+    let key = fs::read(&attempt.key).unwrap();
+    assert_fails_saying(Command::new(LARKFS).arg("keygen").arg(&attempt.key), "exists");
+    assert_eq!(fs::read(&attempt.key).unwrap(), key);
+}
+
+#[test]
+fn a_key_file_that_is_exposed_damaged_or_missing() {
+    let attempt = Attempt::new();
+    fs::set_permissions(&attempt.key, Permissions::from_mode(0o644)).unwrap();
+    attempt.fails_harmlessly_saying("chmod 600");
+    fs::set_permissions(&attempt.key, Permissions::from_mode(0o600)).unwrap();
+    fs::write(&attempt.key, b"\xff hunter2").unwrap();
+    attempt.fails_harmlessly_saying("not a larkfs key");
+    fs::remove_file(&attempt.key).unwrap();
+    attempt.fails_harmlessly_saying("larkfs keygen");
+}
+
+#[test]
+fn a_port_that_is_busy_or_an_address_that_is_not_ours() {
+    let mut attempt = Attempt::new();
+    let _busy = TcpListener::bind(&attempt.listen).unwrap();
+    attempt.fails_harmlessly_saying("is in use");
+    attempt.listen = "192.0.2.1:7400".into();
+    attempt.fails_harmlessly_saying("not an address of this machine");
+}
+
+#[test]
+fn a_mount_point_that_is_missing_or_would_hide_the_data() {
+    let mut attempt = Attempt::new();
+    attempt.mount = attempt.dir.path().join("missing");
+    attempt.fails_harmlessly_saying("--mount must name a directory");
+    attempt.mount = attempt.dir.path().into();
+    attempt.fails_harmlessly_saying("would hide the data directory");
+}
+
+#[test]
+fn a_machine_without_dev_fuse() {
+    let (attempt, mut command) = (Attempt::new(), Command::new("unshare"));
+    if !rustix::process::geteuid().is_root() {
+        command.arg("--map-root-user");
+    }
+    command.args(["--mount", "sh", "-c", r#"mount -t tmpfs none /dev && exec "$@""#, "sh", LARKFS]);
+    assert_fails_saying(attempt.add_arguments(&mut command), "modprobe fuse");
+    assert!(files(&attempt.data).is_empty());
+}
+
+#[test]
+fn a_seed_that_does_not_answer() {
+    Attempt { entry: format!("--join={}", unused_address()), ..Attempt::new() }
+        .fails_saying("check the --join address");
+}
+
+#[test]
+fn a_wrong_key_is_named_on_both_sides() {
+    let cluster = TestCluster::up(1);
+    let entry = Attempt::joining(&cluster).entry;
+    Attempt { entry, ..Attempt::new() }.fails_harmlessly_saying("different cluster key");
+    // The node has logged it by the time that it answers anything later.
+    let node = cluster.nodes()[0];
+    let key = fs::read_to_string(cluster.key_file()).unwrap();
+    larkfs_net::greet(node.address(), &key.parse().unwrap(), std::time::Duration::from_secs(60)).unwrap();
+    let log = fs::read_to_string(node.log_file()).unwrap();
+    assert!(log.contains("different cluster key") && !log.contains(key.trim()), "{log}");
+}
+
+#[test]
+fn a_data_directory_or_mount_that_is_in_use() {
+    let cluster = TestCluster::up(1);
+    let node = cluster.nodes()[0];
+    Attempt { data: node.data_dir(), ..Attempt::joining(&cluster) }
+        .fails_saying("another larkfs node is using it");
+    Attempt { mount: node.mount(), ..Attempt::joining(&cluster) }.fails_harmlessly_saying("already mounted");
+    assert_eq!(node.status().unwrap()["nodes_up"], 1);
+}
+
+#[test]
+fn a_data_directory_of_another_cluster() {
+    let (cluster, other) = (TestCluster::up(1), TestCluster::up(1));
+    other.nodes()[0].stop().unwrap();
+    Attempt { data: other.nodes()[0].data_dir(), ..Attempt::joining(&cluster) }
+        .fails_harmlessly_saying("another cluster");
+}
+
+#[test]
+fn garbage_on_the_port_is_logged_once_and_harms_nothing() {
+    let cluster = TestCluster::up(3);
+    let node = cluster.nodes()[0];
+    for _ in 0..200 {
+        let mut garbage = [0; 300];
+        fastrand::fill(&mut garbage);
+        let _ = TcpStream::connect(node.address()).unwrap().write_all(&garbage);
+    }
+    cluster.wait_ready().unwrap();
+    assert!(
+        (1..5).contains(&fs::read_to_string(node.log_file()).unwrap().matches("not a larkfs node").count())
+    );
+}
+
+#[test]
+fn status_of_something_that_is_no_mount() {
+    assert_fails_saying(
+        Command::new(LARKFS).arg("status").arg(Attempt::new().dir.path()),
+        "not a larkfs mount",
+    );
+}
+
+#[test]
+fn an_ordinary_user_cannot_run_operator_commands() {
+    const NOBODY: u32 = 65534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can act as another user");
+    }
+    let (cluster, dir) = (TestCluster::up(1), TempDir::new().unwrap());
+    let node = cluster.nodes()[0];
+    // With file permissions out of the way, the node itself must refuse.
+    let program = dir.path().join("larkfs");
+    assert!(Command::new("cp").arg(LARKFS).arg(&program).status().unwrap().success());
+    for path in node.data_dir().join("control").ancestors().take(5).chain([dir.path()]) {
+        fs::set_permissions(path, Permissions::from_mode(0o777)).unwrap();
+    }
+    assert_fails_saying(
+        Command::new(program).uid(NOBODY).arg("status").arg(node.mount()),
+        "user and root may do that",
+    );
+}
