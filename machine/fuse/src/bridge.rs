@@ -74,6 +74,10 @@ impl Kernel for Ends {
     }
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {
-        self.if_mounted(async move |server| server.pages.drop_all(ino).await)
+        self.if_mounted(async move |server| {
+            if server.pages.drop_all(ino).await {
+                server.tell_size(ino).await;
+            }
+        })
     }
 }

@@ -39,7 +39,7 @@ impl From<Error> for Failure {
             },
             Error::NoSpace => Errno::NOSPC,
             Error::TooFewNodes => Errno::ROFS,
-            Error::LockLost | Error::LeaseLapsed | Error::DataLost => Errno::IO,
+            Error::LockLost | Error::DataLost => Errno::IO,
             Error::BadHandle => Errno::BADF,
             Error::PastEnd => Errno::NXIO,
         })

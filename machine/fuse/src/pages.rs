@@ -72,11 +72,14 @@ impl Pages {
         drop_at
     }
 
-    pub async fn drop_all(&self, ino: Ino) {
-        if self.guard.is_watching(ino) {
+    /// Returns false if the kernel can have had none.
+    pub async fn drop_all(&self, ino: Ino) -> bool {
+        let is_watched = self.guard.is_watching(ino);
+        if is_watched {
             self.host.meters().add("mount_page_drops", 1);
             self.guard.drop_pages(ino).await;
         }
+        is_watched
     }
 }
 

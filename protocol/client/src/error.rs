@@ -13,8 +13,6 @@ pub enum Error {
     TooFewNodes,
     #[error("this node was away for too long and lost a lock on the file, with any writes under it")]
     LockLost,
-    #[error("pages cannot be filled while this node's lease has lapsed")]
-    LeaseLapsed,
     #[error("part of the file is lost")]
     DataLost,
     #[error("the handle is not open")]

@@ -58,7 +58,6 @@ struct Shared {
     tokens: RefCell<tokens::Tokens>,
     unforgotten: recall::Unforgotten,
     interest: RefCell<facts::Interest>,
-    pages_lent: Signal,
     sweeping: Cell<bool>,
 
     files: Rc<RefCell<files::Files>>,
@@ -87,7 +86,6 @@ impl Client {
             tokens: RefCell::default(),
             unforgotten: Default::default(),
             interest: RefCell::default(),
-            pages_lent: Signal::default(),
             sweeping: Cell::new(false),
             files: Rc::default(),
             created: Signal::default(),

@@ -61,6 +61,14 @@ impl Client {
         self.0.view.valid_lease()
     }
 
+    /// Notices the end of the lease at once, even with no call being made.
+    pub(crate) async fn watch_lease(self) {
+        loop {
+            self.valid_lease();
+            self.0.view.lease_changed().notified().await;
+        }
+    }
+
     pub(crate) async fn wait_for_lease(&self) -> HeldLease {
         self.0.view.lease_changed().wait_for(|| self.valid_lease()).await
     }

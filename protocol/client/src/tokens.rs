@@ -226,10 +226,6 @@ impl Tokens {
             })
     }
 
-    pub fn pages(&self) -> impl Iterator<Item = &Token> {
-        self.held.range(Token::Pages(Ino(0))..).map(|(token, _)| token)
-    }
-
     pub fn unused_for(&self, idle: std::time::Duration, now: Instant) -> Vec<Token> {
         self.held.iter().filter(|(_, held)| now - held.used >= idle).map(|(token, _)| token.clone()).collect()
     }

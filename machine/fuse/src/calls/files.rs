@@ -2,7 +2,7 @@
 
 use futures::channel::oneshot;
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Access, Allocate, Error, Handle, LockFamily, LockOwner, Place, Seek};
+use larkfs_client::{Access, Allocate, Handle, LockFamily, LockOwner, Place, Seek};
 use larkfs_host::Lane;
 use larkfs_runtime::defer;
 use rustix::io::Errno;
@@ -46,10 +46,10 @@ impl Server {
     pub(super) async fn fill_pages(&self, request: &Request, read: ReadIn) {
         let unique = request.header.unique;
         loop {
+            self.tell_size(request.ino()).await;
             let deadline = self.pages.admit_fill(request.ino()).await;
             let data = match self.client.fill_pages(Handle(read.fh), read.offset, read.size as usize).await {
                 Ok(data) => data,
-                Err(Error::LeaseLapsed) => continue,
                 Err(error) => return self.reply(unique, Err(error.into())),
             };
             let (device, baton) = (self.device.clone(), self.baton.clone());
@@ -62,6 +62,14 @@ impl Server {
             if was_too_late.await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// `sendfile`, `copy_file_range` and page faults stop at the size that the kernel saw last, and
+    /// never ask. This can only raise it; a size that is too large is put right by the next fill.
+    pub async fn tell_size(&self, ino: Ino) {
+        if let Ok(size) = self.client.saved_size(ino).await {
+            self.device.raise_size(ino, size);
         }
     }
 
@@ -85,6 +93,7 @@ impl Server {
     pub(super) async fn copy(&self, mut request: Request) -> Result<Reply> {
         let CopyFileRangeIn { fh_in, off_in, fh_out, off_out, len, .. } = request.record()?;
         let read = self.client.read(Handle(fh_in), off_in, len.min(COPY_BYTES_MAX as u64) as usize).await?;
+        self.tell_size(request.ino()).await;
         let size = read.len() as u32;
         if size > 0 {
             let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;
