@@ -1,0 +1,210 @@
+//! What clients sent and got back, and when their nodes were harmed.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+use crate::content::{Mark, Run};
+
+pub type Nanos = u64;
+/// One descriptor, from open to close.
+pub type Session = u64;
+
+/// The files that are written in pieces.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Shared {
+    /// Each node overwrites its own cells.
+    Ledger(u8),
+    /// All nodes append.
+    Log(u8),
+}
+
+/// One of two names that files are moved between.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub pair: u8,
+    pub side: u8,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    /// `cell` is zero for an append.
+    Write {
+        file: Shared,
+        session: Session,
+        cell: u64,
+        mark: Mark,
+    },
+    /// `fsync`, or `close`.
+    Save {
+        session: Session,
+        close: bool,
+    },
+    /// Gives `Runs` for a ledger, or `Records` up to its end for a log.
+    Read {
+        file: Shared,
+        cell: u64,
+        cells: u64,
+    },
+    Size {
+        file: Shared,
+    },
+
+    /// Gives a closed file the name, by `rename` or `link`, or makes an empty one with `O_EXCL`.
+    Publish {
+        to: Place,
+        mark: Mark,
+        replace: bool,
+    },
+    /// To the other side.
+    Move {
+        from: Place,
+        replace: bool,
+    },
+    Remove {
+        at: Place,
+    },
+    /// Timed around the `open`. The contents are read later, when the name may be gone.
+    Load {
+        at: Place,
+    },
+    /// By `stat` or in a listing.
+    Exists {
+        at: Place,
+    },
+
+    /// Under a lock, having read `seen`: writes `mark` and saves it.
+    Swap {
+        counter: u8,
+        seen: Mark,
+        mark: Mark,
+    },
+    /// Reads a counter with no lock.
+    Peek {
+        counter: u8,
+    },
+
+    /// Writes a file that is named for its contents, and closes it.
+    Keep {
+        mark: Mark,
+    },
+    Discard {
+        mark: Mark,
+    },
+    Fetch {
+        mark: Mark,
+    },
+    Inventory,
+
+    /// A step whose right answer needs no history: see [`Reply::Absurd`].
+    Step(String),
+    /// A node's last look at everything, after all faults have healed.
+    Audit,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Size(u64),
+    Runs(Vec<Run>),
+    Records(Vec<Mark>),
+    Holds(Mark),
+    /// Bytes that nobody wrote there.
+    Garbage(String),
+    /// A state of the namespace that no order of calls explains.
+    Absurd(String),
+    Failed(Fault),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Event {
+    pub node: usize,
+    pub call: Call,
+    pub began: Nanos,
+    /// `Nanos::MAX` if it never returned.
+    pub ended: Nanos,
+    pub reply: Option<Reply>,
+}
+
+impl Event {
+    pub(crate) fn is_done(&self) -> bool {
+        self.reply == Some(Reply::Done)
+    }
+
+    pub(crate) fn fault(&self) -> Option<&Fault> {
+        match &self.reply {
+            Some(Reply::Failed(fault)) => Some(fault),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // Wall-clock times are shown within their hour.
+        let seconds = |time: Nanos| (time % 3_600_000_000_000) as f64 / 1e9;
+        write!(f, "node {} {:?} at {:.6}", self.node, self.call, seconds(self.began))?;
+        match &self.reply {
+            Some(reply) => write!(f, "..{:.6} -> {:.400}", seconds(self.ended), format!("{reply:?}")),
+            None => write!(f, ", never answered"),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutageKind {
+    /// Its process ended, so its own callers may fail.
+    Crash,
+    /// It was paused, cut off or slowed, so it may have lost its locks.
+    Absence,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Outage {
+    pub node: usize,
+    pub kind: OutageKind,
+    pub from: Nanos,
+    pub until: Nanos,
+}
+
+/// A line of a recording. A call's beginning is noted before it is made, since it may never return.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Line {
+    Began { id: u64, node: usize, at: Nanos, call: Call },
+    Ended { id: u64, at: Nanos, reply: Reply },
+    Outage(Outage),
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct History {
+    /// In the order in which they began.
+    pub events: Vec<Event>,
+    pub outages: Vec<Outage>,
+    /// Whether the disks were small enough that "no space" is a right answer.
+    pub may_fill: bool,
+}
+
+impl History {
+    /// `skew` is how far apart the recorders' clocks may be.
+    pub fn merge(lines: impl IntoIterator<Item = Line>, skew: Nanos) -> History {
+        let (mut history, mut open) = (History::default(), BTreeMap::new());
+        for line in lines {
+            match line {
+                Line::Began { id, node, at, call } => {
+                    open.insert(id, history.events.len());
+                    history.events.push(Event { node, call, began: at, ended: Nanos::MAX, reply: None });
+                }
+                Line::Ended { id, at, reply } => {
+                    if let Some(event) = open.remove(&id).map(|index| &mut history.events[index]) {
+                        (event.ended, event.reply) = (at + skew, Some(reply));
+                    }
+                }
+                Line::Outage(outage) => history.outages.push(outage),
+            }
+        }
+        history.events.sort_by_key(|event| event.began);
+        history
+    }
+}

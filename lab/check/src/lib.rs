@@ -1,0 +1,20 @@
+//! Checks a file system against larkfs's promises, from the outside.
+//!
+//! [`Worker`]s use a [`Mount`], real or simulated, and note every call in a [`History`], including
+//! those that fail or never return. [`check`] then looks for any answer that a promise rules out.
+//! Nothing here knows how larkfs works, or shares code with it.
+
+mod content;
+mod history;
+mod mount;
+mod posix;
+mod recorder;
+mod rules;
+mod workload;
+
+pub use history::{Call, Event, History, Line, Nanos, Outage, OutageKind, Reply};
+pub use mount::{Access, Fault, LockKind, Mount};
+pub use posix::PosixMount;
+pub use recorder::Recording;
+pub use rules::{Promise, Report, Violation, check};
+pub use workload::{Plan, Worker};

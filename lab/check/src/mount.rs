@@ -1,0 +1,77 @@
+//! The calls that a workload makes, on paths below its own directory.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Nanos;
+
+/// Why a call failed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fault {
+    #[error("no such name")]
+    NotFound,
+    #[error("it exists")]
+    Exists,
+    /// A final "no" that a race can earn: not empty, locked, a move into itself, a directory just removed.
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error("no space")]
+    NoSpace,
+    #[error("a lock was lost")]
+    LockLost,
+    #[error("the mount's node is gone")]
+    Disconnected,
+    #[error("{0}")]
+    Other(String),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    /// Reading too.
+    Write,
+    Truncate,
+    Append,
+    /// With `O_EXCL`.
+    Create,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LockKind {
+    Flock,
+    Fcntl,
+}
+
+#[expect(async_fn_in_trait, reason = "a worker stays on one thread")]
+pub trait Mount {
+    /// Closed when dropped, with nobody told how that went.
+    type File;
+
+    /// By a clock that all workers share.
+    fn now(&self) -> Nanos;
+    async fn sleep(&self, span: Duration);
+    /// Finds the workload's directory, at first and after the node has been restarted.
+    async fn attach(&self) -> Result<(), Fault>;
+
+    async fn open(&self, path: &str, access: Access) -> Result<Self::File, Fault>;
+    /// Short only at the end of the file.
+    async fn read(&self, file: &Self::File, offset: u64, len: usize) -> Result<Vec<u8>, Fault>;
+    /// `offset` is ignored if the file was opened to append.
+    async fn write(&self, file: &Self::File, offset: u64, bytes: Vec<u8>) -> Result<(), Fault>;
+    async fn truncate(&self, file: &Self::File, size: u64) -> Result<(), Fault>;
+    async fn size(&self, file: &Self::File) -> Result<u64, Fault>;
+    async fn fsync(&self, file: &Self::File) -> Result<(), Fault>;
+    async fn close(&self, file: Self::File) -> Result<(), Fault>;
+    /// Exclusive, over the whole file, until it is closed.
+    async fn lock(&self, file: &Self::File, kind: LockKind, wait: bool) -> Result<(), Fault>;
+
+    /// The size of what the path names.
+    async fn stat(&self, path: &str) -> Result<u64, Fault>;
+    async fn list(&self, dir: &str) -> Result<Vec<String>, Fault>;
+    async fn mkdir(&self, path: &str) -> Result<(), Fault>;
+    async fn rmdir(&self, path: &str) -> Result<(), Fault>;
+    async fn link(&self, from: &str, to: &str) -> Result<(), Fault>;
+    async fn unlink(&self, path: &str) -> Result<(), Fault>;
+    async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Fault>;
+}

@@ -1,0 +1,155 @@
+//! A real mount, of any file system.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io;
+use std::os::fd::{IntoRawFd, OwnedFd};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use rustix::fs::{self, AtFlags, FlockOperation, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
+
+use crate::{Access, Fault, LockKind, Mount, Nanos};
+
+/// Its calls block. Paths are taken from an open directory, so that while a node is being remounted
+/// they fail, instead of finding the bare mount point.
+pub struct PosixMount {
+    path: PathBuf,
+    dir: RefCell<Option<OwnedFd>>,
+}
+
+impl From<Errno> for Fault {
+    fn from(errno: Errno) -> Fault {
+        match errno {
+            Errno::NOENT => Fault::NotFound,
+            Errno::EXIST => Fault::Exists,
+            Errno::NOSPC => Fault::NoSpace,
+            Errno::NOTCONN | Errno::CONNABORTED => Fault::Disconnected,
+            Errno::NOTEMPTY | Errno::AGAIN | Errno::INVAL | Errno::STALE | Errno::LOOP => {
+                Fault::Refused(errno.to_string())
+            }
+            _ => Fault::Other(errno.to_string()),
+        }
+    }
+}
+
+impl PosixMount {
+    pub fn new(path: PathBuf) -> PosixMount {
+        PosixMount { path, dir: RefCell::default() }
+    }
+
+    pub fn wall_clock() -> Nanos {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as Nanos)
+    }
+
+    fn within<T>(&self, call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T>) -> Result<T, Fault> {
+        Ok(call(self.dir.borrow().as_ref().ok_or(Fault::Disconnected)?)?)
+    }
+}
+
+impl Mount for PosixMount {
+    type File = File;
+
+    fn now(&self) -> Nanos {
+        PosixMount::wall_clock()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        std::thread::sleep(span);
+    }
+
+    async fn attach(&self) -> Result<(), Fault> {
+        self.dir.take();
+        let dir = fs::open(&self.path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        self.dir.replace(Some(dir));
+        Ok(())
+    }
+
+    async fn open(&self, path: &str, access: Access) -> Result<File, Fault> {
+        let flags = match access {
+            Access::Read => OFlags::RDONLY,
+            Access::Write => OFlags::RDWR,
+            Access::Truncate => OFlags::RDWR | OFlags::TRUNC,
+            Access::Append => OFlags::RDWR | OFlags::APPEND,
+            Access::Create => OFlags::RDWR | OFlags::CREATE | OFlags::EXCL,
+        };
+        self.within(|dir| fs::openat(dir, path, flags | OFlags::CLOEXEC, Mode::from(0o644))).map(File::from)
+    }
+
+    async fn read(&self, file: &File, offset: u64, len: usize) -> Result<Vec<u8>, Fault> {
+        let mut bytes = vec![0; len];
+        let read = rustix::io::pread(file, &mut bytes[..], offset)?;
+        bytes.truncate(read);
+        // A node that dies in the middle of a long read leaves it short, and that is not the file's end.
+        if read < len {
+            rustix::io::pread(file, &mut [0][..], offset + read as u64)?;
+        }
+        Ok(bytes)
+    }
+
+    async fn write(&self, file: &File, offset: u64, bytes: Vec<u8>) -> Result<(), Fault> {
+        let mut done = 0;
+        while done < bytes.len() {
+            done += rustix::io::pwrite(file, &bytes[done..], offset + done as u64)?;
+        }
+        Ok(())
+    }
+
+    async fn truncate(&self, file: &File, size: u64) -> Result<(), Fault> {
+        Ok(fs::ftruncate(file, size)?)
+    }
+
+    async fn size(&self, file: &File) -> Result<u64, Fault> {
+        Ok(fs::fstat(file)?.st_size as u64)
+    }
+
+    async fn fsync(&self, file: &File) -> Result<(), Fault> {
+        Ok(fs::fsync(file)?)
+    }
+
+    async fn close(&self, file: File) -> Result<(), Fault> {
+        let closed = nix::unistd::close(file.into_raw_fd()).map_err(io::Error::from);
+        Ok(closed.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))?)
+    }
+
+    async fn lock(&self, file: &File, kind: LockKind, wait: bool) -> Result<(), Fault> {
+        let how = if wait { FlockOperation::LockExclusive } else { FlockOperation::NonBlockingLockExclusive };
+        Ok(match kind {
+            LockKind::Flock => fs::flock(file, how),
+            LockKind::Fcntl => fs::fcntl_lock(file, how),
+        }?)
+    }
+
+    async fn stat(&self, path: &str) -> Result<u64, Fault> {
+        Ok(self.within(|dir| fs::statat(dir, path, AtFlags::empty()))?.st_size as u64)
+    }
+
+    async fn list(&self, path: &str) -> Result<Vec<String>, Fault> {
+        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let entries = self.within(|dir| fs::Dir::new(fs::openat(dir, path, flags, Mode::empty())?))?;
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        names.filter(|name| !matches!(name.as_deref(), Ok("." | ".."))).collect()
+    }
+
+    async fn mkdir(&self, path: &str) -> Result<(), Fault> {
+        self.within(|dir| fs::mkdirat(dir, path, Mode::from(0o755)))
+    }
+
+    async fn rmdir(&self, path: &str) -> Result<(), Fault> {
+        self.within(|dir| fs::unlinkat(dir, path, AtFlags::REMOVEDIR))
+    }
+
+    async fn link(&self, from: &str, to: &str) -> Result<(), Fault> {
+        self.within(|dir| fs::linkat(dir, from, dir, to, AtFlags::empty()))
+    }
+
+    async fn unlink(&self, path: &str) -> Result<(), Fault> {
+        self.within(|dir| fs::unlinkat(dir, path, AtFlags::empty()))
+    }
+
+    async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Fault> {
+        let flags = if replace { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
+        self.within(|dir| fs::renameat_with(dir, from, dir, to, flags))
+    }
+}

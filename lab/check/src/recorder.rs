@@ -1,0 +1,56 @@
+//! Workers on a real mount, with their record in a file of JSON lines.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::thread;
+
+use futures::executor::block_on;
+
+use crate::{Fault, Line, Plan, PosixMount, Worker};
+
+/// Each line goes to the kernel at once, so it outlives the recorder.
+pub struct Recording(Mutex<File>);
+
+impl Recording {
+    pub fn append_to(path: &Path) -> io::Result<Recording> {
+        Ok(Recording(Mutex::new(File::options().create(true).append(true).open(path)?)))
+    }
+
+    pub fn read(path: &Path) -> io::Result<Vec<Line>> {
+        fs::read_to_string(path)?.lines().map(|line| Ok(serde_json::from_str(line)?)).collect()
+    }
+
+    pub fn note(&self, line: Line) {
+        let line = serde_json::to_string(&line).expect("a line is plain data") + "\n";
+        let written = self.0.lock().map(|mut file| file.write_all(line.as_bytes()));
+        written.expect("no worker panics").expect("a record with a gap would prove nothing");
+    }
+
+    fn worker(&self, dir: &Path, plan: Plan, node: usize) -> Worker<PosixMount, impl Fn(Line)> {
+        let seed = fastrand::u64(..);
+        Worker::new(PosixMount::new(PathBuf::from(dir)), |line| self.note(line), plan, node, seed)
+    }
+
+    /// Lays out the workload's files in `dir`, which must be empty. Once for the whole cluster.
+    pub fn prepare(&self, dir: &Path, plan: Plan) -> Result<(), Fault> {
+        block_on(self.worker(dir, plan, 0).prepare())
+    }
+
+    /// Runs one node's workers until `is_over`.
+    pub fn work(&self, dir: &Path, plan: Plan, node: usize, is_over: impl Fn() -> bool + Sync) {
+        thread::scope(|scope| {
+            for rank in 0..plan.workers_per_node {
+                let is_over = &is_over;
+                scope.spawn(move || block_on(self.worker(dir, plan, node).work(rank, is_over)));
+            }
+        });
+    }
+
+    pub fn audit(&self, dir: &Path, plan: Plan, node: usize) {
+        let worker = self.worker(dir, plan, node);
+        block_on(worker.audit());
+        block_on(worker.save_once_more());
+    }
+}

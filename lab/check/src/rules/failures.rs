@@ -1,0 +1,71 @@
+//! Answers that are wrong on their face, errors that no fault excuses, and calls that hang.
+
+use super::{Promise, Report};
+use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
+
+/// How long after a node is back it may still learn that it lost a lock.
+const LOCK_NEWS_TIME: Nanos = 15_000_000_000;
+
+pub(super) fn check(history: &History, report: &mut Report) {
+    for event in &history.events {
+        let outages = || history.outages.iter().filter(|outage| outage.node == event.node);
+        match &event.reply {
+            // The keepsakes' rule knows whether the file was finished.
+            Some(Reply::Garbage(_)) if matches!(event.call, Call::Fetch { .. }) => {}
+            Some(Reply::Garbage(_)) => report.blame(Promise::RightBytes, "wrong bytes", &[event]),
+            Some(Reply::Absurd(_)) => report.blame(Promise::Namespace, "an impossible answer", &[event]),
+            Some(Reply::Runs(_) | Reply::Records(_) | Reply::Holds(_)) => report.count(Promise::RightBytes),
+            Some(Reply::Failed(Fault::NoSpace)) if history.may_fill => {}
+            Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
+            Some(Reply::Failed(fault)) => {
+                if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
+                    report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
+                }
+            }
+            Some(Reply::Done | Reply::Size(_)) => report.count(Promise::NoErrors),
+            None => {
+                let crashed =
+                    |outage: &Outage| outage.kind == OutageKind::Crash && outage.until >= event.began;
+                if !outages().any(crashed) {
+                    report.blame(Promise::Progress, "a call never returned", &[event]);
+                }
+            }
+        }
+        if event.call == Call::Audit && event.is_done() {
+            report.count(Promise::Progress);
+        }
+    }
+    if !report.checked.contains_key(&Promise::Progress) {
+        report.fail(Promise::Progress, "no node finished an audit");
+    }
+}
+
+/// Other rules judge these.
+fn is_an_answer(call: &Call, fault: &Fault) -> bool {
+    match call {
+        Call::Publish { .. } | Call::Move { .. } | Call::Remove { .. } => {
+            matches!(fault, Fault::NotFound | Fault::Exists)
+        }
+        Call::Load { .. } | Call::Exists { .. } | Call::Fetch { .. } | Call::Discard { .. } => {
+            *fault == Fault::NotFound
+        }
+        // Somebody may discard it half made, between its two opens.
+        Call::Keep { .. } => *fault == Fault::NotFound,
+        _ => false,
+    }
+}
+
+fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
+    let is_under_lock = matches!(event.call, Call::Swap { .. } | Call::Peek { .. });
+    outage.from <= event.ended
+        && match (outage.kind, fault) {
+            // A descriptor from before the crash may be used much later.
+            (OutageKind::Crash, Fault::Disconnected) => true,
+            // Through a real mount, a lost lock is an I/O error.
+            (_, Fault::LockLost | Fault::Other(_)) if is_under_lock => {
+                event.began <= outage.until.saturating_add(LOCK_NEWS_TIME)
+            }
+            (OutageKind::Crash, Fault::Other(_)) => event.began <= outage.until,
+            _ => false,
+        }
+}

@@ -1,0 +1,69 @@
+//! Overwrites. Every cell has one writer at a time, so it must show the latest write that is owed
+//! to the reader, or a later one.
+
+use std::collections::BTreeMap;
+
+use super::writes::{Write, Writes};
+use super::{Promise, Report};
+use crate::content::{CELL_BYTES, Mark, Run};
+use crate::history::Shared;
+use crate::{Call, Event, History, Reply};
+
+pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
+    for event in &history.events {
+        match (&event.call, &event.reply) {
+            (&Call::Read { file: file @ Shared::Ledger(_), cell, cells }, Some(Reply::Runs(runs))) => {
+                // What lies past the end of the file must be as unwritten as a hole.
+                let short = cells.saturating_sub(runs.iter().map(|run| run.cells).sum());
+                let runs = runs.iter().copied().chain([Run { mark: Mark::BLANK, cells: short }]);
+                check_read(event, file, cell, runs.filter(|run| run.cells > 0).collect(), writes, report);
+            }
+            (&Call::Size { file: file @ Shared::Ledger(_) }, &Some(Reply::Size(size))) => {
+                check_size(event, size, writes.begun(file, event), report);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn check_read(read: &Event, file: Shared, first: u64, runs: Vec<Run>, writes: &Writes, report: &mut Report) {
+    let begun = writes.begun(file, read);
+    let find = |run: &Run| writes.index(file, run.mark).filter(|&index| index < begun.len());
+    let mut latest_shown = BTreeMap::new();
+    for index in runs.iter().filter_map(find) {
+        let latest = latest_shown.entry(begun[index].session).or_insert(index);
+        *latest = index.max(*latest);
+    }
+    report.count(Promise::WriteOrder);
+    let mut end = first;
+    for run in &runs {
+        let start = end;
+        end += run.cells;
+        let shown = find(run);
+        if let Some((promise, _)) = shown.and_then(|index| begun[index].owed_to(read)) {
+            report.count(promise);
+        }
+        if run.mark != Mark::BLANK && shown.is_none_or(|at| start < begun[at].cell || begun[at].end() < end) {
+            return report.blame(Promise::RightBytes, &format!("nobody wrote {run:?} there",), &[read]);
+        }
+        let later = begun.iter().enumerate().skip(shown.map_or(0, |index| index + 1));
+        for (index, missed) in later.filter(|(_, write)| write.cell < end && start < write.end()) {
+            let overtaken = latest_shown.get(&missed.session).filter(|&&latest| latest >= index);
+            let owed = missed.owed_to(read).or(overtaken.map(|&at| (Promise::WriteOrder, begun[at].event)));
+            if let Some((promise, proof)) = owed {
+                let what = format!("cells {start}..{end} show {:?}, and miss a later write", run.mark);
+                return report.blame(promise, &what, &[read, missed.event, proof]);
+            }
+        }
+    }
+}
+
+fn check_size(call: &Event, size: u64, begun: &[Write], report: &mut Report) {
+    if size != 0 && !begun.iter().any(|write| write.end() * CELL_BYTES == size) {
+        return report.blame(Promise::RightBytes, "no write ended at that size", &[call]);
+    }
+    let mut beyond = begun.iter().filter(|write| write.end() * CELL_BYTES > size);
+    if let Some((missed, (promise, proof))) = beyond.find_map(|write| Some((write, write.owed_to(call)?))) {
+        report.blame(promise, "the size misses a write", &[call, missed.event, proof]);
+    }
+}

@@ -1,0 +1,87 @@
+//! The promises, and the rules that hold a history to them. A call that failed or never returned
+//! may or may not have taken effect, then or at any later time.
+
+mod failures;
+mod keepsakes;
+mod ledgers;
+mod logs;
+mod orderings;
+mod registers;
+#[cfg(test)]
+mod tests;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::{Event, History};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// What `fsync` saved is in every later read and size, on any node, whatever has failed since.
+    FsyncSaves,
+    /// The same for `close`.
+    CloseSaves,
+    /// A node reads its own writes before they are saved.
+    OwnWrites,
+    /// A reader sees a prefix of each client's writes, and never less than was seen before.
+    WriteOrder,
+    /// Bytes and sizes come only from writes that were made there.
+    RightBytes,
+    /// Each append lands once, whole, in one place.
+    Appends,
+    /// Changes of names are atomic, durable, applied once, and visible everywhere when they return.
+    Namespace,
+    /// No write made under a lock succeeds if another holder has come between.
+    Locks,
+    /// Calls fail only on a node that crashed, or for a lock that an absent node lost. This covers
+    /// reading a file that was removed while open.
+    NoErrors,
+    /// After healing, every call returns and every node can read and save.
+    Progress,
+}
+
+#[derive(Debug, Clone)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Report {
+    /// How many answers each promise had a say in. A promise with none was not tested.
+    pub checked: BTreeMap<Promise, u64>,
+    pub violations: Vec<Violation>,
+}
+
+impl Report {
+    fn count(&mut self, promise: Promise) {
+        *self.checked.entry(promise).or_default() += 1;
+    }
+
+    pub fn fail(&mut self, promise: Promise, evidence: impl Into<String>) {
+        self.violations.push(Violation { promise, evidence: evidence.into() });
+    }
+
+    fn blame(&mut self, promise: Promise, what: &str, events: &[&Event]) {
+        let lines: Vec<_> = events.iter().map(|event| format!("\n    {event}")).collect();
+        self.fail(promise, what.to_owned() + &lines.concat());
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.evidence)
+    }
+}
+
+pub fn check(history: &History) -> Report {
+    let mut report = Report::default();
+    let writes = writes::Writes::gather(history);
+    ledgers::check(history, &writes, &mut report);
+    logs::check(history, &writes, &mut report);
+    registers::check(history, &mut report);
+    keepsakes::check(history, &mut report);
+    failures::check(history, &mut report);
+    report
+}

@@ -1,0 +1,158 @@
+//! Each rule can fail, and lets the nearest right history pass.
+
+use super::{Promise, check};
+use crate::content::{Mark, Run};
+use crate::history::{Place, Shared};
+use crate::{Call, Event, Fault, History, Outage, OutageKind, Reply};
+
+const LEDGER: Shared = Shared::Ledger(0);
+const LOG: Shared = Shared::Log(0);
+const NONE: Mark = Mark::BLANK;
+/// Writes of one cell each.
+const A: Mark = Mark(1 << 32 | 1);
+const B: Mark = Mark(2 << 32 | 1);
+const LEFT: Place = Place { pair: 0, side: 0 };
+const RIGHT: Place = Place { pair: 0, side: 1 };
+const DONE: Option<Reply> = Some(Reply::Done);
+const ABSENT: Option<Reply> = Some(Reply::Failed(Fault::NotFound));
+/// The only node that crashes.
+const DOOMED: usize = 9;
+
+type Step = (usize, Call, Option<Reply>);
+
+/// The promises broken by calls that follow one another.
+fn broken(steps: &[Step]) -> Vec<Promise> {
+    let timed = steps.iter().chain(&[(0, Call::Audit, DONE)]).cloned().zip(1..).map(|(step, turn)| {
+        let (node, call, reply) = step;
+        Event {
+            node,
+            call,
+            began: turn * 10,
+            ended: if reply.is_some() { turn * 10 + 5 } else { u64::MAX },
+            reply,
+        }
+    });
+    let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
+    let report = check(&History { events: timed.collect(), outages, may_fill: false });
+    let mut promises: Vec<_> = report.violations.iter().map(|violation| violation.promise).collect();
+    promises.dedup();
+    promises
+}
+
+fn write(file: Shared, cell: u64, mark: Mark) -> Step {
+    (0, Call::Write { file, session: 1, cell, mark }, DONE)
+}
+
+fn save(close: bool) -> Step {
+    (0, Call::Save { session: 1, close }, DONE)
+}
+
+fn cells(node: usize, marks: &[Mark]) -> Step {
+    let runs = marks.iter().map(|&mark| Run { mark, cells: 1 }).collect();
+    (node, Call::Read { file: LEDGER, cell: 0, cells: 2 }, Some(Reply::Runs(runs)))
+}
+
+fn records(marks: &[Mark]) -> Step {
+    (1, Call::Read { file: LOG, cell: 0, cells: u64::MAX }, Some(Reply::Records(marks.to_vec())))
+}
+
+fn publish(node: usize, mark: Mark, replace: bool, reply: Option<Reply>) -> Step {
+    (node, Call::Publish { to: LEFT, mark, replace }, reply)
+}
+
+fn load(at: Place, mark: Mark) -> Step {
+    (1, Call::Load { at }, Some(Reply::Holds(mark)))
+}
+
+#[test]
+fn a_saved_write_must_be_read_but_an_unsaved_one_need_not() {
+    let [a, b] = [A, B].map(|mark| write(LEDGER, 0, mark));
+    assert_eq!(broken(&[a.clone(), save(false), b.clone(), cells(1, &[A])]), []);
+    assert_eq!(broken(&[a.clone(), b.clone(), save(false), cells(1, &[A])]), [Promise::FsyncSaves]);
+    assert_eq!(broken(&[a.clone(), save(true), cells(1, &[])]), [Promise::CloseSaves]);
+    assert_eq!(broken(&[a, cells(0, &[NONE]), save(true)]), [Promise::OwnWrites]);
+}
+
+#[test]
+fn a_stale_or_invented_size_is_caught() {
+    let size = |file, size| (1, Call::Size { file }, Some(Reply::Size(size)));
+    assert_eq!(broken(&[write(LEDGER, 1, A), save(false), size(LEDGER, 48)]), []);
+    assert_eq!(broken(&[write(LEDGER, 1, A), save(false), size(LEDGER, 0)]), [Promise::FsyncSaves]);
+    assert_eq!(broken(&[write(LEDGER, 1, A), size(LEDGER, 72)]), [Promise::RightBytes]);
+    assert_eq!(broken(&[write(LOG, 0, A), save(false), size(LOG, 0), records(&[A])]), [Promise::FsyncSaves]);
+}
+
+#[test]
+fn writes_seen_out_of_order_or_unseen_again_are_caught() {
+    let then = |reads: &[Step]| broken(&[&[write(LEDGER, 0, A), write(LEDGER, 1, B)], reads].concat());
+    assert_eq!(then(&[cells(1, &[A]), cells(1, &[A, B])]), []);
+    assert_eq!(then(&[cells(1, &[NONE, B])]), [Promise::WriteOrder]);
+    assert_eq!(then(&[cells(1, &[A, B]), cells(2, &[A])]), [Promise::WriteOrder]);
+}
+
+#[test]
+fn bytes_from_elsewhere_or_from_the_future_are_caught() {
+    assert_eq!(broken(&[write(LEDGER, 1, A), cells(1, &[A, A])]), [Promise::RightBytes]);
+    assert_eq!(broken(&[cells(1, &[A]), write(LEDGER, 0, A)]), [Promise::RightBytes]);
+    assert_eq!(
+        broken(&[(1, Call::Load { at: LEFT }, Some(Reply::Garbage("?".into())))]),
+        [Promise::RightBytes]
+    );
+}
+
+#[test]
+fn appends_that_are_lost_doubled_moved_or_swapped_are_caught() {
+    let then = |rest: &[Step]| broken(&[&[write(LOG, 0, A), write(LOG, 0, B)], rest].concat());
+    assert_eq!(then(&[records(&[A]), save(false), records(&[A, B])]), []);
+    assert_eq!(then(&[save(false), records(&[A])]), [Promise::FsyncSaves]);
+    assert_eq!(then(&[records(&[A, A, B])]), [Promise::Appends]);
+    assert_eq!(then(&[records(&[A]), records(&[B])]), [Promise::Appends]);
+    assert_eq!(then(&[records(&[B, A])]), [Promise::WriteOrder]);
+}
+
+#[test]
+fn a_stale_name_a_half_rename_and_two_exclusive_winners_are_caught() {
+    let then = |rest: &[Step]| broken(&[&[publish(0, A, true, DONE)], rest].concat());
+    let moved = (0, Call::Move { from: LEFT, replace: true }, DONE);
+    assert_eq!(then(&[moved.clone(), load(RIGHT, A), (1, Call::Exists { at: LEFT }, ABSENT)]), []);
+    assert_eq!(then(&[moved, load(RIGHT, A), load(LEFT, A)]), [Promise::Namespace]);
+    assert_eq!(then(&[publish(0, B, true, DONE), load(LEFT, A)]), [Promise::Namespace]);
+    assert_eq!(then(&[publish(1, B, false, DONE)]), [Promise::Namespace]);
+}
+
+#[test]
+fn a_change_in_doubt_may_apply_late_or_never_but_not_twice() {
+    let then = |rest: &[Step]| broken(&[&[publish(DOOMED, A, true, None)], rest].concat());
+    let overwrite = publish(0, B, true, DONE);
+    assert_eq!(then(&[overwrite.clone(), load(LEFT, B)]), []);
+    assert_eq!(then(&[overwrite.clone(), load(LEFT, B), load(LEFT, A)]), []);
+    assert_eq!(then(&[load(LEFT, A), overwrite, load(LEFT, A)]), [Promise::Namespace]);
+}
+
+#[test]
+fn two_holders_of_one_lock_are_caught() {
+    let swap = |node, seen, mark| (node, Call::Swap { counter: 0, seen, mark }, DONE);
+    assert_eq!(broken(&[swap(0, NONE, A), swap(1, A, B)]), []);
+    assert_eq!(broken(&[swap(0, NONE, A), swap(1, NONE, B)]), [Promise::Locks]);
+}
+
+#[test]
+fn a_kept_file_that_is_missing_empty_or_back_from_the_dead_is_caught() {
+    let then = |rest: &[Step]| broken(&[&[(0, Call::Keep { mark: A }, DONE)], rest].concat());
+    let inventory = |marks: &[Mark]| (1, Call::Inventory, Some(Reply::Records(marks.to_vec())));
+    let discard = (0, Call::Discard { mark: A }, DONE);
+    assert_eq!(then(&[inventory(&[A]), discard.clone(), inventory(&[])]), []);
+    assert_eq!(then(&[inventory(&[])]), [Promise::CloseSaves]);
+    assert_eq!(then(&[(1, Call::Fetch { mark: A }, Some(Reply::Holds(NONE)))]), [Promise::CloseSaves]);
+    assert_eq!(then(&[discard, inventory(&[A])]), [Promise::Namespace]);
+}
+
+#[test]
+fn only_a_crashed_node_may_fail_or_hang() {
+    let step = |node, reply| [(node, Call::Step("read".into()), reply)];
+    let failed = || Some(Reply::Failed(Fault::Other("I/O error".into())));
+    assert_eq!(broken(&[step(DOOMED, failed()), step(DOOMED, None)].concat()), []);
+    assert_eq!(broken(&step(1, failed())), [Promise::NoErrors]);
+    assert_eq!(broken(&step(1, None)), [Promise::Progress]);
+    assert_eq!(check(&History::default()).violations[0].promise, Promise::Progress);
+}

@@ -1,0 +1,116 @@
+//! For each write to a ledger or log: from when, and by which promise, readers must see it.
+
+use std::collections::BTreeMap;
+
+use super::Promise;
+use crate::content::Mark;
+use crate::history::{Session, Shared};
+use crate::{Call, Event, Fault, History, Reply};
+
+pub(super) struct Write<'a> {
+    pub event: &'a Event,
+    pub session: Session,
+    pub cell: u64,
+    pub mark: Mark,
+    /// The first successful save of its session that followed it.
+    pub saved: Option<&'a Event>,
+    /// The first read on another node to show it, or a later write of its session.
+    seen: Option<&'a Event>,
+}
+
+#[derive(Default)]
+pub(super) struct Writes<'a> {
+    /// In the order of issue.
+    pub by_file: BTreeMap<Shared, Vec<Write<'a>>>,
+    places: BTreeMap<(Shared, Mark), usize>,
+}
+
+impl<'a> Write<'a> {
+    pub fn end(&self) -> u64 {
+        self.cell + self.mark.cells()
+    }
+
+    /// The promise that `read` breaks if it misses this write, and the event that made it binding.
+    pub fn owed_to(&self, read: &Event) -> Option<(Promise, &'a Event)> {
+        let before = |event: &&Event| event.ended < read.began;
+        if let Some(save) = self.saved.filter(before) {
+            let closed = matches!(save.call, Call::Save { close: true, .. });
+            return Some((if closed { Promise::CloseSaves } else { Promise::FsyncSaves }, save));
+        }
+        // That it was saved in the end proves that its node had not crashed by the time of the read.
+        if self.saved.is_some() && self.event.node == read.node && before(&self.event) {
+            return Some((Promise::OwnWrites, self.event));
+        }
+        self.seen.filter(before).map(|earlier| (Promise::WriteOrder, earlier))
+    }
+}
+
+impl<'a> Writes<'a> {
+    pub fn gather(history: &'a History) -> Writes<'a> {
+        let mut writes = Writes::default();
+        let mut unsaved: BTreeMap<Session, Vec<(Shared, usize)>> = BTreeMap::new();
+        for event in &history.events {
+            match event.call {
+                // A write that is refused space takes nothing.
+                Call::Write { .. } if event.fault() == Some(&Fault::NoSpace) => {}
+                Call::Write { file, session, cell, mark } => {
+                    let list = writes.by_file.entry(file).or_default();
+                    writes.places.insert((file, mark), list.len());
+                    unsaved.entry(session).or_default().push((file, list.len()));
+                    list.push(Write { event, session, cell, mark, saved: None, seen: None });
+                }
+                Call::Save { session, .. } if event.is_done() => {
+                    for (file, index) in unsaved.remove(&session).unwrap_or_default() {
+                        writes.by_file.entry(file).or_default()[index].saved = Some(event);
+                    }
+                }
+                _ => {}
+            }
+        }
+        history.events.iter().for_each(|event| writes.note_sightings(event));
+        writes.by_file.values_mut().for_each(|list| spread_sightings(list));
+        writes
+    }
+
+    fn note_sightings(&mut self, read: &'a Event) {
+        let Call::Read { file, .. } = read.call else { return };
+        let marks = match &read.reply {
+            Some(Reply::Runs(runs)) => runs.iter().map(|run| run.mark).collect(),
+            Some(Reply::Records(marks)) => marks.clone(),
+            _ => return,
+        };
+        for &index in marks.iter().filter_map(|&mark| self.places.get(&(file, mark))) {
+            let write = &mut self.by_file.entry(file).or_default()[index];
+            if write.event.node != read.node {
+                write.seen = first_ended(write.seen, Some(read));
+            }
+        }
+    }
+
+    pub fn of(&self, file: Shared) -> &[Write<'a>] {
+        self.by_file.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those of a file's writes that began before `read` ended.
+    pub fn begun(&self, file: Shared, read: &Event) -> &[Write<'a>] {
+        let all = self.of(file);
+        &all[..all.partition_point(|write| write.event.began <= read.ended)]
+    }
+
+    pub fn index(&self, file: Shared, mark: Mark) -> Option<usize> {
+        self.places.get(&(file, mark)).copied()
+    }
+}
+
+fn first_ended<'a>(a: Option<&'a Event>, b: Option<&'a Event>) -> Option<&'a Event> {
+    a.into_iter().chain(b).min_by_key(|event| event.ended)
+}
+
+fn spread_sightings(writes: &mut [Write<'_>]) {
+    let mut later = BTreeMap::new();
+    for write in writes.iter_mut().rev() {
+        let seen = later.entry(write.session).or_default();
+        write.seen = first_ended(write.seen, *seen);
+        *seen = write.seen;
+    }
+}

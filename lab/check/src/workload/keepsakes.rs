@@ -1,0 +1,50 @@
+//! Files that are written once and kept, so that old data meets repair and the cleaner.
+
+use super::Worker;
+use crate::content::Mark;
+use crate::{Access, Call, Fault, Line, Mount, Reply};
+
+pub(super) const DIRS: [&str; 1] = ["kept"];
+
+fn path(mark: Mark) -> String {
+    format!("{}/{:x}", DIRS[0], mark.0)
+}
+
+impl<M: Mount, N: Fn(Line)> Worker<M, N> {
+    async fn inventory(&self) -> Result<Vec<Mark>, Fault> {
+        let list = async {
+            let names = self.mount.list(DIRS[0]).await?;
+            let marks: Result<_, _> =
+                names.iter().map(|name| u64::from_str_radix(name, 16).map(Mark)).collect();
+            Ok(marks.map_or_else(|_| Reply::Absurd(format!("nobody made one of {names:?}")), Reply::Records))
+        };
+        Ok(if let Reply::Records(marks) = self.record(Call::Inventory, list).await? { marks } else { vec![] })
+    }
+
+    async fn fetch(&self, mark: Mark) -> Result<(), Fault> {
+        let fetch = async { self.read_file(&self.mount.open(&path(mark), Access::Read).await?).await };
+        self.record(Call::Fetch { mark }, fetch).await.map(drop)
+    }
+
+    pub(super) async fn keep(&self, mark: Mark) -> Result<(), Fault> {
+        self.record(Call::Keep { mark }, self.write_file(&path(mark), mark)).await.map(drop)
+    }
+
+    pub(super) async fn tend_keepsakes(&self) -> Result<(), Fault> {
+        let kept = self.inventory().await?;
+        match kept.get(self.below(kept.len() as u64) as usize).copied() {
+            Some(mark) if self.one_in(3) => self.fetch(mark).await,
+            Some(mark) if kept.len() > self.plan.keepsakes => {
+                self.record(Call::Discard { mark }, self.mount.unlink(&path(mark))).await.map(drop)
+            }
+            _ => self.keep(self.fresh_mark(self.plan.file_bytes_max)).await,
+        }
+    }
+
+    pub(super) async fn audit_keepsakes(&self) -> Result<(), Fault> {
+        for mark in self.inventory().await? {
+            self.fetch(mark).await?;
+        }
+        Ok(())
+    }
+}

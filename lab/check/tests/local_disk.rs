@@ -1,0 +1,43 @@
+//! A control: the workload raises no alarm on a file system that is known to be right.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+use std::{fs, thread};
+
+use larkfs_check::{History, Plan, Promise, Recording, check};
+
+const STEPS: u32 = 3000;
+
+#[test]
+fn a_local_disk_breaks_no_promise() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (dir, record) = (scratch.path().join("files"), scratch.path().join("record"));
+    fs::create_dir(&dir).unwrap();
+    // One "node": ext4 lets a read see half of a write, and `fcntl` does not keep threads apart.
+    let plan = Plan {
+        nodes: 1,
+        workers_per_node: 1,
+        pause: Duration::ZERO,
+        file_bytes_max: 100_000,
+        keepsakes: 10,
+        mix: Plan::EVEN_MIX,
+    };
+    let recording = Recording::append_to(&record).unwrap();
+    recording.prepare(&dir, plan).unwrap();
+    let steps = AtomicU32::new(0);
+    let is_over = || steps.fetch_add(1, Ordering::Relaxed) > STEPS;
+    thread::scope(|scope| {
+        scope.spawn(|| recording.work(&dir, plan, 0, is_over));
+        for _ in 0..3 {
+            // Names and whole files are safe to race on.
+            let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1], ..plan };
+            let (recording, dir) = (&recording, &dir);
+            scope.spawn(move || recording.work(dir, names_only, 0, is_over));
+        }
+    });
+    recording.audit(&dir, plan, 0);
+
+    let report = check(&History::merge(Recording::read(&record).unwrap(), 0));
+    assert!(report.violations.is_empty(), "{}", report.violations[0]);
+    assert!(report.checked[&Promise::Namespace] > 100);
+}
