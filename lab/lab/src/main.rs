@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod faults;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -22,6 +23,8 @@ enum Verb {
     Traffic(cluster::Dir),
     /// Measure the mounts of any file system
     Bench(bench::Bench),
+    /// Run whole clusters under seeded faults, and check the promises
+    Sim(sim::Sim),
     #[command(flatten)]
     Fault(faults::Fault),
 }
@@ -33,6 +36,7 @@ fn main() -> ExitCode {
         Verb::Nodes(dir) => cluster::nodes(&dir),
         Verb::Traffic(dir) => cluster::traffic(&dir),
         Verb::Bench(bench) => bench.run(),
+        Verb::Sim(sim) => sim.run(),
         Verb::Fault(fault) => fault.run(),
     };
     match result {

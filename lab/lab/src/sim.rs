@@ -1,0 +1,74 @@
+//! `larkfs-lab sim`: whole clusters under seeded faults.
+
+use std::io::{IsTerminal, stderr};
+use std::num::NonZero;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use larkfs_sim::{Harm, Scenario, Tally, Verdict, run_seeds};
+
+const VIOLATIONS_SHOWN: usize = 3;
+
+#[derive(clap::Args)]
+#[command(after_help = "Set LARKFS_LOG=debug to see the nodes' logs in simulated time, or \
+                        LARKFS_LOG=debug,history=trace to see the clients' calls among them.")]
+pub struct Sim {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1)]
+    runs: usize,
+    /// Cores to use [default: all]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Use only these faults, instead of each seed's own
+    #[arg(long, value_delimiter = ',', value_parser = parse_harm)]
+    faults: Vec<Harm>,
+    /// Stop once this many seeds have failed
+    #[arg(long, default_value_t = 20)]
+    failures: usize,
+}
+
+fn parse_harm(name: &str) -> Result<Harm, String> {
+    let found = Harm::ALL.into_iter().find(|harm| format!("{harm:?}").eq_ignore_ascii_case(name));
+    found.ok_or_else(|| format!("the faults are {:?}", Harm::ALL))
+}
+
+impl Sim {
+    pub fn run(&self) -> Result<()> {
+        let scenarios = (self.seed..=u64::MAX).take(self.runs).map(|seed| {
+            let drawn = Scenario::draw(seed);
+            if self.faults.is_empty() { drawn } else { drawn.with_harms(&self.faults) }
+        });
+        let threads = self.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let tally = run_seeds(scenarios, threads, |scenario, verdict, tally| {
+            self.show(scenario, verdict, tally);
+            tally.failed_seeds.len() < self.failures
+        });
+        println!("\nReached:");
+        tally.counts.iter().for_each(|(name, count)| println!("  {name:40} {count:>15}"));
+        println!("Answers checked:");
+        tally
+            .checked
+            .iter()
+            .for_each(|(promise, count)| println!("  {:40} {count:>15}", format!("{promise:?}")));
+        println!("{} runs, {} with violations", tally.runs, tally.failed_seeds.len());
+        ensure!(tally.failed_seeds.is_empty(), "these seeds broke a promise: {:?}", tally.failed_seeds);
+        Ok(())
+    }
+
+    fn show(&self, scenario: &Scenario, verdict: &Verdict, tally: &Tally) {
+        let violations = &verdict.report.violations;
+        if self.runs == 1 {
+            println!("{scenario:?}\ndigest {:016x}", verdict.digest);
+        } else if stderr().is_terminal() {
+            eprint!("{} of {}\r", tally.runs, self.runs);
+        }
+        if !violations.is_empty() {
+            let cramped = if scenario.cramped { ", cramped" } else { "" };
+            println!("seed {}: {} nodes{cramped}, {:?}", scenario.seed, scenario.plan.nodes, scenario.harms);
+            violations.iter().take(VIOLATIONS_SHOWN).for_each(|violation| println!("  {violation}"));
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! The node that ships, several times over, in a seeded world.
+//!
+//! A seed chooses a [`Scenario`]: a cluster, a load and a few kinds of fault. The run forms the
+//! cluster, strikes it under load, heals it, has it read everything back, and checks what its
+//! clients saw against the promises. The same seed on the same code replays exactly.
+
+mod batch;
+mod kernel;
+mod mount;
+mod nemesis;
+mod run;
+mod scenario;
+mod studio;
+
+pub use batch::{Tally, run_seeds};
+pub use run::{Verdict, run};
+pub use scenario::{Harm, Scenario};

@@ -1,0 +1,259 @@
+//! Paths and descriptors over a node's client, as Linux would make them.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_check::{Access, Fault, LockKind, Mount, Nanos};
+use larkfs_client::{
+    self as client, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named, NewInode, Place,
+    Refusal, SetAttr,
+};
+use larkfs_host::Host;
+
+use crate::kernel::GreedyKernel;
+
+/// Small, so that listings take several calls.
+const ENTRIES_PER_READDIR: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct SimulatedMount {
+    pub(crate) host: Host,
+    pub(crate) client: Client,
+    pub(crate) kernel: Rc<GreedyKernel>,
+    pub(crate) stopwatch: Rc<dyn Fn() -> Duration>,
+}
+
+pub(crate) struct OpenFile {
+    client: Client,
+    ino: Ino,
+    handle: Handle,
+    access: Access,
+    lock_owner: Cell<Option<LockOwner>>,
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.client.release(self.handle);
+    }
+}
+
+struct OpenDirectory<'a>(&'a Client, Handle);
+
+impl Drop for OpenDirectory<'_> {
+    fn drop(&mut self) {
+        self.0.releasedir(self.1);
+    }
+}
+
+const NOT_FOUND: Error = Error::Refused(Refusal::NotFound);
+const STALE: Error = Error::Refused(Refusal::Stale);
+
+fn fault(error: Error) -> Fault {
+    match error {
+        NOT_FOUND => Fault::NotFound,
+        Error::Refused(Refusal::Exists) => Fault::Exists,
+        Error::Refused(refusal) => Fault::Refused(refusal.to_string()),
+        Error::NoSpace => Fault::NoSpace,
+        Error::LockLost => Fault::LockLost,
+        other => Fault::Other(other.to_string()),
+    }
+}
+
+fn new_inode(kind: Kind) -> NewInode {
+    NewInode { kind, mode: 0o755, umask: 0, uid: 0, gid: 0, rdev: 0, contents: Bytes::new() }
+}
+
+/// Linux walks a path a second time after `ESTALE`, without its caches, and no more.
+async fn twice<T>(call: impl AsyncFn(bool) -> client::Result<T>) -> Result<T, Fault> {
+    match call(true).await {
+        Err(STALE) => call(false).await,
+        outcome => outcome,
+    }
+    .map_err(fault)
+}
+
+impl SimulatedMount {
+    fn keep(&self, dir: Ino, name: &[u8], named: Named) -> Ino {
+        self.kernel.keep_name(dir, name, Some(named.stat.attr.ino), named.keep_until);
+        self.kernel.keep_stat(named.stat);
+        named.stat.attr.ino
+    }
+
+    async fn lookup(&self, dir: Ino, name: &[u8], cached: bool) -> client::Result<Ino> {
+        if let Some(known) = self.kernel.name(dir, name, self.host.now()).filter(|_| cached) {
+            return known.ok_or(NOT_FOUND);
+        }
+        match self.client.lookup(dir, name).await? {
+            Lookup::Found(named) => Ok(self.keep(dir, name, named)),
+            Lookup::Absent { keep_until } => {
+                self.kernel.keep_name(dir, name, None, keep_until);
+                Err(NOT_FOUND)
+            }
+        }
+    }
+
+    async fn parent<'a>(&self, path: &'a str, cached: bool) -> client::Result<(Ino, &'a [u8])> {
+        let mut names = path.split('/').map(str::as_bytes);
+        let (mut dir, last) = (Ino::ROOT, names.next_back().unwrap_or_default());
+        for name in names {
+            dir = self.lookup(dir, name, cached).await?;
+        }
+        Ok((dir, last))
+    }
+
+    async fn find(&self, path: &str, cached: bool) -> client::Result<Ino> {
+        let (dir, name) = self.parent(path, cached).await?;
+        self.lookup(dir, name, cached).await
+    }
+
+    async fn size_of(&self, ino: Ino) -> client::Result<u64> {
+        if let Some(size) = self.kernel.size(ino, self.host.now()) {
+            return Ok(size);
+        }
+        let stat = self.client.getattr(ino).await?;
+        self.kernel.keep_stat(stat);
+        Ok(stat.attr.size)
+    }
+
+    async fn open_once(&self, path: &str, access: Access, cached: bool) -> client::Result<(Ino, Handle)> {
+        let (dir, name) = self.parent(path, cached).await?;
+        let how = match access {
+            Access::Read => client::Access::Read,
+            Access::Write | Access::Append => client::Access::Write,
+            Access::Truncate => client::Access::Truncate,
+            Access::Create => {
+                let (named, handle) = self.client.create(dir, name, new_inode(Kind::File)).await?;
+                return Ok((self.keep(dir, name, named), handle));
+            }
+        };
+        let ino = self.lookup(dir, name, cached).await?;
+        let handle = self.client.open(ino, how).await?;
+        if access == Access::Truncate {
+            self.kernel.drop_stat(ino);
+        }
+        Ok((ino, handle))
+    }
+}
+
+impl Mount for SimulatedMount {
+    type File = OpenFile;
+
+    fn now(&self) -> Nanos {
+        (self.stopwatch)().as_nanos() as Nanos
+    }
+
+    async fn sleep(&self, span: Duration) {
+        self.host.sleep(span).await;
+    }
+
+    async fn attach(&self) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    async fn open(&self, path: &str, access: Access) -> Result<OpenFile, Fault> {
+        let (ino, handle) = twice(async |cached| self.open_once(path, access, cached).await).await?;
+        Ok(OpenFile { client: self.client.clone(), ino, handle, access, lock_owner: Cell::new(None) })
+    }
+
+    async fn read(&self, file: &OpenFile, offset: u64, len: usize) -> Result<Vec<u8>, Fault> {
+        Ok(self.client.read(file.handle, offset, len).await.map_err(fault)?.pieces().concat())
+    }
+
+    async fn write(&self, file: &OpenFile, offset: u64, bytes: Vec<u8>) -> Result<(), Fault> {
+        let place = if file.access == Access::Append { Place::End } else { Place::At(offset) };
+        self.client.write(file.handle, place, bytes.into()).await.map_err(fault)?;
+        self.kernel.drop_stat(file.ino);
+        Ok(())
+    }
+
+    async fn truncate(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {
+        let set = SetAttr { size: Some(size), ..SetAttr::default() };
+        self.client.setattr(file.ino, set).await.map(|stat| self.kernel.keep_stat(stat)).map_err(fault)
+    }
+
+    async fn size(&self, file: &OpenFile) -> Result<u64, Fault> {
+        self.size_of(file.ino).await.map_err(fault)
+    }
+
+    async fn fsync(&self, file: &OpenFile) -> Result<(), Fault> {
+        self.client.fsync(file.handle).await.map_err(fault)
+    }
+
+    async fn close(&self, file: OpenFile) -> Result<(), Fault> {
+        let owner = file.lock_owner.get().filter(|owner| owner.family == LockFamily::Fcntl);
+        self.client.flush(file.handle, owner).await.map_err(fault)
+    }
+
+    async fn lock(&self, file: &OpenFile, kind: LockKind, wait: bool) -> Result<(), Fault> {
+        let family = if kind == LockKind::Flock { LockFamily::Flock } else { LockFamily::Fcntl };
+        let owner = LockOwner { family, id: file.handle.0 };
+        file.lock_owner.set(Some(owner));
+        let lock = Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 };
+        self.client.lock(file.handle, lock, wait).await.map_err(fault)
+    }
+
+    async fn stat(&self, path: &str) -> Result<u64, Fault> {
+        twice(async |cached| self.size_of(self.find(path, cached).await?).await).await
+    }
+
+    async fn list(&self, dir: &str) -> Result<Vec<String>, Fault> {
+        let handle = twice(async |cached| self.client.opendir(self.find(dir, cached).await?).await).await?;
+        let _open = OpenDirectory(&self.client, handle);
+        let (mut names, mut offset) = (Vec::new(), 0);
+        loop {
+            let entries = self.client.readdir(handle, offset, ENTRIES_PER_READDIR).await.map_err(fault)?;
+            let Some(last) = entries.last() else { return Ok(names) };
+            offset = last.next;
+            let listed = entries.iter().map(|entry| String::from_utf8_lossy(&entry.name).into_owned());
+            names.extend(listed.filter(|name| name != "." && name != ".."));
+        }
+    }
+
+    async fn mkdir(&self, path: &str) -> Result<(), Fault> {
+        twice(async |cached| {
+            let (dir, name) = self.parent(path, cached).await?;
+            self.keep(dir, name, self.client.make(dir, name, new_inode(Kind::Directory)).await?);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn rmdir(&self, path: &str) -> Result<(), Fault> {
+        twice(async |cached| {
+            let (dir, name) = self.parent(path, cached).await?;
+            self.client.rmdir(dir, name).await.map(|()| self.kernel.drop_name(dir, name))
+        })
+        .await
+    }
+
+    async fn link(&self, from: &str, to: &str) -> Result<(), Fault> {
+        twice(async |cached| {
+            let (target, (dir, name)) = (self.find(from, cached).await?, self.parent(to, cached).await?);
+            self.keep(dir, name, self.client.link(target, dir, name).await?);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn unlink(&self, path: &str) -> Result<(), Fault> {
+        twice(async |cached| {
+            let (dir, name) = self.parent(path, cached).await?;
+            self.client.unlink(dir, name).await.map(|()| self.kernel.drop_name(dir, name))
+        })
+        .await
+    }
+
+    async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Fault> {
+        twice(async |cached| {
+            let (dir, name) = self.parent(from, cached).await?;
+            let (new_dir, new_name) = self.parent(to, cached).await?;
+            self.client.rename(dir, name, new_dir, new_name, replace).await?;
+            self.kernel.drop_name(dir, name);
+            self.kernel.drop_name(new_dir, new_name);
+            Ok(())
+        })
+        .await
+    }
+}

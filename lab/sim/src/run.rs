@@ -1,0 +1,189 @@
+//! One run: form, strike under load, heal, audit, check.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_check::{Call, History, Promise, Report, check};
+use larkfs_node::{Status, Verdict as Health};
+
+use crate::Scenario;
+use crate::nemesis::Nemesis;
+use crate::studio::{State, Studio};
+
+/// In simulated time, for each stage that waits on the cluster.
+const STAGE_LIMIT: Duration = Duration::from_secs(120);
+/// What a lone fault may cost a call on another node.
+const STALL_MAX: Duration = Duration::from_secs(5);
+const STATUS_PERIOD: Duration = Duration::from_millis(500);
+/// Long enough for the last fragment of the last save to have been stored.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Verdict {
+    pub report: Report,
+    /// The nodes' meters, and the run's own counts of calls and faults.
+    pub counts: BTreeMap<String, u64>,
+    /// Equal for two runs only if they were the same in every message.
+    pub digest: u64,
+}
+
+pub fn run(scenario: &Scenario) -> Verdict {
+    let mut studio = Studio::new(scenario);
+    let stuck = stages(&mut studio).err();
+    (0..studio.stations.len()).for_each(|index| studio.collect_meters(index));
+    studio.close_outages();
+
+    let history = History { may_fill: may_fill(scenario), ..History::merge(studio.lines.take(), 0) };
+    let mut report = check(&history);
+    if let Some(stuck) = stuck {
+        report.fail(Promise::Progress, stuck);
+        report.violations.rotate_right(1);
+    }
+    studio.complaints.drain(..).for_each(|complaint| report.fail(Promise::NoErrors, complaint));
+    if scenario.lone_fault {
+        check_stalls(&history, &mut report);
+    }
+    studio.count("calls", history.events.len() as u64);
+    studio
+        .count("calls_in_doubt", history.events.iter().filter(|event| event.reply.is_none()).count() as u64);
+    studio.count("simulated_seconds", studio.world.now().as_secs());
+    studio.count("simulated_events", studio.world.events());
+    Verdict { report, counts: std::mem::take(&mut studio.counts), digest: studio.world.digest() }
+}
+
+fn may_fill(scenario: &Scenario) -> bool {
+    scenario.cramped || scenario.harms.contains(&crate::Harm::FullDisk)
+}
+
+fn stages(studio: &mut Studio) -> Result<(), String> {
+    wait_for_rest(studio, "forming")?;
+    wait_for_health(studio, "forming")?;
+    let client = studio.client(0).ok_or("the founder is down")?;
+    let prepared = studio.stations[0].computer.run_within(STAGE_LIMIT, async move { client.prepare().await });
+    prepared
+        .ok_or("the first files were never made")?
+        .map_err(|fault| format!("making the first files: {fault}"))?;
+
+    let mut nemesis = Nemesis::default();
+    strike_under_load(studio, &mut nemesis);
+    tracing::info!("HEALED");
+    wait_for_rest(studio, "healing")?;
+    audit(studio, true)?;
+    wait_for_health(studio, "healing")?;
+
+    // "Ok" means that any two nodes may go. Damage that no read or scrub has met yet is not counted.
+    let is_damage_hidden =
+        nemesis.has_destroyed() && studio.stations.iter().any(|station| station.has_bad_disk);
+    if studio.up().len() >= 5 && !is_damage_hidden && studio.random.bool() {
+        studio.tick_until(SETTLING_TIME, |_| false);
+        let mut up = studio.up();
+        studio.random.shuffle(&mut up);
+        tracing::info!(down = ?&up[..2], "TWO DOWN");
+        up[..2].iter().for_each(|&index| studio.take_down(index, Duration::MAX));
+        studio.count("audits_with_two_down", 1);
+        audit(studio, false)?;
+    }
+    Ok(())
+}
+
+fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
+    studio.is_working.set(true);
+    (0..studio.stations.len()).for_each(|index| studio.start_workers(index));
+    let (start, gap) = (studio.world.now(), studio.scenario.gap);
+    let mut next = start + Duration::from_millis(studio.random.u64(500..2000));
+    nemesis.back_up(studio);
+    while studio.world.now() < start + studio.scenario.duration {
+        studio.tick();
+        nemesis.undo_due(studio);
+        if studio.world.now() >= next {
+            nemesis.strike(studio);
+            if studio.random.u8(..3) == 0 {
+                nemesis.back_up(studio);
+            }
+            let pause =
+                if studio.scenario.lone_fault { STAGE_LIMIT } else { gap.mul_f64(2.0 * studio.random.f64()) };
+            next = studio.world.now() + pause;
+        }
+    }
+    nemesis.undo_all(studio);
+    studio.tick_until(SETTLING_TIME, |_| false);
+    studio.is_working.set(false);
+}
+
+fn wait_for_rest(studio: &mut Studio, after: &str) -> Result<(), String> {
+    if studio.tick_until(STAGE_LIMIT, |studio| studio.is_at_rest()) {
+        return Ok(());
+    }
+    let states = studio.stations.iter().map(|station| match station.state {
+        State::Down { .. } => "down",
+        State::Starting(..) => "starting",
+        State::Up { .. } => "up",
+        State::Stopping { .. } => "stopping",
+    });
+    Err(format!("after {after}, calls or nodes never finished: {:?}", states.collect::<Vec<_>>()))
+}
+
+fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
+    let (end, mut last) = (studio.world.now() + STAGE_LIMIT, None::<Status>);
+    while studio.world.now() < end {
+        if let Some(answer) = studio.ask_status() {
+            studio.tick_until(STAGE_LIMIT, |_| answer.is_ready());
+            last = answer.take();
+        }
+        let is_well = |status: &Status| match status.health {
+            Health::Ok => status.nodes_up == studio.up().len(),
+            health => health == Health::Full && studio.scenario.cramped,
+        };
+        if last.as_ref().is_some_and(is_well) {
+            return Ok(());
+        }
+        studio.tick_until(STATUS_PERIOD, |_| false);
+    }
+    Err(format!(
+        "after {after}, the cluster never became healthy: {:?}",
+        last.map(|last| (last.health, last.concerns))
+    ))
+}
+
+/// Two nodes read everything back. With `save`, every node saves a file.
+fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
+    let mut up = studio.up();
+    studio.random.shuffle(&mut up);
+    let mut audits = Vec::new();
+    for (rank, index) in up.into_iter().enumerate() {
+        let Some(client) = studio.client(index) else { continue };
+        let computer = studio.stations[index].computer.clone();
+        let audit = computer.spawn(async move {
+            if rank < 2 {
+                client.audit().await;
+            }
+            if save {
+                client.save_once_more().await;
+            }
+        });
+        audits.push((audit, index));
+    }
+    let is_over = |studio: &mut Studio| {
+        let up = studio.up();
+        audits.retain(|(audit, index)| !audit.is_ready() && up.contains(index));
+        audits.is_empty()
+    };
+    let with = if save { "after healing" } else { "with two nodes down" };
+    studio.tick_until(STAGE_LIMIT, is_over).then_some(()).ok_or(format!("the audit {with} never ended"))
+}
+
+fn check_stalls(history: &History, report: &mut Report) {
+    let Some(fault) = history.outages.first() else { return };
+    // These wait for other clients, or dawdle on purpose.
+    let may_wait = |call: &Call| matches!(call, Call::Step(_) | Call::Swap { .. } | Call::Audit);
+    let others = history.events.iter().filter(|event| event.node != fault.node && !may_wait(&event.call));
+    if let Some(worst) =
+        others.filter(|event| event.reply.is_some()).max_by_key(|event| event.ended - event.began)
+        && Duration::from_nanos(worst.ended - worst.began) > STALL_MAX
+    {
+        report.fail(
+            Promise::Progress,
+            format!("one fault stalled another node for over {STALL_MAX:?}\n    {worst}"),
+        );
+    }
+}

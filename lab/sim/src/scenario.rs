@@ -1,0 +1,137 @@
+//! What a seed decides before its run begins. Each seed takes only a few kinds of fault and a
+//! lopsided load, because a little of everything never gets deep into anything.
+
+use std::time::Duration;
+
+use larkfs_base::{KIB, MIB};
+use larkfs_check::Plan;
+use larkfs_world::Weather;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    Kill,
+    PowerLoss,
+    /// In the middle of a write or sync.
+    TornPowerLoss,
+    CleanStop,
+    Pause,
+    Isolation,
+    OneWayCut,
+    /// From some peers only.
+    PartialCut,
+    Partition,
+    ConnectionResets,
+    SlowLink,
+    SlowDisk,
+    WallClockJump,
+    /// A node's programs are killed in the middle of their calls.
+    Interrupt,
+    TwoDown,
+    /// More nodes down than parity or quorums can bear.
+    MostDown,
+    /// Every node loses power at once, and they return in any order.
+    Blackout,
+    /// Something else fills a node's disk.
+    FullDisk,
+    DiskErrors,
+    BitFlips,
+    EmptyDisk,
+    OldDisk,
+    GoneForGood,
+}
+
+impl Harm {
+    #[rustfmt::skip]
+    pub const ALL: [Harm; 23] = {
+        use Harm::*;
+        [Kill, PowerLoss, TornPowerLoss, CleanStop, Pause, Isolation, OneWayCut, PartialCut, Partition,
+         ConnectionResets, SlowLink, SlowDisk, WallClockJump, Interrupt, TwoDown, MostDown, Blackout, FullDisk,
+         DiskErrors, BitFlips, EmptyDisk, OldDisk, GoneForGood]
+    };
+
+    /// Whether it can destroy what a node has synced. A save is promised to survive one such loss.
+    pub(crate) fn destroys(self) -> bool {
+        matches!(
+            self,
+            Harm::DiskErrors | Harm::BitFlips | Harm::EmptyDisk | Harm::OldDisk | Harm::GoneForGood
+        )
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub plan: Plan,
+    pub harms: Vec<Harm>,
+    /// Set if there is only one fault, on a sound network: then no other node may wait for long.
+    pub lone_fault: bool,
+    /// The mean time between faults.
+    pub gap: Duration,
+    pub duration: Duration,
+    pub weather: Weather,
+    pub link_bits_per_second: Option<u64>,
+    pub drift_parts_per_million: i32,
+    pub capacity_bytes: u64,
+    /// Set if the load comes near to filling the disks.
+    pub cramped: bool,
+    pub cache_bytes: usize,
+    pub data_fragments_max: u8,
+    pub lost_after: Duration,
+}
+
+fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
+    options[random.usize(..options.len())]
+}
+
+impl Scenario {
+    pub fn with_harms(self, harms: &[Harm]) -> Scenario {
+        Scenario { harms: harms.to_vec(), lone_fault: false, ..self }
+    }
+
+    pub fn draw(seed: u64) -> Scenario {
+        let random = &mut fastrand::Rng::with_seed(seed ^ 0x5ce0_a210);
+        let (millis, lone_fault) = (Duration::from_millis, random.u8(..8) == 0);
+        let cramped = !lone_fault && random.u8(..6) == 0;
+        let nodes = one_of(random, &[5, 5, 5, 6, 6, 7, 9]);
+        let mut plan = Plan {
+            nodes,
+            workers_per_node: one_of(random, &[1, 2, 2]),
+            pause: millis(one_of(random, &[40, 100, 100, 250])),
+            file_bytes_max: one_of(random, &[16, 64, 64, 400]) * KIB as u64,
+            keepsakes: 20,
+            mix: Plan::EVEN_MIX.map(|share| share * one_of(random, &[0, 1, 1, 1, 4])),
+        };
+        plan.mix[1] += 1;
+        if cramped {
+            (plan.file_bytes_max, plan.keepsakes) = (MIB as u64, 30 * nodes);
+            plan.mix[7] = plan.mix.iter().sum();
+        }
+        let harms = match lone_fault {
+            true => vec![one_of(random, &[Harm::Kill, Harm::PowerLoss, Harm::Isolation, Harm::Pause])],
+            false => (0..random.usize(1..=5)).map(|_| one_of(random, &Harm::ALL)).collect(),
+        };
+        let rough = Weather {
+            jitter: millis(one_of(random, &[1, 5])),
+            datagram_loss: 0.03,
+            datagram_duplication: 0.03,
+            stragglers: 0.01,
+            ..Weather::default()
+        };
+        Scenario {
+            seed,
+            plan,
+            harms,
+            lone_fault,
+            gap: millis(one_of(random, &[500, 1500, 3000])),
+            duration: millis(random.u64(8_000..16_000)),
+            weather: if lone_fault || random.bool() { Weather::default() } else { rough },
+            link_bits_per_second: one_of(random, &[None, Some(200_000_000), Some(1_000_000_000)]),
+            drift_parts_per_million: one_of(random, &[0, 200, 5000]),
+            capacity_bytes: if cramped { 8 } else { 1024 } * MIB as u64,
+            cramped,
+            cache_bytes: one_of(random, &[1, 16]) * MIB,
+            data_fragments_max: one_of(random, &[2, 8, 8]),
+            lost_after: millis(one_of(random, &[3_000, 20_000])),
+        }
+    }
+}

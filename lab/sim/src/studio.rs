@@ -1,0 +1,253 @@
+//! The simulated workstations, and the service manager that restarts their nodes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_check::{Line, Nanos, Outage, OutageKind, Worker};
+use larkfs_host::{Host, Task};
+use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
+use larkfs_world::{Computer, Outcome, World};
+
+use crate::Scenario;
+use crate::kernel::GreedyKernel;
+use crate::mount::SimulatedMount;
+
+pub(crate) const TICK: Duration = Duration::from_millis(50);
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+
+pub(crate) type Client = Worker<SimulatedMount, Box<dyn Fn(Line)>>;
+
+pub(crate) struct Studio {
+    pub scenario: Scenario,
+    pub stations: Vec<Station>,
+    pub random: fastrand::Rng,
+    pub lines: Rc<RefCell<Vec<Line>>>,
+    pub counts: BTreeMap<String, u64>,
+    /// Things that went wrong and that no client saw.
+    pub complaints: Vec<String>,
+    pub is_working: Rc<Cell<bool>>,
+    pub world: World,
+}
+
+pub(crate) struct Station {
+    pub computer: Computer,
+    pub state: State,
+    /// Whether a fault has touched its disk, so that the node may halt or refuse it.
+    pub has_bad_disk: bool,
+    /// The process's host, for reading its meters after it has gone.
+    host: Host,
+    down_since: Option<Duration>,
+}
+
+pub(crate) enum State {
+    Down { until: Duration },
+    Starting(Outcome<Result<Node, StartError>>, Rc<GreedyKernel>),
+    Up { node: Node, mount: SimulatedMount, workers: Vec<(Task, Rc<Cell<bool>>)> },
+    Stopping { stopped: Outcome<()>, pause: Duration },
+}
+
+impl Studio {
+    pub fn new(scenario: &Scenario) -> Studio {
+        let world = World::new(scenario.seed);
+        world.set_weather(scenario.weather);
+        let mut random = world.random();
+        let station = |computer: Computer| {
+            let drift = scenario.drift_parts_per_million;
+            computer.set_clock_drift(random.i32(-drift..=drift));
+            computer.set_link_rate(scenario.link_bits_per_second);
+            let state = State::Down { until: Duration::ZERO };
+            Station { host: computer.host(), computer, state, has_bad_disk: false, down_since: None }
+        };
+        let mut studio = Studio {
+            scenario: scenario.clone(),
+            stations: world.add_computers(scenario.plan.nodes).into_iter().map(station).collect(),
+            random,
+            lines: Rc::default(),
+            counts: BTreeMap::new(),
+            complaints: Vec::new(),
+            is_working: Rc::default(),
+            world,
+        };
+        studio.boot(0, Entry::New);
+        studio
+    }
+
+    pub fn count(&mut self, what: &str, amount: u64) {
+        *self.counts.entry(what.to_owned()).or_default() += amount;
+    }
+
+    pub fn note_outage(&self, node: usize, kind: OutageKind, from: Duration, until: Duration) {
+        let [from, until] = [from, until].map(|time| Nanos::try_from(time.as_nanos()).unwrap_or(Nanos::MAX));
+        self.lines.borrow_mut().push(Line::Outage(Outage { node, kind, from, until }));
+    }
+
+    pub fn collect_meters(&mut self, index: usize) {
+        for (name, amount) in self.stations[index].host.meters().read().counters {
+            self.count(name, amount);
+        }
+    }
+
+    fn boot(&mut self, index: usize, entry: Entry) {
+        self.collect_meters(index);
+        let (scenario, station) = (&self.scenario, &mut self.stations[index]);
+        station.computer.restart();
+        station.host = station.computer.host();
+        let mut settings = Settings::new(entry, format!("c{index}"), scenario.capacity_bytes);
+        (settings.data_fragments_max, settings.lost_after) =
+            (scenario.data_fragments_max, scenario.lost_after);
+        let config = Config { settings, cache_bytes: scenario.cache_bytes };
+        let (rpc, kernel) = (station.computer.rpc(), Rc::new(GreedyKernel::default()));
+        let for_node = kernel.clone();
+        let started = station.computer.spawn(async move { Node::start(&rpc, config, for_node).await });
+        station.state = State::Starting(started, kernel);
+        if let Some(since) = station.down_since.take() {
+            self.note_outage(index, OutageKind::Crash, since, self.world.now());
+        }
+    }
+
+    /// Ends a station's process if it still runs, and keeps it down for `pause`.
+    pub fn take_down(&mut self, index: usize, pause: Duration) {
+        let (now, station) = (self.world.now(), &mut self.stations[index]);
+        if station.computer.is_running() {
+            station.computer.kill();
+        }
+        station.state = State::Down { until: now.saturating_add(pause) };
+        station.down_since.get_or_insert(now.saturating_sub(TICK));
+    }
+
+    pub fn close_outages(&mut self) {
+        for index in 0..self.stations.len() {
+            if let Some(since) = self.stations[index].down_since.take() {
+                self.note_outage(index, OutageKind::Crash, since, Duration::MAX);
+            }
+        }
+    }
+
+    pub fn stop_cleanly(&mut self, index: usize, pause: Duration) {
+        let station = &mut self.stations[index];
+        let State::Up { node, .. } = &station.state else { return };
+        let node = node.clone();
+        station.down_since = Some(self.world.now());
+        station.state =
+            State::Stopping { stopped: station.computer.spawn(async move { node.stop().await }), pause };
+    }
+
+    pub fn client(&mut self, index: usize) -> Option<Client> {
+        let State::Up { mount, .. } = &self.stations[index].state else { return None };
+        let lines = self.lines.clone();
+        let note = Box::new(move |line: Line| {
+            tracing::trace!(target: "history", "{line:?}");
+            lines.borrow_mut().push(line);
+        });
+        Some(Worker::new(mount.clone(), note, self.scenario.plan, index, self.random.u64(..)))
+    }
+
+    /// Cancels any that are there.
+    pub fn start_workers(&mut self, index: usize) {
+        let mut started = Vec::new();
+        for rank in 0..self.scenario.plan.workers_per_node {
+            let Some(client) = self.client(index) else { return };
+            let (is_working, is_done) = (self.is_working.clone(), Rc::new(Cell::new(false)));
+            let done = is_done.clone();
+            let task = self.stations[index].host.spawn_scoped(async move {
+                client.work(rank, || !is_working.get()).await;
+                done.set(true);
+            });
+            started.push((task, is_done));
+        }
+        if let State::Up { workers, .. } = &mut self.stations[index].state {
+            *workers = started;
+        }
+    }
+
+    pub fn up(&self) -> Vec<usize> {
+        (0..self.stations.len())
+            .filter(|&index| matches!(self.stations[index].state, State::Up { .. }))
+            .collect()
+    }
+
+    /// Whether every node that is expected back is up, with its workers finished.
+    pub fn is_at_rest(&self) -> bool {
+        self.stations.iter().all(|station| match &station.state {
+            State::Up { workers, .. } => workers.iter().all(|(_, is_done)| is_done.get()),
+            State::Down { until } => *until == Duration::MAX,
+            _ => false,
+        })
+    }
+
+    pub fn ask_status(&mut self) -> Option<Outcome<Status>> {
+        let station = &self.stations[self.random.choice(self.up())?];
+        let State::Up { node, .. } = &station.state else { return None };
+        let node = node.clone();
+        station.computer.is_running().then(|| station.computer.spawn(async move { node.status().await }))
+    }
+
+    pub fn tick(&mut self) {
+        self.world.run_for(TICK);
+        (0..self.stations.len()).for_each(|index| self.supervise(index));
+    }
+
+    /// False if `limit` passed first.
+    pub fn tick_until(&mut self, limit: Duration, mut holds: impl FnMut(&mut Studio) -> bool) -> bool {
+        let end = self.world.now() + limit;
+        while !holds(self) {
+            if self.world.now() >= end {
+                return false;
+            }
+            self.tick();
+        }
+        true
+    }
+
+    fn supervise(&mut self, index: usize) {
+        let station = &self.stations[index];
+        match &station.state {
+            State::Down { until } if *until <= self.world.now() => {
+                let others = self.stations.iter().filter(|other| other.computer.index() != index);
+                self.boot(index, Entry::Join(others.map(|other| other.computer.address()).collect()));
+            }
+            State::Down { .. } => {}
+            _ if !station.computer.is_running() => {
+                if let Some(reason) = station.computer.halted() {
+                    if !station.has_bad_disk {
+                        self.complaints.push(format!("node {index} halted on a sound disk: {reason}"));
+                    }
+                    self.count("halts", 1);
+                }
+                self.take_down(index, RESTART_PAUSE);
+            }
+            State::Starting(started, kernel) => match started.take() {
+                Some(Ok(node)) => self.mount(index, node, kernel.clone()),
+                Some(Err(error)) => self.failed_to_start(index, &error),
+                None => {}
+            },
+            &State::Stopping { ref stopped, pause } if stopped.is_ready() => self.take_down(index, pause),
+            State::Stopping { .. } | State::Up { .. } => {}
+        }
+    }
+
+    fn mount(&mut self, index: usize, node: Node, kernel: Rc<GreedyKernel>) {
+        let (host, stopwatch) = (self.stations[index].host.clone(), Rc::new(self.world.stopwatch()));
+        let mount = SimulatedMount { host, client: node.client(), kernel, stopwatch };
+        tracing::info!(index, node = %node.view().replica(), "up");
+        self.stations[index].state = State::Up { node, mount, workers: Vec::new() };
+        self.start_workers(index);
+    }
+
+    /// Does what the error tells an operator to do.
+    fn failed_to_start(&mut self, index: usize, error: &StartError) {
+        tracing::info!(index, %error, "failed to start");
+        self.take_down(index, RESTART_PAUSE);
+        let station = &self.stations[index];
+        match error {
+            StartError::Join(JoinError::Unreachable(_)) => {}
+            StartError::Join(JoinError::IdentityLost) if station.has_bad_disk => {
+                station.computer.disk().wipe()
+            }
+            _ if station.has_bad_disk => {}
+            error => self.complaints.push(format!("node {index} did not start on a sound disk: {error}")),
+        }
+    }
+}
