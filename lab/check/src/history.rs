@@ -129,6 +129,11 @@ pub struct Event {
 }
 
 impl Event {
+    /// Whether it failed, other than by finding a name absent or taken.
+    pub fn is_error(&self) -> bool {
+        !matches!(self.fault(), None | Some(Fault::NotFound | Fault::Exists))
+    }
+
     pub(crate) fn is_done(&self) -> bool {
         self.reply == Some(Reply::Done)
     }

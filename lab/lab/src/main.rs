@@ -1,6 +1,7 @@
 //! `larkfs-lab`: the command line of the lab. Each family of verbs has a file.
 
 mod bench;
+mod check;
 mod cluster;
 mod faults;
 mod sim;
@@ -23,6 +24,8 @@ enum Verb {
     Traffic(cluster::Dir),
     /// Measure the mounts of any file system
     Bench(bench::Bench),
+    /// Record clients on real mounts while nodes fail, and check the promises
+    Check(check::Check),
     /// Run whole clusters under seeded faults, and check the promises
     Sim(sim::Sim),
     #[command(flatten)]
@@ -36,6 +39,7 @@ fn main() -> ExitCode {
         Verb::Nodes(dir) => cluster::nodes(&dir),
         Verb::Traffic(dir) => cluster::traffic(&dir),
         Verb::Bench(bench) => bench.run(),
+        Verb::Check(check) => check.run(),
         Verb::Sim(sim) => sim.run(),
         Verb::Fault(fault) => fault.run(),
     };

@@ -101,8 +101,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
             continue;
         }
         let Some((register, effect)) = interpret(event) else { continue };
-        let is_sure =
-            event.reply.is_some() && matches!(event.fault(), None | Some(Fault::NotFound | Fault::Exists));
+        let is_sure = event.reply.is_some() && !event.is_error();
         let (events, operations) = registers.entry(register).or_default();
         events.push(event);
         operations.push(Operation { began: event.began, ended: is_sure.then_some(event.ended), effect });

@@ -1,0 +1,153 @@
+//! The steps of a check, each a process of its own, so that they can run on separate machines.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use larkfs_check::{History, Line, Nanos, Outage, OutageKind, Plan, Recording};
+
+/// The workload's directory, at the top of the mount.
+const DIRECTORY: &str = "check";
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Make the workload's files: once, on any one mount
+    Prepare(Recorder),
+    /// Run one node's clients, and note their calls
+    Record {
+        #[command(flatten)]
+        recorder: Recorder,
+        /// For how long [default: until standard input is closed]
+        #[arg(long)]
+        seconds: Option<u64>,
+    },
+    /// Read everything back, after all recorders have ended and all faults have healed
+    Audit(Recorder),
+    /// Check merged records against the promises
+    Judge {
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// How far apart the machines' clocks may be. Anything stale for less than this goes unseen
+        #[arg(long, default_value_t = 0)]
+        skew_ms: u64,
+        /// Nodes that were killed or lost power, and whose own callers may therefore fail
+        #[arg(long, value_delimiter = ',')]
+        crashed: Vec<usize>,
+        /// Nodes that were paused or cut off, and may therefore have lost locks
+        #[arg(long, value_delimiter = ',')]
+        absent: Vec<usize>,
+        /// Accept "no space" as an answer
+        #[arg(long)]
+        may_fill: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Recorder {
+    mount: PathBuf,
+    /// This mount's number, from 0. No two recorders may use one at the same time
+    #[arg(long, default_value_t = 0)]
+    node: usize,
+    /// How many mounts take part
+    #[arg(long)]
+    nodes: usize,
+    /// The file to add the record to, which should not be on the mount
+    #[arg(long)]
+    out: PathBuf,
+    #[command(flatten)]
+    load: Load,
+}
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Load {
+    /// Clients on each mount
+    #[arg(long, default_value_t = 3)]
+    pub workers: usize,
+    /// A client's mean pause between steps
+    #[arg(long, default_value_t = 10)]
+    pub pause_ms: u64,
+    /// The largest file
+    #[arg(long, default_value_t = 2048, value_parser = clap::value_parser!(u64).range(8..24_000))]
+    pub file_kib: u64,
+    /// How many files are kept to the end
+    #[arg(long, default_value_t = 60)]
+    pub keep: usize,
+}
+
+impl Load {
+    pub fn arguments(self) -> [String; 4] {
+        let Load { workers, pause_ms, file_kib, keep } = self;
+        [
+            format!("--workers={workers}"),
+            format!("--pause-ms={pause_ms}"),
+            format!("--file-kib={file_kib}"),
+            format!("--keep={keep}"),
+        ]
+    }
+}
+
+impl Recorder {
+    fn open(&self) -> Result<(Recording, PathBuf, Plan)> {
+        let plan = Plan {
+            nodes: self.nodes,
+            workers_per_node: self.load.workers,
+            pause: Duration::from_millis(self.load.pause_ms),
+            file_bytes_max: self.load.file_kib << 10,
+            keepsakes: self.load.keep,
+            mix: Plan::EVEN_MIX,
+        };
+        anyhow::ensure!(self.node < self.nodes, "--node must be below --nodes");
+        let recording = Recording::append_to(&self.out).with_context(|| self.out.display().to_string())?;
+        Ok((recording, self.mount.join(DIRECTORY), plan))
+    }
+}
+
+pub fn read_records(records: &[PathBuf]) -> Result<Vec<Line>> {
+    let read = |path: &PathBuf| Recording::read(path).with_context(|| path.display().to_string());
+    Ok(records.iter().map(read).collect::<Result<Vec<_>>>()?.concat())
+}
+
+impl Step {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Step::Prepare(recorder) => {
+                let (recording, dir, plan) = recorder.open()?;
+                fs::create_dir(&dir).with_context(|| dir.display().to_string())?;
+                recording.prepare(&dir, plan)?;
+            }
+            Step::Record { recorder, seconds } => {
+                let (recording, dir, plan) = recorder.open()?;
+                let (began, is_dismissed) = (Instant::now(), Arc::new(AtomicBool::new(false)));
+                if seconds.is_none() {
+                    let is_dismissed = is_dismissed.clone();
+                    thread::spawn(move || {
+                        drop(io::copy(&mut io::stdin(), &mut io::sink()));
+                        is_dismissed.store(true, Ordering::Relaxed);
+                    });
+                }
+                recording.work(&dir, plan, recorder.node, || match seconds {
+                    Some(seconds) => began.elapsed().as_secs() >= seconds,
+                    None => is_dismissed.load(Ordering::Relaxed),
+                });
+            }
+            Step::Audit(recorder) => {
+                let (recording, dir, plan) = recorder.open()?;
+                recording.audit(&dir, plan, recorder.node);
+            }
+            Step::Judge { records, skew_ms, crashed, absent, may_fill } => {
+                let mut history = History::merge(read_records(&records)?, skew_ms * 1_000_000);
+                for (nodes, kind) in [(crashed, OutageKind::Crash), (absent, OutageKind::Absence)] {
+                    let outages =
+                        nodes.into_iter().map(|node| Outage { node, kind, from: 0, until: Nanos::MAX });
+                    history.outages.extend(outages);
+                }
+                super::judge(&History { may_fill, ..history })?;
+            }
+        }
+        Ok(())
+    }
+}
