@@ -1,6 +1,15 @@
 //! One verdict on the cluster, and the reasons for it.
 
+use std::collections::BTreeMap;
+
+use larkfs_base::NodeId;
+use larkfs_map::{ClusterMap, Standing};
 use serde::{Deserialize, Serialize};
+
+use crate::calls::Filed;
+use crate::placement::{NODES_MIN, groups, shards};
+
+const NODES_NAMED_MAX: usize = 10;
 
 /// From best to worst.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,4 +36,106 @@ pub struct Health {
     pub verdict: Verdict,
     /// What is wrong and what is being done about it, for an operator to read.
     pub concerns: Vec<String>,
+}
+
+/// What the nodes' reports say of the work that the map has given them.
+pub struct Progress {
+    fragments_missing: u64,
+    /// Every shard has a manager, and the voters that the map names.
+    pub are_shards_settled: bool,
+    are_managers_in_place: bool,
+    is_planned: bool,
+}
+
+impl Progress {
+    /// Reports made before map version `shards_edited` say nothing of the shards as they should be now.
+    pub fn of(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>, shards_edited: u64, is_planned: bool) -> Progress {
+        let mut due: BTreeMap<NodeId, u32> = BTreeMap::new();
+        for shard in &map.shards {
+            if let Some(manager) = shard.replicas.iter().find(|&&replica| map.is_replica_up(replica)) {
+                *due.entry(manager.node).or_default() += 1;
+            }
+        }
+        let mut progress =
+            Progress { fragments_missing: 0, are_shards_settled: true, are_managers_in_place: true, is_planned };
+        let mut managed = 0;
+        for (node, member) in map.members.iter().filter(|&(&node, _)| map.is_up(node)) {
+            let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
+            progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
+            progress.are_managers_in_place &=
+                map_version >= member.lease_epoch && report.shards_managed == due.get(node).copied().unwrap_or(0);
+            if map_version >= shards_edited {
+                managed += report.shards_managed.saturating_sub(report.shards_moving) as usize;
+            }
+        }
+        progress.are_shards_settled = managed >= map.shards.len();
+        progress
+    }
+}
+
+impl Health {
+    pub(crate) fn of(map: &ClusterMap, progress: &Progress) -> Health {
+        let mut health = Health::of_map(map);
+        if progress.fragments_missing > 0 {
+            let missing = progress.fragments_missing;
+            health.raise(Verdict::Degraded, format!("{missing} fragments are being rebuilt from parity"));
+        }
+        if !progress.are_shards_settled || !progress.are_managers_in_place {
+            health.raise(Verdict::Settling, "manager duties are moving");
+        } else if !progress.is_planned {
+            health.raise(Verdict::Settling, "the council is placing duties");
+        }
+        health
+    }
+
+    /// As much as the map alone shows.
+    pub(crate) fn of_map(map: &ClusterMap) -> Health {
+        let mut health = Health { verdict: Verdict::Ok, concerns: Vec::new() };
+        if map.shards.is_empty() || map.groups.is_empty() {
+            let joined = map.members.len();
+            health.raise(Verdict::Forming, format!("writes need {NODES_MIN} nodes, and {joined} have joined"));
+        }
+        let down = map.members.iter().filter(|&(&node, member)| !map.is_up(node) && member.standing != Standing::Lost);
+        let down: Vec<String> = down.map(|(node, member)| format!("{} ({node}, {})", member.name, member.address)).collect();
+        if !down.is_empty() {
+            let named = down[..down.len().min(NODES_NAMED_MAX)].join(", ");
+            let more = if down.len() > NODES_NAMED_MAX { " and more" } else { "" };
+            health.raise(Verdict::Degraded, format!("{} down, and being waited for: {named}{more}", down.len()));
+        }
+
+        let mut count = |verdict, count: usize, what: &str| {
+            if count > 0 {
+                health.raise(verdict, format!("{count} {what}"));
+            }
+        };
+        let is_lost = |node| map.members.get(&node).is_none_or(|member| member.standing == Standing::Lost);
+        let slots = || map.groups.iter().flat_map(|group| &group.slots);
+        let moving = |is_copy| slots().filter(|slot| slot.previous.is_some_and(|from| map.is_up(from) == is_copy)).count();
+        let orphaned_shards = map.shards.iter().filter(|shard| shard.replicas.iter().any(|r| is_lost(r.node)));
+        count(
+            Verdict::Unavailable,
+            map.shards.iter().filter(|shard| !shards::has_quorum(map, shard)).count(),
+            "shards have lost their majority: their files wait for those nodes",
+        );
+        count(
+            Verdict::Unavailable,
+            map.groups.iter().filter(|group| !groups::is_readable(map, group)).count(),
+            "stripe groups have lost more nodes than they have parity: some files wait for those nodes",
+        );
+        count(
+            Verdict::Degraded,
+            slots().filter(|slot| is_lost(slot.node)).count() + orphaned_shards.count(),
+            "duties of lost nodes have found no other node: add one",
+        );
+        count(Verdict::Degraded, moving(false), "slots of stripe groups are being rebuilt from parity");
+        count(Verdict::Settling, moving(true), "slots of stripe groups are being copied to other nodes");
+        health
+    }
+
+    /// Adds a concern, and makes the verdict at least as bad as `verdict`.
+    pub fn raise(&mut self, verdict: Verdict, concern: impl Into<String>) {
+        let place = if verdict > self.verdict { 0 } else { self.concerns.len() };
+        self.concerns.insert(place, concern.into());
+        self.verdict = self.verdict.max(verdict);
+    }
 }

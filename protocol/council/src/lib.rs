@@ -1,7 +1,28 @@
 //! Members, leases and placement: the few nodes that write the cluster map.
+//!
+//! Every node runs all of this crate, in up to three roles:
+//! - as a **member** it joins (`boot`), renews its lease (`renewal`) and follows the map (`atlas`);
+//! - in a **seat** it grants leases (`seat`) and keeps a replica of the map (`ledger`);
+//! - in the **chair**, as the seats' Raft leader, it admits nodes, ends leases and places duties.
+//!
+//! The rules of leases (`lease`) and of placement (`placement`) are pure, and usable on their own.
 
+mod atlas;
+mod boot;
+mod calls;
+mod chair;
+mod contacts;
+mod enrolment;
 mod health;
+pub mod lease;
+mod ledger;
+mod membership;
+pub mod placement;
+mod renewal;
+mod seat;
 mod settings;
 
+pub use boot::start;
 pub use health::{Health, Verdict};
+pub use membership::Membership;
 pub use settings::{Entry, JoinError, Settings};

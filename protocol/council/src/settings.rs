@@ -54,8 +54,12 @@ pub enum JoinError {
     OtherCluster(SocketAddr),
     #[error("another running node has a copy of this data directory: give this node an empty one")]
     IdentityInUse,
-    #[error("the data directory's identity file is missing or damaged: give this node an empty directory")]
+    #[error("the cluster has given up this node's metadata: start it again, and it will catch up")]
+    Outdated,
+    #[error("the data directory has files but no sound larkfs identity: give this node an empty directory")]
     IdentityLost,
+    #[error("the data directory is damaged ({0}), and no other node has a copy: found the cluster anew")]
+    OnlyCopyDamaged(String),
     #[error("the data directory has format {0}, which needs a newer larkfs")]
     NewerFormat(u32),
     #[error("the data directory cannot be read or written: {0}")]

@@ -118,6 +118,16 @@ impl ClusterMap {
         self.is_up(replica.node) && self.members[&replica.node].incarnation == replica.incarnation
     }
 
+    /// The node's latest lease, which may have ended.
+    pub fn lease_of(&self, node: NodeId) -> Option<LeaseId> {
+        self.members.get(&node).map(|member| LeaseId { node, epoch: member.lease_epoch })
+    }
+
+    /// Whether `lease` is still being renewed.
+    pub fn is_live(&self, lease: LeaseId) -> bool {
+        self.lease_of(lease.node) == Some(lease) && self.is_up(lease.node)
+    }
+
     /// Once true, true for ever. False for a lease that is newer than this map.
     pub fn has_ended(&self, lease: LeaseId) -> bool {
         match self.members.get(&lease.node) {

@@ -1,0 +1,115 @@
+//! The file that says whose data directory this is.
+//!
+//! It is replaced whole, by a rename. It holds its record twice, each time as magic, checksum, format
+//! and fields, because a node that loses it loses all its fragments with it.
+
+use std::io;
+use std::sync::Arc;
+
+use larkfs_base::{ClusterId, ReplicaId, codec};
+use larkfs_host::disk::Disk;
+use larkfs_host::{Host, Lane};
+use serde::{Deserialize, Serialize};
+
+use crate::JoinError;
+use crate::contacts::AddressBook;
+
+const FILE: &str = "identity";
+const DRAFT_FILE: &str = "identity.new";
+const MAGIC: [u8; 8] = *b"larkfsID";
+const FORMAT: u32 = 1;
+const FILE_BYTES_MAX: u64 = 16 << 20;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    pub replica: ReplicaId,
+    /// The version of the map that began this incarnation.
+    pub since: u64,
+    pub phase: Phase,
+    pub book: AddressBook,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// The council's first state may not be on the disk yet.
+    Founding,
+    Member,
+    /// Whatever Raft state is on the disk must never be used.
+    Erased,
+}
+
+impl Identity {
+    /// `None` for an empty directory. Changes nothing.
+    pub async fn read(host: &Host) -> Result<Option<Identity>, JoinError> {
+        let disk = host.machine().disk();
+        host.blocking(Lane::Upkeep, move || {
+            let names = disk.list()?;
+            if !names.iter().any(|name| name == FILE) {
+                // Fragments without their identity could be mistaken for another cluster's.
+                let is_empty = names.iter().all(|name| name == DRAFT_FILE);
+                return if is_empty { Ok(None) } else { Err(JoinError::IdentityLost) };
+            }
+            let file = disk.open(FILE)?;
+            let mut bytes = vec![0; file.size()?.min(FILE_BYTES_MAX) as usize];
+            file.read_at(0, &mut bytes)?;
+            Identity::decode(&bytes).map(Some)
+        })
+        .await
+    }
+
+    /// Durable when it returns.
+    pub async fn write(&self, host: &Host) -> io::Result<()> {
+        let (disk, record): (Arc<dyn Disk>, _) = (host.machine().disk(), self.record());
+        host.blocking(Lane::Upkeep, move || {
+            let file = disk.open(DRAFT_FILE)?;
+            file.set_size(0)?;
+            file.write_at(0, &[&record, &record])?;
+            file.sync()?;
+            disk.rename(DRAFT_FILE, FILE)?;
+            disk.sync_names()
+        })
+        .await
+    }
+
+    fn record(&self) -> Vec<u8> {
+        let fields = [&FORMAT.to_le_bytes()[..], &codec::encode(self)].concat();
+        [&MAGIC[..], &crc32c::crc32c(&fields).to_le_bytes(), &fields].concat()
+    }
+
+    fn decode(file: &[u8]) -> Result<Identity, JoinError> {
+        let (first, second) = file.split_at(file.len() / 2);
+        let (format, fields) = checked(first).or_else(|| checked(second)).ok_or(JoinError::IdentityLost)?;
+        if format > FORMAT {
+            return Err(JoinError::NewerFormat(format));
+        }
+        codec::decode(fields).map_err(|_| JoinError::IdentityLost)
+    }
+}
+
+fn checked(record: &[u8]) -> Option<(u32, &[u8])> {
+    let (checksum, covered) = record.strip_prefix(&MAGIC)?.split_first_chunk()?;
+    let (format, fields) = covered.split_first_chunk()?;
+    (crc32c::crc32c(covered) == u32::from_le_bytes(*checksum)).then_some((u32::from_le_bytes(*format), fields))
+}
+
+#[cfg(test)]
+mod tests {
+    use larkfs_base::{Incarnation, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn any_one_flipped_bit_is_survived_and_no_truncation_panics() {
+        let replica = ReplicaId { node: NodeId(7), incarnation: Incarnation(2) };
+        let book = AddressBook::default();
+        let identity = Identity { cluster: ClusterId(99), replica, since: 12, phase: Phase::Member, book };
+        let file = identity.record().repeat(2);
+        for bit in 0..file.len() * 8 {
+            let mut damaged = file.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Identity::decode(&damaged).unwrap(), identity);
+            assert!(Identity::decode(&damaged[..bit / 8]).is_err());
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! From a data directory to a member with a lease.
+//!
+//! A disk with Raft state that others vouch for starts its replicas first and enrols afterwards, because
+//! after a power cut there is no council until enough such disks have started. Any other disk enrols first,
+//! and starts its replicas empty under the incarnation that it is given.
+
+mod identity;
+mod vouching;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{ClusterId, Incarnation, NodeId, ReplicaId};
+use larkfs_host::Host;
+use larkfs_host::rpc::Rpc;
+use larkfs_map::{Council, LeaseState, Member, Standing};
+use larkfs_replica::{OpenError, RaftGroup, Storage};
+use rand::Rng;
+
+pub(crate) use self::identity::{Identity, Phase};
+use crate::calls::Applicant;
+use crate::contacts::{AddressBook, Contacts};
+use crate::enrolment::{Rejection, application, enrol};
+use crate::ledger::Draft;
+use crate::membership::Local;
+use crate::{Entry, JoinError, Membership, Settings};
+
+/// How long a new node tries its `--join` addresses. Machines that are set up together start in any order.
+const FIRST_CONTACT_TIME_MAX: Duration = Duration::from_secs(10);
+const FIRST_CONTACT_PAUSE: Duration = Duration::from_millis(200);
+const FOUNDER: ReplicaId = ReplicaId { node: NodeId(1), incarnation: Incarnation(1) };
+
+/// Returns once the node has a valid lease. A node that has been a member before waits for its council
+/// for as long as that takes.
+pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinError> {
+    let host = rpc.host();
+    let mut identity = match (Identity::read(host).await?, &settings.entry) {
+        (Some(identity), _) => identity,
+        (None, Entry::New) => new_cluster(rpc).await?,
+        (None, Entry::Join(addresses)) => {
+            let contacts = Contacts::new(rpc, &settings.entry, AddressBook::default());
+            if host.timeout(FIRST_CONTACT_TIME_MAX, first_contact(host, &contacts)).await.is_err() {
+                return Err(JoinError::Unreachable(addresses.clone()));
+            }
+            return start_empty(rpc, settings, contacts, Applicant::New).await;
+        }
+    };
+    rpc.set_identity(identity.cluster, identity.replica.node);
+    let contacts = Contacts::new(rpc, &settings.entry, identity.book.clone());
+    contacts.serve(identity.replica.node);
+    if let Some(storage) = open_if_current(rpc, &contacts, &identity).await? {
+        return resume(rpc, settings, contacts, identity, storage).await;
+    }
+    host.meters().add("council_disks_erased", 1);
+    identity.phase = Phase::Erased;
+    identity.write(host).await?;
+    Storage::erase(host).await?;
+    start_empty(rpc, settings, contacts, Applicant::Erased(identity.replica.node)).await
+}
+
+async fn new_cluster(rpc: &Rpc) -> Result<Identity, JoinError> {
+    let cluster = ClusterId(rpc.host().random(|random| random.random_range(1..=u64::MAX)));
+    let council = Council { version: 1, seats: vec![FOUNDER] };
+    let book = AddressBook { council, addresses: [(FOUNDER.node, rpc.address())].into() };
+    let identity = Identity { cluster, replica: FOUNDER, since: 1, phase: Phase::Founding, book };
+    identity.write(rpc.host()).await?;
+    tracing::info!(%cluster, "founding a cluster, which takes writes once it has three nodes");
+    Ok(identity)
+}
+
+async fn first_contact(host: &Host, contacts: &Contacts) {
+    while contacts.survey().await.greetings.is_empty() {
+        host.sleep(host.jitter(FIRST_CONTACT_PAUSE)).await;
+    }
+}
+
+/// `None` if the Raft state on the disk cannot be trusted.
+async fn open_if_current(rpc: &Rpc, contacts: &Contacts, identity: &Identity) -> Result<Option<Storage>, JoinError> {
+    let survey = contacts.survey().await;
+    if let Some(address) = survey.foreign {
+        return Err(JoinError::OtherCluster(address));
+    }
+    if identity.phase == Phase::Erased {
+        return Ok(None);
+    }
+    let storage = match Storage::open(rpc.host()).await {
+        Err(OpenError::Damaged(damage)) if contacts.council().seats != [identity.replica] => {
+            tracing::warn!(damage, "this node's metadata is damaged; it will be fetched anew from the others");
+            return Ok(None);
+        }
+        opened => opened?,
+    };
+    storage.stamps().serve(rpc);
+    let is_current = vouching::is_current(rpc, contacts, identity, &storage, survey).await?;
+    if !is_current {
+        tracing::warn!("this disk is older than the cluster remembers it; its metadata will be fetched anew");
+    }
+    Ok(is_current.then_some(storage))
+}
+
+async fn start_empty(
+    rpc: &Rpc,
+    settings: Settings,
+    contacts: Rc<Contacts>,
+    applicant: Applicant,
+) -> Result<Membership, JoinError> {
+    let host = rpc.host();
+    let request = application(host, &settings, applicant);
+    let (chair, admitted) = enrol(host, &contacts, request.clone()).await?;
+    let (cluster, replica, since) = (admitted.cluster, admitted.replica, admitted.lease.epoch);
+    let identity = Identity { cluster, replica, since, phase: Phase::Member, book: contacts.book() };
+    identity.write(host).await?;
+    contacts.serve(replica.node);
+    let storage = Storage::open(host).await?;
+    let local = Local::start(rpc, settings, contacts, &identity, storage, applicant != Applicant::New);
+    Ok(Membership::begin(local, identity, request, chair, admitted.lease).await)
+}
+
+async fn resume(
+    rpc: &Rpc,
+    settings: Settings,
+    contacts: Rc<Contacts>,
+    mut identity: Identity,
+    storage: Storage,
+) -> Result<Membership, JoinError> {
+    let host = rpc.host();
+    let request = application(host, &settings, Applicant::Restarted(identity.replica));
+    let local = Local::start(rpc, settings, contacts, &identity, storage, identity.phase != Phase::Founding);
+    if identity.phase == Phase::Founding {
+        found(&local, identity.cluster);
+    }
+    match enrol(host, &local.contacts, request.clone()).await {
+        Ok((chair, admitted)) => Ok(Membership::begin(local, identity, request, chair, admitted.lease).await),
+        Err(rejection) => {
+            if rejection == Rejection::Outdated {
+                identity.phase = Phase::Erased;
+                identity.write(host).await?;
+            }
+            Err(rejection.into())
+        }
+    }
+}
+
+fn found(local: &Local, cluster: ClusterId) {
+    let Settings { name, zone, capacity_bytes, data_fragments_max, .. } = local.settings.clone();
+    let founder = Member {
+        name,
+        address: local.view.rpc().address(),
+        zone,
+        capacity_bytes,
+        incarnation: FOUNDER.incarnation,
+        standing: Standing::Serving,
+        lease_epoch: 0,
+        lease_state: LeaseState::Ended,
+    };
+    let first_state = Draft::found(cluster, data_fragments_max, FOUNDER, founder);
+    local.replicas.found(RaftGroup::Council, &[FOUNDER], first_state);
+    local.reload_map();
+}
+
+impl From<OpenError> for JoinError {
+    fn from(error: OpenError) -> JoinError {
+        match error {
+            OpenError::Damaged(damage) => JoinError::OnlyCopyDamaged(damage),
+            OpenError::NewerFormat(format) => JoinError::NewerFormat(format),
+            OpenError::Io(error) => JoinError::Disk(error),
+        }
+    }
+}
+
+impl From<Rejection> for JoinError {
+    fn from(rejection: Rejection) -> JoinError {
+        match rejection {
+            Rejection::Outdated => JoinError::Outdated,
+            Rejection::Superseded => JoinError::IdentityInUse,
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Finding out, before it votes, whether a disk is an old copy of itself.
+//!
+//! Such a disk passes every checksum, so only others can tell: they have seen a later stamp than it has.
+//! The seats see a node's stamp at every renewal, and a majority of them must answer. Its Raft peers may
+//! have seen one a moment later still, and are asked once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use larkfs_base::{NodeId, ReplicaId};
+use larkfs_host::rpc::Rpc;
+use larkfs_replica::{Stamp, Stamps, Storage};
+
+use super::identity::Identity;
+use crate::JoinError;
+use crate::contacts::{Contacts, Survey};
+use crate::lease::majority_of;
+
+const ASKED_AT_ONCE_MAX: usize = 64;
+const PAUSE_MIN: Duration = Duration::from_millis(40);
+const PAUSE_MAX: Duration = Duration::from_millis(600);
+const WAIT_REPORTED_AFTER: Duration = Duration::from_secs(10);
+
+/// Whether the node has kept all its promises. Waits for a majority of the council.
+pub async fn is_current(
+    rpc: &Rpc,
+    contacts: &Contacts,
+    identity: &Identity,
+    storage: &Storage,
+    mut survey: Survey,
+) -> Result<bool, JoinError> {
+    let (host, me, own) = (rpc.host(), identity.replica, storage.stamps().own());
+    let (mut pause, mut report_at) = (PAUSE_MIN, Some(host.now() + WAIT_REPORTED_AFTER));
+    let mut vouchers = BTreeSet::from([me.node]);
+    loop {
+        if let Some(address) = survey.foreign {
+            return Err(JoinError::OtherCluster(address));
+        }
+        let mut informed = survey.greetings.iter().filter(|greeting| greeting.map_version >= identity.since);
+        if informed.any(|greeting| greeting.incarnation != Some(me.incarnation)) {
+            return Ok(false);
+        }
+        let seats: BTreeSet<NodeId> = contacts.council().seats.iter().map(|seat| seat.node).collect();
+        if !ask(rpc, me, own, &seats - &vouchers, &mut vouchers).await {
+            return Ok(false);
+        }
+        if seats.intersection(&vouchers).count() >= majority_of(seats.len()) {
+            let peers = storage.groups().into_iter().flat_map(|(_, members)| members).map(|peer| peer.node);
+            return Ok(ask(rpc, me, own, &peers.collect() - &vouchers, &mut vouchers).await);
+        }
+        if report_at.take_if(|at| host.now() >= *at).is_some() {
+            tracing::warn!(?seats, "waiting for a majority of the council to be up and within reach");
+        }
+        host.sleep(host.jitter(pause)).await;
+        pause = (pause * 2).min(PAUSE_MAX);
+        survey = contacts.survey().await;
+    }
+}
+
+/// Adds those who answer to `vouchers`. Returns false if one has seen a later stamp than `own`.
+async fn ask(rpc: &Rpc, me: ReplicaId, own: Stamp, peers: BTreeSet<NodeId>, vouchers: &mut BTreeSet<NodeId>) -> bool {
+    let asks = stream::iter(peers).map(|peer| async move { (peer, Stamps::ask(rpc, peer, me).await) });
+    let mut answers = asks.buffer_unordered(ASKED_AT_ONCE_MAX);
+    while let Some((peer, answer)) = answers.next().await {
+        match answer {
+            Ok(seen) if seen > own => return false,
+            Ok(_) => drop(vouchers.insert(peer)),
+            Err(_) => {}
+        }
+    }
+    true
+}

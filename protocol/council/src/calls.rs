@@ -1,0 +1,166 @@
+//! What members, seats and the chair say to each other. Method 0 is [`larkfs_map::Petition`].
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, ClusterId, Incarnation, Instant, LeaseId, NodeId, ReplicaId};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_map::{ClusterMap, Council, Report, Space};
+use larkfs_replica::Stamp;
+use serde::{Deserialize, Serialize};
+
+use crate::Health;
+
+macro_rules! calls {
+    ($($number:literal: $request:ty => $reply:ty,)*) => {$(
+        impl Request for $request {
+            const METHOD: Method = Method(Service::Council, $number);
+            type Reply = $reply;
+        }
+    )*};
+}
+
+calls! {
+    1: Hello => Greeting,
+    2: Enrol => Admission,
+    3: GiveBack => Option<()>,
+    4: Renew => (),
+    5: Renewed => (),
+    6: Testify => Option<Testimony>,
+    7: FetchMap => MapUpdate,
+    8: News => (),
+    9: AskHealth => Option<(u64, Health)>,
+}
+
+/// Asks any node the way to the council. Answered without a quorum.
+#[derive(Serialize, Deserialize)]
+pub struct Hello;
+
+#[derive(Serialize, Deserialize)]
+pub struct Greeting {
+    pub from: NodeId,
+    pub council: Council,
+    pub chair: Option<NodeId>,
+    /// Of the seats and the chair.
+    pub addresses: Vec<(NodeId, SocketAddr)>,
+    /// Zero if the node has no map yet.
+    pub map_version: u64,
+    /// The caller's, in that map.
+    pub incarnation: Option<Incarnation>,
+}
+
+/// Asks the chair for a new lease, and for membership if need be.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Enrol {
+    pub applicant: Applicant,
+    /// Drawn by each process, so that a repeated request is told from a restart.
+    pub process: u64,
+    /// The epoch of the lease that the node gives up. A request that outlived its process names an older
+    /// one than its successor holds, and so does no harm.
+    pub replaces: u64,
+    pub name: String,
+    pub zone: Option<String>,
+    pub capacity_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Applicant {
+    /// An empty disk.
+    New,
+    /// A disk that has kept its fragments, but no Raft state.
+    Erased(NodeId),
+    Restarted(ReplicaId),
+    /// A process whose earlier lease was ended.
+    Running(ReplicaId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Admission {
+    Admitted(Admitted),
+    NotChair,
+    /// The node's last lease has this epoch.
+    Replace(u64),
+    /// The last lease was held at another address, and has not ended yet.
+    Wait,
+    /// The node's Raft state is of an incarnation that the cluster has left behind.
+    Outdated,
+    /// Another process has enrolled as this node since.
+    Superseded,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Admitted {
+    pub cluster: ClusterId,
+    pub replica: ReplicaId,
+    pub lease: LeaseId,
+}
+
+/// The holder no longer relies on this lease. `None` is the answer of a node that is not the chair.
+#[derive(Serialize, Deserialize)]
+pub struct GiveBack(pub LeaseId);
+
+/// A datagram to each seat.
+#[derive(Serialize, Deserialize)]
+pub struct Renew {
+    /// `None` asks only for an answer.
+    pub lease: Option<LeaseId>,
+    pub sent: Instant,
+    pub incarnation: Incarnation,
+    pub stamp: Stamp,
+    pub map_version: u64,
+    pub report: Filed,
+}
+
+/// A node's report, with the newest map that its parts had had time to act on.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Filed {
+    pub report: Report,
+    pub map_version: u64,
+}
+
+/// A datagram in answer to [`Renew`].
+#[derive(Serialize, Deserialize)]
+pub struct Renewed {
+    pub granted: Option<LeaseId>,
+    pub sent: Instant,
+    pub council: u64,
+    pub is_chair: bool,
+    pub cluster_space: Option<Space>,
+    pub map_version: u64,
+    /// All that the holder's map lacks, if that fits.
+    pub deltas: Vec<Bytes>,
+}
+
+/// Asks a seat, once its map has reached `map_version`, about its grants.
+#[derive(Serialize, Deserialize)]
+pub struct Testify {
+    pub map_version: u64,
+    pub leases: Vec<LeaseId>,
+}
+
+/// The seat will never again grant by an older map than the one asked for.
+#[derive(Serialize, Deserialize)]
+pub struct Testimony {
+    pub is_council_steady: bool,
+    /// For each lease, until this seat's last grant runs out.
+    pub time_left: Vec<Duration>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FetchMap {
+    pub after: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum MapUpdate {
+    Deltas(Vec<Bytes>),
+    Whole(Box<ClusterMap>),
+}
+
+/// The latest deltas, in a datagram to every node, when a lease has ended.
+#[derive(Serialize, Deserialize)]
+pub struct News(pub Vec<Bytes>);
+
+/// Answered by the chair, with the version of its map.
+#[derive(Serialize, Deserialize)]
+pub struct AskHealth;

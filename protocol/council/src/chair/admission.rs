@@ -1,0 +1,118 @@
+//! Beginning leases, and taking them back.
+//!
+//! A node's next lease begins only once its last has ended. Usually the node's own word is enough for that:
+//! only one process listens at an address, so whoever asks from the address of the last lease is its holder,
+//! or has outlived it. From any other address, the last lease is ended as if its holder were still running.
+
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use larkfs_base::{Incarnation, LeaseId, NodeId, ReplicaId};
+use larkfs_map::{Edit, LeaseState, Member, Standing};
+
+use super::Chair;
+use crate::calls::{Admission, Admitted, Applicant, Enrol};
+use crate::ledger::{Dossier, Draft};
+
+const LABEL_CHARS_MAX: usize = 64;
+
+impl Chair {
+    pub(super) async fn admit(self: Rc<Self>, address: SocketAddr, request: Enrol) -> Option<Admission> {
+        let (admission, members_before, members_after) = {
+            let mut draft = self.draft.borrow_mut();
+            let before = draft.map().members.len();
+            (decide(&mut draft, address, &request), before, draft.map().members.len())
+        };
+        if members_after > members_before {
+            self.plans.borrow_mut().note_join(self.local.host().now());
+        }
+        // The last lease's epoch is only a hint for the next try, and needs no quorum.
+        if !matches!(admission, Admission::Replace(_)) {
+            self.commit().await?;
+        }
+        if matches!(admission, Admission::Admitted(_)) && request.applicant != Applicant::New {
+            self.news.notify();
+        }
+        Some(admission)
+    }
+
+    pub(super) async fn take_back(self: Rc<Self>, lease: LeaseId) -> Option<Option<()>> {
+        if self.draft.borrow().map().lease_of(lease.node) == Some(lease) {
+            self.draft.borrow_mut().edit_member(lease.node, |member| member.lease_state = LeaseState::Ended);
+        }
+        self.commit().await?;
+        self.news.notify();
+        Some(Some(()))
+    }
+}
+
+fn decide(draft: &mut Draft, address: SocketAddr, request: &Enrol) -> Admission {
+    let (node, incarnation) = match request.applicant {
+        Applicant::New => {
+            let mut at_address = draft.map().members.iter().filter(|(_, member)| member.address == address);
+            let repeated = at_address.find(|&(&node, _)| draft.dossier(node).process == request.process);
+            match repeated.map(|(&node, _)| node) {
+                Some(node) => return admitted(draft, node),
+                None => {
+                    let node = draft.number_new_node();
+                    return begin_lease(draft, node, Incarnation(1), address, request);
+                }
+            }
+        }
+        Applicant::Erased(node) => (node, None),
+        Applicant::Restarted(replica) | Applicant::Running(replica) => (replica.node, Some(replica.incarnation)),
+    };
+    let Some(member) = draft.map().members.get(&node) else {
+        // It was forgotten, and its incarnations with it. Each of those took a version of the map.
+        let unused = Incarnation(draft.next_version() as u32);
+        return incarnation.map_or_else(|| begin_lease(draft, node, unused, address, request), |_| Admission::Outdated);
+    };
+    let is_same_process = draft.dossier(node).process == request.process;
+    if matches!(request.applicant, Applicant::Running(_)) && !is_same_process {
+        return Admission::Superseded;
+    }
+    if incarnation.is_some_and(|incarnation| incarnation != member.incarnation) {
+        return Admission::Outdated;
+    }
+    if member.lease_epoch != request.replaces {
+        return if is_same_process { admitted(draft, node) } else { Admission::Replace(member.lease_epoch) };
+    }
+    if member.lease_state != LeaseState::Ended && member.address != address {
+        if member.lease_state == LeaseState::Live {
+            draft.edit_member(node, |member| member.lease_state = LeaseState::Ending);
+        }
+        return Admission::Wait;
+    }
+    let incarnation = incarnation.unwrap_or(Incarnation(member.incarnation.0 + 1));
+    begin_lease(draft, node, incarnation, address, request)
+}
+
+fn begin_lease(
+    draft: &mut Draft,
+    node: NodeId,
+    incarnation: Incarnation,
+    address: SocketAddr,
+    request: &Enrol,
+) -> Admission {
+    let label = |text: &String| text.chars().take(LABEL_CHARS_MAX).collect();
+    let is_draining = draft.map().members.get(&node).is_some_and(|member| member.standing == Standing::Draining);
+    let member = Member {
+        name: label(&request.name),
+        address,
+        zone: request.zone.as_ref().map(label),
+        capacity_bytes: request.capacity_bytes,
+        incarnation,
+        standing: if is_draining { Standing::Draining } else { Standing::Serving },
+        lease_epoch: draft.next_version(),
+        lease_state: LeaseState::Live,
+    };
+    draft.edit(Edit::Member(node, Some(member)));
+    draft.set_dossier(node, Dossier { process: request.process, forgotten: false });
+    admitted(draft, node)
+}
+
+fn admitted(draft: &Draft, node: NodeId) -> Admission {
+    let Member { incarnation, lease_epoch: epoch, .. } = draft.map().members[&node];
+    let (replica, lease) = (ReplicaId { node, incarnation }, LeaseId { node, epoch });
+    Admission::Admitted(Admitted { cluster: draft.map().cluster, replica, lease })
+}

@@ -1,0 +1,139 @@
+//! The council's leader, for one Raft term.
+//!
+//! Everything that it decides goes into one draft, and one task commits the draft whenever the last commit
+//! is through. So a thousand nodes that join together share a few commits.
+
+mod admission;
+mod endings;
+mod petitions;
+mod planning;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use larkfs_base::Instant;
+use larkfs_host::Signal;
+use larkfs_host::rpc::{Caller, Request};
+use larkfs_map::{Petition, Ruling};
+use larkfs_replica::{Leader, RaftGroup};
+
+use self::planning::Plans;
+use crate::Health;
+use crate::calls::{Admission, AskHealth, Enrol, GiveBack};
+use crate::ledger::Draft;
+use crate::membership::Local;
+
+pub struct Chair {
+    local: Rc<Local>,
+    leader: Leader,
+    draft: RefCell<Draft>,
+    commits_wanted: Cell<u64>,
+    commits_begun: Cell<u64>,
+    commits_done: Cell<u64>,
+    commit_wanted: Signal,
+    commit_done: Signal,
+    /// A lease has ended, which every node should hear of now.
+    news: Signal,
+    plans: RefCell<Plans>,
+    health: RefCell<Option<(Instant, u64, Health)>>,
+}
+
+impl Chair {
+    /// Takes the chair whenever this node leads the council, and answers for it.
+    pub fn stand_by(local: &Rc<Local>) {
+        let weak = Rc::downgrade(local);
+        local.replicas.on_leadership(move |leader| {
+            if let Some(local) = weak.upgrade().filter(|_| leader.group() == RaftGroup::Council) {
+                local.host().spawn(Chair::preside(local.clone(), leader));
+            }
+        });
+        serve(local, || Admission::NotChair, |chair, caller, request: Enrol| chair.admit(caller.address, request));
+        serve(local, || None, |chair, _, GiveBack(lease)| chair.take_back(lease));
+        serve(local, || Ruling::NotLeader, |chair, _, petition: Petition| chair.rule_on(petition));
+        let local_too = local.clone();
+        local.view.rpc().serve(move |_, AskHealth| std::future::ready(local_too.chair().map(|chair| chair.health())));
+    }
+
+    async fn preside(local: Rc<Local>, leader: Leader) {
+        let host = local.host();
+        if leader.is_deposed() {
+            return;
+        }
+        let draft = match Draft::load(&leader.applied()) {
+            Ok(draft) => draft,
+            Err(error) => return host.machine().halt(&format!("the council's state is unreadable: {error}")),
+        };
+        local.atlas.adopt(draft.map().clone());
+        let chair = Rc::new(Chair {
+            local: local.clone(),
+            leader: leader.clone(),
+            plans: Plans::new(draft.map(), host.now()).into(),
+            draft: draft.into(),
+            commits_wanted: Cell::new(0),
+            commits_begun: Cell::new(0),
+            commits_done: Cell::new(0),
+            commit_wanted: Signal::default(),
+            commit_done: Signal::default(),
+            news: Signal::default(),
+            health: RefCell::default(),
+        });
+        local.chair.replace(Rc::downgrade(&chair));
+        local.contacts.set_chair(local.view.me());
+        host.meters().add("council_chairs_taken", 1);
+        let _duties = [
+            host.spawn_scoped(chair.clone().commit_drafts()),
+            host.spawn_scoped(chair.clone().watch_leases()),
+            host.spawn_scoped(chair.clone().spread_news()),
+            host.spawn_scoped(chair.clone().complete_successions()),
+            host.spawn_scoped(chair.clone().plan()),
+        ];
+        leader.deposed().await;
+        chair.commit_done.notify();
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        self.leader.is_deposed()
+    }
+
+    /// Returns once all that is in the draft now is committed, which also proves that this node was the
+    /// chair after the call. `None` leaves both in doubt.
+    async fn commit(&self) -> Option<()> {
+        let mine = self.commits_begun.get() + 1;
+        self.commits_wanted.set(mine);
+        self.commit_wanted.notify();
+        self.commit_done.wait_until(|| self.commits_done.get() >= mine || self.is_deposed()).await;
+        (self.commits_done.get() >= mine).then_some(())
+    }
+
+    async fn commit_drafts(self: Rc<Self>) {
+        loop {
+            self.commit_wanted.wait_until(|| self.commits_wanted.get() > self.commits_begun.get()).await;
+            self.commits_begun.update(|begun| begun + 1);
+            let batch = self.draft.borrow_mut().take_batch();
+            if self.leader.propose(batch).await.is_err() {
+                return;
+            }
+            self.local.host().meters().add("council_commits", 1);
+            self.commits_done.set(self.commits_begun.get());
+            self.commit_done.notify();
+        }
+    }
+}
+
+/// Serves a call that only the chair can answer. `otherwise` is the reply of any other node.
+fn serve<R: Request, F: Future<Output = Option<R::Reply>> + 'static>(
+    local: &Rc<Local>,
+    otherwise: fn() -> R::Reply,
+    handler: impl Fn(Rc<Chair>, Caller, R) -> F + 'static,
+) {
+    let server = local.clone();
+    local.view.rpc().serve(move |caller, request| {
+        let handling = server.chair().map(|chair| handler(chair, caller, request));
+        async move {
+            match handling {
+                Some(handling) => handling.await.unwrap_or_else(otherwise),
+                None => otherwise(),
+            }
+        }
+    });
+}

@@ -1,0 +1,80 @@
+//! Ruling on what the other parts and the operator ask for.
+
+use std::rc::Rc;
+
+use larkfs_base::{GroupId, NodeId};
+use larkfs_map::{Edit, LeaseState, Petition, Ruling, Standing};
+
+use super::Chair;
+use crate::ledger::{Dossier, Draft};
+use crate::placement::{NODES_MIN, groups, shards};
+
+impl Chair {
+    pub(super) async fn rule_on(self: Rc<Self>, petition: Petition) -> Option<Ruling> {
+        let outcome = decide(&mut self.draft.borrow_mut(), petition);
+        self.commit().await?;
+        Some(outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted))
+    }
+}
+
+fn decide(draft: &mut Draft, petition: Petition) -> Result<(), String> {
+    match petition {
+        Petition::EndLease(lease) => {
+            if draft.map().is_live(lease) {
+                tracing::warn!(%lease, "ending the lease of a node that does not answer its managers");
+                draft.edit_member(lease.node, |member| member.lease_state = LeaseState::Ending);
+            }
+            Ok(())
+        }
+        Petition::SlotFilled { group, version, node } => fill(draft, group, version, node),
+        Petition::Drain { node, draining } => drain(draft, node, draining),
+        Petition::Forget(node) => forget(draft, node),
+    }
+}
+
+fn fill(draft: &mut Draft, id: GroupId, version: u64, node: NodeId) -> Result<(), String> {
+    let group = draft.map().group(id).filter(|group| group.version == version);
+    let mut group = group.ok_or_else(|| format!("{id} has changed since version {version}"))?.clone();
+    let slot = group.slot_of(node).ok_or_else(|| format!("{node} has no slot in {id}"))?;
+    if group.slots[slot].previous.take().is_some() {
+        draft.edit(Edit::Group(id, group));
+    }
+    Ok(())
+}
+
+fn drain(draft: &mut Draft, node: NodeId, draining: bool) -> Result<(), String> {
+    let map = draft.map();
+    let member = map.members.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
+    if member.standing == Standing::Lost {
+        return Err(format!("{node} has been given up on, and its duties move to others anyway"));
+    }
+    let others = map.members.iter().filter(|&(&other, member)| other != node && member.standing == Standing::Serving);
+    let widest = map.groups.iter().filter(|group| group.slot_of(node).is_some()).map(|group| group.slots.len()).max();
+    let needed = widest.unwrap_or(0).max(NODES_MIN);
+    if draining && others.count() < needed {
+        return Err(format!("the cluster needs {needed} nodes beside {node} to hold its data: add one first"));
+    }
+    let standing = if draining { Standing::Draining } else { Standing::Serving };
+    draft.edit_member(node, |member| member.standing = standing);
+    Ok(())
+}
+
+fn forget(draft: &mut Draft, node: NodeId) -> Result<(), String> {
+    let map = draft.map();
+    let Some(member) = map.members.get(&node) else { return Ok(()) };
+    if member.lease_state != LeaseState::Ended {
+        return Err(format!("{node} is up: drain it and stop it first"));
+    }
+    let needs_it = map.groups.iter().any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
+        || map.shards.iter().any(|shard| shards::involves(shard, node) && !shards::has_quorum(map, shard));
+    if needs_it {
+        return Err(format!("some data can be rebuilt only if {node} or another node that is down returns"));
+    }
+    give_up_on(draft, node);
+    Ok(())
+}
+
+pub(super) fn give_up_on(draft: &mut Draft, node: NodeId) {
+    draft.edit_member(node, |member| member.standing = Standing::Lost);
+    draft.set_dossier(node, Dossier { forgotten: true, ..draft.dossier(node) });
+}

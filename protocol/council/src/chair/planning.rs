@@ -1,0 +1,200 @@
+//! When duties move. Where they move to is [`crate::placement`]'s business.
+//!
+//! The chair keeps the clocks that placement needs: how long each node has been away, and how long ago the
+//! last one joined. They start again with each chair, which can only make it wait longer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Instant, NodeId};
+use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Standing};
+
+use super::Chair;
+use super::petitions::give_up_on;
+use crate::Health;
+use crate::health::Progress;
+use crate::ledger::{Draft, Succession};
+use crate::placement::{Absences, Scope, groups, seats, shards};
+
+const ROUND_PAUSE_MIN: Duration = Duration::from_millis(100);
+const ROUND_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
+/// Nodes come in crowds, and a crowd placed at once moves far less than its nodes would one by one.
+const CALM_TIME_MIN: Duration = Duration::from_millis(400);
+const CALM_TIME_PER_MEMBER: Duration = Duration::from_millis(4);
+const CROWD_TIME_MAX: Duration = Duration::from_secs(30);
+const FOUNDING_CROWD_TIME_MAX: Duration = Duration::from_secs(2);
+/// Even where there is no redundancy to spare, a restart is waited for.
+const URGENT_AFTER: Duration = Duration::from_secs(5);
+/// A seat is cheap to move, so it is not kept for as long as a node's data is.
+const UNSEATED_AFTER: Duration = Duration::from_secs(30);
+/// Above this share of the disks, it matters which nodes hold the old groups.
+const HOLDS_DATA_FROM_PERCENT: u64 = 2;
+const HEALTH_KEPT_TIME: Duration = Duration::from_millis(100);
+
+pub struct Plans {
+    away_since: BTreeMap<NodeId, Instant>,
+    /// When the first and the last of the nodes that have not been placed yet joined.
+    crowd: Option<(Instant, Instant)>,
+    /// The version of the map that last changed a shard, or may have.
+    shards_edited: u64,
+    /// The version at which a full round found nothing to do.
+    finished_at: Option<u64>,
+}
+
+impl Plans {
+    pub fn new(map: &ClusterMap, now: Instant) -> Plans {
+        Plans { away_since: BTreeMap::new(), crowd: Some((now, now)), shards_edited: map.version, finished_at: None }
+    }
+
+    pub fn note_join(&mut self, now: Instant) {
+        self.crowd.get_or_insert((now, now)).1 = now;
+    }
+
+    fn is_crowd_arriving(&mut self, map: &ClusterMap, now: Instant) -> bool {
+        let calm = CALM_TIME_MIN + CALM_TIME_PER_MEMBER * map.members.len() as u32;
+        let longest = if map.shards.is_empty() { FOUNDING_CROWD_TIME_MAX } else { CROWD_TIME_MAX };
+        self.crowd.take_if(|(first, last)| now - *last >= calm || now - *first >= longest);
+        self.crowd.is_some()
+    }
+
+    fn note_absences(&mut self, map: &ClusterMap, now: Instant) {
+        let is_away = |node: &NodeId| {
+            let member = map.members.get(node);
+            member.is_some_and(|member| member.lease_state == LeaseState::Ended && member.standing != Standing::Lost)
+        };
+        self.away_since.retain(|node, _| is_away(node));
+        for &node in map.members.keys().filter(|node| is_away(node)) {
+            self.away_since.entry(node).or_insert(now);
+        }
+    }
+
+    fn away_for(&self, span: Duration, now: Instant) -> BTreeSet<NodeId> {
+        self.away_since.iter().filter(|&(_, &since)| now - since >= span).map(|(&node, _)| node).collect()
+    }
+}
+
+impl Chair {
+    pub(super) async fn plan(self: Rc<Self>) {
+        let host = self.local.host();
+        loop {
+            let members = self.draft.borrow().map().members.len() as u32;
+            host.sleep(ROUND_PAUSE_MIN + ROUND_PAUSE_PER_MEMBER * members).await;
+            let is_idle = || {
+                let plans = self.plans.borrow();
+                plans.finished_at == Some(self.local.atlas.version()) && plans.away_since.is_empty()
+            };
+            self.commit_done.wait_until(|| !is_idle()).await;
+            self.round(host.now());
+            if self.draft.borrow().is_changed() {
+                self.commit().await;
+            }
+        }
+    }
+
+    fn round(&self, now: Instant) {
+        let progress = self.progress();
+        let (draft, plans) = (&mut *self.draft.borrow_mut(), &mut *self.plans.borrow_mut());
+        plans.note_absences(draft.map(), now);
+        // Just after a power cut, a node that is away is most likely still booting.
+        let lost_after = self.local.settings.lost_after;
+        let is_cold = self.local.restarted_at.is_some_and(|started| now - started < lost_after);
+        let absences = Absences {
+            noticed: if is_cold { BTreeSet::new() } else { plans.away_for(URGENT_AFTER, now) },
+            prolonged: plans.away_for(UNSEATED_AFTER, now),
+        };
+        declare_lost(draft, plans.away_for(lost_after, now));
+
+        let is_calm = !plans.is_crowd_arriving(draft.map(), now);
+        let seats_may_change = *draft.succession() == Succession::Complete;
+        if is_calm && seats_may_change {
+            reseat(draft, &absences);
+        }
+        let scope = |may_balance| match (is_calm, may_balance) {
+            (false, _) => Scope::Mend,
+            (true, false) => Scope::Grow,
+            (true, true) => Scope::Balance,
+        };
+        let shard_edits = shards::plan(draft.map(), &absences, scope(progress.are_shards_settled));
+        if !shard_edits.is_empty() {
+            plans.shards_edited = draft.next_version();
+        }
+        let space = self.local.seat.cluster_space(draft.map(), now).unwrap_or_default();
+        let holds_data = space.used_bytes > space.capacity_bytes / 100 * HOLDS_DATA_FROM_PERCENT;
+        let group_edits = groups::plan(draft.map(), &absences, scope(true), holds_data);
+        shard_edits.into_iter().chain(group_edits).for_each(|edit| draft.edit(edit));
+
+        let is_full_round = is_calm && seats_may_change && progress.are_shards_settled && self.leader.is_settled();
+        if is_full_round && !draft.is_changed() {
+            remove_forgotten(draft);
+        }
+        plans.finished_at = (is_full_round && !draft.is_changed()).then_some(draft.map().version);
+    }
+
+    fn progress(&self) -> Progress {
+        let (map, plans) = (self.local.view.map(), self.plans.borrow());
+        let is_planned = plans.finished_at == Some(map.version);
+        Progress::of(&map, &self.local.seat.reports(), plans.shards_edited, is_planned)
+    }
+
+    /// With the version of the map that was judged.
+    pub(super) fn health(&self) -> (u64, Health) {
+        let (map, now) = (self.local.view.map(), self.local.host().now());
+        let mut kept = self.health.borrow_mut();
+        kept.take_if(|(at, version, _)| now - *at >= HEALTH_KEPT_TIME || *version != map.version);
+        let (_, version, health) = kept.get_or_insert_with(|| (now, map.version, Health::of(&map, &self.progress())));
+        (*version, health.clone())
+    }
+}
+
+fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {
+    let members = &draft.map().members;
+    let up: BTreeMap<_, _> = members
+        .iter()
+        .filter(|(_, member)| member.lease_state == LeaseState::Live)
+        .map(|(&node, member)| (member.address, (node, &member.name)))
+        .collect();
+    // Another disk on the same machine, rather than another machine that was handed the same address.
+    let is_displaced = |node: NodeId| {
+        let member = &members[&node];
+        member.lease_state == LeaseState::Ended
+            && up.get(&member.address).is_some_and(|&(other, name)| other > node || *name == member.name)
+    };
+    let displaced: Vec<NodeId> =
+        members.keys().copied().filter(|&node| is_displaced(node) && !draft.dossier(node).forgotten).collect();
+
+    // With a whole floor switched off for the night, the rest could not hold its data anyway.
+    let expected = members.values().filter(|member| member.standing != Standing::Lost).count();
+    let is_outage = expected.saturating_sub(up.len()) > (expected / 3).max(2);
+
+    for node in displaced {
+        tracing::warn!(%node, "a node has been replaced by an empty disk; rebuilding what it held");
+        give_up_on(draft, node);
+    }
+    for node in overdue.into_iter().filter(|_| !is_outage) {
+        tracing::warn!(%node, "a node has been down for too long; rebuilding what it held");
+        draft.edit_member(node, |member| member.standing = Standing::Lost);
+    }
+}
+
+fn reseat(draft: &mut Draft, absences: &Absences) {
+    let council = draft.map().council.clone();
+    let seats = seats::choose(draft.map(), absences);
+    if seats != council.seats {
+        tracing::info!(seats = ?seats.iter().map(|seat| seat.node).collect::<Vec<_>>(), "the council has new seats");
+        draft.edit(Edit::Council(Council { version: council.version + 1, seats }));
+        draft.set_succession(Succession::Overlapping(council.seats));
+    }
+}
+
+fn remove_forgotten(draft: &mut Draft) {
+    let map = draft.map();
+    let has_duties = |node| {
+        map.council.seats.iter().any(|seat| seat.node == node)
+            || map.shards.iter().any(|shard| shards::involves(shard, node))
+            || map.groups.iter().any(|group| groups::involves(group, node))
+    };
+    let gone: Vec<NodeId> =
+        map.members.keys().copied().filter(|&node| draft.dossier(node).forgotten && !has_duties(node)).collect();
+    gone.into_iter().for_each(|node| draft.edit(Edit::Member(node, None)));
+}

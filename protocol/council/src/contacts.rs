@@ -1,0 +1,175 @@
+//! Finding the council without a map, or with one that is too old.
+//!
+//! A node remembers the seats and all members' addresses, also on its disk, and tells anybody who says
+//! hello where it last knew the council to be. So one live address of any member is enough.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::NodeId;
+use larkfs_host::rpc::{CallError, Peer, Refusal, Request, Rpc};
+use larkfs_map::{ClusterMap, Council, View};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::Entry;
+use crate::calls::{Greeting, Hello};
+
+const HELLO_TIME_MAX: Duration = Duration::from_secs(2);
+/// Members asked in one survey beside the seats, in case all of those have been replaced.
+const BYSTANDERS_ASKED: usize = 3;
+const JOIN_ADDRESSES_ASKED_MAX: usize = 8;
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct AddressBook {
+    pub council: Council,
+    pub addresses: BTreeMap<NodeId, SocketAddr>,
+}
+
+pub struct Contacts {
+    rpc: Rpc,
+    /// The operator's `--join`.
+    given: Vec<SocketAddr>,
+    book: RefCell<AddressBook>,
+    chair: Cell<Option<NodeId>>,
+    view: OnceCell<View>,
+}
+
+#[derive(Default)]
+pub struct Survey {
+    pub greetings: Vec<Greeting>,
+    /// An address given by the operator that is another cluster's, unless one of the others is ours.
+    pub foreign: Option<SocketAddr>,
+}
+
+impl Contacts {
+    pub fn new(rpc: &Rpc, entry: &Entry, book: AddressBook) -> Rc<Contacts> {
+        book.addresses.iter().for_each(|(&node, &address)| rpc.set_address(node, address));
+        let given = match entry {
+            Entry::New => Vec::new(),
+            Entry::Join(given) => given.iter().copied().filter(|&address| address != rpc.address()).collect(),
+        };
+        let (chair, view) = (Cell::new(None), OnceCell::new());
+        Rc::new(Contacts { rpc: rpc.clone(), given, book: book.into(), chair, view })
+    }
+
+    pub fn serve(self: &Rc<Self>, me: NodeId) {
+        let contacts = self.clone();
+        self.rpc.serve(move |caller, Hello| {
+            let book = contacts.book.borrow();
+            let map = contacts.view.get().map(View::map).unwrap_or_default();
+            let chair = contacts.chair.get();
+            let named = book.council.seats.iter().map(|seat| seat.node).chain(chair);
+            std::future::ready(Greeting {
+                from: me,
+                council: book.council.clone(),
+                chair,
+                addresses: named.filter_map(|node| Some((node, *book.addresses.get(&node)?))).collect(),
+                map_version: map.version,
+                incarnation: map.members.get(&caller.node).map(|member| member.incarnation),
+            })
+        });
+    }
+
+    pub fn attach(&self, view: &View) {
+        self.view.get_or_init(|| view.clone());
+    }
+
+    pub fn book(&self) -> AddressBook {
+        self.book.borrow().clone()
+    }
+
+    pub fn council(&self) -> Council {
+        self.book.borrow().council.clone()
+    }
+
+    pub fn chair(&self) -> Option<NodeId> {
+        self.chair.get()
+    }
+
+    pub fn set_chair(&self, chair: NodeId) {
+        self.chair.set(Some(chair));
+    }
+
+    pub fn learn(&self, map: &ClusterMap) {
+        let mut book = self.book.borrow_mut();
+        if map.council.version >= book.council.version {
+            book.council = map.council.clone();
+            book.addresses = map.members.iter().map(|(&node, member)| (node, member.address)).collect();
+        }
+    }
+
+    /// Asks the seats, likeliest chair first, until `accept` takes a reply.
+    pub async fn call_chair<R: Request, T>(
+        &self,
+        request: &R,
+        limit: Duration,
+        accept: impl Fn(R::Reply) -> Option<T>,
+    ) -> Option<(NodeId, T)> {
+        let chair = self.chair.get();
+        let seats = self.council().seats.into_iter().map(|seat| seat.node);
+        let mut nodes: Vec<NodeId> = chair.into_iter().chain(seats.filter(|&seat| Some(seat) != chair)).collect();
+        nodes.sort_by_key(|&node| self.rpc.is_silent(node));
+        for node in nodes {
+            if let Some(reply) = self.rpc.call(node, request, limit).await.ok().and_then(&accept) {
+                self.set_chair(node);
+                return Some((node, reply));
+            }
+        }
+        None
+    }
+
+    /// Says hello to a few nodes at once, and believes the newest council that they name.
+    pub async fn survey(&self) -> Survey {
+        let (given, remembered) = self.whom_to_ask();
+        let hello = |address| async move {
+            (address, self.rpc.call(Peer::Address(address), &Hello, HELLO_TIME_MAX).await)
+        };
+        let replies = join_all(given.iter().chain(&remembered).copied().map(hello)).await;
+
+        let of_given = &replies[..given.len()];
+        let foreign = of_given.iter().find(|(_, reply)| matches!(reply, Err(CallError::Refused(Refusal::OtherCluster))));
+        let foreign = foreign.filter(|_| of_given.iter().all(|(_, reply)| reply.is_err())).map(|&(at, _)| at);
+
+        let mut greeted: Vec<_> = replies.into_iter().filter_map(|(at, reply)| Some((at, reply.ok()?))).collect();
+        greeted.sort_by_key(|(_, greeting)| (greeting.council.version, greeting.map_version));
+        greeted.iter().for_each(|(_, greeting)| self.believe(greeting));
+        // Where a node answered beats where others say that it is.
+        greeted.iter().for_each(|(address, greeting)| self.note_address(greeting.from, *address));
+        Survey { greetings: greeted.into_iter().map(|(_, greeting)| greeting).collect(), foreign }
+    }
+
+    fn whom_to_ask(&self) -> (Vec<SocketAddr>, Vec<SocketAddr>) {
+        let book = self.book.borrow();
+        self.rpc.host().random(|random| {
+            let given = self.given.iter().copied().choose_multiple(random, JOIN_ADDRESSES_ASKED_MAX);
+            let mut remembered = book.addresses.values().copied().choose_multiple(random, BYSTANDERS_ASKED);
+            remembered.extend(book.council.seats.iter().filter_map(|seat| book.addresses.get(&seat.node)));
+            remembered.sort();
+            remembered.dedup();
+            remembered.retain(|address| !given.contains(address) && *address != self.rpc.address());
+            (given, remembered)
+        })
+    }
+
+    fn believe(&self, greeting: &Greeting) {
+        let is_news = greeting.council.version > self.book.borrow().council.version;
+        let own_version = self.view.get().map_or(0, |view| view.map().version);
+        if is_news {
+            self.book.borrow_mut().council = greeting.council.clone();
+        }
+        if is_news || greeting.map_version > own_version {
+            greeting.addresses.iter().for_each(|&(node, address)| self.note_address(node, address));
+            self.chair.set(greeting.chair);
+        }
+    }
+
+    fn note_address(&self, node: NodeId, address: SocketAddr) {
+        self.book.borrow_mut().addresses.insert(node, address);
+        self.rpc.set_address(node, address);
+    }
+}

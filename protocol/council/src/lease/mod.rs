@@ -1,0 +1,23 @@
+//! The rules of a lease, as two state machines that are told the time.
+//!
+//! A [`Holder`] relies on its lease for a little less than a [`TERM`] from when it *sent* a request
+//! that a majority of one council granted. A [`Grantor`] stands by its grant for a whole term from
+//! when it *received* that request. So once a majority has stopped granting and their grants have run
+//! out, the holder has stopped relying on the lease, and no clock was compared with another.
+
+mod grantor;
+mod holder;
+
+use std::time::Duration;
+
+pub use grantor::Grantor;
+pub use holder::Holder;
+
+pub const TERM: Duration = Duration::from_secs(2);
+/// What a holder makes of a term. The rest allows for clocks whose rates differ by up to 5%.
+pub const TERM_HELD: Duration = Duration::from_millis(1900);
+pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
+
+pub fn majority_of(seats: usize) -> usize {
+    seats / 2 + 1
+}

@@ -1,0 +1,201 @@
+//! The council's replicated state, as keys and values.
+//!
+//! It is the map, one key for each member, shard and group, and a few things that only the chair needs.
+//! Every batch rewrites the head with the next version, so a batch *is* a delta of the map.
+
+use std::collections::BTreeMap;
+
+use larkfs_base::codec::{self, Malformed};
+use larkfs_base::{ClusterId, GroupId, NodeId, ReplicaId, ShardId};
+use larkfs_map::{ClusterMap, Council, Edit, Member};
+use larkfs_replica::{Batch, Read};
+use serde::{Deserialize, Serialize};
+
+use crate::atlas::Delta;
+
+const COUNCIL: u8 = b'c';
+const DOSSIER: u8 = b'd';
+const GROUP: u8 = b'g';
+const HEAD: u8 = b'h';
+const MEMBER: u8 = b'm';
+const SHARD: u8 = b's';
+const SCAN_PAIRS_MAX: usize = 4096;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Head {
+    cluster: ClusterId,
+    version: u64,
+    data_fragments_max: u8,
+    last_node: NodeId,
+    succession: Succession,
+}
+
+/// How far the last change of seats has got. No lease ends, and no seat changes, until it is complete.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Succession {
+    /// A majority of these, the previous seats, may still be granting.
+    Overlapping(Vec<ReplicaId>),
+    /// They have stopped, but their grants may not have run out.
+    RunningOut,
+    Complete,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Dossier {
+    /// The process that took the node's latest lease.
+    pub process: u64,
+    /// It is not expected back, and leaves the map once it has no duties.
+    pub forgotten: bool,
+}
+
+/// The state with the changes that have not been committed yet, and the batch that will commit them.
+pub struct Draft {
+    head: Head,
+    map: ClusterMap,
+    dossiers: BTreeMap<NodeId, Dossier>,
+    batch: Batch,
+    changed: bool,
+}
+
+impl Draft {
+    pub fn found(cluster: ClusterId, data_fragments_max: u8, founder: ReplicaId, member: Member) -> Batch {
+        let succession = Succession::Complete;
+        let head = Head { cluster, version: 0, data_fragments_max, last_node: founder.node, succession };
+        let mut draft = Draft::from_head(head);
+        draft.edit(Edit::Council(Council { version: 1, seats: vec![founder] }));
+        draft.edit(Edit::Member(founder.node, Some(member)));
+        draft.take_batch()
+    }
+
+    pub fn load(state: &dyn Read) -> Result<Draft, Malformed> {
+        let mut draft = Draft::from_head(codec::decode(&state.get(&[HEAD]).unwrap_or_default())?);
+        let mut from = Vec::new();
+        loop {
+            let pairs = state.scan(&from, &[u8::MAX], SCAN_PAIRS_MAX);
+            for (key, value) in &pairs {
+                if let Some(edit) = edit_of(key, Some(value))? {
+                    draft.map.apply(edit);
+                } else if key.first() == Some(&DOSSIER) {
+                    draft.dossiers.insert(NodeId(number_in(key)?), codec::decode(value)?);
+                }
+            }
+            match pairs.get(SCAN_PAIRS_MAX - 1) {
+                Some((last, _)) => from = [last, &[0][..]].concat(),
+                None => return Ok(draft),
+            }
+        }
+    }
+
+    fn from_head(head: Head) -> Draft {
+        let Head { cluster, version, data_fragments_max, .. } = head;
+        let map = ClusterMap { cluster, version, data_fragments_max, ..ClusterMap::default() };
+        Draft { head, map, dossiers: BTreeMap::new(), batch: Batch::default(), changed: false }
+    }
+
+    /// Its version is that of the last batch taken.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn into_map(self) -> ClusterMap {
+        self.map
+    }
+
+    /// The version that will hold a change made now.
+    pub fn next_version(&self) -> u64 {
+        self.map.version + 1
+    }
+
+    pub fn edit(&mut self, edit: Edit) {
+        match &edit {
+            Edit::Council(council) => self.batch.put(vec![COUNCIL], codec::encode(council)),
+            Edit::Member(node, Some(member)) => self.batch.put(key(MEMBER, node.0), codec::encode(member)),
+            Edit::Member(node, None) => {
+                self.batch.delete(key(MEMBER, node.0));
+                self.batch.delete(key(DOSSIER, node.0));
+                self.dossiers.remove(node);
+            }
+            Edit::Shard(id, shard) => self.batch.put(key(SHARD, id.0.into()), codec::encode(shard)),
+            Edit::Group(id, group) => self.batch.put(key(GROUP, id.0), codec::encode(group)),
+        }
+        self.map.apply(edit);
+        self.changed = true;
+    }
+
+    pub fn edit_member(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) {
+        if let Some(mut member) = self.map.members.get(&node).cloned() {
+            change(&mut member);
+            self.edit(Edit::Member(node, Some(member)));
+        }
+    }
+
+    pub fn dossier(&self, node: NodeId) -> Dossier {
+        self.dossiers.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn set_dossier(&mut self, node: NodeId, dossier: Dossier) {
+        self.batch.put(key(DOSSIER, node.0), codec::encode(&dossier));
+        self.dossiers.insert(node, dossier);
+        self.changed = true;
+    }
+
+    pub fn succession(&self) -> &Succession {
+        &self.head.succession
+    }
+
+    pub fn set_succession(&mut self, succession: Succession) {
+        self.head.succession = succession;
+        self.changed = true;
+    }
+
+    pub fn number_new_node(&mut self) -> NodeId {
+        self.head.last_node.0 += 1;
+        self.changed = true;
+        self.head.last_node
+    }
+
+    pub fn is_changed(&self) -> bool {
+        self.changed
+    }
+
+    /// The changes since the last call, as the next version. Empty if there are none.
+    pub fn take_batch(&mut self) -> Batch {
+        if std::mem::take(&mut self.changed) {
+            self.head.version += 1;
+            self.map.version = self.head.version;
+            self.batch.put(vec![HEAD], codec::encode(&self.head));
+        }
+        std::mem::take(&mut self.batch)
+    }
+}
+
+/// An empty batch is version 0, which follows nothing.
+pub fn delta_of(batch: &Batch) -> Result<Delta, Malformed> {
+    let mut delta = Delta { version: 0, edits: Vec::new() };
+    for (key, value) in batch.iter() {
+        if key == [HEAD] {
+            delta.version = codec::decode::<Head>(value.unwrap_or_default())?.version;
+        }
+        delta.edits.extend(edit_of(key, value)?);
+    }
+    Ok(delta)
+}
+
+/// Keys sort by number, so shards and groups are met in the order in which they were added.
+fn key(kind: u8, number: u32) -> Vec<u8> {
+    [&[kind][..], &number.to_be_bytes()].concat()
+}
+
+fn number_in(key: &[u8]) -> Result<u32, Malformed> {
+    key[1..].try_into().map(u32::from_be_bytes).map_err(|_| Malformed("council key"))
+}
+
+fn edit_of(key: &[u8], value: Option<&[u8]>) -> Result<Option<Edit>, Malformed> {
+    Ok(Some(match (key.first(), value) {
+        (Some(&COUNCIL), Some(value)) => Edit::Council(codec::decode(value)?),
+        (Some(&MEMBER), _) => Edit::Member(NodeId(number_in(key)?), value.map(codec::decode).transpose()?),
+        (Some(&SHARD), Some(value)) => Edit::Shard(ShardId(number_in(key)? as u16), codec::decode(value)?),
+        (Some(&GROUP), Some(value)) => Edit::Group(GroupId(number_in(key)?), codec::decode(value)?),
+        _ => return Ok(None),
+    }))
+}

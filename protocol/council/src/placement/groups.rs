@@ -1,0 +1,129 @@
+//! Placing stripe groups: adding them, widening them, and giving their slots to other nodes.
+//!
+//! A slot that changes hands names its previous node until it has been filled. A move that is not forced
+//! starts only in a group that is whole, so such moves never cost redundancy.
+
+use larkfs_base::{GroupId, Layout, NodeId, PARITY_FRAGMENTS};
+use larkfs_map::{ClusterMap, Edit, Group, Member, Slot, Standing};
+
+use super::spread::Spread;
+use super::{Absences, NODES_MIN, Scope, serving_count, standing};
+
+const SLOTS_PER_NODE: usize = 16;
+/// Slots beyond a full stripe, which let a writer leave out members that are down, slow or full.
+const SPARE_SLOTS: usize = 2;
+/// Keeps one commit of the council small.
+const ADDED_GROUPS_MAX: usize = 512;
+
+pub fn involves(group: &Group, node: NodeId) -> bool {
+    group.slots.iter().any(|slot| slot.node == node || slot.previous == Some(node))
+}
+
+pub fn is_readable(map: &ClusterMap, group: &Group) -> bool {
+    missing_count(map, group) <= PARITY_FRAGMENTS
+}
+
+fn missing_count(map: &ClusterMap, group: &Group) -> usize {
+    group.slots.iter().filter(|slot| !map.is_up(slot.node) || slot.previous.is_some_and(|from| !map.is_up(from))).count()
+}
+
+/// One node stays out of each group where there are more than three, or a lost slot would have no heir.
+fn width(map: &ClusterMap, nodes: usize) -> usize {
+    let full = usize::from(map.data_fragments_max) + PARITY_FRAGMENTS + SPARE_SLOTS;
+    nodes.saturating_sub(1).clamp(NODES_MIN, full.min(Layout::SLOTS_MAX))
+}
+
+fn capacity(member: &Member) -> u64 {
+    member.capacity_bytes
+}
+
+/// Where the cluster `holds_data`, new groups are spread over all nodes, so that new nodes get their share by
+/// taking over slots that have data. Otherwise they go to the new nodes, and little has to move.
+pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: bool) -> Vec<Edit> {
+    let nodes = serving_count(map);
+    let width = width(map, nodes);
+    let count = (nodes * SLOTS_PER_NODE).div_ceil(width).max(map.groups.len());
+    let mut groups = map.groups.clone();
+    let taken = groups.iter().flat_map(|group| &group.slots).map(|slot| slot.node);
+    let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
+
+    groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
+    if scope >= Scope::Grow && spread.open_count() >= NODES_MIN {
+        groups.iter_mut().for_each(|group| widen(&mut spread, group, width));
+        let added = (count - groups.len()).min(ADDED_GROUPS_MAX);
+        let mut over_all = holds_data.then(|| Spread::new(map, capacity, added * width, std::iter::empty()));
+        for _ in 0..added {
+            let mut group = Group { version: 0, slots: Vec::new() };
+            widen(over_all.as_mut().unwrap_or(&mut spread), &mut group, width);
+            group.slots.iter().filter(|_| holds_data).for_each(|slot| spread.add(slot.node));
+            groups.push(group);
+        }
+    }
+    if scope >= Scope::Balance && groups.len() == count {
+        groups[..map.groups.len()].iter_mut().for_each(|group| balance(map, &mut spread, group));
+    }
+
+    let changed = (0..=u32::MAX).map(GroupId).zip(groups).filter(|(id, group)| map.group(*id) != Some(group));
+    changed.map(|(id, group)| Edit::Group(id, Group { version: group.version + 1, ..group })).collect()
+}
+
+fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
+    let missing = missing_count(map, group);
+    if missing == 0 {
+        return;
+    }
+    for place in 0..group.slots.len() {
+        if standing(map, group.slots[place].node) == Standing::Lost {
+            hand_on(map, spread, group, place);
+        }
+    }
+    let is_being_rebuilt = group.slots.iter().any(|slot| slot.previous.is_some_and(|from| !map.is_up(from)));
+    let absent = group.slots.iter().position(|slot| slot.previous.is_none() && absences.noticed.contains(&slot.node));
+    if let Some(place) = absent.filter(|_| missing == PARITY_FRAGMENTS && !is_being_rebuilt) {
+        hand_on(map, spread, group, place);
+    }
+}
+
+fn widen(spread: &mut Spread, group: &mut Group, width: usize) {
+    while group.slots.len() < width
+        && let Some(node) = spread.take(&holders(group), &previous_holders(group))
+    {
+        group.slots.push(Slot { node, previous: None });
+    }
+}
+
+fn balance(map: &ClusterMap, spread: &mut Spread, group: &mut Group) {
+    if group.slots.iter().any(|slot| slot.previous.is_some() || !map.is_up(slot.node)) {
+        return;
+    }
+    if let Some(place) = group.slots.iter().position(|slot| standing(map, slot.node) == Standing::Draining) {
+        hand_on(map, spread, group, place);
+    } else if let Some((place, node)) = spread.improve(&holders(group), 0) {
+        group.slots[place] = Slot { node, previous: Some(group.slots[place].node) };
+    }
+}
+
+fn hand_on(map: &ClusterMap, spread: &mut Spread, group: &mut Group, place: usize) {
+    let slot = group.slots[place];
+    // An heir that is lost before it was filled leaves the slot to the node that still has most of it.
+    if let Some(node) = slot.previous.filter(|&from| map.is_up(from) && standing(map, from) == Standing::Serving) {
+        spread.remove(slot.node);
+        spread.add(node);
+        group.slots[place] = Slot { node, previous: Some(slot.node) };
+        return;
+    }
+    let mut others = holders(group);
+    others.remove(place);
+    if let Some(node) = spread.take(&others, &[previous_holders(group), vec![slot.node]].concat()) {
+        spread.remove(slot.node);
+        group.slots[place] = Slot { node, previous: slot.previous.or(Some(slot.node)) };
+    }
+}
+
+fn holders(group: &Group) -> Vec<NodeId> {
+    group.slots.iter().map(|slot| slot.node).collect()
+}
+
+fn previous_holders(group: &Group) -> Vec<NodeId> {
+    group.slots.iter().filter_map(|slot| slot.previous).collect()
+}

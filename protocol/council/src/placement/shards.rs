@@ -1,0 +1,172 @@
+//! Placing shards: which nodes replicate each, and in what order they manage it.
+//!
+//! Raft makes any change of replicas safe. But clients look for a manager among the replicas that the map
+//! names, so a step keeps a majority of them, and the next waits until Raft has followed.
+
+use std::collections::BTreeMap;
+
+use larkfs_base::{NodeId, ShardId};
+use larkfs_map::{ClusterMap, Edit, Shard, Standing};
+
+use super::spread::Spread;
+use super::{Absences, NODES_MIN, Scope, replica_of, serving_count, standing, voter_count};
+use crate::lease::majority_of;
+
+const SHARDS_MIN: usize = 64;
+const SHARDS_PER_NODE: usize = 4;
+const SHARDS_MAX: usize = u16::MAX as usize;
+/// Keeps one commit of the council, and the work that it starts, small.
+const EDITS_MAX: usize = 1024;
+/// A replica costs its node little, and moving one costs a snapshot.
+const SLACK_PERCENT: u64 = 20;
+
+pub fn involves(shard: &Shard, node: NodeId) -> bool {
+    shard.replicas.iter().any(|replica| replica.node == node)
+}
+
+pub fn has_quorum(map: &ClusterMap, shard: &Shard) -> bool {
+    shard.replicas.iter().filter(|&&replica| map.is_replica_up(replica)).count() >= majority_of(shard.replicas.len())
+}
+
+pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
+    let nodes = serving_count(map);
+    let count = (nodes * SHARDS_PER_NODE).clamp(SHARDS_MIN, SHARDS_MAX).max(map.shards.len());
+    let width = voter_count(nodes).max(NODES_MIN);
+    let mut sets: Vec<Vec<NodeId>> =
+        map.shards.iter().map(|shard| shard.replicas.iter().map(|replica| replica.node).collect()).collect();
+    let mut spread = Spread::new(map, |_| 1, count * width, sets.iter().flatten().copied());
+    let mut order = Succession::of(&sets);
+
+    for set in &mut sets {
+        order.rearrange(set, |_, set| mend(map, absences, &mut spread, set));
+    }
+    let mut allowance = EDITS_MAX;
+    if scope >= Scope::Grow && spread.open_count() >= NODES_MIN {
+        let old = sets.len();
+        sets.resize(count.min(old + allowance), Vec::new());
+        allowance -= sets.len() - old;
+        for (index, set) in sets.iter_mut().enumerate().filter(|(_, set)| set.len() < width) {
+            order.rearrange(set, |order, set| {
+                widen(&mut spread, set, width);
+                if index >= old {
+                    order.choose(set);
+                }
+            });
+        }
+    }
+    if scope >= Scope::Balance && sets.len() == count {
+        for (set, shard) in sets.iter_mut().zip(&map.shards) {
+            let is_untouched = |set: &[NodeId]| set.iter().eq(shard.replicas.iter().map(|replica| &replica.node));
+            if allowance > 0 && is_untouched(set) && shard.replicas.iter().all(|&replica| map.is_replica_up(replica)) {
+                order.rearrange(set, |order, set| {
+                    balance(map, &mut spread, set);
+                    order.choose(set);
+                });
+                allowance -= usize::from(!is_untouched(set));
+            }
+        }
+    }
+
+    let edits = (0..=u16::MAX).map(ShardId).zip(sets).filter_map(|(id, set)| {
+        let replicas: Vec<_> = set.into_iter().map(|node| replica_of(map, node)).collect();
+        let founders = match map.shard(id) {
+            Some(shard) if shard.replicas == replicas => return None,
+            Some(shard) => shard.founders.clone(),
+            None => replicas.clone(),
+        };
+        Some(Edit::Shard(id, Shard { founders, replicas }))
+    });
+    edits.collect()
+}
+
+fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, set: &mut Vec<NodeId>) {
+    let up = set.iter().filter(|&&node| map.is_up(node)).count();
+    // Without a quorum nothing could follow the map, which must go on naming those who have the state.
+    if up == set.len() || up < majority_of(set.len()) {
+        return;
+    }
+    let mut is_urgent = set.len() - up > 1;
+    for node in set.clone() {
+        let is_lost = standing(map, node) == Standing::Lost;
+        if is_lost || is_urgent && absences.noticed.contains(&node) {
+            replace(spread, set, node, is_lost);
+            is_urgent = false;
+        }
+    }
+}
+
+/// The heir comes last in the succession, because it has yet to catch up.
+fn replace(spread: &mut Spread, set: &mut Vec<NodeId>, node: NodeId, may_shrink: bool) {
+    let mut others: Vec<NodeId> = set.iter().copied().filter(|&other| other != node).collect();
+    let heir = spread.take(&others, &[node]);
+    if heir.is_some() || may_shrink && others.len() >= NODES_MIN {
+        spread.remove(node);
+        others.extend(heir);
+        *set = others;
+    }
+}
+
+fn widen(spread: &mut Spread, set: &mut Vec<NodeId>, width: usize) {
+    while set.len() < width
+        && let Some(node) = spread.take(set, &[])
+    {
+        set.push(node);
+    }
+}
+
+fn balance(map: &ClusterMap, spread: &mut Spread, set: &mut Vec<NodeId>) {
+    for _ in majority_of(set.len())..set.len() {
+        if let Some(&draining) = set.iter().find(|&&node| standing(map, node) == Standing::Draining) {
+            replace(spread, set, draining, true);
+        } else if let Some((place, heir)) = spread.improve(set, SLACK_PERCENT) {
+            set[place] = heir;
+        } else {
+            break;
+        }
+    }
+}
+
+/// Who comes first and second, so that all manage alike, and a dead manager's shards go to different nodes.
+#[derive(Default)]
+struct Succession {
+    firsts: BTreeMap<NodeId, i32>,
+    seconds: BTreeMap<NodeId, i32>,
+    pairs: BTreeMap<(NodeId, NodeId), i32>,
+}
+
+impl Succession {
+    fn of(sets: &[Vec<NodeId>]) -> Succession {
+        let mut succession = Succession::default();
+        sets.iter().for_each(|set| succession.count(set, 1));
+        succession
+    }
+
+    /// `change` sees the counts without `set`.
+    fn rearrange(&mut self, set: &mut Vec<NodeId>, change: impl FnOnce(&Succession, &mut Vec<NodeId>)) {
+        self.count(set, -1);
+        change(self, set);
+        self.count(set, 1);
+    }
+
+    fn count(&mut self, set: &[NodeId], amount: i32) {
+        if let [first, second, ..] = *set {
+            *self.firsts.entry(first).or_default() += amount;
+            *self.seconds.entry(second).or_default() += amount;
+            *self.pairs.entry((first, second)).or_default() += amount;
+        }
+    }
+
+    /// Whoever has a place keeps it, unless another would be strictly better.
+    fn choose(&self, set: &mut [NodeId]) {
+        fn of<K: Ord>(counts: &BTreeMap<K, i32>, key: K) -> i32 {
+            counts.get(&key).copied().unwrap_or(0)
+        }
+        if let Some(first) = (0..set.len()).min_by_key(|&place| of(&self.firsts, set[place])) {
+            set.swap(0, first);
+        }
+        let burden = |node| (of(&self.pairs, (set[0], node)), of(&self.seconds, node));
+        if let Some(second) = (1..set.len()).min_by_key(|&place| burden(set[place])) {
+            set.swap(1, second);
+        }
+    }
+}

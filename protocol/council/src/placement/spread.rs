@@ -1,0 +1,158 @@
+//! Sharing out places in sets (a shard's replicas, a group's slots) among nodes.
+//!
+//! Three aims, in this order: no node has over one and a half times its share; a set has as few nodes of
+//! one zone as can be; loads are in proportion to weights. Every move serves one aim and harms no earlier
+//! one, so moving comes to an end.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use larkfs_base::NodeId;
+use larkfs_map::{ClusterMap, Member, Standing};
+
+/// Nodes looked at, least loaded first, in search of a better zone.
+const CANDIDATES_MAX: usize = 48;
+/// The level of one place on a node of average weight.
+const PLACE: u64 = 1 << 20;
+
+pub struct Spread {
+    bearers: BTreeMap<NodeId, Bearer>,
+    /// Nodes that can take a place, by the level that they would then have, and by lot among equals.
+    line: BTreeSet<(u64, u64, NodeId)>,
+    fair_level: u64,
+    lot_seed: u64,
+}
+
+struct Bearer {
+    /// Its load over its weight.
+    level: u64,
+    /// What a place adds to its level.
+    step: u64,
+    zone: Option<usize>,
+    is_open: bool,
+}
+
+impl Spread {
+    /// For `places` in all, of which those `taken` have a node already.
+    pub fn new(
+        map: &ClusterMap,
+        weight: fn(&Member) -> u64,
+        places: usize,
+        taken: impl Iterator<Item = NodeId>,
+    ) -> Spread {
+        let weight = |member: &Member| u128::from(weight(member).max(1));
+        let serving = || map.members.values().filter(|member| member.standing == Standing::Serving);
+        let count = serving().count().max(1) as u64;
+        let mean_weight = (serving().map(weight).sum::<u128>() / u128::from(count)).max(1);
+        let mut zones = BTreeMap::new();
+        let mut bearers = BTreeMap::new();
+        for (&node, member) in &map.members {
+            let unused = zones.len();
+            let zone = member.zone.as_ref().map(|zone| *zones.entry(zone).or_insert(unused));
+            let step = (u128::from(PLACE) * mean_weight / weight(member)).clamp(1, u128::from(PLACE << 10)) as u64;
+            let is_open = member.standing == Standing::Serving && map.is_up(node);
+            bearers.insert(node, Bearer { level: 0, step, zone, is_open });
+        }
+        for node in taken {
+            bearers.entry(node).and_modify(|bearer| bearer.level += bearer.step);
+        }
+        let fair_level = PLACE * places as u64 / count;
+        let mut spread = Spread { bearers, line: BTreeSet::new(), fair_level, lot_seed: map.version };
+        spread.line = spread.bearers.keys().filter_map(|&node| spread.place_in_line(node)).collect();
+        spread
+    }
+
+    pub fn open_count(&self) -> usize {
+        self.line.len()
+    }
+
+    /// Gives a place beside `others` to the best node that is not one of them, nor `barred`.
+    pub fn take(&mut self, others: &[NodeId], barred: &[NodeId]) -> Option<NodeId> {
+        let node = self.best(&self.zones_of(others), |node| others.contains(&node) || barred.contains(&node))?;
+        self.add(node);
+        Some(node)
+    }
+
+    pub fn add(&mut self, node: NodeId) {
+        self.change(node, |bearer| bearer.level += bearer.step);
+    }
+
+    pub fn remove(&mut self, node: NodeId) {
+        self.change(node, |bearer| bearer.level -= bearer.step);
+    }
+
+    /// Moves one place of `set` to a better node, if that evens levels by over `slack_percent` of a share or
+    /// spreads its zones. Returns the place and its new node.
+    pub fn improve(&mut self, set: &[NodeId], slack_percent: u64) -> Option<(usize, NodeId)> {
+        let slack = self.fair_level * slack_percent / 100;
+        let lowest = self.line.first()?.0;
+        let zones = self.zones_of(set);
+        let mut donors: Vec<(usize, &Bearer)> = set.iter().filter_map(|node| self.bearers.get(node)).enumerate().collect();
+        donors.sort_by_key(|(_, donor)| std::cmp::Reverse(donor.level));
+        let mut tried_zones = Vec::new();
+        let (place, heir) = donors.into_iter().find_map(|(place, donor)| {
+            let crowding = crowding(&zones, donor.zone).saturating_sub(1);
+            // Of donors with the same zone, the heaviest has the best chance.
+            if tried_zones.contains(&donor.zone) || crowding == 0 && lowest + slack >= donor.level {
+                return None;
+            }
+            tried_zones.push(donor.zone);
+            let others: Vec<_> = zones.iter().enumerate().filter(|&(at, _)| at != place).map(|(_, &z)| z).collect();
+            let heir = self.best(&others, |node| set.contains(&node))?;
+            let Bearer { level, step, zone, .. } = self.bearers[&heir];
+            let is_lighter = level + step + slack < donor.level;
+            let is_better = match self::crowding(&others, zone).cmp(&crowding) {
+                std::cmp::Ordering::Less => level + step <= self.level_max() || is_lighter,
+                std::cmp::Ordering::Equal => is_lighter,
+                std::cmp::Ordering::Greater => is_lighter && donor.level > self.level_max(),
+            };
+            is_better.then_some((place, heir))
+        })?;
+        self.remove(set[place]);
+        self.add(heir);
+        Some((place, heir))
+    }
+
+    fn level_max(&self) -> u64 {
+        self.fair_level * 3 / 2
+    }
+
+    fn zones_of(&self, nodes: &[NodeId]) -> Vec<Option<usize>> {
+        nodes.iter().map(|node| self.bearers.get(node).and_then(|bearer| bearer.zone)).collect()
+    }
+
+    fn best(&self, zones: &[Option<usize>], is_barred: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let mut best: Option<(usize, NodeId)> = None;
+        for &(level, _, node) in self.line.iter().filter(|place| !is_barred(place.2)).take(CANDIDATES_MAX) {
+            if best.is_some_and(|(crowding, _)| crowding == 0 || level > self.level_max()) {
+                break;
+            }
+            let crowding = crowding(zones, self.bearers[&node].zone);
+            if best.is_none_or(|(least, _)| crowding < least) {
+                best = Some((crowding, node));
+            }
+        }
+        best.map(|(_, node)| node)
+    }
+
+    fn change(&mut self, node: NodeId, change: impl FnOnce(&mut Bearer)) {
+        if let Some(place) = self.place_in_line(node) {
+            self.line.remove(&place);
+        }
+        self.bearers.entry(node).and_modify(change);
+        self.line.extend(self.place_in_line(node));
+    }
+
+    /// The lot is drawn anew at each level, so that the same nodes do not keep meeting in the same sets.
+    fn place_in_line(&self, node: NodeId) -> Option<(u64, u64, NodeId)> {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        let bearer = self.bearers.get(&node).filter(|bearer| bearer.is_open)?;
+        let stir = |lot: u64, part: u64| (lot ^ part).wrapping_mul(GOLDEN_RATIO).rotate_left(29);
+        let lot = [self.lot_seed, u64::from(node.0), bearer.level, 0].into_iter().fold(0, stir);
+        Some((bearer.level + bearer.step, lot, node))
+    }
+}
+
+/// A node that names no zone shares none.
+fn crowding(zones: &[Option<usize>], zone: Option<usize>) -> usize {
+    if zone.is_none() { 0 } else { zones.iter().filter(|&&other| other == zone).count() }
+}

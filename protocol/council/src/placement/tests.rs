@@ -1,0 +1,236 @@
+//! Placement run to its end, on clusters that grow, shrink and are uneven.
+
+use std::collections::BTreeMap;
+
+use larkfs_base::Incarnation;
+use larkfs_map::{Council, Edit, LeaseState, Member};
+
+use super::*;
+
+pub fn cluster_of(nodes: usize) -> ClusterMap {
+    let mut map = ClusterMap { version: 1, data_fragments_max: 8, ..ClusterMap::default() };
+    (0..nodes).for_each(|_| add(&mut map, None, 100));
+    map.council = Council { version: 1, seats: vec![replica_of(&map, NodeId(1))] };
+    map
+}
+
+fn add(map: &mut ClusterMap, zone: Option<usize>, capacity_bytes: u64) {
+    let node = NodeId(map.members.len() as u32 + 1);
+    map.version += 1;
+    let member = Member {
+        name: node.to_string(),
+        address: ([10, 0, 0, 1], node.0 as u16).into(),
+        zone: zone.map(|zone| format!("zone {zone}")),
+        capacity_bytes,
+        incarnation: Incarnation(1),
+        standing: Standing::Serving,
+        lease_epoch: map.version,
+        lease_state: LeaseState::Live,
+    };
+    map.members.insert(node, member);
+}
+
+fn take_down(map: &mut ClusterMap, node: NodeId, standing: Standing) {
+    let member = map.members.get_mut(&node).unwrap();
+    (member.lease_state, member.standing) = (LeaseState::Ended, standing);
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Moves {
+    rounds: usize,
+    slots: usize,
+    replicas: usize,
+}
+
+/// Plans and carries out steps until there are none, checking each.
+fn settle(map: &mut ClusterMap, absences: &Absences, holds_data: bool) -> Moves {
+    let mut moves = Moves::default();
+    loop {
+        let mut edits = shards::plan(map, absences, Scope::Balance);
+        edits.extend(groups::plan(map, absences, Scope::Balance, holds_data));
+        let seats = seats::choose(map, absences);
+        if seats != map.council.seats {
+            edits.push(Edit::Council(Council { version: map.council.version + 1, seats }));
+        }
+        if edits.is_empty() {
+            return moves;
+        }
+        for edit in edits {
+            match &edit {
+                Edit::Shard(id, new) => {
+                    assert_distinct(new.replicas.iter().map(|replica| replica.node));
+                    if let Some(old) = map.shard(*id) {
+                        let kept = old.replicas.iter().filter(|old| new.replicas.contains(old)).count();
+                        assert!(kept > old.replicas.len() / 2, "{old:?} to {new:?}");
+                        moves.replicas += old.replicas.len() - kept;
+                    }
+                }
+                Edit::Group(id, new) => {
+                    assert_distinct(new.slots.iter().flat_map(|slot| [Some(slot.node), slot.previous]).flatten());
+                    for (old, new) in map.group(*id).iter().flat_map(|old| old.slots.iter().zip(&new.slots)) {
+                        assert_eq!(new.previous, Some(old.node).filter(|&node| node != new.node));
+                        moves.slots += usize::from(new.previous.is_some());
+                    }
+                }
+                _ => {}
+            }
+            map.apply(edit);
+        }
+        map.groups.iter_mut().flat_map(|group| &mut group.slots).for_each(|slot| slot.previous = None);
+        map.version += 1;
+        moves.rounds += 1;
+        assert!(moves.rounds < 100, "placement does not come to an end");
+    }
+}
+
+fn settled(mut map: ClusterMap) -> ClusterMap {
+    settle(&mut map, &Absences::default(), false);
+    map
+}
+
+fn assert_distinct(nodes: impl Iterator<Item = NodeId> + Clone) {
+    assert_eq!(nodes.clone().count(), nodes.collect::<BTreeSet<_>>().len());
+}
+
+fn loads(map: &ClusterMap, nodes: impl Iterator<Item = NodeId>) -> Vec<usize> {
+    let serving = map.members.keys().filter(|&&node| standing(map, node) == Standing::Serving);
+    let mut loads: BTreeMap<NodeId, usize> = serving.map(|&node| (node, 0)).collect();
+    nodes.for_each(|node| *loads.get_mut(&node).expect("only serving nodes have duties") += 1);
+    loads.into_values().collect()
+}
+
+fn slots(map: &ClusterMap) -> Vec<usize> {
+    loads(map, map.groups.iter().flat_map(|group| &group.slots).map(|slot| slot.node))
+}
+
+fn assert_within(percent: usize, loads: Vec<usize>) {
+    let (most, total) = (loads.iter().max().unwrap(), loads.iter().sum::<usize>());
+    assert!(most * loads.len() * 100 <= total * percent, "{loads:?}");
+}
+
+fn assert_even(map: &ClusterMap, percent: usize) {
+    assert_within(percent, slots(map));
+    assert_within(percent, loads(map, map.shards.iter().flat_map(|shard| &shard.replicas).map(|r| r.node)));
+    assert_within(175, loads(map, map.shards.iter().map(|shard| shard.replicas[0].node)));
+}
+
+#[test]
+fn fewer_than_three_nodes_get_no_duties() {
+    let map = settled(cluster_of(2));
+    assert_eq!((map.shards.len(), map.groups.len(), map.council.seats.len()), (0, 0, 1));
+}
+
+#[test]
+fn nodes_that_join_one_by_one_are_always_evenly_loaded_and_move_about_their_share() {
+    let mut map = settled(cluster_of(3));
+    for nodes in 4..=60 {
+        add(&mut map, None, 100);
+        let moves = settle(&mut map, &Absences::default(), true);
+        assert_even(&map, 130);
+        assert!(nodes < 17 || moves.slots <= 20 && moves.replicas <= 30, "{nodes} nodes: {moves:?}");
+        assert!(map.groups.iter().all(|group| group.slots.len() == (nodes - 1).min(12)));
+        assert!(map.shards.iter().all(|shard| shard.replicas.len() == voter_count(nodes)));
+        assert_eq!(map.council.seats.len(), voter_count(nodes));
+    }
+}
+
+#[test]
+fn a_crowd_of_a_thousand_is_placed_in_a_few_rounds_with_few_moves() {
+    let mut map = settled(cluster_of(3));
+    (3..1000).for_each(|_| add(&mut map, None, 100));
+    let moves = settle(&mut map, &Absences::default(), false);
+    assert!(moves.rounds <= 12 && moves.slots < 50 && moves.replicas < 200, "{moves:?}");
+    assert_eq!((map.shards.len(), map.groups.len()), (4000, 1334));
+    assert_even(&map, 130);
+}
+
+#[test]
+fn a_dead_managers_shards_go_to_different_nodes() {
+    let map = settled(cluster_of(48));
+    for &node in map.members.keys() {
+        let heirs = map.shards.iter().filter(|shard| shard.replicas[0].node == node).map(|s| s.replicas[1].node);
+        assert_distinct(heirs);
+    }
+}
+
+#[test]
+fn new_nodes_take_their_share_of_the_groups_that_hold_data() {
+    let mut map = settled(cluster_of(24));
+    let old_groups = map.groups.len();
+    (0..24).for_each(|_| add(&mut map, None, 100));
+    settle(&mut map, &Absences::default(), true);
+    let old_slots = || map.groups[..old_groups].iter().flat_map(|group| &group.slots);
+    let on_new_nodes = old_slots().filter(|slot| slot.node.0 > 24).count();
+    assert!(on_new_nodes * 100 >= old_slots().count() * 40, "{on_new_nodes}");
+}
+
+#[test]
+fn a_larger_disk_gets_more_slots() {
+    let mut map = cluster_of(40);
+    (0..20).for_each(|_| add(&mut map, None, 200));
+    let slots = slots(&settled(map));
+    assert!(slots[..40].iter().all(|count| (11..=13).contains(count)), "{slots:?}");
+    assert!(slots[40..].iter().all(|count| (22..=26).contains(count)), "{slots:?}");
+}
+
+#[test]
+fn zones_that_join_one_after_another_end_up_sharing_no_set() {
+    let mut map = cluster_of(1);
+    for zone in 0..14 {
+        (0..5).for_each(|_| add(&mut map, Some(zone), 100));
+        settle(&mut map, &Absences::default(), true);
+    }
+    let zones = |nodes: Vec<NodeId>| {
+        let zones: Vec<_> = nodes.iter().map(|node| &map.members[node].zone).collect();
+        assert_eq!(zones.len(), zones.iter().collect::<BTreeSet<_>>().len(), "{zones:?}");
+    };
+    zones(map.council.seats.iter().map(|seat| seat.node).collect());
+    map.shards.iter().for_each(|shard| zones(shard.replicas.iter().map(|replica| replica.node).collect()));
+    map.groups.iter().for_each(|group| zones(group.slots.iter().map(|slot| slot.node).collect()));
+    assert_even(&map, 150);
+}
+
+#[test]
+fn the_only_node_of_its_zone_is_not_given_a_place_in_every_set() {
+    let mut map = cluster_of(1);
+    (0..60).for_each(|_| add(&mut map, Some(0), 100));
+    assert_even(&settled(map), 150);
+}
+
+#[test]
+fn a_node_that_is_away_keeps_its_duties_until_it_is_lost() {
+    for nodes in [4, 5, 6, 13, 30] {
+        let mut map = settled(cluster_of(nodes));
+        take_down(&mut map, NodeId(2), Standing::Serving);
+        let absences = Absences { noticed: [NodeId(2)].into(), ..Absences::default() };
+        let moves = settle(&mut map, &absences, true);
+        assert_eq!((moves.slots, moves.replicas), (0, 0));
+
+        take_down(&mut map, NodeId(2), Standing::Lost);
+        settle(&mut map, &Absences::default(), true);
+        assert_even(&map, 130);
+        assert!(map.council.seats.iter().all(|seat| seat.node != NodeId(2)));
+    }
+}
+
+#[test]
+fn a_group_with_no_parity_to_spare_replaces_one_node_at_once() {
+    let mut map = settled(cluster_of(30));
+    let away: BTreeSet<NodeId> = map.groups[0].slots[..2].iter().map(|slot| slot.node).collect();
+    away.iter().for_each(|&node| take_down(&mut map, node, Standing::Serving));
+    let count_away = |map: &ClusterMap| -> Vec<usize> {
+        map.groups.iter().map(|group| group.slots.iter().filter(|slot| away.contains(&slot.node)).count()).collect()
+    };
+    let expected: Vec<usize> = count_away(&map).into_iter().map(|count| count.min(1)).collect();
+    settle(&mut map, &Absences { noticed: away.clone(), ..Absences::default() }, true);
+    assert_eq!(count_away(&map), expected);
+}
+
+#[test]
+fn a_draining_node_ends_up_with_no_duties() {
+    let mut map = settled(cluster_of(9));
+    map.members.get_mut(&NodeId(1)).unwrap().standing = Standing::Draining;
+    let map = settled(map);
+    assert_even(&map, 130);
+    assert!(map.council.seats.iter().all(|seat| seat.node != NodeId(1)));
+}

@@ -1,0 +1,161 @@
+//! Holding a lease: renewing it with every seat, and taking another once it has been ended.
+//!
+//! The rounds go on with or without a lease, because their answers also bring news of the map and show
+//! whether the council has a chair.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::select;
+use larkfs_base::{Instant, LeaseId, NodeId};
+use larkfs_host::Signal;
+use larkfs_map::HeldLease;
+use larkfs_replica::RaftGroup;
+
+use crate::calls::{Applicant, Enrol, Filed, Renew, Renewed};
+use crate::enrolment::enrol;
+use crate::lease::{Holder, RENEWAL_INTERVAL, TERM, TERM_HELD};
+use crate::membership::Local;
+
+/// A round that no majority has granted by then is repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Short enough that a new chair is in place when the old one's lease runs out.
+const CHAIR_SILENCE_MAX: Duration = Duration::from_millis(700);
+/// How long the other parts get to bring their reports in line with a new map.
+const DIGESTION_TIME: Duration = Duration::from_millis(300);
+
+pub struct Renewal {
+    holder: RefCell<Holder>,
+    /// Starts a round at once.
+    prompt: Signal,
+    chair_heard: Cell<Option<Instant>>,
+}
+
+impl Renewal {
+    pub fn new(restarted: bool) -> Renewal {
+        Renewal { holder: Holder::new(restarted).into(), prompt: Signal::default(), chair_heard: Cell::new(None) }
+    }
+
+    pub fn prompt(&self) {
+        self.prompt.notify();
+    }
+
+    pub fn is_council_steady(&self, now: Instant) -> bool {
+        self.holder.borrow().is_council_steady(now)
+    }
+
+    /// Stops renewing. Returns the lease, and until when it was valid.
+    pub fn release(&self) -> (Option<LeaseId>, Instant) {
+        let mut holder = self.holder.borrow_mut();
+        (holder.lease(), holder.release())
+    }
+}
+
+impl Local {
+    pub fn start_renewing(self: &Rc<Self>) {
+        let local = self.clone();
+        self.view.rpc().serve(move |seat, answer: Renewed| std::future::ready(local.hear(seat.node, answer)));
+        self.host().spawn(self.clone().renew());
+    }
+
+    /// Holds `lease`, and each next one, for as long as it runs.
+    pub async fn keep_leases(self: Rc<Self>, mut request: Enrol, mut chair: NodeId, mut lease: LeaseId) {
+        let (host, view) = (self.host(), &self.view);
+        loop {
+            self.atlas.hear_of(lease.epoch, chair);
+            self.renewal.holder.borrow_mut().begin(lease);
+            self.renewal.prompt();
+            view.map_changed().wait_until(|| view.map().version >= lease.epoch && !view.map().is_live(lease)).await;
+
+            // The kernel may have been told that it can cache until then.
+            host.sleep_until(self.renewal.release().1).await;
+            view.set_lease(None);
+            host.meters().add("council_leases_lost", 1);
+            tracing::warn!(%lease, "the council has ended this node's lease; taking a new one");
+
+            request = Enrol { applicant: Applicant::Running(view.replica()), replaces: lease.epoch, ..request };
+            match enrol(host, &self.contacts, request.clone()).await {
+                Ok((by, admitted)) => (chair, lease) = (by, admitted.lease),
+                Err(rejection) => return host.machine().halt(&rejection.to_string()),
+            }
+        }
+    }
+
+    async fn renew(self: Rc<Self>) {
+        let (host, renewal) = (self.host(), &self.renewal);
+        let (mut digested, mut digesting) = (0, (0, host.now()));
+        let mut search_at = host.now() + RETRY_INTERVAL;
+        loop {
+            let (prompted, sent) = (renewal.prompt.notified(), host.now());
+            if sent - digesting.1 >= DIGESTION_TIME {
+                digested = std::mem::replace(&mut digesting, (self.atlas.version(), sent)).0;
+            }
+            self.send_round(sent, digested);
+            if renewal.chair_heard.get().is_none_or(|heard| sent - heard > CHAIR_SILENCE_MAX) {
+                self.replicas.complain(RaftGroup::Council);
+            }
+            if renewal.holder.borrow().is_in_touch(sent) {
+                search_at = sent + TERM;
+            } else if sent >= search_at {
+                search_at = sent + TERM;
+                host.spawn(self.clone().search_for_council());
+            }
+            let rest = async {
+                let granted = || renewal.holder.borrow().valid_until() >= sent + TERM_HELD;
+                if host.until(sent + RETRY_INTERVAL, self.view.lease_changed().wait_until(granted)).await.is_ok() {
+                    host.sleep_until(sent + RENEWAL_INTERVAL).await;
+                }
+            };
+            select(prompted, pin!(rest)).await;
+        }
+    }
+
+    fn send_round(&self, sent: Instant, digested: u64) {
+        let (map, mut holder) = (self.view.map(), self.renewal.holder.borrow_mut());
+        holder.follow(&map.council);
+        let request = Renew {
+            lease: holder.lease().filter(|_| holder.is_in_touch(sent)),
+            sent,
+            incarnation: self.view.replica().incarnation,
+            stamp: self.replicas.stamps().own(),
+            map_version: map.version,
+            report: Filed { report: self.view.report(), map_version: digested },
+        };
+        map.council.seats.iter().for_each(|seat| self.view.rpc().cast_datagram(seat.node, &request));
+    }
+
+    fn hear(&self, seat: NodeId, answer: Renewed) {
+        let (renewal, now) = (&self.renewal, self.host().now());
+        self.atlas.absorb(&answer.deltas);
+        self.atlas.hear_of(answer.map_version, seat);
+        if answer.is_chair {
+            renewal.chair_heard.set(Some(now));
+            self.contacts.set_chair(seat);
+        }
+        if let Some(space) = answer.cluster_space {
+            self.view.set_cluster_space(space);
+        }
+
+        let mut holder = renewal.holder.borrow_mut();
+        holder.follow(&self.view.map().council);
+        let was_in_touch = holder.is_in_touch(now);
+        holder.hear(seat, now);
+        if !was_in_touch && holder.is_in_touch(now) {
+            renewal.prompt();
+        }
+        if let Some(id) = answer.granted
+            && holder.accept(seat, answer.council, id, answer.sent)
+        {
+            self.view.set_lease(Some(HeldLease { id, valid_until: holder.valid_until() }));
+        }
+    }
+
+    /// The seats that this node knows of may all have been replaced.
+    async fn search_for_council(self: Rc<Self>) {
+        for greeting in self.contacts.survey().await.greetings {
+            self.atlas.hear_of(greeting.map_version, greeting.from);
+        }
+    }
+}

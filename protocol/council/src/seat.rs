@@ -1,0 +1,123 @@
+//! A seat at work: granting leases, filing the reports that come with them, and testifying to the chair.
+//!
+//! A seat acts by its own map and asks nobody, so leases are renewed while the council has no chair.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Instant, LeaseId, NodeId, ReplicaId};
+use larkfs_host::rpc::Peer;
+use larkfs_map::{ClusterMap, Space, Standing};
+
+use crate::calls::{Filed, Renew, Renewed, Testify, Testimony};
+use crate::lease::{Grantor, RENEWAL_INTERVAL};
+use crate::membership::Local;
+
+pub const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(500);
+const SPACE_SUM_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Seat {
+    /// `None` while this node has no seat.
+    taken_at: Cell<Option<Instant>>,
+    grantor: RefCell<Grantor>,
+    reports: RefCell<BTreeMap<NodeId, Filed>>,
+    space: Cell<(Instant, Space)>,
+}
+
+impl Seat {
+    pub fn trust_maps_from(&self, version: u64) {
+        self.grantor.borrow_mut().trust_maps_from(version);
+    }
+
+    pub fn time_left(&self, lease: LeaseId, now: Instant) -> Duration {
+        self.grantor.borrow_mut().time_left(lease, now)
+    }
+
+    pub fn reports(&self) -> Ref<'_, BTreeMap<NodeId, Filed>> {
+        self.reports.borrow()
+    }
+
+    /// `None` until every node has had time to report to a new seat.
+    pub fn cluster_space(&self, map: &ClusterMap, now: Instant) -> Option<Space> {
+        let taken_at = self.taken_at.get()?;
+        if now - self.space.get().0 >= SPACE_SUM_INTERVAL {
+            let mut reports = self.reports.borrow_mut();
+            reports.retain(|node, _| map.members.get(node).is_some_and(|member| member.standing != Standing::Lost));
+            let sum = |part: fn(Space) -> u64| {
+                reports.values().fold(0, |sum: u64, filed| sum.saturating_add(part(filed.report.space)))
+            };
+            let space = Space { capacity_bytes: sum(|s| s.capacity_bytes), used_bytes: sum(|s| s.used_bytes) };
+            self.space.set((now, space));
+        }
+        (now - taken_at >= RENEWAL_INTERVAL * 2).then(|| self.space.get().1)
+    }
+
+    /// Takes or leaves the seat as `map` says, and returns whether the node has one.
+    fn follow(&self, map: &ClusterMap, me: NodeId, now: Instant) -> bool {
+        let is_seated = map.council.seats.iter().any(|seat| seat.node == me);
+        if is_seated != self.taken_at.get().is_some() {
+            self.taken_at.set(is_seated.then_some(now));
+            self.reports.take();
+            if is_seated {
+                self.grantor.borrow_mut().take_seat(map, now);
+            }
+        }
+        is_seated
+    }
+
+    fn file(&self, node: NodeId, mut filed: Filed) {
+        let mut reports = self.reports.borrow_mut();
+        // A node that has restarted knows its space only once its store is open.
+        if filed.report.space.capacity_bytes == 0 {
+            filed.report.space = reports.get(&node).map(|last| last.report.space).unwrap_or_default();
+            filed.map_version = 0;
+        }
+        reports.insert(node, filed);
+    }
+}
+
+impl Local {
+    pub fn serve_seat(self: &Rc<Self>) {
+        let local = self.clone();
+        self.view.rpc().serve(move |holder, request: Renew| {
+            // It is answered where it is now, which the map learns only when it enrols.
+            let answer = local.answer(holder.node, request);
+            local.view.rpc().cast_datagram(Peer::Address(holder.address), &answer);
+            std::future::ready(())
+        });
+        let local = self.clone();
+        self.view.rpc().serve(move |chair, request: Testify| local.clone().testify(chair.node, request));
+    }
+
+    fn answer(&self, node: NodeId, request: Renew) -> Renewed {
+        let (seat, map, now) = (&self.seat, self.view.map(), self.host().now());
+        self.host().meters().add("council_renewals", 1);
+        self.replicas.stamps().observe(ReplicaId { node, incarnation: request.incarnation }, request.stamp);
+        let is_seated = seat.follow(&map, self.view.me(), now);
+        if is_seated {
+            seat.file(node, request.report);
+        }
+        Renewed {
+            granted: request.lease.filter(|&lease| is_seated && seat.grantor.borrow_mut().grant(&map, lease, now)),
+            sent: request.sent,
+            council: map.council.version,
+            is_chair: self.chair().is_some(),
+            cluster_space: seat.cluster_space(&map, now),
+            map_version: map.version,
+            deltas: self.atlas.datagram_after(request.map_version),
+        }
+    }
+
+    async fn testify(self: Rc<Self>, chair: NodeId, request: Testify) -> Option<Testimony> {
+        self.atlas.reach(request.map_version, chair, CATCH_UP_TIME_MAX).await.then(|| {
+            let now = self.host().now();
+            Testimony {
+                is_council_steady: self.renewal.is_council_steady(now),
+                time_left: request.leases.iter().map(|&lease| self.seat.time_left(lease, now)).collect(),
+            }
+        })
+    }
+}
