@@ -66,7 +66,7 @@ impl NodeOptions {
         let mut settings = Settings::new(entry, self.name.clone().unwrap_or_else(host_name), capacity_bytes);
         settings.zone = self.zone.clone();
         settings.lost_after = self.lost_after.map_or(settings.lost_after, Duration::from_secs);
-        Ok(Config { settings, cache_bytes: self.cache.unwrap_or_else(default_cache_bytes) as usize })
+        Ok(Config::new(settings, self.cache.unwrap_or_else(default_cache_bytes) as usize))
     }
 }
 

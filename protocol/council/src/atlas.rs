@@ -59,7 +59,10 @@ impl Atlas {
             std::future::ready(server.deltas_after(after, usize::MAX).map_or_else(whole, MapUpdate::Deltas))
         });
         let listener = atlas.clone();
-        view.rpc().serve(move |_, News(deltas)| std::future::ready(listener.absorb(&deltas)));
+        view.rpc().serve(move |_, News(deltas)| {
+            listener.absorb(&deltas);
+            std::future::ready(())
+        });
         view.host().spawn(atlas.clone().follow_rumours());
         atlas
     }

@@ -112,7 +112,8 @@ impl Contacts {
     ) -> Option<(NodeId, T)> {
         let chair = self.chair.get();
         let seats = self.council().seats.into_iter().map(|seat| seat.node);
-        let mut nodes: Vec<NodeId> = chair.into_iter().chain(seats.filter(|&seat| Some(seat) != chair)).collect();
+        let mut nodes: Vec<NodeId> =
+            chair.into_iter().chain(seats.filter(|&seat| Some(seat) != chair)).collect();
         nodes.sort_by_key(|&node| self.rpc.is_silent(node));
         for node in nodes {
             if let Some(reply) = self.rpc.call(node, request, limit).await.ok().and_then(&accept) {
@@ -132,10 +133,13 @@ impl Contacts {
         let replies = join_all(given.iter().chain(&remembered).copied().map(hello)).await;
 
         let of_given = &replies[..given.len()];
-        let foreign = of_given.iter().find(|(_, reply)| matches!(reply, Err(CallError::Refused(Refusal::OtherCluster))));
+        let foreign = of_given
+            .iter()
+            .find(|(_, reply)| matches!(reply, Err(CallError::Refused(Refusal::OtherCluster))));
         let foreign = foreign.filter(|_| of_given.iter().all(|(_, reply)| reply.is_err())).map(|&(at, _)| at);
 
-        let mut greeted: Vec<_> = replies.into_iter().filter_map(|(at, reply)| Some((at, reply.ok()?))).collect();
+        let mut greeted: Vec<_> =
+            replies.into_iter().filter_map(|(at, reply)| Some((at, reply.ok()?))).collect();
         greeted.sort_by_key(|(_, greeting)| (greeting.council.version, greeting.map_version));
         greeted.iter().for_each(|(_, greeting)| self.believe(greeting));
         // Where a node answered beats where others say that it is.

@@ -35,7 +35,11 @@ pub fn application(host: &Host, settings: &Settings, applicant: Applicant) -> En
 }
 
 /// Returns who the chair was too: it has a map with the new lease in it.
-pub async fn enrol(host: &Host, contacts: &Contacts, mut request: Enrol) -> Result<(NodeId, Admitted), Rejection> {
+pub async fn enrol(
+    host: &Host,
+    contacts: &Contacts,
+    mut request: Enrol,
+) -> Result<(NodeId, Admitted), Rejection> {
     let (mut pause, mut report_at) = (PAUSE_MIN, Some(host.now() + WAIT_REPORTED_AFTER));
     let mut has_waited = false;
     loop {

@@ -49,21 +49,30 @@ pub struct Progress {
 
 impl Progress {
     /// Reports made before map version `shards_edited` say nothing of the shards as they should be now.
-    pub fn of(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>, shards_edited: u64, is_planned: bool) -> Progress {
+    pub fn of(
+        map: &ClusterMap,
+        reports: &BTreeMap<NodeId, Filed>,
+        shards_edited: u64,
+        is_planned: bool,
+    ) -> Progress {
         let mut due: BTreeMap<NodeId, u32> = BTreeMap::new();
         for shard in &map.shards {
             if let Some(manager) = shard.replicas.iter().find(|&&replica| map.is_replica_up(replica)) {
                 *due.entry(manager.node).or_default() += 1;
             }
         }
-        let mut progress =
-            Progress { fragments_missing: 0, are_shards_settled: true, are_managers_in_place: true, is_planned };
+        let mut progress = Progress {
+            fragments_missing: 0,
+            are_shards_settled: true,
+            are_managers_in_place: true,
+            is_planned,
+        };
         let mut managed = 0;
         for (node, member) in map.members.iter().filter(|&(&node, _)| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
-            progress.are_managers_in_place &=
-                map_version >= member.lease_epoch && report.shards_managed == due.get(node).copied().unwrap_or(0);
+            progress.are_managers_in_place &= map_version >= member.lease_epoch
+                && report.shards_managed == due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
                 managed += report.shards_managed.saturating_sub(report.shards_moving) as usize;
             }
@@ -93,14 +102,22 @@ impl Health {
         let mut health = Health { verdict: Verdict::Ok, concerns: Vec::new() };
         if map.shards.is_empty() || map.groups.is_empty() {
             let joined = map.members.len();
-            health.raise(Verdict::Forming, format!("writes need {NODES_MIN} nodes, and {joined} have joined"));
+            health
+                .raise(Verdict::Forming, format!("writes need {NODES_MIN} nodes, and {joined} have joined"));
         }
-        let down = map.members.iter().filter(|&(&node, member)| !map.is_up(node) && member.standing != Standing::Lost);
-        let down: Vec<String> = down.map(|(node, member)| format!("{} ({node}, {})", member.name, member.address)).collect();
+        let down = map
+            .members
+            .iter()
+            .filter(|&(&node, member)| !map.is_up(node) && member.standing != Standing::Lost);
+        let down: Vec<String> =
+            down.map(|(node, member)| format!("{} ({node}, {})", member.name, member.address)).collect();
         if !down.is_empty() {
             let named = down[..down.len().min(NODES_NAMED_MAX)].join(", ");
             let more = if down.len() > NODES_NAMED_MAX { " and more" } else { "" };
-            health.raise(Verdict::Degraded, format!("{} down, and being waited for: {named}{more}", down.len()));
+            health.raise(
+                Verdict::Degraded,
+                format!("{} down, and being waited for: {named}{more}", down.len()),
+            );
         }
 
         let mut count = |verdict, count: usize, what: &str| {
@@ -110,8 +127,11 @@ impl Health {
         };
         let is_lost = |node| map.members.get(&node).is_none_or(|member| member.standing == Standing::Lost);
         let slots = || map.groups.iter().flat_map(|group| &group.slots);
-        let moving = |is_copy| slots().filter(|slot| slot.previous.is_some_and(|from| map.is_up(from) == is_copy)).count();
-        let orphaned_shards = map.shards.iter().filter(|shard| shard.replicas.iter().any(|r| is_lost(r.node)));
+        let moving = |is_copy| {
+            slots().filter(|slot| slot.previous.is_some_and(|from| map.is_up(from) == is_copy)).count()
+        };
+        let orphaned_shards =
+            map.shards.iter().filter(|shard| shard.replicas.iter().any(|r| is_lost(r.node)));
         count(
             Verdict::Unavailable,
             map.shards.iter().filter(|shard| !shards::has_quorum(map, shard)).count(),

@@ -57,7 +57,8 @@ impl Local {
         storage: Storage,
         restarted: bool,
     ) -> Rc<Local> {
-        let view = View::new(rpc, identity.replica, ClusterMap { cluster: identity.cluster, ..Default::default() });
+        let view =
+            View::new(rpc, identity.replica, ClusterMap { cluster: identity.cluster, ..Default::default() });
         contacts.attach(&view);
         storage.stamps().serve(rpc);
         let local = Rc::new(Local {
@@ -105,7 +106,9 @@ impl Local {
             Applied::Batch(batch) => match ledger::delta_of(batch) {
                 Ok(delta) if version > 0 && delta.version <= version + 1 => self.atlas.advance(delta),
                 Ok(_) => self.reload_map(),
-                Err(error) => self.host().machine().halt(&format!("the council's state is unreadable: {error}")),
+                Err(error) => {
+                    self.host().machine().halt(&format!("the council's state is unreadable: {error}"))
+                }
             },
             Applied::Snapshot => self.reload_map(),
         }
@@ -183,14 +186,18 @@ impl Membership {
     pub async fn health(&self) -> Health {
         let local = &self.local;
         let asked = async {
-            let (chair, (version, health)) = local.contacts.call_chair(&AskHealth, HEALTH_TIME_MAX, |reply| reply).await?;
+            let (chair, (version, health)) =
+                local.contacts.call_chair(&AskHealth, HEALTH_TIME_MAX, |reply| reply).await?;
             local.atlas.reach(version, chair, HEALTH_TIME_MAX).await.then_some(health)
         };
         match local.host().timeout(HEALTH_TIME_MAX, asked).await {
             Ok(Some(health)) if local.view.valid_lease().is_some() => health,
             _ => {
                 let mut health = Health::of_map(&local.view.map());
-                health.raise(Verdict::Isolated, "this node cannot reach the council, so the rest may be out of date");
+                health.raise(
+                    Verdict::Isolated,
+                    "this node cannot reach the council, so the rest may be out of date",
+                );
                 health
             }
         }
@@ -204,7 +211,12 @@ impl Membership {
         let Some(lease) = local.renewal.release().0 else { return };
         local.view.set_lease(None);
         let given_back = async {
-            while local.contacts.call_chair(&GiveBack(lease), GIVE_BACK_TIME_MAX, |reply| reply).await.is_none() {
+            while local
+                .contacts
+                .call_chair(&GiveBack(lease), GIVE_BACK_TIME_MAX, |reply| reply)
+                .await
+                .is_none()
+            {
                 local.host().sleep(GIVE_BACK_PAUSE).await;
             }
         };

@@ -35,7 +35,11 @@ pub struct Renewal {
 
 impl Renewal {
     pub fn new(restarted: bool) -> Renewal {
-        Renewal { holder: Holder::new(restarted).into(), prompt: Signal::default(), chair_heard: Cell::new(None) }
+        Renewal {
+            holder: Holder::new(restarted).into(),
+            prompt: Signal::default(),
+            chair_heard: Cell::new(None),
+        }
     }
 
     pub fn prompt(&self) {
@@ -56,7 +60,10 @@ impl Renewal {
 impl Local {
     pub fn start_renewing(self: &Rc<Self>) {
         let local = self.clone();
-        self.view.rpc().serve(move |seat, answer: Renewed| std::future::ready(local.hear(seat.node, answer)));
+        self.view.rpc().serve(move |seat, answer: Renewed| {
+            local.hear(seat.node, answer);
+            std::future::ready(())
+        });
         self.host().spawn(self.clone().renew());
     }
 
@@ -67,7 +74,9 @@ impl Local {
             self.atlas.hear_of(lease.epoch, chair);
             self.renewal.holder.borrow_mut().begin(lease);
             self.renewal.prompt();
-            view.map_changed().wait_until(|| view.map().version >= lease.epoch && !view.map().is_live(lease)).await;
+            view.map_changed()
+                .wait_until(|| view.map().version >= lease.epoch && !view.map().is_live(lease))
+                .await;
 
             // The kernel may have been told that it can cache until then.
             host.sleep_until(self.renewal.release().1).await;
@@ -75,7 +84,8 @@ impl Local {
             host.meters().add("council_leases_lost", 1);
             tracing::warn!(%lease, "the council has ended this node's lease; taking a new one");
 
-            request = Enrol { applicant: Applicant::Running(view.replica()), replaces: lease.epoch, ..request };
+            request =
+                Enrol { applicant: Applicant::Running(view.replica()), replaces: lease.epoch, ..request };
             match enrol(host, &self.contacts, request.clone()).await {
                 Ok((by, admitted)) => (chair, lease) = (by, admitted.lease),
                 Err(rejection) => return host.machine().halt(&rejection.to_string()),
@@ -104,7 +114,11 @@ impl Local {
             }
             let rest = async {
                 let granted = || renewal.holder.borrow().valid_until() >= sent + TERM_HELD;
-                if host.until(sent + RETRY_INTERVAL, self.view.lease_changed().wait_until(granted)).await.is_ok() {
+                if host
+                    .until(sent + RETRY_INTERVAL, self.view.lease_changed().wait_until(granted))
+                    .await
+                    .is_ok()
+                {
                     host.sleep_until(sent + RENEWAL_INTERVAL).await;
                 }
             };

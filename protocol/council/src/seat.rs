@@ -45,11 +45,14 @@ impl Seat {
         let taken_at = self.taken_at.get()?;
         if now - self.space.get().0 >= SPACE_SUM_INTERVAL {
             let mut reports = self.reports.borrow_mut();
-            reports.retain(|node, _| map.members.get(node).is_some_and(|member| member.standing != Standing::Lost));
+            reports.retain(|node, _| {
+                map.members.get(node).is_some_and(|member| member.standing != Standing::Lost)
+            });
             let sum = |part: fn(Space) -> u64| {
                 reports.values().fold(0, |sum: u64, filed| sum.saturating_add(part(filed.report.space)))
             };
-            let space = Space { capacity_bytes: sum(|s| s.capacity_bytes), used_bytes: sum(|s| s.used_bytes) };
+            let space =
+                Space { capacity_bytes: sum(|s| s.capacity_bytes), used_bytes: sum(|s| s.used_bytes) };
             self.space.set((now, space));
         }
         (now - taken_at >= RENEWAL_INTERVAL * 2).then(|| self.space.get().1)
@@ -101,7 +104,9 @@ impl Local {
             seat.file(node, request.report);
         }
         Renewed {
-            granted: request.lease.filter(|&lease| is_seated && seat.grantor.borrow_mut().grant(&map, lease, now)),
+            granted: request
+                .lease
+                .filter(|&lease| is_seated && seat.grantor.borrow_mut().grant(&map, lease, now)),
             sent: request.sent,
             council: map.council.version,
             is_chair: self.chair().is_some(),

@@ -1,53 +1,107 @@
 //! One whole node: every part of the protocol, wired together.
-#![allow(unused_variables)]
 
 mod status;
 
 use std::rc::Rc;
+use std::time::Duration;
 
+use larkfs_cache::Cache;
 use larkfs_client::{Client, Kernel};
+use larkfs_council::Membership;
 pub use larkfs_council::{Entry, JoinError, Settings, Verdict};
 use larkfs_host::rpc::Rpc;
+use larkfs_log::Log;
+use larkfs_manager::Managers;
 use larkfs_map::View;
+use larkfs_repair::Repair;
+use larkfs_store::Store;
 pub use status::Status;
+
+/// A stop does not wait for ever for a cluster that is out of reach.
+const FLUSH_TIME_MAX: Duration = Duration::from_secs(20);
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(1);
+/// Calls that were sent before the others heard of the stop are still answered.
+const LINGER_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
 pub struct Config {
     pub settings: Settings,
     pub cache_bytes: usize,
+    /// How long the scrub takes to read all that the node stores.
+    pub scrub_period: Duration,
+}
+
+impl Config {
+    pub fn new(settings: Settings, cache_bytes: usize) -> Config {
+        Config { settings, cache_bytes, scrub_period: larkfs_repair::SCRUB_PERIOD }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error(transparent)]
     Join(#[from] JoinError),
+    #[error(transparent)]
+    Store(#[from] larkfs_store::OpenError),
 }
 
 #[derive(Clone)]
-pub struct Node(Rc<()>);
+pub struct Node(Rc<Parts>);
+
+struct Parts {
+    membership: Membership,
+    view: View,
+    log: Log,
+    client: Client,
+    _managers: Managers,
+}
 
 impl Node {
     /// Returns once the node is a member and has a lease. A node that has been a member before waits
     /// for its council for as long as that takes.
     pub async fn start(rpc: &Rpc, config: Config, kernel: Rc<dyn Kernel>) -> Result<Node, StartError> {
-        unimplemented!()
+        let capacity_bytes = config.settings.capacity_bytes;
+        let membership = larkfs_council::start(rpc, config.settings).await?;
+        let view = membership.view();
+        let managers = Managers::start(&view, &membership.replicas());
+        let store = Store::open(&view, capacity_bytes).await?;
+        Repair::start(&view, &store, config.scrub_period);
+        let log = Log::start(&view);
+        let cache = Cache::start(&view, &store, config.cache_bytes);
+        let client = Client::start(&view, &log, &cache, kernel);
+        Ok(Node(Rc::new(Parts { membership, view, log, client, _managers: managers })))
     }
 
     pub fn client(&self) -> Client {
-        unimplemented!()
+        self.0.client.clone()
     }
 
     pub fn view(&self) -> &View {
-        unimplemented!()
+        &self.0.view
     }
 
-    /// Answers within about a second, with what the node knows if the council cannot be reached.
+    /// Answers within two seconds, with what the node knows if the council cannot be reached.
     pub async fn status(&self) -> Status {
-        unimplemented!()
+        let mut health = self.0.membership.health().await;
+        if health.verdict < Verdict::Forming && self.0.log.space().is_full {
+            health.raise(Verdict::Full, "the cluster is full: delete files or add nodes");
+        }
+        Status::new(&self.0.view, health, self.0.membership.chair())
     }
 
     /// Saves what is unsaved, hands over the node's duties and gives its lease back. Unmount first.
     pub async fn stop(&self) {
-        unimplemented!()
+        let Parts { membership, view, client, .. } = &*self.0;
+        let host = view.host();
+        match host.timeout(FLUSH_TIME_MAX, client.flush_all()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => tracing::error!(%error, "stopping with writes that could not be saved"),
+            Err(_) => tracing::error!("stopping with unsaved writes, because the cluster is out of reach"),
+        }
+        // Each of these only saves the others a wait: what is left undone ends with the lease.
+        let _ = host.timeout(FAREWELL_TIME_MAX, client.leave()).await;
+        let _ = host.timeout(FAREWELL_TIME_MAX, membership.replicas().hand_over()).await;
+        membership.leave().await;
+        host.sleep(LINGER_TIME).await;
     }
 }

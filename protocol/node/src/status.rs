@@ -1,7 +1,8 @@
 //! What a node can say of itself and its cluster.
 
 use larkfs_base::NodeId;
-use larkfs_council::Verdict;
+use larkfs_council::{Health, Verdict};
+use larkfs_map::{Standing, View};
 use serde::{Deserialize, Serialize};
 
 /// The fields' names are what `larkfs status --json` prints, and scripts rely on them.
@@ -24,4 +25,26 @@ pub struct Status {
     /// Of all disks, parity included.
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+}
+
+impl Status {
+    pub(crate) fn new(view: &View, health: Health, council_leader: Option<NodeId>) -> Status {
+        let (map, space) = (view.map(), view.cluster_space());
+        Status {
+            health: health.verdict,
+            concerns: health.concerns,
+            nodes_up: map.members.keys().filter(|&&node| map.is_up(node)).count(),
+            nodes: map.members.values().filter(|member| member.standing != Standing::Lost).count(),
+            cluster: map.cluster.to_string(),
+            node: view.me(),
+            map_version: map.version,
+            council: map.council.seats.iter().map(|seat| seat.node).collect(),
+            council_leader,
+            shards: map.shards.len(),
+            shards_managed: view.report().shards_managed,
+            groups: map.groups.len(),
+            capacity_bytes: space.capacity_bytes,
+            used_bytes: space.used_bytes,
+        }
+    }
 }

@@ -74,7 +74,7 @@ impl Identity {
 
     fn record(&self) -> Vec<u8> {
         let fields = [&FORMAT.to_le_bytes()[..], &codec::encode(self)].concat();
-        [&MAGIC[..], &crc32c::crc32c(&fields).to_le_bytes(), &fields].concat()
+        [&MAGIC[..], &crc_fast::crc32_iscsi(&fields).to_le_bytes(), &fields].concat()
     }
 
     fn decode(file: &[u8]) -> Result<Identity, JoinError> {
@@ -90,7 +90,8 @@ impl Identity {
 fn checked(record: &[u8]) -> Option<(u32, &[u8])> {
     let (checksum, covered) = record.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (format, fields) = covered.split_first_chunk()?;
-    (crc32c::crc32c(covered) == u32::from_le_bytes(*checksum)).then_some((u32::from_le_bytes(*format), fields))
+    (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum))
+        .then_some((u32::from_le_bytes(*format), fields))
 }
 
 #[cfg(test)]

@@ -75,7 +75,11 @@ async fn first_contact(host: &Host, contacts: &Contacts) {
 }
 
 /// `None` if the Raft state on the disk cannot be trusted.
-async fn open_if_current(rpc: &Rpc, contacts: &Contacts, identity: &Identity) -> Result<Option<Storage>, JoinError> {
+async fn open_if_current(
+    rpc: &Rpc,
+    contacts: &Contacts,
+    identity: &Identity,
+) -> Result<Option<Storage>, JoinError> {
     let survey = contacts.survey().await;
     if let Some(address) = survey.foreign {
         return Err(JoinError::OtherCluster(address));
@@ -85,7 +89,10 @@ async fn open_if_current(rpc: &Rpc, contacts: &Contacts, identity: &Identity) ->
     }
     let storage = match Storage::open(rpc.host()).await {
         Err(OpenError::Damaged(damage)) if contacts.council().seats != [identity.replica] => {
-            tracing::warn!(damage, "this node's metadata is damaged; it will be fetched anew from the others");
+            tracing::warn!(
+                damage,
+                "this node's metadata is damaged; it will be fetched anew from the others"
+            );
             return Ok(None);
         }
         opened => opened?,

@@ -59,7 +59,13 @@ pub async fn is_current(
 }
 
 /// Adds those who answer to `vouchers`. Returns false if one has seen a later stamp than `own`.
-async fn ask(rpc: &Rpc, me: ReplicaId, own: Stamp, peers: BTreeSet<NodeId>, vouchers: &mut BTreeSet<NodeId>) -> bool {
+async fn ask(
+    rpc: &Rpc,
+    me: ReplicaId,
+    own: Stamp,
+    peers: BTreeSet<NodeId>,
+    vouchers: &mut BTreeSet<NodeId>,
+) -> bool {
     let asks = stream::iter(peers).map(|peer| async move { (peer, Stamps::ask(rpc, peer, me).await) });
     let mut answers = asks.buffer_unordered(ASKED_AT_ONCE_MAX);
     while let Some((peer, answer)) = answers.next().await {

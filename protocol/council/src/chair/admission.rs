@@ -60,12 +60,15 @@ fn decide(draft: &mut Draft, address: SocketAddr, request: &Enrol) -> Admission 
             }
         }
         Applicant::Erased(node) => (node, None),
-        Applicant::Restarted(replica) | Applicant::Running(replica) => (replica.node, Some(replica.incarnation)),
+        Applicant::Restarted(replica) | Applicant::Running(replica) => {
+            (replica.node, Some(replica.incarnation))
+        }
     };
     let Some(member) = draft.map().members.get(&node) else {
         // It was forgotten, and its incarnations with it. Each of those took a version of the map.
         let unused = Incarnation(draft.next_version() as u32);
-        return incarnation.map_or_else(|| begin_lease(draft, node, unused, address, request), |_| Admission::Outdated);
+        return incarnation
+            .map_or_else(|| begin_lease(draft, node, unused, address, request), |_| Admission::Outdated);
     };
     let is_same_process = draft.dossier(node).process == request.process;
     if matches!(request.applicant, Applicant::Running(_)) && !is_same_process {
@@ -95,7 +98,8 @@ fn begin_lease(
     request: &Enrol,
 ) -> Admission {
     let label = |text: &String| text.chars().take(LABEL_CHARS_MAX).collect();
-    let is_draining = draft.map().members.get(&node).is_some_and(|member| member.standing == Standing::Draining);
+    let is_draining =
+        draft.map().members.get(&node).is_some_and(|member| member.standing == Standing::Draining);
     let member = Member {
         name: label(&request.name),
         address,

@@ -43,7 +43,9 @@ impl Chair {
     fn suspects(&self) -> (Vec<LeaseId>, Duration) {
         let (map, now) = (self.local.view.map(), self.local.host().now());
         let (mut suspects, mut soonest) = (Vec::new(), TERM);
-        for (&node, member) in map.members.iter().filter(|(_, member)| member.lease_state != LeaseState::Ended) {
+        for (&node, member) in
+            map.members.iter().filter(|(_, member)| member.lease_state != LeaseState::Ended)
+        {
             let lease = LeaseId { node, epoch: member.lease_epoch };
             let time_left = self.local.seat.time_left(lease, now);
             if time_left.is_zero() || member.lease_state == LeaseState::Ending {
@@ -59,7 +61,8 @@ impl Chair {
     async fn judge(&self, leases: Vec<LeaseId>) -> Duration {
         let (request, council, states) = {
             let map = self.local.view.map();
-            let states: Vec<LeaseState> = leases.iter().map(|lease| map.members[&lease.node].lease_state).collect();
+            let states: Vec<LeaseState> =
+                leases.iter().map(|lease| map.members[&lease.node].lease_state).collect();
             (Testify { map_version: map.version, leases }, map.council.clone(), states)
         };
         if !self.is_undisputed(council.version) {
@@ -73,7 +76,8 @@ impl Chair {
         let (mut soonest, mut stepped, mut ended) = (TERM, false, false);
         for (index, (&lease, state)) in request.leases.iter().zip(states).enumerate() {
             let counts = |testimony: &&Testimony| state == LeaseState::Ending || testimony.is_council_steady;
-            let mut times: Vec<_> = testimonies.iter().filter(counts).filter_map(|t| t.time_left.get(index)).collect();
+            let mut times: Vec<_> =
+                testimonies.iter().filter(counts).filter_map(|t| t.time_left.get(index)).collect();
             times.sort();
             let time_left = times.get(majority_of(council.seats.len()) - 1).map_or(TERM, |&&time| time);
             if !time_left.is_zero() {
@@ -102,7 +106,8 @@ impl Chair {
     fn step(&self, lease: LeaseId, state: LeaseState) -> bool {
         let mut draft = self.draft.borrow_mut();
         let member = draft.map().members.get(&lease.node);
-        let Some(member) = member.filter(|member| (member.lease_epoch, member.lease_state) == (lease.epoch, state))
+        let Some(member) =
+            member.filter(|member| (member.lease_epoch, member.lease_state) == (lease.epoch, state))
         else {
             return false;
         };

@@ -47,11 +47,18 @@ impl Chair {
                 local.host().spawn(Chair::preside(local.clone(), leader));
             }
         });
-        serve(local, || Admission::NotChair, |chair, caller, request: Enrol| chair.admit(caller.address, request));
+        serve(
+            local,
+            || Admission::NotChair,
+            |chair, caller, request: Enrol| chair.admit(caller.address, request),
+        );
         serve(local, || None, |chair, _, GiveBack(lease)| chair.take_back(lease));
         serve(local, || Ruling::NotLeader, |chair, _, petition: Petition| chair.rule_on(petition));
         let local_too = local.clone();
-        local.view.rpc().serve(move |_, AskHealth| std::future::ready(local_too.chair().map(|chair| chair.health())));
+        local
+            .view
+            .rpc()
+            .serve(move |_, AskHealth| std::future::ready(local_too.chair().map(|chair| chair.health())));
     }
 
     async fn preside(local: Rc<Local>, leader: Leader) {

@@ -48,11 +48,15 @@ fn drain(draft: &mut Draft, node: NodeId, draining: bool) -> Result<(), String> 
     if member.standing == Standing::Lost {
         return Err(format!("{node} has been given up on, and its duties move to others anyway"));
     }
-    let others = map.members.iter().filter(|&(&other, member)| other != node && member.standing == Standing::Serving);
-    let widest = map.groups.iter().filter(|group| group.slot_of(node).is_some()).map(|group| group.slots.len()).max();
+    let others =
+        map.members.iter().filter(|&(&other, member)| other != node && member.standing == Standing::Serving);
+    let widest =
+        map.groups.iter().filter(|group| group.slot_of(node).is_some()).map(|group| group.slots.len()).max();
     let needed = widest.unwrap_or(0).max(NODES_MIN);
     if draining && others.count() < needed {
-        return Err(format!("the cluster needs {needed} nodes beside {node} to hold its data: add one first"));
+        return Err(format!(
+            "the cluster needs {needed} nodes beside {node} to hold its data: add one first"
+        ));
     }
     let standing = if draining { Standing::Draining } else { Standing::Serving };
     draft.edit_member(node, |member| member.standing = standing);
@@ -65,7 +69,10 @@ fn forget(draft: &mut Draft, node: NodeId) -> Result<(), String> {
     if member.lease_state != LeaseState::Ended {
         return Err(format!("{node} is up: drain it and stop it first"));
     }
-    let needs_it = map.groups.iter().any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
+    let needs_it = map
+        .groups
+        .iter()
+        .any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
         || map.shards.iter().any(|shard| shards::involves(shard, node) && !shards::has_quorum(map, shard));
     if needs_it {
         return Err(format!("some data can be rebuilt only if {node} or another node that is down returns"));

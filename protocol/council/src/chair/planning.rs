@@ -44,7 +44,12 @@ pub struct Plans {
 
 impl Plans {
     pub fn new(map: &ClusterMap, now: Instant) -> Plans {
-        Plans { away_since: BTreeMap::new(), crowd: Some((now, now)), shards_edited: map.version, finished_at: None }
+        Plans {
+            away_since: BTreeMap::new(),
+            crowd: Some((now, now)),
+            shards_edited: map.version,
+            finished_at: None,
+        }
     }
 
     pub fn note_join(&mut self, now: Instant) {
@@ -61,7 +66,9 @@ impl Plans {
     fn note_absences(&mut self, map: &ClusterMap, now: Instant) {
         let is_away = |node: &NodeId| {
             let member = map.members.get(node);
-            member.is_some_and(|member| member.lease_state == LeaseState::Ended && member.standing != Standing::Lost)
+            member.is_some_and(|member| {
+                member.lease_state == LeaseState::Ended && member.standing != Standing::Lost
+            })
         };
         self.away_since.retain(|node, _| is_away(node));
         for &node in map.members.keys().filter(|node| is_away(node)) {
@@ -124,7 +131,8 @@ impl Chair {
         let group_edits = groups::plan(draft.map(), &absences, scope(true), holds_data);
         shard_edits.into_iter().chain(group_edits).for_each(|edit| draft.edit(edit));
 
-        let is_full_round = is_calm && seats_may_change && progress.are_shards_settled && self.leader.is_settled();
+        let is_full_round =
+            is_calm && seats_may_change && progress.are_shards_settled && self.leader.is_settled();
         if is_full_round && !draft.is_changed() {
             remove_forgotten(draft);
         }
@@ -142,7 +150,8 @@ impl Chair {
         let (map, now) = (self.local.view.map(), self.local.host().now());
         let mut kept = self.health.borrow_mut();
         kept.take_if(|(at, version, _)| now - *at >= HEALTH_KEPT_TIME || *version != map.version);
-        let (_, version, health) = kept.get_or_insert_with(|| (now, map.version, Health::of(&map, &self.progress())));
+        let (_, version, health) =
+            kept.get_or_insert_with(|| (now, map.version, Health::of(&map, &self.progress())));
         (*version, health.clone())
     }
 }
@@ -160,8 +169,11 @@ fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {
         member.lease_state == LeaseState::Ended
             && up.get(&member.address).is_some_and(|&(other, name)| other > node || *name == member.name)
     };
-    let displaced: Vec<NodeId> =
-        members.keys().copied().filter(|&node| is_displaced(node) && !draft.dossier(node).forgotten).collect();
+    let displaced: Vec<NodeId> = members
+        .keys()
+        .copied()
+        .filter(|&node| is_displaced(node) && !draft.dossier(node).forgotten)
+        .collect();
 
     // With a whole floor switched off for the night, the rest could not hold its data anyway.
     let expected = members.values().filter(|member| member.standing != Standing::Lost).count();
@@ -194,7 +206,11 @@ fn remove_forgotten(draft: &mut Draft) {
             || map.shards.iter().any(|shard| shards::involves(shard, node))
             || map.groups.iter().any(|group| groups::involves(group, node))
     };
-    let gone: Vec<NodeId> =
-        map.members.keys().copied().filter(|&node| draft.dossier(node).forgotten && !has_duties(node)).collect();
+    let gone: Vec<NodeId> = map
+        .members
+        .keys()
+        .copied()
+        .filter(|&node| draft.dossier(node).forgotten && !has_duties(node))
+        .collect();
     gone.into_iter().for_each(|node| draft.edit(Edit::Member(node, None)));
 }

@@ -29,7 +29,8 @@ impl Grantor {
     /// Starts every known lease's term now, so that a dead node's does not start when it is first asked
     /// about.
     pub fn take_seat(&mut self, map: &ClusterMap, now: Instant) {
-        self.grants = map.members.iter().map(|(&node, member)| (node, (member.lease_epoch, now + TERM))).collect();
+        self.grants =
+            map.members.iter().map(|(&node, member)| (node, (member.lease_epoch, now + TERM))).collect();
     }
 
     /// Returns whether the lease is granted, in the name of `map`'s council, in which the caller sits.

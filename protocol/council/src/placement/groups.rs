@@ -24,7 +24,11 @@ pub fn is_readable(map: &ClusterMap, group: &Group) -> bool {
 }
 
 fn missing_count(map: &ClusterMap, group: &Group) -> usize {
-    group.slots.iter().filter(|slot| !map.is_up(slot.node) || slot.previous.is_some_and(|from| !map.is_up(from))).count()
+    group
+        .slots
+        .iter()
+        .filter(|slot| !map.is_up(slot.node) || slot.previous.is_some_and(|from| !map.is_up(from)))
+        .count()
 }
 
 /// One node stays out of each group where there are more than three, or a lost slot would have no heir.
@@ -78,7 +82,8 @@ fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut 
         }
     }
     let is_being_rebuilt = group.slots.iter().any(|slot| slot.previous.is_some_and(|from| !map.is_up(from)));
-    let absent = group.slots.iter().position(|slot| slot.previous.is_none() && absences.noticed.contains(&slot.node));
+    let absent =
+        group.slots.iter().position(|slot| slot.previous.is_none() && absences.noticed.contains(&slot.node));
     if let Some(place) = absent.filter(|_| missing == PARITY_FRAGMENTS && !is_being_rebuilt) {
         hand_on(map, spread, group, place);
     }
@@ -106,7 +111,9 @@ fn balance(map: &ClusterMap, spread: &mut Spread, group: &mut Group) {
 fn hand_on(map: &ClusterMap, spread: &mut Spread, group: &mut Group, place: usize) {
     let slot = group.slots[place];
     // An heir that is lost before it was filled leaves the slot to the node that still has most of it.
-    if let Some(node) = slot.previous.filter(|&from| map.is_up(from) && standing(map, from) == Standing::Serving) {
+    if let Some(node) =
+        slot.previous.filter(|&from| map.is_up(from) && standing(map, from) == Standing::Serving)
+    {
         spread.remove(slot.node);
         spread.add(node);
         group.slots[place] = Slot { node, previous: Some(slot.node) };

@@ -12,7 +12,10 @@ pub fn choose(map: &ClusterMap, absences: &Absences) -> Vec<ReplicaId> {
     let is_bare_majority = seats.iter().filter(|&&seat| map.is_up(seat)).count() <= majority_of(seats.len());
     for seat in seats.clone() {
         let has_left = standing(map, seat) != Standing::Serving;
-        if has_left || absences.prolonged.contains(&seat) || is_bare_majority && absences.noticed.contains(&seat) {
+        if has_left
+            || absences.prolonged.contains(&seat)
+            || is_bare_majority && absences.noticed.contains(&seat)
+        {
             let others: Vec<NodeId> = seats.iter().copied().filter(|&other| other != seat).collect();
             match candidate(map, &others, seat) {
                 Some(heir) => seats = [&others[..], &[heir]].concat(),
@@ -31,7 +34,9 @@ pub fn choose(map: &ClusterMap, absences: &Absences) -> Vec<ReplicaId> {
     if grown.len() >= NODES_MIN {
         seats = grown;
     }
-    if seats.iter().eq(map.council.seats.iter().map(|seat| &seat.node)) && seats.iter().all(|&seat| map.is_up(seat)) {
+    if seats.iter().eq(map.council.seats.iter().map(|seat| &seat.node))
+        && seats.iter().all(|&seat| map.is_up(seat))
+    {
         spread_zones(map, &mut seats);
     }
     seats.into_iter().map(|seat| replica_of(map, seat)).collect()
@@ -42,8 +47,9 @@ fn spread_zones(map: &ClusterMap, seats: &mut [NodeId]) {
     let mut moves_left = (seats.len() - 1) / 2;
     for place in (1..seats.len()).rev() {
         let others = [&seats[..place], &seats[place + 1..]].concat();
-        let better = candidate(map, &others, seats[place])
-            .filter(|&node| moves_left > 0 && crowding(map, &others, node) < crowding(map, &others, seats[place]));
+        let better = candidate(map, &others, seats[place]).filter(|&node| {
+            moves_left > 0 && crowding(map, &others, node) < crowding(map, &others, seats[place])
+        });
         if let Some(node) = better {
             seats[place] = node;
             moves_left -= 1;
@@ -54,8 +60,10 @@ fn spread_zones(map: &ClusterMap, seats: &mut [NodeId]) {
 /// Among equals, the node that has held its lease longest.
 fn candidate(map: &ClusterMap, others: &[NodeId], leaving: NodeId) -> Option<NodeId> {
     let is_free = |node| node != leaving && !others.contains(&node) && map.is_up(node);
-    let free = map.members.iter().filter(|&(&node, member)| member.standing == Standing::Serving && is_free(node));
-    free.min_by_key(|&(&node, member)| (crowding(map, others, node), member.lease_epoch)).map(|(&node, _)| node)
+    let free =
+        map.members.iter().filter(|&(&node, member)| member.standing == Standing::Serving && is_free(node));
+    free.min_by_key(|&(&node, member)| (crowding(map, others, node), member.lease_epoch))
+        .map(|(&node, _)| node)
 }
 
 fn crowding(map: &ClusterMap, others: &[NodeId], node: NodeId) -> usize {

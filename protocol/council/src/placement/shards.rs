@@ -25,7 +25,8 @@ pub fn involves(shard: &Shard, node: NodeId) -> bool {
 }
 
 pub fn has_quorum(map: &ClusterMap, shard: &Shard) -> bool {
-    shard.replicas.iter().filter(|&&replica| map.is_replica_up(replica)).count() >= majority_of(shard.replicas.len())
+    shard.replicas.iter().filter(|&&replica| map.is_replica_up(replica)).count()
+        >= majority_of(shard.replicas.len())
 }
 
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
@@ -56,8 +57,12 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
     }
     if scope >= Scope::Balance && sets.len() == count {
         for (set, shard) in sets.iter_mut().zip(&map.shards) {
-            let is_untouched = |set: &[NodeId]| set.iter().eq(shard.replicas.iter().map(|replica| &replica.node));
-            if allowance > 0 && is_untouched(set) && shard.replicas.iter().all(|&replica| map.is_replica_up(replica)) {
+            let is_untouched =
+                |set: &[NodeId]| set.iter().eq(shard.replicas.iter().map(|replica| &replica.node));
+            if allowance > 0
+                && is_untouched(set)
+                && shard.replicas.iter().all(|&replica| map.is_replica_up(replica))
+            {
                 order.rearrange(set, |order, set| {
                     balance(map, &mut spread, set);
                     order.choose(set);

@@ -48,7 +48,8 @@ impl Spread {
         for (&node, member) in &map.members {
             let unused = zones.len();
             let zone = member.zone.as_ref().map(|zone| *zones.entry(zone).or_insert(unused));
-            let step = (u128::from(PLACE) * mean_weight / weight(member)).clamp(1, u128::from(PLACE << 10)) as u64;
+            let step =
+                (u128::from(PLACE) * mean_weight / weight(member)).clamp(1, u128::from(PLACE << 10)) as u64;
             let is_open = member.standing == Standing::Serving && map.is_up(node);
             bearers.insert(node, Bearer { level: 0, step, zone, is_open });
         }
@@ -67,7 +68,8 @@ impl Spread {
 
     /// Gives a place beside `others` to the best node that is not one of them, nor `barred`.
     pub fn take(&mut self, others: &[NodeId], barred: &[NodeId]) -> Option<NodeId> {
-        let node = self.best(&self.zones_of(others), |node| others.contains(&node) || barred.contains(&node))?;
+        let node =
+            self.best(&self.zones_of(others), |node| others.contains(&node) || barred.contains(&node))?;
         self.add(node);
         Some(node)
     }
@@ -86,7 +88,8 @@ impl Spread {
         let slack = self.fair_level * slack_percent / 100;
         let lowest = self.line.first()?.0;
         let zones = self.zones_of(set);
-        let mut donors: Vec<(usize, &Bearer)> = set.iter().filter_map(|node| self.bearers.get(node)).enumerate().collect();
+        let mut donors: Vec<(usize, &Bearer)> =
+            set.iter().filter_map(|node| self.bearers.get(node)).enumerate().collect();
         donors.sort_by_key(|(_, donor)| std::cmp::Reverse(donor.level));
         let mut tried_zones = Vec::new();
         let (place, heir) = donors.into_iter().find_map(|(place, donor)| {
@@ -96,7 +99,8 @@ impl Spread {
                 return None;
             }
             tried_zones.push(donor.zone);
-            let others: Vec<_> = zones.iter().enumerate().filter(|&(at, _)| at != place).map(|(_, &z)| z).collect();
+            let others: Vec<_> =
+                zones.iter().enumerate().filter(|&(at, _)| at != place).map(|(_, &z)| z).collect();
             let heir = self.best(&others, |node| set.contains(&node))?;
             let Bearer { level, step, zone, .. } = self.bearers[&heir];
             let is_lighter = level + step + slack < donor.level;

@@ -66,7 +66,9 @@ fn settle(map: &mut ClusterMap, absences: &Absences, holds_data: bool) -> Moves 
                     }
                 }
                 Edit::Group(id, new) => {
-                    assert_distinct(new.slots.iter().flat_map(|slot| [Some(slot.node), slot.previous]).flatten());
+                    assert_distinct(
+                        new.slots.iter().flat_map(|slot| [Some(slot.node), slot.previous]).flatten(),
+                    );
                     for (old, new) in map.group(*id).iter().flat_map(|old| old.slots.iter().zip(&new.slots)) {
                         assert_eq!(new.previous, Some(old.node).filter(|&node| node != new.node));
                         moves.slots += usize::from(new.previous.is_some());
@@ -148,7 +150,8 @@ fn a_crowd_of_a_thousand_is_placed_in_a_few_rounds_with_few_moves() {
 fn a_dead_managers_shards_go_to_different_nodes() {
     let map = settled(cluster_of(48));
     for &node in map.members.keys() {
-        let heirs = map.shards.iter().filter(|shard| shard.replicas[0].node == node).map(|s| s.replicas[1].node);
+        let heirs =
+            map.shards.iter().filter(|shard| shard.replicas[0].node == node).map(|s| s.replicas[1].node);
         assert_distinct(heirs);
     }
 }
@@ -219,7 +222,10 @@ fn a_group_with_no_parity_to_spare_replaces_one_node_at_once() {
     let away: BTreeSet<NodeId> = map.groups[0].slots[..2].iter().map(|slot| slot.node).collect();
     away.iter().for_each(|&node| take_down(&mut map, node, Standing::Serving));
     let count_away = |map: &ClusterMap| -> Vec<usize> {
-        map.groups.iter().map(|group| group.slots.iter().filter(|slot| away.contains(&slot.node)).count()).collect()
+        map.groups
+            .iter()
+            .map(|group| group.slots.iter().filter(|slot| away.contains(&slot.node)).count())
+            .collect()
     };
     let expected: Vec<usize> = count_away(&map).into_iter().map(|count| count.min(1)).collect();
     settle(&mut map, &Absences { noticed: away.clone(), ..Absences::default() }, true);

@@ -1,0 +1,111 @@
+//! Founding, joining and coming back.
+
+use larkfs_base::MIB;
+use larkfs_node::{Entry, JoinError, StartError, Verdict};
+
+use crate::studio::{Studio, seconds};
+
+#[test]
+fn a_file_saved_on_one_node_reads_on_another_and_after_all_lose_power() {
+    let studio = Studio::up(1, 6);
+    studio.save(1, "scene", MIB);
+    studio.assert_holds(4, "scene", MIB);
+    (0..6).for_each(|index| studio.lose_power(index));
+    for index in [3, 5, 1, 4, 2, 0] {
+        studio.restart(index);
+        studio.run_for(seconds(1.0));
+    }
+    studio.assert_holds(2, "scene", MIB);
+    studio.wait_until_ok(0, seconds(20.0));
+    assert_eq!(studio.count("council_disks_erased"), 0);
+}
+
+#[test]
+fn a_cluster_that_was_stopped_cleanly_starts_again_without_its_founder() {
+    let studio = Studio::up(2, 6);
+    studio.save(0, "scene", MIB);
+    (0..6).for_each(|index| studio.stop(index));
+    (1..6).for_each(|index| studio.restart(index));
+    studio.assert_holds(5, "scene", MIB);
+    studio.save(3, "next", MIB);
+}
+
+#[test]
+fn a_cluster_grows_from_one_node_by_one_at_a_time() {
+    let mut studio = Studio::empty(3);
+    for count in 1..=16 {
+        let started = studio.add();
+        studio.finish(started).unwrap();
+        if count < 3 {
+            studio.run_for(seconds(3.0));
+            assert_eq!(studio.status(0).health, Verdict::Forming);
+        } else {
+            studio.wait_until_ok(count - 1, seconds(30.0));
+            studio.save(count - 1, &format!("at {count}"), 300_000);
+        }
+    }
+    (3..=16).for_each(|count| studio.assert_holds(1, &format!("at {count}"), 300_000));
+    assert_eq!(studio.count("council_leases_lost"), 0);
+}
+
+#[test]
+fn an_unreachable_join_address_is_an_error_and_leaves_the_disk_empty() {
+    let mut studio = Studio::empty(4);
+    let (nobody, index) = (studio.add_computer(), studio.add_computer());
+    studio.kill(nobody);
+    let refused = studio.finish(studio.start(index, studio.through(nobody)));
+    assert!(matches!(refused, Err(StartError::Join(JoinError::Unreachable(_)))), "{refused:?}");
+    assert_eq!(studio.computers[index].disk().used_bytes(), 0);
+}
+
+#[test]
+fn a_disk_of_another_cluster_is_refused_and_still_good_in_its_own() {
+    let mut studio = Studio::up(5, 4);
+    let stranger = studio.add_computer();
+    studio.finish(studio.start(stranger, Entry::New)).unwrap();
+    let id = studio.id(2);
+    studio.kill(2);
+    let refused = studio.finish(studio.start(2, studio.through(stranger)));
+    assert!(matches!(refused, Err(StartError::Join(JoinError::OtherCluster(_)))), "{refused:?}");
+    [2, stranger].into_iter().for_each(|index| studio.kill(index));
+    studio.restart(2);
+    studio.wait_until_ok(2, seconds(20.0));
+    assert_eq!((studio.id(2), studio.count("council_disks_erased")), (id, 0));
+}
+
+#[test]
+fn new_on_an_emptied_disk_founds_another_cluster_and_the_old_one_carries_on() {
+    let studio = Studio::up(6, 5);
+    studio.save(0, "scene", MIB);
+    studio.kill(0);
+    studio.computers[0].disk().wipe();
+    studio.restart(0);
+    assert_ne!(studio.map(0).cluster, studio.map(1).cluster);
+    studio.assert_holds(3, "scene", MIB);
+    studio.save(2, "next", MIB);
+    assert_eq!(studio.status(0).nodes_up, 1);
+}
+
+#[test]
+fn a_disk_that_moves_to_another_address_rejoins_as_itself() {
+    let mut studio = Studio::up(7, 5);
+    studio.save(1, "scene", MIB);
+    let (id, moved) = (studio.id(1), studio.add_computer());
+    studio.kill(1);
+    studio.computers[moved].disk().restore(&studio.computers[1].disk().copy());
+    studio.restart(moved);
+    studio.wait_until_ok(moved, seconds(20.0));
+    assert_eq!((studio.id(moved), studio.count("council_disks_erased")), (id, 0));
+    studio.assert_holds(moved, "scene", MIB);
+}
+
+#[test]
+fn of_two_running_copies_of_a_disk_only_one_goes_on() {
+    let mut studio = Studio::up(8, 6);
+    let twin = studio.add_computer();
+    studio.computers[twin].disk().restore(&studio.computers[5].disk().copy());
+    let started = studio.start(twin, studio.through(0));
+    let has_twin_won = studio.finish(started).is_ok();
+    studio.run_for(seconds(10.0));
+    assert_eq!(studio.computers[5].halted().is_some(), has_twin_won);
+}

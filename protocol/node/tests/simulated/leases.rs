@@ -1,0 +1,104 @@
+//! Leases end soon after their holders do, and never otherwise.
+
+use std::time::Duration;
+
+use larkfs_base::LeaseId;
+
+use crate::studio::{Studio, seconds};
+
+fn lease(studio: &Studio, index: usize) -> LeaseId {
+    studio.node(index).view().lease().unwrap().id
+}
+
+/// Until every other running node knows that `lease` has ended.
+fn time_to_end(studio: &Studio, lease: LeaseId) -> Duration {
+    let taken = studio.world.stopwatch();
+    let others = || studio.running().filter(|node| node.view().me() != lease.node);
+    assert!(studio.run_until(seconds(30.0), || others().all(|node| node.view().map().has_ended(lease))));
+    taken()
+}
+
+#[test]
+fn a_dead_nodes_lease_ends_everywhere_within_two_and_a_half_seconds_whatever_its_office() {
+    for seed in 0..12 {
+        let studio = Studio::up(seed, 7);
+        studio.run_for(seconds(0.037 * seed as f64));
+        let seats = studio.seats(0);
+        let victim =
+            [seats[0], seats[3], (0..7).find(|index| !seats.contains(index)).unwrap()][seed as usize % 3];
+        let lease = lease(&studio, victim);
+        studio.lose_power(victim);
+        let taken = time_to_end(&studio, lease);
+        assert!(taken < seconds(2.5), "seed {seed}: {taken:?}");
+        studio.run_for(seconds(5.0));
+        assert_eq!(studio.count("council_leases_lost"), 0);
+    }
+}
+
+#[test]
+fn a_node_that_can_send_but_not_hear_loses_its_lease_and_takes_another_when_healed() {
+    let studio = Studio::up(1, 6);
+    let lease = lease(&studio, 0);
+    studio.computers[1..].iter().for_each(|other| studio.world.cut_one_way(other, &studio.computers[0]));
+    let taken = time_to_end(&studio, lease);
+    assert!(taken < seconds(3.5), "{taken:?}");
+    studio.world.heal();
+    studio.wait_until_ok(0, seconds(20.0));
+    assert_eq!(studio.count("council_leases_lost"), 1);
+}
+
+#[test]
+fn a_node_cut_off_from_two_seats_and_the_chair_among_them_keeps_its_lease() {
+    let studio = Studio::up(2, 7);
+    let seats = studio.seats(0);
+    let index = (0..7).find(|index| !seats.contains(index)).unwrap();
+    seats[..2].iter().for_each(|&seat| studio.world.cut(&studio.computers[seat], &studio.computers[index]));
+    let view = studio.node(index).view().clone();
+    assert!(!studio.run_until(seconds(20.0), || view.valid_lease().is_none()));
+}
+
+#[test]
+fn a_short_pause_only_suspends_a_lease() {
+    let studio = Studio::up(3, 6);
+    for index in [0, 5] {
+        let before = lease(&studio, index);
+        studio.computers[index].pause();
+        studio.run_for(seconds(1.5));
+        studio.computers[index].resume();
+        studio.run_for(seconds(8.0));
+        assert_eq!(studio.node(index).view().valid_lease().map(|held| held.id), Some(before));
+    }
+}
+
+#[test]
+fn a_hiccup_of_the_councils_majority_ends_nobodys_lease() {
+    for (seed, paused) in [(4, 0..3), (5, 2..5), (6, 0..5)] {
+        let studio = Studio::up(seed, 9);
+        let seats = studio.seats(0);
+        seats[paused.clone()].iter().for_each(|&seat| studio.computers[seat].pause());
+        studio.run_for(seconds(10.0));
+        seats[paused].iter().for_each(|&seat| studio.computers[seat].resume());
+        studio.run_for(seconds(15.0));
+        assert_eq!(studio.count("council_leases_ended"), 0, "seed {seed}");
+        assert!(studio.running().all(|node| node.view().valid_lease().is_some()));
+    }
+}
+
+#[test]
+fn a_node_that_stops_cleanly_is_waited_for_by_nobody() {
+    for index in [0, 1, 6] {
+        let studio = Studio::up(7, 7);
+        (0..7).for_each(|reader| studio.save(reader, &format!("first {reader}"), 300_000));
+        let node = studio.node(index);
+        let stopped = studio.computers[index].spawn(async move { node.stop().await });
+        for round in 0..200 {
+            let taken = studio.world.stopwatch();
+            studio.save(3, &format!("scene {round}"), 300_000);
+            assert!(taken() < seconds(0.2), "stopping {index}, round {round}: {:?}", taken());
+            if stopped.take().is_some() {
+                studio.kill(index);
+            }
+        }
+        assert!(!studio.computers[index].is_running());
+    }
+}

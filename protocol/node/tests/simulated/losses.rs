@@ -1,0 +1,95 @@
+//! Nodes that are away, gone for good, or back with the wrong disk.
+
+use larkfs_base::MIB;
+use larkfs_node::Verdict;
+
+use crate::studio::{LOST_AFTER, Studio, seconds};
+
+#[test]
+fn a_reboot_moves_no_data() {
+    let studio = Studio::up(1, 8);
+    studio.save(1, "scene", MIB);
+    let before = studio.map(1);
+    studio.lose_power(0);
+    studio.run_for(LOST_AFTER - seconds(5.0));
+    assert_eq!(studio.status(1).health, Verdict::Degraded);
+    studio.restart(0);
+    studio.wait_until_ok(1, seconds(20.0));
+    assert_eq!(studio.map(1).groups, before.groups);
+}
+
+#[test]
+fn a_node_that_is_gone_for_good_is_replaced_with_no_operator() {
+    for (count, gone) in [(4, 1), (5, 0), (6, 0), (16, 0)] {
+        let studio = Studio::up(2, count);
+        (0..4).for_each(|file| studio.save(gone, &format!("scene {file}"), MIB));
+        studio.lose_power(gone);
+        studio.run_for(seconds(5.0));
+        studio.wait_until_ok(2, LOST_AFTER + seconds(30.0));
+        let next = if count < 6 { vec![3] } else { vec![3, 4] };
+        next.into_iter().for_each(|index| studio.lose_power(index));
+        (0..4).for_each(|file| studio.assert_holds(2, &format!("scene {file}"), MIB));
+    }
+}
+
+#[test]
+fn a_node_that_was_given_up_on_serves_again_when_it_returns() {
+    let studio = Studio::up(3, 7);
+    studio.save(2, "scene", MIB);
+    studio.world.isolate(&studio.computers[2]);
+    studio.run_for(LOST_AFTER + seconds(30.0));
+    assert_eq!(studio.status(2).health, Verdict::Isolated);
+    assert_eq!((studio.status(0).health, studio.status(0).nodes), (Verdict::Ok, 6));
+    studio.world.heal();
+    studio.wait_until_ok(2, seconds(60.0));
+    assert!(studio.status(2).shards_managed > 0);
+    studio.assert_holds(2, "scene", MIB);
+}
+
+#[test]
+fn an_emptied_disk_is_a_new_node_and_the_old_one_is_replaced_at_once() {
+    for (count, wiped) in [(3, 0), (3, 2), (8, 0)] {
+        let studio = Studio::up(4, count);
+        studio.save(wiped, "scene", MIB);
+        let old = studio.id(wiped);
+        studio.kill(wiped);
+        studio.computers[wiped].disk().wipe();
+        studio.finish(studio.start(wiped, studio.through(1))).unwrap();
+        studio.wait_until_ok(1, seconds(30.0));
+        assert!(studio.id(wiped) != old && !studio.map(1).members.contains_key(&old));
+        studio.kill(1);
+        studio.assert_holds(wiped, "scene", MIB);
+    }
+}
+
+#[test]
+fn an_old_copy_of_a_disk_returns_as_a_new_incarnation() {
+    for (count, index) in [(3, 0), (6, 1), (6, 5)] {
+        let studio = Studio::up(5, count);
+        let (image, before) = (studio.computers[index].disk().copy(), studio.node(index).view().replica());
+        studio.save(2, "scene", MIB);
+        studio.run_for(seconds(5.0));
+        // The second time, it is older than the incarnation that it last was.
+        for _ in 0..2 {
+            studio.kill(index);
+            studio.computers[index].disk().restore(&image);
+            studio.restart(index);
+            let after = studio.node(index).view().replica();
+            assert!(after.node == before.node && after.incarnation > before.incarnation);
+            studio.wait_until_ok(index, seconds(60.0));
+            studio.assert_holds(index, "scene", MIB);
+        }
+    }
+}
+
+#[test]
+fn nothing_is_replaced_in_the_first_minutes_after_a_cold_start() {
+    let studio = Studio::up(6, 9);
+    studio.save(1, "scene", MIB);
+    let before = studio.map(1);
+    (0..9).for_each(|index| studio.lose_power(index));
+    (2..9).for_each(|index| studio.restart(index));
+    studio.assert_holds(4, "scene", MIB);
+    studio.run_for(LOST_AFTER / 2);
+    assert_eq!(studio.map(4).groups, before.groups);
+}

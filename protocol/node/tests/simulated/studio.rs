@@ -1,0 +1,209 @@
+//! A simulated cluster, which checks after every event that no node relies on a lease that has ended.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino, MIB, NodeId};
+use larkfs_client::{Access, Kind, Lookup, NewInode, NoKernel, Place};
+use larkfs_map::ClusterMap;
+use larkfs_node::{Config, Entry, Node, Settings, StartError, Status, Verdict};
+use larkfs_world::{Computer, Outcome, World};
+
+pub const LOST_AFTER: Duration = Duration::from_secs(60);
+
+pub fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
+}
+
+pub struct Studio {
+    pub world: World,
+    pub computers: Vec<Computer>,
+    nodes: Vec<Rc<RefCell<Option<Node>>>>,
+}
+
+impl Studio {
+    pub fn empty(seed: u64) -> Studio {
+        Studio { world: World::new(seed), computers: Vec::new(), nodes: Vec::new() }
+    }
+
+    pub fn up(seed: u64, count: usize) -> Studio {
+        let mut studio = Studio::empty(seed);
+        (0..count).for_each(|_| drop(studio.add()));
+        studio.wait_until_ok(0, seconds(60.0));
+        studio
+    }
+
+    pub fn add_computer(&mut self) -> usize {
+        self.computers.push(self.world.add_computer());
+        self.nodes.push(Rc::default());
+        self.nodes.len() - 1
+    }
+
+    pub fn add(&mut self) -> Outcome<Result<(), StartError>> {
+        let index = self.add_computer();
+        self.start(index, self.usual_entry(index))
+    }
+
+    pub fn usual_entry(&self, index: usize) -> Entry {
+        if index == 0 { Entry::New } else { self.through(0) }
+    }
+
+    pub fn through(&self, index: usize) -> Entry {
+        Entry::Join(vec![self.computers[index].address()])
+    }
+
+    pub fn start(&self, index: usize, entry: Entry) -> Outcome<Result<(), StartError>> {
+        let (computer, slot) = (&self.computers[index], self.nodes[index].clone());
+        if !computer.is_running() {
+            computer.restart();
+        }
+        let mut settings = Settings::new(entry, format!("ws{index}"), 256 * MIB as u64);
+        settings.lost_after = LOST_AFTER;
+        let rpc = computer.rpc();
+        computer.spawn(async move {
+            let node = Node::start(&rpc, Config::new(settings, 4 * MIB), Rc::new(NoKernel)).await?;
+            slot.replace(Some(node));
+            Ok(())
+        })
+    }
+
+    pub fn restart(&self, index: usize) {
+        drop(self.start(index, self.usual_entry(index)));
+    }
+
+    pub fn kill(&self, index: usize) {
+        self.nodes[index].take();
+        self.computers[index].kill();
+    }
+
+    pub fn lose_power(&self, index: usize) {
+        self.nodes[index].take();
+        self.computers[index].lose_power();
+    }
+
+    pub fn stop(&self, index: usize) {
+        let node = self.node(index);
+        self.finish(self.computers[index].spawn(async move { node.stop().await }));
+        self.kill(index);
+    }
+
+    pub fn node(&self, index: usize) -> Node {
+        let started = || self.nodes[index].borrow().is_some();
+        assert!(self.run_until(seconds(60.0), started), "node {index} does not start");
+        self.nodes[index].borrow().clone().unwrap()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = Node> {
+        let alive = self.nodes.iter().zip(&self.computers).filter(|(_, computer)| computer.is_running());
+        alive.filter_map(|(node, _)| node.borrow().clone())
+    }
+
+    pub fn id(&self, index: usize) -> NodeId {
+        self.node(index).view().me()
+    }
+
+    pub fn index_of(&self, node: NodeId) -> usize {
+        let address = self.running().find_map(|any| Some(any.view().map().members.get(&node)?.address));
+        self.computers.iter().position(|computer| Some(computer.address()) == address).unwrap()
+    }
+
+    pub fn map(&self, index: usize) -> Rc<ClusterMap> {
+        self.node(index).view().map()
+    }
+
+    pub fn seats(&self, index: usize) -> Vec<usize> {
+        self.status(index).council.into_iter().map(|seat| self.index_of(seat)).collect()
+    }
+
+    pub fn count(&self, meter: &str) -> u64 {
+        self.running()
+            .filter_map(|node| node.view().host().meters().read().counters.get(meter).copied())
+            .sum()
+    }
+
+    pub fn run_until(&self, limit: Duration, mut holds: impl FnMut() -> bool) -> bool {
+        const CHECKED_NODES_MAX: usize = 32;
+        self.world.run_until(limit, || {
+            if self.nodes.len() <= CHECKED_NODES_MAX
+                && let Some(newest) =
+                    self.running().map(|node| node.view().map()).max_by_key(|map| map.version)
+            {
+                for view in self.running().map(|node| node.view().clone()) {
+                    let held = view.valid_lease().filter(|_| view.map().cluster == newest.cluster);
+                    assert!(held.is_none_or(|held| !newest.has_ended(held.id)), "{held:?} has ended");
+                }
+            }
+            holds()
+        })
+    }
+
+    pub fn run_for(&self, span: Duration) {
+        self.run_until(span, || false);
+    }
+
+    pub fn finish<T>(&self, outcome: Outcome<T>) -> T {
+        assert!(self.run_until(seconds(60.0), || outcome.is_ready()), "no outcome after a minute");
+        outcome.take().unwrap()
+    }
+
+    pub fn status(&self, index: usize) -> Status {
+        let node = self.node(index);
+        self.finish(self.computers[index].spawn(async move { node.status().await }))
+    }
+
+    /// Until node `index` says "ok", and has as many nodes up as there are running computers.
+    pub fn wait_until_ok(&self, index: usize, limit: Duration) -> Duration {
+        let taken = self.world.stopwatch();
+        loop {
+            let status = self.status(index);
+            let running = self.computers.iter().filter(|computer| computer.is_running()).count();
+            if status.health == Verdict::Ok && status.nodes_up == running {
+                return taken();
+            }
+            assert!(taken() < limit, "not ok after {limit:?}: {status:#?}");
+            self.run_for(seconds(0.1));
+        }
+    }
+
+    pub fn saving(&self, index: usize, name: &str, len: usize) -> Outcome<()> {
+        let (client, name) = (self.node(index).client(), name.to_owned());
+        self.computers[index].spawn(async move {
+            let inode = NewInode {
+                kind: Kind::File,
+                mode: 0o644,
+                umask: 0,
+                uid: 0,
+                gid: 0,
+                rdev: 0,
+                contents: Bytes::new(),
+            };
+            let (_, file) = client.create(Ino::ROOT, name.as_bytes(), inode).await.unwrap();
+            client.write(file, Place::At(0), contents(&name, len)).await.unwrap();
+            client.fsync(file).await.unwrap();
+            client.release(file);
+        })
+    }
+
+    pub fn save(&self, index: usize, name: &str, len: usize) {
+        self.finish(self.saving(index, name, len));
+    }
+
+    pub fn assert_holds(&self, index: usize, name: &str, len: usize) {
+        let (client, path) = (self.node(index).client(), name.to_owned());
+        let read = self.finish(self.computers[index].spawn(async move {
+            let Lookup::Found(found) = client.lookup(Ino::ROOT, path.as_bytes()).await.unwrap() else {
+                panic!("{path} is gone")
+            };
+            let file = client.open(found.stat.attr.ino, Access::Read).await.unwrap();
+            let read = client.read(file, 0, len + 1).await.unwrap();
+            client.release(file);
+            read.to_bytes()
+        }));
+        assert!(read == contents(name, len), "{name} reads wrong on node {index}");
+    }
+}
+
+fn contents(name: &str, len: usize) -> Bytes {
+    name.bytes().cycle().zip(0..len).map(|(byte, at)| byte ^ (at / 251) as u8).collect()
+}
