@@ -97,7 +97,8 @@ impl Studio {
         let mut settings = Settings::new(entry, format!("c{index}"), scenario.capacity_bytes);
         (settings.data_fragments_max, settings.lost_after) =
             (scenario.data_fragments_max, scenario.lost_after);
-        let config = Config { settings, cache_bytes: scenario.cache_bytes };
+        let config =
+            Config { scrub_period: Duration::from_secs(20), ..Config::new(settings, scenario.cache_bytes) };
         let (rpc, kernel) = (station.computer.rpc(), Rc::new(GreedyKernel::default()));
         let for_node = kernel.clone();
         let started = station.computer.spawn(async move { Node::start(&rpc, config, for_node).await });

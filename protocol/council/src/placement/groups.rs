@@ -41,8 +41,8 @@ fn capacity(member: &Member) -> u64 {
     member.capacity_bytes
 }
 
-/// Where the cluster `holds_data`, new groups are spread over all nodes, so that new nodes get their share by
-/// taking over slots that have data. Otherwise they go to the new nodes, and little has to move.
+/// Where the cluster `holds_data`, new nodes take their share of the old groups before any group is added.
+/// Otherwise they get the new groups, and little has to move.
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: bool) -> Vec<Edit> {
     let nodes = serving_count(map);
     let width = width(map, nodes);
@@ -52,19 +52,20 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
 
     groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
-    if scope >= Scope::Grow && spread.open_count() >= NODES_MIN {
+    let may_grow = scope >= Scope::Grow && spread.open_count() >= NODES_MIN;
+    if may_grow {
         groups.iter_mut().for_each(|group| widen(&mut spread, group, width));
-        let added = (count - groups.len()).min(ADDED_GROUPS_MAX);
-        let mut over_all = holds_data.then(|| Spread::new(map, capacity, added * width, std::iter::empty()));
-        for _ in 0..added {
+    }
+    if scope >= Scope::Balance && (holds_data || groups.len() == count) {
+        groups.iter_mut().for_each(|group| balance(map, &mut spread, group));
+    }
+    let is_moving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous.is_some());
+    if may_grow && !(holds_data && is_moving) {
+        for _ in groups.len()..count.min(groups.len() + ADDED_GROUPS_MAX) {
             let mut group = Group { version: 0, slots: Vec::new() };
-            widen(over_all.as_mut().unwrap_or(&mut spread), &mut group, width);
-            group.slots.iter().filter(|_| holds_data).for_each(|slot| spread.add(slot.node));
+            widen(&mut spread, &mut group, width);
             groups.push(group);
         }
-    }
-    if scope >= Scope::Balance && groups.len() == count {
-        groups[..map.groups.len()].iter_mut().for_each(|group| balance(map, &mut spread, group));
     }
 
     let changed = (0..=u32::MAX).map(GroupId).zip(groups).filter(|(id, group)| map.group(*id) != Some(group));
