@@ -1,6 +1,7 @@
 //! The unit of change, and the way state is read.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use larkfs_base::Bytes;
 use serde::{Deserialize, Serialize};
@@ -34,4 +35,32 @@ pub trait Read {
 
     /// The pairs with `from <= key < below`, ascending. Fewer than `limit` only at the end.
     fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)>;
+}
+
+/// Lays ascending writes over ascending pairs.
+pub(crate) fn overlay<'a>(
+    writes: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>,
+    pairs: impl Iterator<Item = (Bytes, Bytes)>,
+) -> impl Iterator<Item = (Bytes, Bytes)> {
+    let (mut writes, mut pairs) = (writes.peekable(), pairs.peekable());
+    std::iter::from_fn(move || {
+        loop {
+            let Some(&(key, value)) = writes.peek() else { return pairs.next() };
+            if let Some(earlier) = pairs.next_if(|(other, _)| other < key) {
+                return Some(earlier);
+            }
+            pairs.next_if(|(other, _)| other == key);
+            writes.next();
+            if let Some(value) = value {
+                return Some((key.clone(), value.clone()));
+            }
+        }
+    })
+}
+
+pub(crate) type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+/// Empty, rather than a panic in `BTreeMap::range`, if the ends are the wrong way round.
+pub(crate) fn key_range<'a>(from: &'a [u8], below: &'a [u8]) -> KeyRange<'a> {
+    (Bound::Included(from), Bound::Excluded(below.max(from)))
 }

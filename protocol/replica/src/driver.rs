@@ -1,0 +1,259 @@
+//! The one task that runs all of a node's replicas.
+//!
+//! Everything that happens to a group is put on the agenda. The driver works through all of it
+//! before it sends anything, so one pass gives one message for each peer and one frame of the log.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+
+use larkfs_base::{Instant, MIB, ReplicaId};
+use larkfs_host::rpc::Rpc;
+use larkfs_host::{Host, Signal};
+
+use crate::group::{Progress, Replica};
+use crate::snapshot::Snapshots;
+use crate::storage::{Step, Store};
+use crate::wire::{Body, Letter, Mail};
+use crate::{Applied, Leader, RaftGroup};
+
+const MAIL_BYTES: usize = MIB;
+
+pub enum Input {
+    Letter(ReplicaId, Letter),
+    Complaint,
+    LivenessChanged,
+    Abdicate,
+    /// The answer to a check on the leader of `term`.
+    Checked {
+        term: u64,
+        healthy: bool,
+    },
+    /// `index` is that of the snapshot, if it arrived.
+    SnapshotSent {
+        term: u64,
+        to: ReplicaId,
+        index: Option<u64>,
+    },
+}
+
+#[derive(Default)]
+pub struct Agenda {
+    inputs: RefCell<VecDeque<(RaftGroup, Input)>>,
+    woken: RefCell<BTreeSet<RaftGroup>>,
+    grew: Signal,
+}
+
+impl Agenda {
+    pub fn push(&self, group: RaftGroup, input: Input) {
+        self.inputs.borrow_mut().push_back((group, input));
+        self.wake(group);
+    }
+
+    pub fn wake(&self, group: RaftGroup) {
+        self.woken.borrow_mut().insert(group);
+        self.grew.notify();
+    }
+
+    fn next_input(&self) -> Option<(RaftGroup, Input)> {
+        self.inputs.borrow_mut().pop_front()
+    }
+}
+
+type Liveness = dyn Fn(ReplicaId) -> bool;
+type OnApply = dyn Fn(Applied);
+type OnLeadership = dyn Fn(Leader);
+
+/// What a node's replicas share.
+pub struct Node {
+    pub rpc: Rpc,
+    pub me: ReplicaId,
+    pub store: Store,
+    pub agenda: Rc<Agenda>,
+    pub replicas: RefCell<BTreeMap<RaftGroup, Rc<RefCell<Replica>>>>,
+    pub wanted: RefCell<BTreeMap<RaftGroup, Rc<[ReplicaId]>>>,
+    pub snapshots: Snapshots,
+    /// Of the entries that all logs keep in memory.
+    pub log_bytes: Cell<usize>,
+    pub handing_over: Cell<bool>,
+    pub liveness: RefCell<Option<Rc<Liveness>>>,
+    pub on_apply: RefCell<Vec<(RaftGroup, Rc<OnApply>)>>,
+    pub on_leadership: RefCell<Vec<Rc<OnLeadership>>>,
+    /// Notified after each pass.
+    pub passed: Signal,
+    awaiting_sync: RefCell<BTreeSet<RaftGroup>>,
+    outbox: RefCell<BTreeMap<ReplicaId, Vec<(RaftGroup, Letter)>>>,
+}
+
+/// Replicas and subscribers refer back to the node; a crash must free them all the same.
+struct UntilCrash(Rc<Node>);
+
+impl Drop for UntilCrash {
+    fn drop(&mut self) {
+        let node = &self.0;
+        drop((node.replicas.take(), node.liveness.take(), node.on_apply.take(), node.on_leadership.take()));
+    }
+}
+
+impl Node {
+    pub fn start(rpc: &Rpc, store: Store, me: ReplicaId) -> Rc<Node> {
+        let node = Rc::new(Node {
+            rpc: rpc.clone(),
+            me,
+            store,
+            agenda: Rc::default(),
+            replicas: RefCell::default(),
+            wanted: RefCell::default(),
+            snapshots: Snapshots::default(),
+            log_bytes: Cell::new(0),
+            handing_over: Cell::new(false),
+            liveness: RefCell::default(),
+            on_apply: RefCell::default(),
+            on_leadership: RefCell::default(),
+            passed: Signal::default(),
+            awaiting_sync: RefCell::default(),
+            outbox: RefCell::default(),
+        });
+        for (group, log) in node.store.held() {
+            let mut replica = Replica::new(&node, group, log, None);
+            while replica.apply_next().is_some() {}
+            node.adopt(group, replica);
+        }
+        let (driver, writer, saver) = (UntilCrash(node.clone()), node.clone(), node.clone());
+        rpc.host().spawn(async move { { driver }.0.drive().await });
+        rpc.host().spawn(async move { saver.store.keep_checkpointing().await });
+        rpc.host().spawn(async move {
+            let synced =
+                || writer.awaiting_sync.take().into_iter().for_each(|group| writer.agenda.wake(group));
+            writer.store.write_ahead(synced).await
+        });
+        node
+    }
+
+    pub fn host(&self) -> &Host {
+        self.rpc.host()
+    }
+
+    pub fn replica(&self, group: RaftGroup) -> Option<Rc<RefCell<Replica>>> {
+        self.replicas.borrow().get(&group).cloned()
+    }
+
+    /// A hint, which decides who is waited for and never what is safe.
+    pub fn is_live(&self, replica: ReplicaId) -> bool {
+        let is_past_self = replica.node == self.me.node && replica != self.me;
+        !is_past_self && self.liveness.borrow().as_ref().is_none_or(|is_live| is_live(replica))
+    }
+
+    pub fn send(&self, to: ReplicaId, group: RaftGroup, letter: Letter) {
+        if to.node != self.me.node {
+            self.outbox.borrow_mut().entry(to).or_default().push((group, letter));
+        }
+    }
+
+    pub fn wake_after_sync(&self, group: RaftGroup) {
+        self.awaiting_sync.borrow_mut().insert(group);
+    }
+
+    /// Makes or replaces a replica, by a [`Step::Install`].
+    pub fn install(self: &Rc<Node>, group: RaftGroup, step: Step) {
+        let stamp = self.store.record(group, step);
+        if let Some(log) = self.store.log(group) {
+            self.adopt(group, Replica::new(self, group, log, Some(stamp)));
+        }
+    }
+
+    fn adopt(&self, group: RaftGroup, replica: Replica) {
+        self.replicas.borrow_mut().insert(group, Rc::new(RefCell::new(replica)));
+        self.agenda.wake(group);
+    }
+
+    async fn drive(&self) {
+        let mut alarms = BTreeMap::<RaftGroup, Instant>::new();
+        loop {
+            let grew = self.agenda.grew.wait_until(|| !self.agenda.woken.borrow().is_empty());
+            match alarms.values().min() {
+                Some(&alarm) => drop(self.host().until(alarm, grew).await),
+                None => grew.await,
+            }
+            let now = self.host().now();
+            let mut woken = self.agenda.woken.take();
+            woken.extend(alarms.iter().filter(|(_, alarm)| **alarm <= now).map(|(group, _)| *group));
+            while let Some((group, input)) = self.agenda.next_input() {
+                self.take(group, input);
+            }
+            for group in woken {
+                match self.advance(group) {
+                    Some(alarm) => alarms.insert(group, alarm),
+                    None => alarms.remove(&group),
+                };
+            }
+            self.post();
+            self.passed.notify();
+        }
+    }
+
+    fn take(&self, group: RaftGroup, input: Input) {
+        match (self.replica(group), input) {
+            (Some(replica), Input::Letter(_, Letter::Dismiss { at })) => {
+                // A longer log may hold what it has acknowledged since being taken back in.
+                if at.is_plausible() && replica.borrow().last() <= at {
+                    self.replicas.borrow_mut().remove(&group);
+                    self.store.record(group, Step::Drop { at });
+                    tracing::debug!(%group, "dropped a replica");
+                }
+            }
+            (Some(replica), input) => {
+                replica.borrow_mut().take(input);
+                self.apply(group, &replica);
+            }
+            (None, Input::Letter(from, Letter::Raft { term, body, .. })) => {
+                if matches!(body, Body::Append { .. } | Body::Heartbeat { .. }) {
+                    self.send(from, group, Letter::Absent { term });
+                }
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// Returns when the group next needs attention, if nothing else happens.
+    fn advance(&self, group: RaftGroup) -> Option<Instant> {
+        let replica = self.replica(group)?;
+        replica.borrow_mut().take_sync();
+        self.apply(group, &replica);
+        replica.borrow_mut().act()
+    }
+
+    /// Subscribers are called with nothing borrowed, and see the state just after each batch.
+    fn apply(&self, group: RaftGroup, replica: &RefCell<Replica>) {
+        let tell = |applied: Applied| {
+            let subscribers = self.on_apply.borrow().clone();
+            subscribers.iter().filter(|(of, _)| *of == group).for_each(|(_, subscriber)| subscriber(applied));
+        };
+        loop {
+            let Some(progress) = replica.borrow_mut().apply_next() else { return };
+            match progress {
+                Progress::Snapshot => tell(Applied::Snapshot),
+                Progress::Batch(batch) if !batch.is_empty() => tell(Applied::Batch(&batch)),
+                Progress::Batch(_) => {}
+                Progress::Leadership(leader) => {
+                    let subscribers = self.on_leadership.borrow().clone();
+                    subscribers.iter().for_each(|subscriber| subscriber(leader.clone()));
+                }
+            }
+        }
+    }
+
+    fn post(&self) {
+        let stamp = self.store.stamps.own();
+        for (to, letters) in self.outbox.take() {
+            let mut letters = letters.into_iter().peekable();
+            while letters.peek().is_some() && !self.store.tables.has_failed() {
+                let mut bytes = 0;
+                let fitting = std::iter::from_fn(|| {
+                    letters.next_if(|_| bytes < MAIL_BYTES).inspect(|(_, letter)| bytes += letter.weight())
+                });
+                self.rpc.cast(to.node, &Mail { from: self.me, to, stamp, letters: fitting.collect() });
+            }
+        }
+    }
+}

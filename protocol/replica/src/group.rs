@@ -1,0 +1,369 @@
+//! One replica of one group: the Raft library's state machine, tied to the log and the wire.
+//!
+//! The library is never ticked; `election` and `leading` decide when it campaigns and beats. What
+//! it wants stored goes to the write-ahead log at once, and what it wants said waits until the
+//! promise in it is synced. A leader's entries promise nothing, so they leave while it syncs. And
+//! once a majority has synced an entry it is applied, even if this disk was not among them.
+
+mod election;
+mod leading;
+mod raft_log;
+mod steering;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use larkfs_base::{Instant, KIB, MIB, ReplicaId, codec};
+use raft::{Raft, StateRole};
+
+use self::election::Election;
+use self::leading::Leading;
+use self::raft_log::RaftLog;
+use crate::driver::{Input, Node};
+use crate::members::{Change, raft_id, replica_id};
+use crate::storage::{Ballot, Entry, Payload, Position, SharedLog, Step};
+use crate::wire::{Body, Letter};
+use crate::{Batch, Leader, RaftGroup, Stamp};
+
+const APPEND_BYTES_MAX: usize = 128 * KIB;
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
+/// Letters that wait for a sync. A disk that has stopped loses the rest, as a network might.
+const HELD_LETTERS_MAX: usize = 1024;
+
+/// Applied entries are kept for members that lack them, up to these bounds. Then it takes a snapshot.
+const KEPT_BYTES: usize = 4 * MIB;
+const KEPT_BYTES_DURING_SNAPSHOT: usize = 32 * MIB;
+const KEPT_BYTES_WHEN_NODE_IS_FULL: usize = 128 * KIB;
+const NODE_KEPT_BYTES: usize = 16 * MIB;
+
+pub struct Replica {
+    node: Rc<Node>,
+    group: RaftGroup,
+    raft: Raft<RaftLog>,
+    log: SharedLog,
+    election: Election,
+    leading: Option<Leading>,
+    /// Records that are not yet synced, each with the last entry and the commit index as of then.
+    unsynced: VecDeque<(Stamp, Position, u64)>,
+    synced_commit: u64,
+    /// The stamps at which the ballot, and everything so far, are durable.
+    ballot_stamp: Stamp,
+    log_stamp: Stamp,
+    held: VecDeque<(Stamp, ReplicaId, Letter)>,
+    /// Subscribers have yet to hear that the state was replaced.
+    untold_snapshot: Option<Stamp>,
+    /// Every member has the entries up to here.
+    horizon: u64,
+    counted_bytes: usize,
+}
+
+pub enum Progress {
+    Snapshot,
+    Batch(Batch),
+    Leadership(Leader),
+}
+
+impl Replica {
+    /// `installed` is the stamp of the record that made `log`, unless that was read from disk.
+    pub fn new(node: &Rc<Node>, group: RaftGroup, log: SharedLog, installed: Option<Stamp>) -> Replica {
+        let head = log.borrow().head.clone();
+        let config = raft::Config {
+            id: raft_id(node.me),
+            applied: head.applied,
+            pre_vote: true,
+            max_size_per_msg: APPEND_BYTES_MAX as u64,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            // Nobody reads a shard's followers, so they can hear of a commit with the next message.
+            skip_bcast_commit: group != RaftGroup::Council,
+            ..Default::default()
+        };
+        let store = RaftLog { log: log.clone(), need_snapshot: Default::default() };
+        let raft = Raft::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!()))
+            .expect("members and logs are checked when they are read or received");
+        Replica {
+            node: node.clone(),
+            group,
+            raft,
+            log,
+            election: Election::default(),
+            leading: None,
+            unsynced: VecDeque::new(),
+            synced_commit: head.commit,
+            ballot_stamp: installed.unwrap_or_default(),
+            log_stamp: installed.unwrap_or_default(),
+            held: VecDeque::new(),
+            untold_snapshot: installed,
+            horizon: 0,
+            counted_bytes: 0,
+        }
+    }
+
+    pub fn last(&self) -> Position {
+        self.log.borrow().last()
+    }
+
+    pub fn leader_hint(&self) -> Option<ReplicaId> {
+        (self.raft.leader_id != raft::INVALID_ID).then(|| replica_id(self.raft.leader_id))
+    }
+
+    pub fn leader(&self) -> Option<Leader> {
+        self.leading.as_ref()?.leader.clone()
+    }
+
+    pub fn leads_since(&self, term: u64) -> bool {
+        self.leading.is_some() && self.raft.term >= term
+    }
+
+    fn now(&self) -> Instant {
+        self.node.host().now()
+    }
+
+    /// Empty if nobody has said.
+    fn wanted(&self) -> Rc<[ReplicaId]> {
+        self.node.wanted.borrow().get(&self.group).cloned().unwrap_or_default()
+    }
+
+    fn is_member(&self, replica: ReplicaId) -> bool {
+        self.log.borrow().head.members.contains(replica)
+    }
+
+    fn send(&self, to: ReplicaId, letter: Letter) {
+        self.node.send(to, self.group, letter);
+    }
+
+    pub fn take(&mut self, input: Input) {
+        match input {
+            Input::Letter(from, Letter::Raft { term, body, willing, horizon }) => {
+                self.take_raft(from, term, body, willing, horizon)
+            }
+            Input::Letter(from, Letter::Hello) => self.greet(from),
+            Input::Letter(from, Letter::Absent { term }) if term == self.raft.term => self.take_absent(from),
+            Input::Letter(_, Letter::Doubt { term }) if term == self.raft.term => self.doubt_leader(false),
+            Input::Complaint if self.leading.is_some() => self.seek_majority(),
+            Input::Complaint => self.doubt_leader(true),
+            Input::LivenessChanged => self.take_liveness(),
+            Input::Abdicate => self.abdicate(),
+            Input::Checked { term, healthy } => self.take_check(term, healthy),
+            Input::SnapshotSent { term, to, index } if term == self.raft.term => {
+                self.take_snapshot_outcome(to, index)
+            }
+            Input::Letter(..) | Input::SnapshotSent { .. } => {}
+        }
+        self.store_changes();
+    }
+
+    fn take_raft(&mut self, from: ReplicaId, term: u64, body: Body, willing: bool, horizon: u64) {
+        let is_current = term >= self.raft.term;
+        if !body.is_plausible(term)
+            || body.is_from_leader() && term == self.raft.term && self.leading.is_some()
+        {
+            return;
+        }
+        let last = self.last().index;
+        match &body {
+            Body::Appended { index, .. } | Body::Rejected { index, .. }
+                if term == self.raft.term && *index > last =>
+            {
+                return;
+            }
+            Body::Appended { .. } | Body::Rejected { .. } | Body::Alive { .. } | Body::Vote { .. }
+                if !self.is_member(from) =>
+            {
+                return;
+            }
+            Body::Append { entries, .. } if !entries.is_empty() && self.node.store.wal.is_backlogged() => {
+                return;
+            }
+            Body::Heartbeat { commit } if is_current && *commit > last => {
+                tracing::warn!(group = %self.group, "this disk has lost entries that it had acknowledged");
+                self.node.host().meters().add("replica_lost_entries", 1);
+                return self.send(from, Letter::Absent { term });
+            }
+            Body::AskVote { trial: true, .. } => return self.take_trial(from, term, body),
+            Body::TakeOver if !is_current || !self.accept_take_over() => return,
+            _ => {}
+        }
+        if is_current && body.is_from_leader() {
+            self.horizon = self.horizon.max(horizon);
+            self.election.hear_leader(self.now());
+        }
+        if term == self.raft.term && body.is_to_leader() {
+            self.hear_follower(from, willing);
+        }
+        self.step(from, term, body);
+    }
+
+    fn step(&mut self, from: ReplicaId, term: u64, body: Body) {
+        let _refused = self.raft.step(body.into_raft(raft_id(from), self.raft.id, term));
+        self.store_changes();
+    }
+
+    /// Follows the library after anything that may have changed it.
+    fn store_changes(&mut self) {
+        let ballot = Ballot { term: self.raft.term, vote: self.raft.vote };
+        let commit = self.raft.raft_log.committed;
+        let new = self.raft.raft_log.unstable_entries();
+        let (voted, committed) = {
+            let head = &self.log.borrow().head;
+            (ballot != head.ballot, commit != head.commit)
+        };
+        if voted || !new.is_empty() || committed && self.group == RaftGroup::Council {
+            let after = new.first().map_or(self.last().index, |entry| entry.index - 1);
+            let entries = new.iter().map(Entry::from_raft).collect();
+            let has_entries = !new.is_empty();
+            self.log_stamp =
+                self.node.store.record(self.group, Step::Append { ballot, commit, after, entries });
+            let last = self.last();
+            if has_entries {
+                self.raft.raft_log.stable_entries(last.index, last.term);
+            }
+            if voted {
+                self.ballot_stamp = self.log_stamp;
+            }
+            if voted && ballot.vote != raft::INVALID_ID {
+                self.election.vote();
+            }
+            self.unsynced.pop_back_if(|(stamp, ..)| *stamp == self.log_stamp);
+            self.unsynced.push_back((self.log_stamp, last, commit));
+        } else {
+            self.log.borrow_mut().head.commit = commit;
+        }
+
+        if self
+            .leading
+            .as_ref()
+            .is_some_and(|leading| leading.term != ballot.term || self.raft.state != StateRole::Leader)
+        {
+            self.leading = None;
+        }
+        if self.leading.is_none() && self.raft.state == StateRole::Leader {
+            self.begin_leading();
+        }
+        self.send_messages();
+    }
+
+    fn send_messages(&mut self) {
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let Some(body) = Body::from_raft(&message) else { continue };
+            let to = replica_id(message.to);
+            let is_free = body.is_from_leader() || matches!(body, Body::Alive { .. });
+            let stamp = if is_free { self.ballot_stamp } else { self.log_stamp };
+            match body {
+                Body::Append { .. } | Body::Heartbeat { .. } => self.await_follower(to),
+                Body::Vote { granted: true, trial, .. } => self.give_candidate_time(trial),
+                _ => {}
+            }
+            let letter =
+                Letter::Raft { term: message.term, body, willing: self.is_willing(), horizon: self.horizon };
+            if self.node.store.is_durable(stamp) && (self.unsynced.is_empty() || is_free) {
+                self.send(to, letter);
+            } else if self.held.len() < HELD_LETTERS_MAX {
+                self.held.push_back((stamp, to, letter));
+            }
+        }
+    }
+
+    /// Tells the library what has been synced, and lets go of the letters that waited for it.
+    pub fn take_sync(&mut self) {
+        let durable = self.node.store.stamps.own();
+        while let Some((_, last, commit)) = self.unsynced.pop_front_if(|(stamp, ..)| *stamp <= durable) {
+            self.raft.on_persist_entries(last.index, last.term);
+            self.synced_commit = commit;
+        }
+        for (stamp, to, letter) in std::mem::take(&mut self.held) {
+            if stamp <= durable { self.send(to, letter) } else { self.held.push_back((stamp, to, letter)) }
+        }
+        self.store_changes();
+    }
+
+    fn is_synced(&self) -> bool {
+        self.unsynced.is_empty() && self.node.store.is_durable(self.log_stamp)
+    }
+
+    pub fn apply_next(&mut self) -> Option<Progress> {
+        if let Some(stamp) = self.untold_snapshot {
+            return self
+                .untold_snapshot
+                .take_if(|_| self.node.store.is_durable(stamp))
+                .map(|_| Progress::Snapshot);
+        }
+        // A council member acts on what it has applied, and must not go back on it after a crash.
+        let limit =
+            if self.group == RaftGroup::Council { self.synced_commit } else { self.raft.raft_log.committed };
+        let index = self.raft.raft_log.applied + 1;
+        let entry = self.log.borrow().entry(index).filter(|_| index <= limit)?.clone();
+        let state = self.log.borrow().state.clone()?;
+        let mut batch = Batch::default();
+        if let Payload::Batch(bytes) = &entry.payload
+            && !bytes.is_empty()
+        {
+            let proposed = self.leader().and_then(|leader| leader.take_committed(index));
+            let decoded = proposed.map_or_else(|| codec::decode(bytes), Ok);
+            batch = decoded.map_err(|error| self.node.store.tables.fail("applying an entry", &error)).ok()?;
+            state.write(&batch);
+        }
+        self.raft.raft_log.applied = index;
+        self.log.borrow_mut().head.applied = index;
+        if let Payload::Change(change) = entry.payload {
+            self.apply_change(change);
+        }
+        if let Some(leading) =
+            self.leading.as_mut().filter(|leading| leading.leader.is_none() && leading.term == entry.term)
+        {
+            let leader = Leader::new(self.group, entry.term, state, self.node.agenda.clone());
+            leading.leader = Some(leader.clone());
+            self.describe_voters();
+            return Some(Progress::Leadership(leader));
+        }
+        Some(Progress::Batch(batch))
+    }
+
+    fn apply_change(&mut self, change: Change) {
+        let members = self.log.borrow().head.members.after(change);
+        if members.is_valid() && self.raft.apply_conf_change(&change.to_raft()).is_ok() {
+            self.log.borrow_mut().head.members = members;
+            self.take_new_members(change);
+            self.store_changes();
+        }
+    }
+
+    /// Does what is due, and returns when more will be.
+    pub fn act(&mut self) -> Option<Instant> {
+        let applicable = self.raft.raft_log.committed;
+        let alarm = if self.leading.is_some() { self.lead() } else { self.follow() };
+        let was_leading = self.leading.is_some();
+        self.store_changes();
+        if self.raft.raft_log.committed != applicable || was_leading != self.leading.is_some() {
+            self.node.agenda.wake(self.group);
+        }
+        if !self.is_synced() {
+            self.node.wake_after_sync(self.group);
+        }
+        self.trim();
+        alarm
+    }
+
+    fn trim(&mut self) {
+        let kept_bytes = if self.is_catching_up_by_snapshot() {
+            KEPT_BYTES_DURING_SNAPSHOT
+        } else if self.node.log_bytes.get() > NODE_KEPT_BYTES {
+            KEPT_BYTES_WHEN_NODE_IS_FULL
+        } else {
+            KEPT_BYTES
+        };
+        let mut log = self.log.borrow_mut();
+        let limit = log.head.applied.min(self.raft.raft_log.persisted);
+        while log.head.base.index < limit && (log.head.base.index < self.horizon || log.weight() > kept_bytes)
+        {
+            log.trim();
+        }
+        self.node.log_bytes.update(|bytes| bytes - self.counted_bytes + log.weight());
+        self.counted_bytes = log.weight();
+    }
+}
+
+impl Drop for Replica {
+    fn drop(&mut self) {
+        self.node.log_bytes.update(|bytes| bytes - self.counted_bytes);
+    }
+}

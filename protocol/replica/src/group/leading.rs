@@ -1,0 +1,325 @@
+//! A leader's care of its followers: it beats only while one of them owes it something.
+//!
+//! A heartbeat's answer makes the library send again whatever was lost. Silence is counted in
+//! beats, not in time, so a pause of the leader's own does not cost it its majority.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_base::{Instant, ReplicaId};
+use larkfs_host::Task;
+use raft::ProgressState;
+use raft::eraftpb::{Message, MessageType};
+
+use super::Replica;
+use super::steering::Steering;
+use crate::driver::Input;
+use crate::members::{Change, raft_id, replica_id};
+use crate::storage::{Entry, Payload};
+use crate::{Leader, snapshot};
+
+pub const BEAT: Duration = Duration::from_millis(100);
+/// A follower that has missed this many is no longer counted on, and is tried this much less often.
+const SILENT_BEATS: u32 = 12;
+const SNAPSHOT_GAP: Duration = Duration::from_millis(200);
+/// After a snapshot, the entries since are kept for this long more.
+const SNAPSHOT_CATCH_UP: Duration = Duration::from_secs(10);
+
+pub struct Leading {
+    pub term: u64,
+    pub since: Instant,
+    /// Once an entry of this term is applied.
+    pub leader: Option<Leader>,
+    pub followers: BTreeMap<ReplicaId, Follower>,
+    pub steering: Steering,
+    next_beat: Option<Instant>,
+    /// The commit index at the last beat.
+    beat_commit: u64,
+    keep_entries_until: Instant,
+}
+
+#[derive(Default)]
+pub struct Follower {
+    /// The beats since it was sent something that it has not answered.
+    unanswered: Option<u32>,
+    pub heard: Option<Instant>,
+    pub willing: bool,
+    snapshot: Option<Task>,
+    next_snapshot: Instant,
+}
+
+impl Drop for Leading {
+    fn drop(&mut self) {
+        self.leader.iter().for_each(Leader::depose);
+    }
+}
+
+impl Replica {
+    pub(super) fn begin_leading(&mut self) {
+        let (me, now) = (self.node.me, self.now());
+        let others = self
+            .log
+            .borrow()
+            .head
+            .members
+            .all()
+            .filter(|&member| member != me)
+            .map(|member| (member, Follower::default()))
+            .collect();
+        self.leading = Some(Leading {
+            term: self.raft.term,
+            since: now,
+            leader: None,
+            followers: others,
+            steering: Steering::new(self.last().index),
+            next_beat: None,
+            beat_commit: 0,
+            keep_entries_until: now,
+        });
+        self.election.win(now);
+        self.node.agenda.wake(self.group);
+        self.node.host().meters().add("replica_elections_won", 1);
+        tracing::debug!(group = %self.group, term = self.raft.term, "elected");
+    }
+
+    fn follower(&mut self, replica: ReplicaId) -> Option<&mut Follower> {
+        self.leading.as_mut()?.followers.get_mut(&replica)
+    }
+
+    pub(super) fn await_follower(&mut self, to: ReplicaId) {
+        if let Some(follower) = self.follower(to) {
+            follower.unanswered.get_or_insert(0);
+        }
+    }
+
+    pub(super) fn hear_follower(&mut self, from: ReplicaId, willing: bool) {
+        let now = self.now();
+        if let Some(follower) = self.follower(from) {
+            (follower.unanswered, follower.heard, follower.willing) = (None, Some(now), willing);
+        }
+    }
+
+    pub(super) fn take_new_members(&mut self, change: Change) {
+        let Some(leading) = &mut self.leading else { return };
+        match change {
+            Change::Remove(replica) if replica == self.node.me => return self.step_down(),
+            Change::Remove(replica) => drop(leading.followers.remove(&replica)),
+            Change::AddLearner(replica) | Change::Promote(replica) if replica != self.node.me => {
+                leading.followers.entry(replica).or_default();
+            }
+            _ => {}
+        }
+        leading.steering.take_change(change, self.raft.raft_log.applied);
+        self.describe_voters();
+    }
+
+    /// Answers a replica that does not know who leads.
+    pub(super) fn greet(&mut self, from: ReplicaId) {
+        if self.follower(from).is_some() {
+            self.send_heartbeat(from);
+        } else {
+            self.dismiss(from);
+        }
+    }
+
+    /// Finds out whether a majority still follows. If none answers, this leader steps down.
+    pub(super) fn seek_majority(&mut self) {
+        let Some(leading) = &self.leading else { return };
+        let now = self.now();
+        let unsure = leading.followers.iter().filter(|(_, follower)| {
+            follower.unanswered.is_none() && follower.heard.is_none_or(|heard| now - heard > BEAT)
+        });
+        unsure.map(|(&to, _)| to).collect::<Vec<_>>().into_iter().for_each(|to| self.send_heartbeat(to));
+    }
+
+    pub(super) fn take_liveness_as_leader(&mut self) {
+        let Some(leading) = &self.leading else { return };
+        let back = leading
+            .followers
+            .iter()
+            .filter(|(id, follower)| follower.unanswered > Some(0) && self.node.is_live(**id));
+        back.map(|(&to, _)| to).collect::<Vec<_>>().into_iter().for_each(|to| self.send_heartbeat(to));
+    }
+
+    /// The library can only beat to all at once.
+    pub(super) fn send_heartbeat(&mut self, to: ReplicaId) {
+        let to = raft_id(to);
+        let Some(progress) = self.raft.prs().get(to) else { return };
+        let (term, commit) = (self.raft.term, progress.matched.min(self.raft.raft_log.committed));
+        self.raft.msgs.push(Message {
+            msg_type: MessageType::MsgHeartbeat,
+            to,
+            term,
+            commit,
+            ..Default::default()
+        });
+    }
+
+    pub(super) fn matched(&self, replica: ReplicaId) -> u64 {
+        self.raft.prs().get(raft_id(replica)).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn append(&mut self, payloads: impl IntoIterator<Item = Payload>) {
+        let entries = payloads.into_iter().map(|payload| Entry { term: 0, payload }.to_raft(0)).collect();
+        if self
+            .raft
+            .step(Message { msg_type: MessageType::MsgPropose, entries, ..Default::default() })
+            .is_err()
+        {
+            // The tip has run ahead of the log, and only a new term sets that right.
+            self.step_down();
+        }
+        self.store_changes();
+    }
+
+    pub(super) fn lead(&mut self) -> Option<Instant> {
+        let now = self.now();
+        let is_steering = self.steer(now);
+        let mut is_busy = is_steering;
+        if let Some(leader) = self.leader().filter(Leader::has_unlogged) {
+            if self.leading.as_ref()?.steering.is_transferring() || self.node.store.wal.is_backlogged() {
+                is_busy = true;
+            } else {
+                let batches = leader.take_unlogged(self.last().index + 1);
+                self.node.host().meters().add("replica_proposals", batches.len() as u64);
+                self.append(batches.into_iter().map(Payload::Batch));
+            }
+        }
+        self.store_changes();
+        for to in self.raft.store().need_snapshot.take() {
+            self.send_snapshot(replica_id(to));
+        }
+        self.horizon = self
+            .raft
+            .prs()
+            .iter()
+            .map(|(_, progress)| progress.matched)
+            .fold(self.raft.raft_log.committed, u64::min);
+
+        if self.leading.as_mut()?.next_beat.take_if(|beat| now >= *beat).is_some() {
+            self.beat(is_steering, now);
+        }
+        is_busy |= self.raft.raft_log.committed < self.last().index || !self.has_answered_majority(0);
+        is_busy |= self
+            .leading
+            .as_ref()?
+            .followers
+            .iter()
+            .any(|(&id, follower)| self.owes(id, follower) && self.node.is_live(id));
+        let leading = self.leading.as_mut()?;
+        // All groups beat at the same instants, so that their heartbeats share a message.
+        let on_the_beat = Instant((now.0 + 1).next_multiple_of(BEAT.as_nanos() as u64));
+        leading.next_beat = is_busy.then(|| leading.next_beat.unwrap_or(on_the_beat));
+        if !is_busy {
+            self.raft.maybe_free_inflight_buffers();
+        }
+        leading.next_beat
+    }
+
+    fn owes(&self, replica: ReplicaId, follower: &Follower) -> bool {
+        let (last, commit) = (self.last().index, self.raft.raft_log.committed);
+        let progress = self.raft.prs().get(raft_id(replica));
+        follower.unanswered.is_some()
+            || progress.is_some_and(|it| it.matched < last || it.committed_index < commit)
+    }
+
+    /// Whether a majority has been silent for fewer than `beats`, or owes no answer.
+    fn has_answered_majority(&self, beats: u32) -> bool {
+        let Some(leading) = &self.leading else { return false };
+        let has_answered = |voter| leading.followers.get(&voter).is_none_or(|it| it.unanswered < Some(beats));
+        self.log.borrow().head.members.has_majority(has_answered)
+    }
+
+    fn beat(&mut self, is_steering: bool, now: Instant) {
+        if !self.has_answered_majority(SILENT_BEATS) {
+            tracing::debug!(group = %self.group, "stepping down: no majority answers");
+            return self.step_down();
+        }
+        let (commit, last) = (self.raft.raft_log.committed, self.last().index);
+        let is_stalled = !self.has_answered_majority(1);
+        let Some(leading) = &mut self.leading else { return };
+        let is_stalled =
+            is_stalled || std::mem::replace(&mut leading.beat_commit, commit) == commit && commit < last;
+        leading
+            .followers
+            .values_mut()
+            .filter_map(|it| it.unanswered.as_mut())
+            .for_each(|beats| *beats = beats.wrapping_add(1));
+
+        let Some(leading) = &self.leading else { return };
+        let (mut due, mut silent) = (Vec::new(), Vec::new());
+        for (&id, follower) in &leading.followers {
+            let beats = follower.unanswered.unwrap_or(0);
+            let is_stale = is_steering && follower.heard.is_none_or(|heard| now - heard > 2 * BEAT);
+            let is_due = self.node.is_live(id) && (beats < SILENT_BEATS || beats % SILENT_BEATS == 0);
+            // When the group is stuck, word of who is live may be what is wrong.
+            if (self.owes(id, follower) || is_stale) && (is_due || is_stalled || beats == 0) {
+                due.push(id);
+            }
+            if beats == SILENT_BEATS {
+                silent.push(id);
+            }
+        }
+        due.into_iter().for_each(|to| self.send_heartbeat(to));
+        for id in silent {
+            // No more entries are queued for it until it answers.
+            let _ = self.raft.step(Message {
+                msg_type: MessageType::MsgUnreachable,
+                from: raft_id(id),
+                ..Default::default()
+            });
+        }
+    }
+
+    pub(super) fn take_absent(&mut self, from: ReplicaId) {
+        if let Some(follower) = self.follower(from) {
+            follower.unanswered = None;
+            if self.send_snapshot(from)
+                && let Some(progress) = self.raft.mut_prs().get_mut(raft_id(from))
+            {
+                (progress.matched, progress.committed_index) = (0, 0);
+            }
+        }
+    }
+
+    /// Returns false if one is under way, or has only just ended.
+    fn send_snapshot(&mut self, to: ReplicaId) -> bool {
+        let (node, group, term, now) = (self.node.clone(), self.group, self.raft.term, self.now());
+        let is_free = |follower: &&mut Follower| follower.snapshot.is_none() && now >= follower.next_snapshot;
+        let Some(follower) = self.follower(to).filter(is_free) else { return false };
+        follower.snapshot = Some(node.host().clone().spawn_scoped(async move {
+            let index = snapshot::send(&node, group, term, to).await;
+            node.agenda.push(group, Input::SnapshotSent { term, to, index });
+        }));
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(to)) {
+            progress.become_snapshot(u64::MAX);
+        }
+        true
+    }
+
+    pub(super) fn take_snapshot_outcome(&mut self, to: ReplicaId, index: Option<u64>) {
+        let now = self.now();
+        let Some(follower) = self.follower(to) else { return };
+        (follower.snapshot, follower.next_snapshot) = (None, now + SNAPSHOT_GAP);
+        let progress = self.raft.mut_prs().get_mut(raft_id(to));
+        let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Snapshot) else {
+            return;
+        };
+        progress.pending_snapshot = index.unwrap_or(0);
+        progress.become_probe();
+        match (index, &mut self.leading) {
+            (Some(_), Some(leading)) => {
+                leading.keep_entries_until = now + SNAPSHOT_CATCH_UP;
+                self.raft.send_append(raft_id(to));
+            }
+            _ => progress.pause(),
+        }
+    }
+
+    pub(super) fn is_catching_up_by_snapshot(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leading| {
+            self.now() < leading.keep_entries_until
+                || leading.followers.values().any(|it| it.snapshot.is_some())
+        })
+    }
+}

@@ -1,0 +1,216 @@
+//! Moving a group to the wanted replicas, one safe step at a time.
+//!
+//! A newcomer joins as a learner and votes only once it has caught up. A voter leaves only after its
+//! successor votes, and only if those who remain answer. Its copy goes last of all: a replica learns
+//! that a change is committed only from later messages, so until a majority has synced an entry
+//! that follows the change, an election may still need the voter that left.
+
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Instant, ReplicaId};
+
+use super::Replica;
+use crate::members::{Change, Members, raft_id};
+use crate::storage::Payload;
+use crate::wire::Letter;
+
+/// A follower that has answered within this is relied on for a step.
+const FRESH: Duration = Duration::from_millis(500);
+/// A learner may vote when it is no further behind than this.
+const CAUGHT_UP_ENTRIES: u64 = 1024;
+/// Proposals are held back for at most this long while the leadership passes.
+const TRANSFER_TIME_MAX: Duration = Duration::from_millis(300);
+const TRANSFER_RETRY: Duration = Duration::from_secs(3);
+/// A new leader is left to settle in before it yields to one that is merely preferred.
+const TENURE_MIN: Duration = Duration::from_secs(1);
+
+pub struct Steering {
+    /// The last change of members, or the term's first entry.
+    changed_at: u64,
+    /// An entry that was sent with word of that change's commit. `None` until one is proposed.
+    confirmed_by: Option<u64>,
+    /// To be dismissed once the change is confirmed.
+    removed: Option<ReplicaId>,
+    transfer: Option<Transfer>,
+    /// The last voter that failed to take over, and until when it is passed over.
+    failed: Option<(ReplicaId, Instant)>,
+}
+
+struct Transfer {
+    to: ReplicaId,
+    deadline: Instant,
+    asked: bool,
+}
+
+impl Steering {
+    pub fn new(first_index: u64) -> Steering {
+        Steering {
+            changed_at: first_index,
+            confirmed_by: Some(first_index),
+            removed: None,
+            transfer: None,
+            failed: None,
+        }
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    pub fn take_change(&mut self, change: Change, index: u64) {
+        (self.changed_at, self.confirmed_by) = (self.changed_at.max(index), None);
+        if let Change::Remove(replica) = change {
+            self.removed = Some(replica);
+        }
+    }
+}
+
+/// What there is to do: now, or once a follower has answered or caught up.
+enum Plan<T> {
+    Nothing,
+    Wait,
+    Do(T),
+}
+
+impl Replica {
+    pub(super) fn describe_voters(&self) {
+        if let Some(leader) = self.leader() {
+            let (voters, wanted) = (&self.log.borrow().head.members.voters, self.wanted());
+            let settled =
+                voters.len() == wanted.len() && wanted.iter().all(|replica| voters.contains(replica));
+            leader.describe(voters.iter().copied(), settled);
+        }
+    }
+
+    fn is_confirmed(&self) -> bool {
+        let confirmed_by = self.leading.as_ref().and_then(|leading| leading.steering.confirmed_by);
+        confirmed_by.is_some_and(|index| index <= self.raft.raft_log.applied) && !self.raft.has_pending_conf()
+    }
+
+    pub(super) fn dismiss(&self, replica: ReplicaId) {
+        if self.is_confirmed() && !self.is_member(replica) {
+            self.send(replica, Letter::Dismiss { at: self.log.borrow().applied() });
+        }
+    }
+
+    /// Takes the next step if it can. Returns whether there is more to do.
+    pub(super) fn steer(&mut self, now: Instant) -> bool {
+        self.describe_voters();
+        let next_index = self.last().index + 1;
+        let Some(leading) = &mut self.leading else { return false };
+        if leading.steering.is_transferring() {
+            self.transfer(now);
+            return true;
+        }
+        if leading.steering.confirmed_by.is_none() {
+            leading.steering.confirmed_by = Some(next_index);
+            self.append([Payload::Batch(Bytes::new())]);
+        }
+        if !self.is_confirmed() {
+            return true;
+        }
+        if let Some(removed) = self.leading.as_mut().and_then(|leading| leading.steering.removed.take()) {
+            self.dismiss(removed);
+        }
+        let (members, wanted) = (self.log.borrow().head.members.clone(), self.wanted());
+        match (self.plan_successor(&members, &wanted, now), self.plan_change(&members, &wanted, now)) {
+            (Plan::Do(to), change) if !self.is_willing() || !matches!(change, Plan::Do(_)) => {
+                if let Some(leading) = &mut self.leading {
+                    leading.steering.transfer =
+                        Some(Transfer { to, deadline: now + TRANSFER_TIME_MAX, asked: false });
+                }
+                self.transfer(now);
+            }
+            (_, Plan::Do(change)) => self.append([Payload::Change(change)]),
+            (Plan::Nothing, Plan::Nothing) => return false,
+            _ => {}
+        }
+        true
+    }
+
+    fn is_fresh(&self, replica: ReplicaId, now: Instant) -> bool {
+        let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&replica));
+        replica == self.node.me || follower.and_then(|it| it.heard).is_some_and(|heard| now - heard < FRESH)
+    }
+
+    /// Having the last change also proves that its answers are not those of a copy since dropped.
+    fn has_caught_up(&self, replica: ReplicaId, now: Instant) -> bool {
+        let changed_at = self.leading.as_ref().map_or(u64::MAX, |leading| leading.steering.changed_at);
+        let needed = changed_at.max(self.raft.raft_log.committed.saturating_sub(CAUGHT_UP_ENTRIES));
+        self.is_fresh(replica, now) && self.matched(replica) >= needed
+    }
+
+    fn plan_change(&self, members: &Members, wanted: &[ReplicaId], now: Instant) -> Plan<Change> {
+        if wanted.is_empty() {
+            return Plan::Nothing;
+        }
+        if let Some(&learner) = members.learners.iter().find(|learner| !wanted.contains(learner)) {
+            return Plan::Do(Change::Remove(learner));
+        }
+        let mut steps = Vec::new();
+        for &replica in wanted.iter().filter(|&&it| !members.voters.contains(&it) && self.node.is_live(it)) {
+            if !members.contains(replica) {
+                return Plan::Do(Change::AddLearner(replica));
+            }
+            steps.push(Change::Promote(replica));
+        }
+        let mut leaving: Vec<_> =
+            members.voters.iter().copied().filter(|it| !wanted.contains(it) && *it != self.node.me).collect();
+        leaving.sort_by_key(|&voter| self.is_fresh(voter, now));
+        // One that is down is no use even while its successor is missing.
+        leaving.retain(|&voter| {
+            members.voters.len() > wanted.len() || !self.node.is_live(voter) && members.voters.len() > 3
+        });
+        steps.extend(leaving.into_iter().map(Change::Remove));
+
+        let is_ready = |&change: &Change| {
+            let is_behind = matches!(change, Change::Promote(learner) if !self.has_caught_up(learner, now));
+            !is_behind && members.after(change).has_majority(|voter| self.is_fresh(voter, now))
+        };
+        match steps.iter().copied().find(is_ready) {
+            Some(change) => Plan::Do(change),
+            None if steps.is_empty() => Plan::Nothing,
+            None => Plan::Wait,
+        }
+    }
+
+    fn plan_successor(&self, members: &Members, wanted: &[ReplicaId], now: Instant) -> Plan<ReplicaId> {
+        let Some(leading) = &self.leading else { return Plan::Nothing };
+        let me = self.node.me;
+        let must_go = !self.is_willing() || !self.node.is_live(me);
+        let better: Vec<_> = match must_go {
+            true => wanted.iter().chain(&members.voters).copied().filter(|&it| it != me).collect(),
+            false => wanted.iter().copied().take_while(|&it| it != me).collect(),
+        };
+        let mut better =
+            better.into_iter().filter(|&it| members.voters.contains(&it) && self.node.is_live(it)).peekable();
+        if better.peek().is_none() {
+            return Plan::Nothing;
+        }
+        let is_ready = |&voter: &ReplicaId| {
+            leading.steering.failed.is_none_or(|(failed, until)| failed != voter || now >= until)
+                && leading.followers.get(&voter).is_some_and(|follower| follower.willing)
+                && self.has_caught_up(voter, now)
+        };
+        let has_settled_in = must_go || now - leading.since >= TENURE_MIN;
+        better.find(is_ready).filter(|_| has_settled_in).map_or(Plan::Wait, Plan::Do)
+    }
+
+    /// Waits for all that is in the log to be applied, so that no proposal there ends in doubt.
+    fn transfer(&mut self, now: Instant) {
+        let (last, applied) = (self.last().index, self.raft.raft_log.applied);
+        let Some(steering) = self.leading.as_mut().map(|leading| &mut leading.steering) else { return };
+        if let Some(transfer) = steering.transfer.take_if(|transfer| now >= transfer.deadline) {
+            steering.failed = Some((transfer.to, now + TRANSFER_RETRY));
+        }
+        let Some(transfer) = steering.transfer.as_mut().filter(|transfer| !transfer.asked) else { return };
+        let to = raft_id(transfer.to);
+        if applied == last && self.raft.prs().get(to).is_some_and(|progress| progress.matched == last) {
+            transfer.asked = true;
+            // The successor must know of every commit, or it may decline to stand.
+            let successor = transfer.to;
+            self.send_heartbeat(successor);
+            self.raft.send_timeout_now(to);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! One term of leadership, as its user sees it.
+//!
+//! Within a term, entries are applied in the order proposed or the term ends. So a leader can plan
+//! each change against all that it has proposed so far, without waiting for any of it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use larkfs_base::{Bytes, ReplicaId, codec};
+use larkfs_host::Signal;
+
+use crate::batch::{key_range, overlay};
+use crate::driver::{Agenda, Input};
+use crate::{Batch, RaftGroup, Read, State};
+
+/// The term is over. A proposal that fails with this may still take effect, under the next leader.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("no longer the leader")]
+pub struct Deposed;
+
+#[derive(Clone)]
+pub struct Leader(Rc<Term>);
+
+struct Term {
+    group: RaftGroup,
+    term: u64,
+    state: State,
+    agenda: Rc<Agenda>,
+    proposals: RefCell<Proposals>,
+    voters: RefCell<Vec<ReplicaId>>,
+    settled: Cell<bool>,
+    deposed: Cell<bool>,
+    ended: Signal,
+}
+
+#[derive(Default)]
+struct Proposals {
+    /// Not yet applied, oldest first. Those at the back are not yet in the log either.
+    pending: VecDeque<Proposal>,
+    logged: usize,
+    next_serial: u64,
+    /// What `pending` writes, each with the serial of the last proposal to write it.
+    tip: BTreeMap<Bytes, (u64, Option<Bytes>)>,
+}
+
+struct Proposal {
+    serial: u64,
+    /// Zero until it is in the log.
+    index: u64,
+    batch: Batch,
+    applied: oneshot::Sender<()>,
+}
+
+impl Leader {
+    pub fn group(&self) -> RaftGroup {
+        self.0.group
+    }
+
+    pub fn term(&self) -> u64 {
+        self.0.term
+    }
+
+    /// The committed state. It is the latest only for as long as no other leader has been elected,
+    /// which this one may not have heard.
+    pub fn applied(&self) -> impl Read + '_ {
+        self.0.state.clone()
+    }
+
+    /// The state once all of this term's proposals are applied.
+    pub fn tip(&self) -> impl Read + '_ {
+        Tip(&self.0)
+    }
+
+    /// Takes effect on [`tip`](Self::tip) at the call, and goes ahead whether or not it is awaited.
+    /// Returns once a majority has synced it and it is applied here. An empty batch is a barrier.
+    pub fn propose(&self, batch: Batch) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        let (applied, outcome) = oneshot::channel();
+        if !self.is_deposed() {
+            let proposals = &mut *self.0.proposals.borrow_mut();
+            let serial = proposals.next_serial;
+            proposals.next_serial += 1;
+            proposals.tip.extend(batch.0.iter().map(|(key, value)| (key.clone(), (serial, value.clone()))));
+            proposals.pending.push_back(Proposal { serial, index: 0, batch, applied });
+            self.0.agenda.wake(self.0.group);
+        }
+        outcome.map(|outcome| outcome.map_err(|_| Deposed))
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        self.0.deposed.get()
+    }
+
+    pub async fn deposed(&self) {
+        self.0.ended.wait_until(|| self.is_deposed()).await;
+    }
+
+    /// Passes the leadership on, if another voter will take it, and declines it for a while.
+    pub fn abdicate(&self) {
+        if !self.is_deposed() {
+            self.0.agenda.push(self.0.group, Input::Abdicate);
+        }
+    }
+
+    /// Whether the voters are the wanted ones.
+    pub fn is_settled(&self) -> bool {
+        self.0.settled.get()
+    }
+
+    pub fn voters(&self) -> Vec<ReplicaId> {
+        self.0.voters.borrow().clone()
+    }
+}
+
+/// The replica's side.
+impl Leader {
+    pub(crate) fn new(group: RaftGroup, term: u64, state: State, agenda: Rc<Agenda>) -> Leader {
+        let (proposals, voters, settled, deposed, ended) = Default::default();
+        Leader(Rc::new(Term { group, term, state, agenda, proposals, voters, settled, deposed, ended }))
+    }
+
+    pub(crate) fn has_unlogged(&self) -> bool {
+        let proposals = self.0.proposals.borrow();
+        proposals.logged < proposals.pending.len()
+    }
+
+    /// Encodes the new proposals, which the caller must put in the log from `first_index` on.
+    pub(crate) fn take_unlogged(&self, first_index: u64) -> Vec<Bytes> {
+        let proposals = &mut *self.0.proposals.borrow_mut();
+        let logged = std::mem::replace(&mut proposals.logged, proposals.pending.len());
+        let number = |(proposal, index): (&mut Proposal, u64)| {
+            proposal.index = index;
+            Bytes::from(codec::encode(&proposal.batch))
+        };
+        proposals.pending.range_mut(logged..).zip(first_index..).map(number).collect()
+    }
+
+    /// If the committed entry at `index` is a proposal, answers it. The caller must apply it at once.
+    pub(crate) fn take_committed(&self, index: u64) -> Option<Batch> {
+        let proposals = &mut *self.0.proposals.borrow_mut();
+        let proposal = proposals.pending.pop_front_if(|proposal| proposal.index == index)?;
+        proposals.logged -= 1;
+        for key in proposal.batch.0.keys() {
+            if proposals.tip.get(key).is_some_and(|(serial, _)| *serial == proposal.serial) {
+                proposals.tip.remove(key);
+            }
+        }
+        let _unheard = proposal.applied.send(());
+        Some(proposal.batch)
+    }
+
+    pub(crate) fn describe(&self, voters: impl Iterator<Item = ReplicaId>, settled: bool) {
+        self.0.voters.borrow_mut().splice(.., voters);
+        self.0.settled.set(settled);
+    }
+
+    pub(crate) fn depose(&self) {
+        self.0.deposed.set(true);
+        self.0.proposals.borrow_mut().pending.clear();
+        self.0.ended.notify();
+    }
+}
+
+struct Tip<'a>(&'a Term);
+
+impl Read for Tip<'_> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        match self.0.proposals.borrow().tip.get(key) {
+            Some((_, value)) => value.clone(),
+            None => self.0.state.get(key),
+        }
+    }
+
+    fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        let (range, proposals) = (key_range(from, below), self.0.proposals.borrow());
+        let writes = proposals.tip.range::<[u8], _>(range).map(|(key, (_, value))| (key, value));
+        self.0.state.with_pairs(range, |pairs| overlay(writes, pairs).take(limit).collect())
+    }
+}

@@ -1,0 +1,150 @@
+//! A node's replicas, as the rest of the node sees them.
+
+use std::future::ready;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{NodeId, ReplicaId};
+use larkfs_host::rpc::Rpc;
+
+use crate::driver::{Input, Node};
+use crate::members::Members;
+use crate::storage::{Ballot, Position, Step};
+use crate::wire::{AreYouLeading, Mail};
+use crate::{Batch, Leader, RaftGroup, Stamps, State, Storage, snapshot};
+
+const HAND_OVER_TIME_MAX: Duration = Duration::from_millis(1500);
+
+#[derive(Debug, Clone, Copy)]
+pub enum Applied<'a> {
+    Batch(&'a Batch),
+    /// The whole state was replaced.
+    Snapshot,
+}
+
+/// Subscribers are called from the replicas' own task, and may call back into this.
+#[derive(Clone)]
+pub struct Replicas(Rc<Node>);
+
+impl Replicas {
+    /// The caller vouches that `storage` holds every promise that `me` has ever made.
+    pub fn start(rpc: &Rpc, storage: Storage, me: ReplicaId) -> Replicas {
+        let node = Node::start(rpc, storage.0, me);
+        node.store.stamps.serve(rpc);
+        snapshot::serve(&node);
+
+        let receiver = node.clone();
+        rpc.serve(move |caller, mail: Mail| {
+            if mail.to == me && mail.from.node != me.node && mail.from.node != NodeId::default() {
+                // A member that we do not know yet still needs its answer.
+                receiver.rpc.set_address(mail.from.node, caller.address);
+                receiver.store.stamps.observe(mail.from, mail.stamp);
+                for (group, letter) in mail.letters {
+                    receiver.agenda.push(group, Input::Letter(mail.from, letter));
+                }
+            }
+            ready(())
+        });
+
+        let asked = node.clone();
+        rpc.serve(move |_, AreYouLeading { group, leader, term }| {
+            let leads = leader == me
+                && asked.replica(group).is_some_and(|replica| replica.borrow().leads_since(term));
+            if leads {
+                asked.agenda.push(group, Input::Complaint);
+            }
+            ready(leads)
+        });
+        Replicas(node)
+    }
+
+    pub fn stamps(&self) -> Stamps {
+        self.0.store.stamps.clone()
+    }
+
+    /// Begins a group. Every founder must call this with the same arguments; other members are made
+    /// by the leader. Does nothing if this is no founder, or if this disk has or ever had the group.
+    pub fn found(&self, group: RaftGroup, founders: &[ReplicaId], initial: Batch) {
+        let members = Members { voters: founders.iter().copied().collect(), ..Members::default() };
+        if members.contains(self.0.me) && members.is_valid() && self.0.store.log(group).is_none() {
+            self.0.wanted.borrow_mut().entry(group).or_insert_with(|| founders.into());
+            let (ballot, at) = (Ballot { term: 1, vote: raft::INVALID_ID }, Position { term: 1, index: 1 });
+            let table = self.0.store.tables.create();
+            self.0.install(group, Step::Install { ballot, at, members, table: table.id(), initial });
+        }
+    }
+
+    /// Names the voters that a group should have, the preferred leader first. The leader works
+    /// towards that by itself. A replica that is not wanted is dropped once that is safe.
+    pub fn steer(&self, group: RaftGroup, wanted: &[ReplicaId]) {
+        let mut all = self.0.wanted.borrow_mut();
+        if all.get(&group).is_none_or(|before| **before != *wanted) {
+            all.insert(group, wanted.into());
+            self.0.agenda.wake(group);
+        }
+    }
+
+    pub fn set_liveness(&self, is_live: impl Fn(ReplicaId) -> bool + 'static) {
+        self.0.liveness.replace(Some(Rc::new(is_live)));
+    }
+
+    /// Wakes elections where a leader is down, and catching up where a follower is back.
+    pub fn liveness_changed(&self) {
+        self.held().into_iter().for_each(|group| self.0.agenda.push(group, Input::LivenessChanged));
+    }
+
+    /// Somebody could not reach the leader. It is checked on, and replaced only if it is silent.
+    pub fn complain(&self, group: RaftGroup) {
+        self.0.agenda.push(group, Input::Complaint);
+    }
+
+    pub fn held(&self) -> Vec<RaftGroup> {
+        self.0.replicas.borrow().keys().copied().collect()
+    }
+
+    /// As of the last entry applied here.
+    pub fn voters(&self, group: RaftGroup) -> Vec<ReplicaId> {
+        let log = self.0.store.log(group);
+        log.map(|log| log.borrow().head.members.voters.iter().copied().collect()).unwrap_or_default()
+    }
+
+    pub fn leader_hint(&self, group: RaftGroup) -> Option<NodeId> {
+        Some(self.0.replica(group)?.borrow().leader_hint()?.node)
+    }
+
+    /// Called when a term's first entry is applied, and at once for the leaderships already held.
+    pub fn on_leadership(&self, subscriber: impl Fn(Leader) + 'static) {
+        let subscriber = Rc::new(subscriber);
+        self.0.on_leadership.borrow_mut().push(subscriber.clone());
+        let held: Vec<_> =
+            self.0.replicas.borrow().values().filter_map(|replica| replica.borrow().leader()).collect();
+        held.into_iter().for_each(&*subscriber);
+    }
+
+    /// This replica's state, which may lag.
+    pub fn read(&self, group: RaftGroup) -> Option<State> {
+        self.0.store.log(group)?.borrow().state.clone()
+    }
+
+    /// Of the council, what a subscriber has been told stays applied across a power cut. A shard's
+    /// replica may start again from a little earlier.
+    pub fn on_apply(&self, group: RaftGroup, subscriber: impl Fn(Applied) + 'static) {
+        self.0.on_apply.borrow_mut().push((group, Rc::new(subscriber)));
+    }
+
+    /// For a clean stop: passes on every leadership that somebody can take, and takes no more.
+    pub async fn hand_over(&self) {
+        let node = &self.0;
+        node.handing_over.set(true);
+        let mut led = self.held();
+        led.retain(|&group| self.leader_hint(group) == Some(node.me.node) && self.voters(group).len() > 1);
+        led.iter().for_each(|&group| node.agenda.push(group, Input::Abdicate));
+        // Staying until the successor is known lets it have our vote.
+        let is_passed = |group| {
+            node.replica(group).is_none()
+                || self.leader_hint(group).is_some_and(|leader| leader != node.me.node)
+        };
+        let passed = node.passed.wait_until(|| led.iter().copied().all(is_passed));
+        let _ = node.host().timeout(HAND_OVER_TIME_MAX, passed).await;
+    }
+}

@@ -1,0 +1,186 @@
+//! Everything that a node's replicas keep on disk.
+//!
+//! Changes are made in memory, and made durable by one write-ahead log that all groups share. Now
+//! and then a checkpoint moves them into one database. A start reads the last checkpoint and the
+//! few megabytes of log that follow it, whatever the size of the state.
+
+mod checkpoint;
+mod database;
+mod frames;
+mod log;
+mod pages;
+mod recovery;
+mod table;
+mod wal;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkfs_base::ReplicaId;
+use larkfs_base::codec::Malformed;
+use larkfs_host::{Host, Lane, Signal};
+
+use self::database::Database;
+use self::log::Record;
+pub(crate) use self::log::{Ballot, Entry, Log, Payload, Position, Step};
+use self::recovery::Recovered;
+pub(crate) use self::table::Picture;
+pub use self::table::State;
+use self::table::Tables;
+use self::wal::{Cut, Wal};
+use crate::{RaftGroup, Stamp, Stamps};
+
+const DISK_FULL_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the metadata on this disk is damaged: {0}")]
+    Damaged(String),
+    #[error("the metadata on this disk has format {0}, which needs a newer larkfs")]
+    NewerFormat(u32),
+    #[error("the metadata on this disk cannot be read or written: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl From<Malformed> for OpenError {
+    fn from(error: Malformed) -> OpenError {
+        OpenError::Damaged(error.to_string())
+    }
+}
+
+impl From<redb::Error> for OpenError {
+    fn from(error: redb::Error) -> OpenError {
+        use io::ErrorKind::{InvalidData, UnexpectedEof};
+        match error {
+            redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => error.into(),
+            redb::Error::PreviousIo => io::Error::other(error.to_string()).into(),
+            error => OpenError::Damaged(error.to_string()),
+        }
+    }
+}
+
+/// A disk's Raft state, read but not yet in use.
+pub struct Storage(pub(crate) Store);
+
+pub(crate) type SharedLog = Rc<RefCell<Log>>;
+
+pub(crate) struct Store {
+    host: Host,
+    pub wal: Wal,
+    pub tables: Tables,
+    pub stamps: Stamps,
+    /// Of every group that this disk has, or ever had.
+    logs: RefCell<BTreeMap<RaftGroup, SharedLog>>,
+    checkpoints: Checkpoints,
+    database: Arc<Database>,
+}
+
+#[derive(Default)]
+struct Checkpoints {
+    wanted: Cell<u64>,
+    begun: Cell<u64>,
+    done: Cell<u64>,
+    progress: Signal,
+}
+
+impl Storage {
+    /// Makes an empty store if the disk has none.
+    pub async fn open(host: &Host) -> Result<Storage, OpenError> {
+        let disk = host.machine().disk();
+        let Recovered { database, files, checkpoint, records, next_frame } =
+            host.blocking(Lane::Upkeep, move || recovery::recover(&*disk)).await?;
+        let (tables, unclaimed) = Tables::new(host, checkpoint.view, &checkpoint.tables);
+        let logs = checkpoint.logs.into_iter();
+        let logs =
+            logs.map(|(group, head, entries)| (group, Rc::new(Log::load(head, entries, &tables).into())));
+        let store = Store {
+            host: host.clone(),
+            wal: Wal::new(files, Cut { frame: next_frame, ..checkpoint.summary.cut }),
+            logs: RefCell::new(logs.collect()),
+            tables,
+            stamps: Stamps::default(),
+            checkpoints: Checkpoints::default(),
+            database: Arc::new(database),
+        };
+        store.check_logs()?;
+        store.take(Record::Seen(checkpoint.summary.seen))?;
+        records.into_iter().try_for_each(|record| store.take(record))?;
+        store.check_logs()?;
+        drop(unclaimed);
+        // After a failed sync, what was just read may have come from the kernel's cache alone.
+        store.checkpoint().await?;
+        store.stamps.set_own(Stamp(next_frame.saturating_sub(1)));
+        Ok(Storage(store))
+    }
+
+    /// Forgets every promise that this disk has made. The node must come back as a new incarnation.
+    /// Drop the `Storage` first.
+    pub async fn erase(host: &Host) -> io::Result<()> {
+        let disk = host.machine().disk();
+        host.blocking(Lane::Upkeep, move || recovery::erase(&*disk)).await
+    }
+
+    pub fn stamps(&self) -> Stamps {
+        self.0.stamps.clone()
+    }
+
+    /// The groups on this disk, each with its members as last known.
+    pub fn groups(&self) -> Vec<(RaftGroup, Vec<ReplicaId>)> {
+        self.0
+            .held()
+            .iter()
+            .map(|(group, log)| (*group, log.borrow().latest_members().all().collect()))
+            .collect()
+    }
+}
+
+impl Store {
+    pub fn log(&self, group: RaftGroup) -> Option<SharedLog> {
+        self.logs.borrow().get(&group).cloned()
+    }
+
+    pub fn held(&self) -> Vec<(RaftGroup, SharedLog)> {
+        let logs = self.logs.borrow();
+        logs.iter()
+            .filter(|(_, log)| log.borrow().state.is_some())
+            .map(|(group, log)| (*group, log.clone()))
+            .collect()
+    }
+
+    /// Takes effect in memory now, and is durable once the disk's stamp has reached the one returned.
+    pub fn record(&self, group: RaftGroup, step: Step) -> Stamp {
+        let record = Record::Group(group, step);
+        let stamp = self.wal.append(&record);
+        if let Err(error) = self.take(record) {
+            self.tables.fail("changing a Raft log", &error);
+        }
+        self.tables.changed().notify();
+        stamp
+    }
+
+    pub fn is_durable(&self, stamp: Stamp) -> bool {
+        stamp <= self.stamps.own()
+    }
+
+    fn take(&self, record: Record) -> Result<(), Malformed> {
+        match record {
+            Record::Group(group, step) => {
+                self.logs.borrow_mut().entry(group).or_default().borrow_mut().take(step, &self.tables)?
+            }
+            Record::Seen(seen) => seen.into_iter().for_each(|(of, stamp)| self.stamps.observe(of, stamp)),
+        }
+        Ok(())
+    }
+
+    fn check_logs(&self) -> Result<(), Malformed> {
+        self.logs.borrow().values().try_for_each(|log| log.borrow().check())
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}

@@ -1,0 +1,183 @@
+//! The checkpoints' home: one redb database for all of a node's groups. These calls block.
+//!
+//! A checkpoint holds everything, entries that are still needed included. So it makes all of the
+//! write-ahead log before it dead, and an idle group pins nothing there.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use larkfs_base::{MIB, ReplicaId, ShardId, codec};
+use larkfs_host::disk::File;
+use redb::{ReadableDatabase, ReadableTable, TableDefinition, TableError, TableHandle};
+use serde::{Deserialize, Serialize};
+
+use super::OpenError;
+use super::log::{Entry, Head, LogChanges};
+use super::pages::Pages;
+use super::table::TableId;
+use super::wal::Cut;
+use crate::{Batch, RaftGroup, Stamp};
+
+const CACHE_BYTES: usize = 8 * MIB;
+
+const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
+const HEADS: TableDefinition<u32, &[u8]> = TableDefinition::new("heads");
+const ENTRIES: TableDefinition<(u32, u64), &[u8]> = TableDefinition::new("entries");
+const COUNCIL_KEY: u32 = u32::MAX;
+
+/// Named by its [`TableId`], in decimal.
+pub type SavedTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
+
+pub struct Database {
+    inner: redb::Database,
+    closed: Arc<AtomicBool>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub cut: Cut,
+    pub seen: Vec<(ReplicaId, Stamp)>,
+}
+
+pub struct Checkpoint {
+    pub summary: Summary,
+    pub logs: Vec<(RaftGroup, LogChanges)>,
+    pub writes: Vec<(TableId, Arc<Batch>)>,
+    pub dead_tables: Vec<TableId>,
+}
+
+pub struct Loaded {
+    pub summary: Summary,
+    pub logs: Vec<(RaftGroup, Head, Vec<Entry>)>,
+    pub tables: Vec<TableId>,
+    pub view: View,
+}
+
+/// The database as one checkpoint left it.
+pub struct View {
+    transaction: redb::ReadTransaction,
+    opened: BTreeMap<TableId, Option<Arc<SavedTable>>>,
+}
+
+fn key_of(group: RaftGroup) -> u32 {
+    match group {
+        RaftGroup::Council => COUNCIL_KEY,
+        RaftGroup::Shard(shard) => shard.0.into(),
+    }
+}
+
+fn group_of(key: u32) -> RaftGroup {
+    u16::try_from(key).map_or(RaftGroup::Council, |shard| RaftGroup::Shard(ShardId(shard)))
+}
+
+fn definition(name: &str) -> TableDefinition<'_, &'static [u8], &'static [u8]> {
+    TableDefinition::new(name)
+}
+
+impl Database {
+    /// Makes a new database in an empty file. `thorough` reads and verifies every page in use.
+    pub fn open(file: Arc<dyn File>, thorough: bool) -> Result<Database, redb::Error> {
+        let closed = Arc::new(AtomicBool::new(false));
+        let inner = redb::Builder::new()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(thorough)
+            .create_with_backend(Pages { file, closed: closed.clone() })?;
+        Ok(Database { inner, closed })
+    }
+
+    pub fn load(&self) -> Result<Loaded, OpenError> {
+        let view = self.view()?;
+        let (summary, heads) = Self::rows(&view.transaction)?;
+        let mut logs = Vec::new();
+        for (group, head, entries) in heads {
+            let entries = entries.iter().map(|entry| codec::decode(entry)).collect::<Result<_, _>>()?;
+            logs.push((group, codec::decode(&head)?, entries));
+        }
+        let names = view.transaction.list_tables().map_err(redb::Error::from)?;
+        let tables = names.filter_map(|table| table.name().parse().ok().map(TableId)).collect();
+        Ok(Loaded { summary: codec::decode(&summary)?, logs, tables, view })
+    }
+
+    fn rows(transaction: &redb::ReadTransaction) -> Result<(Vec<u8>, Vec<EncodedLog>), redb::Error> {
+        let summary = transaction.open_table(SUMMARY)?.get(())?.map(|row| row.value().to_vec());
+        let (heads, entries) = (transaction.open_table(HEADS)?, transaction.open_table(ENTRIES)?);
+        let mut logs = Vec::new();
+        for row in heads.iter()? {
+            let (key, head) = row?;
+            let rows = entries.range((key.value(), 0)..=(key.value(), u64::MAX))?;
+            let rows =
+                rows.map(|row| row.map(|(_, entry)| entry.value().to_vec())).collect::<Result<_, _>>()?;
+            logs.push((group_of(key.value()), head.value().to_vec(), rows));
+        }
+        Ok((summary.unwrap_or_default(), logs))
+    }
+
+    /// Atomic, and durable when it returns.
+    pub fn save(&self, checkpoint: &Checkpoint) -> Result<View, redb::Error> {
+        let mut transaction = self.inner.begin_write()?;
+        // Two syncs, so that opening after a crash need not walk the whole file.
+        transaction.set_quick_repair(true);
+        transaction.open_table(SUMMARY)?.insert((), &codec::encode(&checkpoint.summary)[..])?;
+        Self::save_logs(&transaction, &checkpoint.logs)?;
+        for (id, writes) in &checkpoint.writes {
+            let mut table = transaction.open_table(definition(&id.0.to_string()))?;
+            for (key, value) in writes.iter() {
+                match value {
+                    Some(value) => table.insert(key, value)?,
+                    None => table.remove(key)?,
+                };
+            }
+        }
+        for id in &checkpoint.dead_tables {
+            transaction.delete_table(definition(&id.0.to_string()))?;
+        }
+        transaction.commit()?;
+        self.view()
+    }
+
+    fn save_logs(
+        transaction: &redb::WriteTransaction,
+        logs: &[(RaftGroup, LogChanges)],
+    ) -> Result<(), redb::Error> {
+        let (mut heads, mut entries) = (transaction.open_table(HEADS)?, transaction.open_table(ENTRIES)?);
+        for (group, log) in logs {
+            let key = key_of(*group);
+            heads.insert(key, &codec::encode(&log.head)[..])?;
+            entries.retain_in((key, 0)..=(key, log.head.base.index), |_, _| false)?;
+            entries.retain_in((key, log.after + 1)..=(key, u64::MAX), |_, _| false)?;
+            for (index, entry) in (log.after + 1..).zip(&log.entries) {
+                entries.insert((key, index), &codec::encode(entry)[..])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn view(&self) -> Result<View, redb::Error> {
+        Ok(View { transaction: self.inner.begin_read()?, opened: BTreeMap::new() })
+    }
+}
+
+type EncodedLog = (RaftGroup, Vec<u8>, Vec<Vec<u8>>);
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.closed.store(true, Ordering::Relaxed);
+    }
+}
+
+impl View {
+    /// `None` if nothing of it has been saved yet.
+    pub fn table(&mut self, id: TableId) -> Result<Option<Arc<SavedTable>>, redb::Error> {
+        if let Some(table) = self.opened.get(&id) {
+            return Ok(table.clone());
+        }
+        let table = match self.transaction.open_table(definition(&id.0.to_string())) {
+            Ok(table) => Some(Arc::new(table)),
+            Err(TableError::TableDoesNotExist(_)) => None,
+            Err(error) => return Err(error.into()),
+        };
+        self.opened.insert(id, table.clone());
+        Ok(table)
+    }
+}

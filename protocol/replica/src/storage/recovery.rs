@@ -1,0 +1,104 @@
+//! Making, reading back and erasing a node's files. These calls block.
+//!
+//! The database gets its name last and loses it first. So wherever a crash falls, the files are
+//! either a whole store or none.
+
+use std::io;
+use std::sync::Arc;
+
+use larkfs_base::codec;
+use larkfs_host::disk::{Disk, File};
+
+use super::database::{Checkpoint, Database, Loaded, Summary};
+use super::log::Record;
+use super::wal::Cut;
+use super::{OpenError, frames};
+
+const DATABASE: &str = "raft.db";
+const UNFINISHED_DATABASE: &str = "raft.db.new";
+const LOGS: [&str; 2] = ["raft.log.0", "raft.log.1"];
+/// Left by a node that could not read its database.
+const CHECK_WANTED: &str = "raft.check";
+
+pub struct Recovered {
+    pub database: Database,
+    pub files: [Arc<dyn File>; 2],
+    pub checkpoint: Loaded,
+    /// What was synced after the checkpoint.
+    pub records: Vec<Record>,
+    pub next_frame: u64,
+}
+
+pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
+    let names = disk.list()?;
+    let exists = |name: &str| names.iter().any(|other| other == name);
+    if !exists(DATABASE) {
+        // A log with frames in it was once part of a whole store.
+        for name in LOGS.into_iter().filter(|name| exists(name)) {
+            if disk.open(name)?.size()? > frames::SECTOR_BYTES as u64 {
+                return Err(OpenError::Damaged(format!("{DATABASE} is missing")));
+            }
+        }
+        create(disk)?;
+    }
+    let files = [disk.open(LOGS[0])?, disk.open(LOGS[1])?];
+    let contents = [read_whole(&*files[0])?, read_whole(&*files[1])?];
+    contents.iter().try_for_each(|file| frames::check_header(file))?;
+
+    let database = Database::open(disk.open(DATABASE)?, exists(CHECK_WANTED))?;
+    let checkpoint = database.load()?;
+    if exists(CHECK_WANTED) {
+        disk.remove(CHECK_WANTED)?;
+    }
+    disk.sync_names()?;
+
+    let Cut { second_file, frame } = checkpoint.summary.cut;
+    let in_order = [&contents[usize::from(second_file)][..], &contents[usize::from(!second_file)][..]];
+    let payloads = frames::read(in_order, frame)?;
+    let mut records = Vec::new();
+    for mut rest in payloads.iter().map(Vec::as_slice) {
+        while !rest.is_empty() {
+            let record;
+            (record, rest) = codec::decode_prefix(rest)?;
+            records.push(record);
+        }
+    }
+    Ok(Recovered { database, files, checkpoint, records, next_frame: frame + payloads.len() as u64 })
+}
+
+fn create(disk: &dyn Disk) -> Result<(), OpenError> {
+    for name in LOGS {
+        let file = disk.open(name)?;
+        file.write_at(0, &[&frames::header()])?;
+        file.sync()?;
+    }
+    let file = disk.open(UNFINISHED_DATABASE)?;
+    file.set_size(0)?;
+    let summary = Summary { cut: Cut { second_file: false, frame: 1 }, seen: Vec::new() };
+    let empty = Checkpoint { summary, logs: Vec::new(), writes: Vec::new(), dead_tables: Vec::new() };
+    Database::open(file, false)?.save(&empty)?;
+    disk.sync_names()?;
+    Ok(disk.rename(UNFINISHED_DATABASE, DATABASE)?)
+}
+
+pub fn erase(disk: &dyn Disk) -> io::Result<()> {
+    let names = disk.list()?;
+    for name in [DATABASE, LOGS[0], LOGS[1], CHECK_WANTED] {
+        if names.iter().any(|other| other == name) {
+            disk.remove(name)?;
+            disk.sync_names()?;
+        }
+    }
+    Ok(())
+}
+
+/// If even this fails, the next read of the same page asks again.
+pub fn ask_for_check(disk: &dyn Disk) {
+    let _ = disk.open(CHECK_WANTED).and_then(|_| disk.sync_names());
+}
+
+fn read_whole(file: &dyn File) -> io::Result<Vec<u8>> {
+    let mut contents = vec![0; file.size()? as usize];
+    file.read_at(0, &mut contents)?;
+    Ok(contents)
+}

@@ -1,0 +1,239 @@
+//! A group's keys and values: recent writes in memory, over a table in the database.
+//!
+//! Applying a batch touches only memory. A checkpoint freezes those writes, saves them away from
+//! the logic, and then swaps in a newer view of the database. A read that misses both layers goes
+//! to the database at once, which nearly always means its cache or the kernel's.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::ops::Bound;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use larkfs_base::Bytes;
+use larkfs_host::{Host, Signal};
+use redb::ReadableTable;
+use serde::{Deserialize, Serialize};
+
+use super::database::{SavedTable, View};
+use crate::batch::{KeyRange, key_range, overlay};
+use crate::{Batch, Read};
+
+/// A snapshot arrives in a new table, so that the old one stays whole until the switch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TableId(pub u64);
+
+pub type Pairs<'a> = &'a mut dyn Iterator<Item = (Bytes, Bytes)>;
+
+#[derive(Clone)]
+pub struct Tables(Rc<Shared>);
+
+struct Shared {
+    host: Host,
+    view: RefCell<View>,
+    live: RefCell<BTreeMap<TableId, Weak<Table>>>,
+    /// Unused, and to be deleted by the next checkpoint.
+    dead: RefCell<Vec<TableId>>,
+    next: Cell<u64>,
+    unsaved_bytes: Cell<usize>,
+    /// Notified when there is more for a checkpoint to do.
+    changed: Signal,
+    failed: Cell<bool>,
+}
+
+/// A replica's applied state. Don't keep it across an `await`: a snapshot replaces it.
+#[derive(Clone)]
+pub struct State(Rc<Table>);
+
+struct Table {
+    id: TableId,
+    tables: Tables,
+    recent: RefCell<Batch>,
+    /// Being saved by the checkpoint that is under way.
+    frozen: RefCell<Arc<Batch>>,
+}
+
+/// A table as it was at one moment, to be read on any thread.
+pub struct Picture {
+    recent: Batch,
+    frozen: Arc<Batch>,
+    saved: Option<Arc<SavedTable>>,
+}
+
+impl Tables {
+    /// `stored` are in the database, and those that no log claims are deleted.
+    pub fn new(host: &Host, view: View, stored: &[TableId]) -> (Tables, Vec<State>) {
+        let tables = Tables(Rc::new(Shared {
+            host: host.clone(),
+            view: RefCell::new(view),
+            live: RefCell::default(),
+            dead: RefCell::default(),
+            next: Cell::new(0),
+            unsaved_bytes: Cell::new(0),
+            changed: Signal::default(),
+            failed: Cell::new(false),
+        }));
+        let unclaimed = stored.iter().map(|&id| tables.get(id)).collect();
+        (tables, unclaimed)
+    }
+
+    pub fn create(&self) -> State {
+        self.get(TableId(self.0.next.get()))
+    }
+
+    pub fn get(&self, id: TableId) -> State {
+        self.0.next.update(|next| next.max(id.0.saturating_add(1)));
+        let mut live = self.0.live.borrow_mut();
+        State(live.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let (recent, frozen) = Default::default();
+            let table = Rc::new(Table { id, tables: self.clone(), recent, frozen });
+            live.insert(id, Rc::downgrade(&table));
+            table
+        }))
+    }
+
+    pub fn unsaved_bytes(&self) -> usize {
+        self.0.unsaved_bytes.get()
+    }
+
+    pub fn changed(&self) -> &Signal {
+        &self.0.changed
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.unsaved_bytes() > 0 || !self.0.dead.borrow().is_empty()
+    }
+
+    /// Begins a checkpoint: returns the writes to save and the tables to delete.
+    pub fn freeze(&self) -> (Vec<(TableId, Arc<Batch>)>, Vec<TableId>) {
+        self.0.unsaved_bytes.set(0);
+        let written = self.all().into_iter().filter(|table| !table.recent.borrow().is_empty());
+        let frozen = written.map(|table| {
+            let writes = Arc::new(table.recent.take());
+            table.frozen.replace(writes.clone());
+            (table.id, writes)
+        });
+        (frozen.collect(), self.0.dead.take())
+    }
+
+    /// Ends a checkpoint: `view` has what was frozen.
+    pub fn thaw(&self, view: View) {
+        self.0.view.replace(view);
+        self.all().iter().for_each(|table| drop(table.frozen.take()));
+    }
+
+    fn all(&self) -> Vec<Rc<Table>> {
+        self.0.live.borrow().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Stops the node. Whatever is worked out from now on may be wrong, and must not be written.
+    pub fn fail(&self, doing: &str, error: &dyn Display) {
+        if !self.0.failed.replace(true) {
+            self.0.host.machine().halt(&format!("{doing} failed: {error}"));
+        }
+    }
+
+    /// Stops the node, and has its next start read the whole database to see if it is damaged.
+    pub fn fail_database(&self, doing: &str, error: &dyn Display) {
+        if !self.has_failed() {
+            super::recovery::ask_for_check(&*self.0.host.machine().disk());
+        }
+        self.fail(doing, error);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.0.failed.get()
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        self.tables.0.live.borrow_mut().remove(&self.id);
+        self.tables.0.dead.borrow_mut().push(self.id);
+        self.tables.0.changed.notify();
+    }
+}
+
+impl State {
+    pub(crate) fn id(&self) -> TableId {
+        self.0.id
+    }
+
+    pub(crate) fn write(&self, batch: &Batch) {
+        let shared = &self.0.tables.0;
+        let mut recent = self.0.recent.borrow_mut();
+        for (key, value) in &batch.0 {
+            shared.unsaved_bytes.update(|bytes| bytes + 1 + key.len() + value.as_ref().map_or(0, Bytes::len));
+            recent.0.insert(key.clone(), value.clone());
+        }
+        shared.changed.notify();
+    }
+
+    pub(crate) fn picture(&self) -> Picture {
+        let (recent, frozen) = (self.0.recent.borrow().clone(), self.0.frozen.borrow().clone());
+        Picture { recent, frozen, saved: self.saved() }
+    }
+
+    pub(crate) fn with_pairs<T: Default>(&self, range: KeyRange, take: impl FnOnce(Pairs) -> T) -> T {
+        let (recent, frozen) = (self.0.recent.borrow(), self.0.frozen.borrow());
+        self.or_halt(with_pairs([&recent, &frozen], self.saved().as_deref(), range, take))
+    }
+
+    fn saved(&self) -> Option<Arc<SavedTable>> {
+        let table = self.0.tables.0.view.borrow_mut().table(self.0.id);
+        self.or_halt(table)
+    }
+
+    fn or_halt<T: Default>(&self, result: Result<T, redb::Error>) -> T {
+        result.unwrap_or_else(|error| {
+            self.0.tables.fail_database("reading metadata", &error);
+            T::default()
+        })
+    }
+}
+
+impl Read for State {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        if let Some(written) = self.0.recent.borrow().0.get(key).or(self.0.frozen.borrow().0.get(key)) {
+            return written.clone();
+        }
+        let saved = self.saved()?;
+        let value = saved.get(key).map(|found| found.map(|value| Bytes::copy_from_slice(value.value())));
+        self.or_halt(value.map_err(Into::into))
+    }
+
+    fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        self.with_pairs(key_range(from, below), |pairs| pairs.take(limit).collect())
+    }
+}
+
+impl Picture {
+    pub fn with_pairs_after<T>(
+        &self,
+        key: Option<&[u8]>,
+        take: impl FnOnce(Pairs) -> T,
+    ) -> Result<T, redb::Error> {
+        let range = (key.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        with_pairs([&self.recent, &self.frozen], self.saved.as_deref(), range, take)
+    }
+}
+
+fn with_pairs<T>(
+    [recent, frozen]: [&Batch; 2],
+    saved: Option<&SavedTable>,
+    range: KeyRange,
+    take: impl FnOnce(Pairs) -> T,
+) -> Result<T, redb::Error> {
+    let mut failure = None;
+    let rows = saved.map(|table| table.range(range)).transpose()?.into_iter().flatten();
+    let saved = rows.map_while(|row| {
+        let (key, value) = row.map_err(|error| failure = Some(error)).ok()?;
+        Some((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())))
+    });
+    let taken = take(&mut overlay(
+        recent.0.range::<[u8], _>(range),
+        overlay(frozen.0.range::<[u8], _>(range), saved),
+    ));
+    failure.map_or(Ok(taken), |error| Err(error.into()))
+}

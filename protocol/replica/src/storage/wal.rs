@@ -1,0 +1,169 @@
+//! Group commit: whatever all groups append while one sync runs goes out in the next.
+//!
+//! Nothing waits on a timer. Files grow in steps of zeros and are then reused, because a sync that
+//! only overwrites needs no commit of the file system's own journal.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkfs_base::{Instant, KIB, MIB, codec};
+use larkfs_host::disk::File;
+use larkfs_host::{Lane, Signal};
+use serde::{Deserialize, Serialize};
+
+use super::frames::{self, SECTOR_BYTES};
+use super::log::Record;
+use super::{DISK_FULL_PAUSE, Store};
+use crate::Stamp;
+
+const GROWTH_BYTES: u64 = 256 * KIB as u64;
+/// A file that a burst has grown beyond this is cut back when it is next reused.
+const FILE_BYTES_KEPT: u64 = 8 * MIB as u64;
+/// Beyond this, the node takes no new entries until a checkpoint has caught up.
+const FILE_BYTES_MAX: u64 = 32 * MIB as u64;
+const UNSYNCED_BYTES_MAX: usize = 16 * MIB;
+/// A node whose sync takes this long would rather not lead, for the time that follows.
+const SLOW_SYNC: Duration = Duration::from_secs(1);
+const SLOW_FOR: Duration = Duration::from_secs(10);
+
+/// Where the log goes on after a checkpoint: at the start of a file.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Cut {
+    pub second_file: bool,
+    pub frame: u64,
+}
+
+pub struct Wal {
+    files: [Arc<dyn File>; 2],
+    /// Records of the frame that is still open.
+    open: RefCell<Vec<u8>>,
+    /// The open frame's file and number, and its offset there.
+    next: Cell<Cut>,
+    offset: Cell<u64>,
+    sealed: RefCell<VecDeque<Arc<Frame>>>,
+    appended: Signal,
+    writing_since: Cell<Option<Instant>>,
+    slow_until: Cell<Instant>,
+}
+
+struct Frame {
+    file: Arc<dyn File>,
+    offset: u64,
+    number: u64,
+    payload: Vec<u8>,
+}
+
+impl Wal {
+    pub fn new(files: [Arc<dyn File>; 2], start: Cut) -> Wal {
+        Wal {
+            files,
+            open: RefCell::default(),
+            next: Cell::new(start),
+            offset: Cell::new(SECTOR_BYTES as u64),
+            sealed: RefCell::default(),
+            appended: Signal::default(),
+            writing_since: Cell::default(),
+            slow_until: Cell::default(),
+        }
+    }
+
+    /// The record is durable once the disk's stamp has reached the one returned.
+    pub fn append(&self, record: &Record) -> Stamp {
+        self.open.borrow_mut().extend(codec::encode(record));
+        self.appended.notify();
+        Stamp(self.next.get().frame)
+    }
+
+    /// Turns to the other file, which the last checkpoint must have made dead.
+    pub fn cut(&self) -> Cut {
+        self.seal();
+        self.next.update(|next| Cut { second_file: !next.second_file, ..next });
+        self.offset.set(SECTOR_BYTES as u64);
+        self.next.get()
+    }
+
+    pub fn bytes_since_cut(&self) -> u64 {
+        self.offset.get() - SECTOR_BYTES as u64 + self.open.borrow().len() as u64
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        let sealed: usize = self.sealed.borrow().iter().map(|frame| frame.payload.len()).sum();
+        sealed + self.open.borrow().len() > UNSYNCED_BYTES_MAX || self.bytes_since_cut() > FILE_BYTES_MAX
+    }
+
+    pub fn is_slow(&self, now: Instant) -> bool {
+        now < self.slow_until.get() || self.writing_since.get().is_some_and(|since| now - since > SLOW_SYNC)
+    }
+
+    fn seal(&self) {
+        let (payload, next) = (self.open.take(), self.next.get());
+        if !payload.is_empty() {
+            let offset = self.offset.replace(self.offset.get() + frames::encoded_len(payload.len()) as u64);
+            let file = self.files[usize::from(next.second_file)].clone();
+            self.sealed.borrow_mut().push_back(Arc::new(Frame { file, offset, number: next.frame, payload }));
+            self.next.set(Cut { frame: next.frame + 1, ..next });
+        }
+    }
+}
+
+impl Frame {
+    fn write(&self) -> io::Result<()> {
+        let mut size = self.file.size()?;
+        if self.offset == SECTOR_BYTES as u64 && size > FILE_BYTES_KEPT {
+            size = FILE_BYTES_KEPT;
+            self.file.set_size(size)?;
+        }
+        let sectors = frames::encode(self.number, &self.payload);
+        let end = self.offset + sectors.len() as u64;
+        let padding = if end > size { end.next_multiple_of(GROWTH_BYTES) - end } else { 0 };
+        self.file.write_at(self.offset, &[&sectors, &vec![0; padding as usize]])
+    }
+}
+
+impl Store {
+    /// Writes frames for ever, one at a time, and calls `synced` after each.
+    pub async fn write_ahead(&self, synced: impl Fn()) {
+        let wal = &self.wal;
+        loop {
+            let frame = wal.appended.wait_for(|| self.next_frame()).await;
+            let (number, bytes, began) = (frame.number, frame.payload.len(), self.host.now());
+            wal.writing_since.update(|since| since.or(Some(began)));
+            if self.tables.has_failed() {
+                return;
+            }
+            match self
+                .host
+                .blocking(Lane::WriteAhead, move || frame.write().map(|()| frame.file.sync()))
+                .await
+            {
+                Ok(Ok(())) => {}
+                // A write can be tried again. A sync cannot: the kernel may have dropped the pages.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    self.host.sleep(DISK_FULL_PAUSE).await;
+                    continue;
+                }
+                Ok(Err(error)) | Err(error) => return self.tables.fail("writing the metadata log", &error),
+            }
+            let now = self.host.now();
+            if wal.writing_since.take().is_some_and(|since| now - since > SLOW_SYNC) {
+                wal.slow_until.set(now + SLOW_FOR);
+            }
+            wal.sealed.borrow_mut().pop_front();
+            self.host.meters().observe("replica_sync_seconds", now - began);
+            self.host.meters().add("replica_log_bytes", bytes as u64);
+            self.stamps.set_own(Stamp(number));
+            synced();
+        }
+    }
+
+    fn next_frame(&self) -> Option<Arc<Frame>> {
+        if self.wal.sealed.borrow().is_empty() && !self.wal.open.borrow().is_empty() {
+            self.wal.append(&Record::Seen(self.stamps.take_unsaved()));
+            self.wal.seal();
+        }
+        self.wal.sealed.borrow().front().cloned()
+    }
+}
