@@ -112,6 +112,12 @@ impl Cache {
         Ok(all)
     }
 
+    /// About how much of `span` is in memory.
+    pub fn resident_bytes(&self, span: Span) -> usize {
+        let memory = self.0.memory.borrow();
+        chunks_of(span).filter(|(chunk, _)| memory.get(chunk).is_some()).map(|(_, bytes)| bytes.len()).sum()
+    }
+
     /// Offers the whole of a segment that this node has just saved.
     pub fn offer(&self, segment: Segment, data: Rope) {
         if data.len() != segment.len as usize || data.len() > OFFER_BYTES_MAX {

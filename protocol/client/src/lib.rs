@@ -16,6 +16,7 @@ mod read;
 mod readdir;
 mod recall;
 mod tokens;
+mod traffic;
 mod types;
 mod write;
 
@@ -68,6 +69,8 @@ struct Shared {
     /// Those that have a task committing their writes.
     dirty_files: RefCell<BTreeSet<Ino>>,
     writers_waiting: Cell<usize>,
+
+    traffic: RefCell<traffic::Traffic>,
 }
 
 impl Client {
@@ -93,6 +96,7 @@ impl Client {
             dirty: Budget::new(write::DIRTY_BYTES_MAX),
             dirty_files: RefCell::default(),
             writers_waiting: Cell::new(0),
+            traffic: RefCell::default(),
         }));
         let (holder, opener) = (client.clone(), client.clone());
         view.rpc().serve(move |_, recall| holder.clone().answer_recall(recall));

@@ -163,7 +163,7 @@ impl Client {
             }
             let (span, error) = match self.fetch(&plan).await {
                 Ok(bytes) => {
-                    self.host().meters().add("client_read_bytes", bytes.len() as u64);
+                    self.count_traffic("client_read_bytes", opened.file().ino, bytes.len());
                     return Ok(bytes);
                 }
                 Err(failure) => failure,

@@ -208,6 +208,19 @@ impl Tokens {
         (last || !entries.is_empty()).then_some((entries, last))
     }
 
+    /// Searches everything that is held.
+    pub fn name_of(&self, ino: Ino) -> Option<(Ino, Name)> {
+        self.held.iter().find_map(|(token, held)| match (token, &held.known) {
+            (Token::Name(dir, name), Known::Name(Some(entry))) if entry.ino == ino => {
+                Some((*dir, name.clone()))
+            }
+            (Token::Listing(dir), Known::Listing(listing)) => {
+                listing.names.iter().find(|(_, entry)| entry.ino == ino).map(|(name, _)| (*dir, name.clone()))
+            }
+            _ => None,
+        })
+    }
+
     pub fn all(&self) -> Vec<Token> {
         self.held.keys().cloned().collect()
     }

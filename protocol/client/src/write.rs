@@ -150,7 +150,7 @@ impl Client {
         if !data.is_empty() {
             let room = self.wait_for_room(&file, data.len().max(WRITE_CHARGE_BYTES_MIN)).await?;
             self.writable(handle)?;
-            self.host().meters().add("client_written_bytes", data.len() as u64);
+            self.count_traffic("client_written_bytes", file.ino, data.len());
             self.buffer(&file, Edit::Put(place, data.into()), room);
         }
         Ok(file.ino)

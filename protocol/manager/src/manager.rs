@@ -9,7 +9,7 @@ use futures::future::{Either, select};
 use larkfs_base::{NodeId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::View;
-use larkfs_meta::{Router, Serial, Term};
+use larkfs_meta::{Router, Serial, Term, Token};
 use larkfs_replica::Leader;
 use larkfs_shard::{Effects, State, Ticket};
 
@@ -78,6 +78,11 @@ impl Manager {
 
     pub fn term(&self) -> Term {
         Term(self.leader.term())
+    }
+
+    /// The nodes that may be caching what `token` covers.
+    pub fn holders(&self, token: &Token) -> Vec<NodeId> {
+        self.tokens.borrow().holders([token]).into_keys().map(|lease| lease.node).collect()
     }
 
     /// Notified when the dead list has grown.

@@ -129,7 +129,7 @@ impl Manager {
 
     /// Waits for the intents that stand over these now, since their changes may have been answered
     /// already. One that is prepared later belongs to a change that is concurrent with the caller.
-    pub(crate) async fn await_intents(&self, tokens: &[Token]) {
+    pub async fn await_intents(&self, tokens: &[Token]) {
         let standing: Vec<Ticket> = (self.prepared.borrow().iter())
             .filter(|(_, effects)| tokens.iter().any(|token| effects.falsified.contains(token)))
             .map(|(&ticket, _)| ticket)

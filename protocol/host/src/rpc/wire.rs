@@ -17,6 +17,7 @@ pub enum Service {
     Cache,
     Cleaner,
     Node,
+    Operator,
 }
 
 /// A kind of request. Each service numbers its own, and never reuses a number.

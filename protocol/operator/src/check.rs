@@ -1,0 +1,191 @@
+//! Checking, while the cluster runs, that every name has its inode and every pointer its stripe.
+//!
+//! Nothing is held still, so a file that is deleted or moved by the cleaner between two looks can seem
+//! broken. Whatever seems so is looked at again from its name on, and reported only if that agrees.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::{Ino, NodeId, PARITY_FRAGMENTS, Segment};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_meta::{Entry, Kind, Name, Refusal};
+use larkfs_stripe::Fragment;
+use serde::{Deserialize, Serialize};
+
+use crate::inspect::ENTRIES_PER_STEP_MAX;
+use crate::{CALL_TIME_MAX, Operator, OperatorError};
+
+/// Long enough for a save's last fragment to have landed.
+const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
+
+/// From best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Safe,
+    /// Readable, with fewer spare fragments than it should have.
+    ReducedRedundancy,
+    /// Not readable until nodes that are down return.
+    Unavailable,
+    /// Not readable even if they do.
+    Lost,
+    /// The name leads to no inode, or to one of another kind.
+    Dangling,
+}
+
+/// Where in the tree a check goes on.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub dir: Ino,
+    pub after: Option<Name>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    pub name: Name,
+    pub condition: Condition,
+}
+
+/// One page of one directory.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Checked {
+    pub names: u64,
+    pub bytes: u64,
+    pub findings: Vec<Finding>,
+    pub subdirectories: Vec<(Name, Ino)>,
+    pub next: Option<Place>,
+}
+
+/// The reply says, of each, whether the node has it.
+#[derive(Serialize, Deserialize)]
+struct Holds(Vec<Fragment>);
+
+impl Request for Holds {
+    const METHOD: Method = Method(Service::Operator, 3);
+    type Reply = Vec<bool>;
+}
+
+impl Operator {
+    pub async fn check(&self, place: Place) -> Result<Checked, OperatorError> {
+        let (entries, first) = self.look(&place).await?;
+        let mut checked = Checked { names: entries.len() as u64, ..Checked::default() };
+        checked.next = entries
+            .get(ENTRIES_PER_STEP_MAX - 1)
+            .map(|(last, _)| Place { dir: place.dir, after: Some(last.clone()) });
+
+        let mut second = BTreeMap::new();
+        if first.iter().any(|&(condition, _)| condition != Condition::Safe) {
+            self.view.host().sleep(SECOND_LOOK_AFTER).await;
+            let (entries, verdicts) = self.look(&place).await?;
+            second.extend(
+                entries
+                    .into_iter()
+                    .zip(verdicts)
+                    .map(|((name, entry), (condition, _))| (name, (entry, condition))),
+            );
+        }
+        for ((name, entry), (condition, bytes)) in entries.into_iter().zip(first) {
+            checked.bytes += bytes;
+            let again = second.get(&name).filter(|(same, _)| *same == entry);
+            match again.map_or(Condition::Safe, |&(_, again)| again.min(condition)) {
+                Condition::Safe if entry.kind == Kind::Directory => {
+                    checked.subdirectories.push((name, entry.ino))
+                }
+                Condition::Safe => {}
+                condition => checked.findings.push(Finding { name, condition }),
+            }
+        }
+        Ok(checked)
+    }
+
+    /// A page of names, and for each its condition and stored bytes.
+    async fn look(
+        &self,
+        place: &Place,
+    ) -> Result<(Vec<(Name, Entry)>, Vec<(Condition, u64)>), OperatorError> {
+        let entries = match self.inspect_names(place.dir, place.after.as_ref()).await {
+            Err(OperatorError::Refused(Refusal::Stale)) => Vec::new(),
+            entries => entries?,
+        };
+        let files = join_all(entries.iter().map(|&(_, entry)| self.segments_of(entry))).await;
+        let conditions = self
+            .conditions(files.iter().flatten().flat_map(|(segments, _)| segments).copied().collect())
+            .await;
+        let verdicts = files.into_iter().map(|file| match file {
+            Ok((segments, bytes)) => {
+                (segments.iter().map(|segment| conditions[segment]).max().unwrap_or(Condition::Safe), bytes)
+            }
+            Err(condition) => (condition, 0),
+        });
+        Ok((entries, verdicts.collect()))
+    }
+
+    async fn segments_of(&self, entry: Entry) -> Result<(BTreeSet<Segment>, u64), Condition> {
+        let (mut segments, mut bytes, mut next) = (BTreeSet::new(), 0, Some(0));
+        while let Some(from) = next {
+            let inspected = match self.inspect_inode(entry.ino, from).await {
+                Ok(found) if found.view.attr.kind == entry.kind && found.view.attr.nlink > 0 => found,
+                Ok(_) | Err(OperatorError::Refused(_)) => return Err(Condition::Dangling),
+                Err(_) => return Err(Condition::Unavailable),
+            };
+            segments.extend(inspected.spans().map(|(_, span)| span.segment));
+            (bytes, next) = (inspected.view.attr.stored_bytes, inspected.next());
+        }
+        Ok((segments, bytes))
+    }
+
+    pub(crate) async fn conditions(&self, segments: BTreeSet<Segment>) -> BTreeMap<Segment, Condition> {
+        let mut asked: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
+        for fragment in segments.iter().flat_map(|&segment| Fragment::all_of(segment)) {
+            self.homes(fragment).into_iter().for_each(|node| asked.entry(node).or_default().push(fragment));
+        }
+        let questions = asked.iter().map(|(&node, fragments)| (node, Holds(fragments.clone()))).collect();
+        let mut present = BTreeSet::new();
+        for (node, holds) in self.ask_each(questions, CALL_TIME_MAX).await {
+            let fragments = asked.remove(&node).unwrap_or_default();
+            present.extend(
+                fragments.into_iter().zip(holds).filter_map(|(fragment, held)| held.then_some(fragment)),
+            );
+        }
+        let map = self.view.map();
+        let unknown: BTreeSet<Fragment> = asked
+            .into_iter()
+            .filter(|(node, _)| map.members.contains_key(node))
+            .flat_map(|(_, fragments)| fragments)
+            .collect();
+
+        let judge = |segment| {
+            let missing: Vec<_> =
+                Fragment::all_of(segment).filter(|fragment| !present.contains(fragment)).collect();
+            match missing.len() {
+                0 => Condition::Safe,
+                1..=PARITY_FRAGMENTS => Condition::ReducedRedundancy,
+                _ if missing.iter().filter(|fragment| !unknown.contains(fragment)).count()
+                    > PARITY_FRAGMENTS =>
+                {
+                    Condition::Lost
+                }
+                _ => Condition::Unavailable,
+            }
+        };
+        segments.into_iter().map(|segment| (segment, judge(segment))).collect()
+    }
+
+    /// Its slot's node, and then the one that the slot is moving from.
+    pub(crate) fn homes(&self, fragment: Fragment) -> Vec<NodeId> {
+        let map = self.view.map();
+        let slot = map
+            .group(fragment.segment.group)
+            .zip(fragment.slot())
+            .and_then(|(group, slot)| group.slots.get(slot));
+        slot.into_iter().flat_map(|slot| [Some(slot.node), slot.previous]).flatten().collect()
+    }
+
+    pub(crate) fn serve_holdings(&self) {
+        let store = self.store.clone();
+        self.view.rpc().serve(move |_, Holds(fragments)| {
+            std::future::ready(fragments.into_iter().map(|fragment| store.has(fragment)).collect())
+        });
+    }
+}

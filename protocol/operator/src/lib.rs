@@ -1,0 +1,101 @@
+//! What an operator can see of a cluster, and ask of it, through any one node.
+//!
+//! Every call here is one bounded step, so that a command can show progress between steps. None takes
+//! a token, except to warm a cache: looking at the cluster must not slow its writers.
+
+mod check;
+mod inspect;
+mod locate;
+mod survey;
+mod warm;
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use larkfs_base::NodeId;
+use larkfs_cache::Cache;
+use larkfs_client::Client;
+use larkfs_host::rpc::Request;
+use larkfs_manager::Managers;
+use larkfs_map::{Petition, PetitionError, View};
+use larkfs_meta::Refusal;
+use larkfs_store::Store;
+
+pub use check::{Checked, Condition, Finding, Place};
+pub use locate::{Cached, Location, Stripe};
+pub use survey::{BusyFile, NodeState, NodeSummary, Survey, Vitals};
+pub use warm::Warmed;
+
+const CALLS_AT_ONCE_MAX: usize = 128;
+const CALL_TIME_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+pub enum OperatorError {
+    #[error("its manager does not answer: see `larkfs status`")]
+    NoManager,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Petition(#[from] PetitionError),
+}
+
+#[derive(Clone)]
+pub struct Operator {
+    view: View,
+    client: Client,
+    cache: Cache,
+    store: Store,
+    managers: Managers,
+}
+
+impl Operator {
+    pub fn start(
+        view: &View,
+        client: &Client,
+        cache: &Cache,
+        store: &Store,
+        managers: &Managers,
+    ) -> Operator {
+        let operator = Operator {
+            view: view.clone(),
+            client: client.clone(),
+            cache: cache.clone(),
+            store: store.clone(),
+            managers: managers.clone(),
+        };
+        operator.serve_inspections();
+        operator.serve_vitals();
+        operator.serve_holdings();
+        operator.serve_residence();
+        operator.serve_warming();
+        operator
+    }
+
+    pub async fn petition(&self, petition: &Petition) -> Result<(), OperatorError> {
+        Ok(self.view.petition(petition).await?)
+    }
+
+    /// Asks each node its own question. Those that are down or do not answer are left out.
+    async fn ask_each<R: Request>(
+        &self,
+        questions: Vec<(NodeId, R)>,
+        limit: Duration,
+    ) -> Vec<(NodeId, R::Reply)> {
+        let calls =
+            questions.into_iter().filter(|(node, _)| *node == self.view.me() || self.view.map().is_up(*node));
+        let calls = calls.map(async |(node, question)| {
+            Some((node, self.view.rpc().call(node, &question, limit).await.ok()?))
+        });
+        let replies: Vec<_> =
+            futures::stream::iter(calls).buffer_unordered(CALLS_AT_ONCE_MAX).collect().await;
+        replies.into_iter().flatten().collect()
+    }
+
+    fn name_of(&self, node: NodeId) -> String {
+        self.view
+            .map()
+            .members
+            .get(&node)
+            .map_or_else(|| node.to_string(), |member| format!("{} ({node})", member.name))
+    }
+}

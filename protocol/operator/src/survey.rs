@@ -1,0 +1,179 @@
+//! Every node at a glance: what the map says of it, and what it says of itself.
+//!
+//! Nothing is gathered until somebody looks. Counters only rise, so rates are for the reader to work
+//! out from two surveys.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use larkfs_base::{Ino, NodeId};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_map::{LeaseState, Standing};
+use serde::{Deserialize, Serialize};
+
+use crate::{CALL_TIME_MAX, Operator};
+
+const BUSY_FILES_PER_NODE_MAX: usize = 4;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Survey {
+    /// On the surveying node's own clock.
+    pub at_seconds: f64,
+    pub nodes: Vec<NodeSummary>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeSummary {
+    pub id: NodeId,
+    pub name: String,
+    pub address: SocketAddr,
+    pub zone: Option<String>,
+    pub state: NodeState,
+    pub in_council: bool,
+    pub shard_replicas: u32,
+    /// Places in stripe groups, those that it is handing over included.
+    pub slots: u32,
+    /// `None` unless it answered.
+    pub vitals: Option<Vitals>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Up,
+    /// It keeps its lease, but did not answer the survey in time.
+    Slow,
+    Draining,
+    Down,
+    /// Given up on: its duties have been, or are being, rebuilt elsewhere.
+    Lost,
+}
+
+/// Counters are since the node started.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    pub version: String,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    pub cache_bytes: u64,
+    pub shards_managed: u32,
+    pub fragments_missing: u64,
+    pub fragments_restored: u64,
+    pub cleaned_bytes: u64,
+    /// By the node's users.
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// Of what its users read, how much was in its memory already when they asked.
+    pub hit_bytes: u64,
+    pub miss_bytes: u64,
+    /// Where its cache was filled from.
+    pub from_holder_bytes: u64,
+    pub from_peer_bytes: u64,
+    pub from_parity_bytes: u64,
+    pub disk_read_bytes: u64,
+    /// Waits in `fsync` and `close`, as in [`larkfs_host::Histogram::buckets`].
+    pub save_buckets: Vec<u64>,
+    pub busy_files: Vec<BusyFile>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BusyFile {
+    pub ino: Ino,
+    /// The end of its path, if the node remembers that.
+    pub path: Option<PathBuf>,
+    pub bytes_per_second: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskVitals {
+    with_files: bool,
+}
+
+impl Request for AskVitals {
+    const METHOD: Method = Method(Service::Operator, 2);
+    type Reply = Vitals;
+}
+
+impl Operator {
+    pub async fn survey(&self, with_files: bool) -> Survey {
+        let questions =
+            self.view.map().members.keys().map(|&node| (node, AskVitals { with_files })).collect();
+        let mut vitals: BTreeMap<_, _> = self.ask_each(questions, CALL_TIME_MAX).await.into_iter().collect();
+
+        let map = self.view.map();
+        let replicas = tally(map.shards.iter().flat_map(|shard| &shard.replicas).map(|replica| replica.node));
+        let slots = map.groups.iter().flat_map(|group| &group.slots);
+        let slots = tally(slots.flat_map(|slot| [Some(slot.node), slot.previous]).flatten());
+        let nodes = map.members.iter().map(|(&id, member)| {
+            let vitals = vitals.remove(&id);
+            let state = match (member.standing, member.lease_state) {
+                (Standing::Lost, _) => NodeState::Lost,
+                (_, LeaseState::Ending | LeaseState::Ended) => NodeState::Down,
+                (Standing::Draining, _) => NodeState::Draining,
+                _ if vitals.is_none() => NodeState::Slow,
+                _ => NodeState::Up,
+            };
+            NodeSummary {
+                id,
+                name: member.name.clone(),
+                address: member.address,
+                zone: member.zone.clone(),
+                state,
+                in_council: map.council.seats.iter().any(|seat| seat.node == id),
+                shard_replicas: replicas.get(&id).copied().unwrap_or(0),
+                slots: slots.get(&id).copied().unwrap_or(0),
+                vitals,
+            }
+        });
+        Survey { at_seconds: self.view.host().now().0 as f64 / 1e9, nodes: nodes.collect() }
+    }
+
+    pub(crate) fn serve_vitals(&self) {
+        let operator = self.clone();
+        self.view
+            .rpc()
+            .serve(move |_, AskVitals { with_files }| std::future::ready(operator.vitals(with_files)));
+    }
+
+    fn vitals(&self, with_files: bool) -> Vitals {
+        let (readings, report) = (self.view.host().meters().read(), self.view.report());
+        let meter = |name| readings.counters.get(name).or(readings.gauges.get(name)).copied().unwrap_or(0);
+        let busiest = self.client.busiest_files(if with_files { BUSY_FILES_PER_NODE_MAX } else { 0 });
+        let describe = |(ino, bytes_per_second)| BusyFile {
+            ino,
+            path: self.client.remembered_path(ino),
+            bytes_per_second,
+        };
+        Vitals {
+            version: env!("CARGO_PKG_VERSION").into(),
+            capacity_bytes: report.space.capacity_bytes,
+            used_bytes: report.space.used_bytes,
+            cache_bytes: meter("cache_used_bytes"),
+            shards_managed: report.shards_managed,
+            fragments_missing: report.fragments_missing,
+            fragments_restored: meter("repair_fragments_restored"),
+            cleaned_bytes: meter("log_copied_bytes"),
+            read_bytes: meter("client_read_bytes"),
+            written_bytes: meter("client_written_bytes"),
+            hit_bytes: meter("cache_hit_bytes"),
+            miss_bytes: meter("cache_miss_bytes"),
+            from_holder_bytes: meter("cache_holder_bytes"),
+            from_peer_bytes: meter("cache_peer_bytes"),
+            from_parity_bytes: meter("cache_rebuilt_bytes"),
+            disk_read_bytes: meter("cache_disk_bytes"),
+            save_buckets: readings
+                .histograms
+                .get("client_flush")
+                .map(|saves| saves.buckets.to_vec())
+                .unwrap_or_default(),
+            busy_files: busiest.into_iter().map(describe).collect(),
+        }
+    }
+}
+
+fn tally(nodes: impl Iterator<Item = NodeId>) -> BTreeMap<NodeId, u32> {
+    let mut counts = BTreeMap::new();
+    nodes.for_each(|node| *counts.entry(node).or_default() += 1);
+    counts
+}

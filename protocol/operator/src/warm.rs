@@ -1,0 +1,64 @@
+//! Pulling a file into the caches before it is needed. Nodes that warm together share the work by
+//! referrals, as they would at a peak.
+
+use std::time::Duration;
+
+use larkfs_base::{Ino, MIB};
+use larkfs_client::Access;
+use larkfs_host::rpc::{Method, Request, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::Operator;
+
+const STEP_BYTES: usize = 8 * MIB;
+const STEP_TIME_MAX: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Warmed {
+    /// Zero at the end of the file.
+    pub bytes: u64,
+    pub nodes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Warm {
+    ino: Ino,
+    offset: u64,
+}
+
+impl Request for Warm {
+    const METHOD: Method = Method(Service::Operator, 5);
+    type Reply = Option<u64>;
+}
+
+impl Operator {
+    /// Reads the next part of a file into this node's cache, or into every node's.
+    pub async fn warm(&self, ino: Ino, offset: u64, everywhere: bool) -> Warmed {
+        let nodes = self
+            .view
+            .map()
+            .members
+            .keys()
+            .copied()
+            .filter(|&node| everywhere || node == self.view.me())
+            .collect::<Vec<_>>();
+        let replies = self
+            .ask_each(nodes.into_iter().map(|node| (node, Warm { ino, offset })).collect(), STEP_TIME_MAX)
+            .await;
+        let read: Vec<u64> = replies.into_iter().filter_map(|(_, bytes)| bytes).collect();
+        Warmed { bytes: read.iter().copied().max().unwrap_or(0), nodes: read.len() }
+    }
+
+    pub(crate) fn serve_warming(&self) {
+        let (client, host) = (self.client.clone(), self.view.host().clone());
+        self.view.rpc().serve(move |_, Warm { ino, offset }| {
+            let (client, host) = (client.clone(), host.clone());
+            async move {
+                let handle = host.timeout(STEP_TIME_MAX, client.open(ino, Access::Read)).await.ok()?.ok()?;
+                let read = host.timeout(STEP_TIME_MAX, client.read(handle, offset, STEP_BYTES)).await;
+                client.release(handle);
+                Some(read.ok()?.ok()?.len() as u64)
+            }
+        });
+    }
+}
