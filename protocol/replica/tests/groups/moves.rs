@@ -1,0 +1,100 @@
+use larkfs_replica::Batch;
+
+use crate::cluster::{Cluster, SHARD, batch, ms};
+
+pub fn fill(cluster: &Cluster, megabytes: u32, tag: u8) {
+    for megabyte in 0..megabytes {
+        let mut batch = Batch::default();
+        (0..100).for_each(|n| batch.put(format!("{megabyte}/{n}").into(), vec![tag; 10_000]));
+        cluster.write(SHARD, batch);
+    }
+}
+
+#[test]
+fn a_group_grows_from_one_node_and_moves_to_wholly_new_ones() {
+    let mut cluster = Cluster::with_shard(8, 1);
+    fill(&cluster, 3, 1);
+    let before = cluster.settle(SHARD, ms(1000));
+    for wanted in [&[0, 1, 2][..], &[7, 6, 5, 4, 3], &[1]] {
+        cluster.steer(SHARD, wanted);
+        assert_eq!(cluster.settle(SHARD, ms(5000)), before);
+    }
+    cluster.assert_falls_silent();
+}
+
+#[test]
+fn a_follower_that_was_briefly_away_needs_no_snapshot_even_if_the_leader_restarted() {
+    let mut cluster = Cluster::with_shard(3, 3);
+    cluster.computers[2].lose_power();
+    cluster.declare(2, false);
+    fill(&cluster, 3, 1);
+    cluster.world.run_for(ms(60_000));
+    (0..3).for_each(|node| cluster.restart(node));
+    cluster.declare(2, true);
+    assert_eq!(cluster.settle(SHARD, ms(5000)).len(), 302);
+    assert_eq!(cluster.count(2, "replica_snapshots_installed"), 0);
+}
+
+#[test]
+fn power_lost_at_any_point_of_a_snapshot_leaves_the_old_state_or_the_new() {
+    for changes in (0..1500).step_by(97) {
+        let mut cluster = Cluster::with_shard(3, 3);
+        let old = cluster.state(2, SHARD);
+        cluster.computers[2].kill();
+        (0..5).for_each(|tag| fill(&cluster, 1, tag));
+        let new = cluster.state(0, SHARD);
+        cluster.restart(2);
+        cluster.computers[2].disk().lose_power_after(changes);
+        cluster.world.run_for(ms(2000));
+        cluster.world.isolate(&cluster.computers[2]);
+        cluster.computers[2].lose_power();
+        while cluster.open(2).is_none() {}
+        cluster.computers[2].disk().lose_power_after(u32::MAX);
+        cluster.restart(2);
+        let found = cluster.state(2, SHARD).unwrap();
+        assert!(found.len() <= 2 && old.is_some() || found.len() == 102, "{} keys", found.len());
+        cluster.world.heal();
+        assert_eq!(Some(cluster.settle(SHARD, ms(10_000))), new);
+    }
+}
+
+#[test]
+fn a_dropped_replica_is_not_founded_again_and_can_be_taken_back() {
+    let mut cluster = Cluster::with_shard(4, 3);
+    cluster.steer(SHARD, &[1, 2, 3]);
+    cluster.settle(SHARD, ms(5000));
+    cluster.restart(0);
+    cluster.world.run_for(ms(1000));
+    assert_eq!(cluster.state(0, SHARD), None);
+    cluster.write(SHARD, batch("later", "2"));
+    cluster.steer(SHARD, &[0, 1, 2]);
+    assert_eq!(cluster.settle(SHARD, ms(5000)).len(), 3);
+}
+
+#[test]
+fn a_replica_that_was_removed_while_it_was_down_is_dropped_when_it_returns() {
+    let mut cluster = Cluster::with_shard(6, 3);
+    cluster.computers[2].lose_power();
+    cluster.declare(2, false);
+    cluster.steer(SHARD, &[3, 4, 5]);
+    cluster.settle(SHARD, ms(5000));
+    cluster.restart(2);
+    cluster.world.run_for(ms(100));
+    assert_eq!(cluster.state(2, SHARD), None);
+}
+
+#[test]
+fn an_emptied_node_does_not_vote_as_its_former_self() {
+    let mut cluster = Cluster::with_shard(3, 3);
+    cluster.computers[2].kill();
+    cluster.write(SHARD, batch("known to 0 and 1", "yes"));
+    cluster.computers[0].kill();
+    cluster.declare(0, false);
+    cluster.reincarnate(1);
+    cluster.restart(2);
+    cluster.world.run_for(ms(20_000));
+    assert!(cluster.leader(SHARD).is_none());
+    cluster.restart(0);
+    cluster.declare(0, true);
+    assert_eq!(cluster.settle(SHARD, ms(10_000)).len(), 3);
+}
