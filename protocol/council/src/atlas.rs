@@ -80,6 +80,7 @@ impl Atlas {
         if delta.version != self.version() + 1 {
             return;
         }
+        tracing::trace!(delta.version, ?delta.edits, "the map has changed");
         self.keep(codec::encode(&delta).into());
         if delta.edits.iter().any(|edit| matches!(edit, Edit::Member(..) | Edit::Council(_))) {
             self.members_changed.notify();

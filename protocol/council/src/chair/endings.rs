@@ -80,6 +80,7 @@ impl Chair {
                 testimonies.iter().filter(counts).filter_map(|t| t.time_left.get(index)).collect();
             times.sort();
             let time_left = times.get(majority_of(council.seats.len()) - 1).map_or(TERM, |&&time| time);
+            tracing::debug!(%lease, ?state, ?times, "heard the seats on a lease");
             if !time_left.is_zero() {
                 soonest = soonest.min(time_left);
             } else if self.step(lease, state) {

@@ -87,6 +87,7 @@ impl Chair {
         local.chair.replace(Rc::downgrade(&chair));
         local.contacts.set_chair(local.view.me());
         host.meters().add("council_chairs_taken", 1);
+        tracing::debug!(term = leader.term(), "took the council's chair");
         let _duties = [
             host.spawn_scoped(chair.clone().commit_drafts()),
             host.spawn_scoped(chair.clone().watch_leases()),

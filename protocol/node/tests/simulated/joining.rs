@@ -91,7 +91,7 @@ fn a_disk_that_moves_to_another_address_rejoins_as_itself() {
     let mut studio = Studio::up(7, 5);
     studio.save(1, "scene", MIB);
     let (id, moved) = (studio.id(1), studio.add_computer());
-    studio.kill(1);
+    [1, moved].into_iter().for_each(|index| studio.kill(index));
     studio.computers[moved].disk().restore(&studio.computers[1].disk().copy());
     studio.restart(moved);
     studio.wait_until_ok(moved, seconds(20.0));
@@ -103,6 +103,7 @@ fn a_disk_that_moves_to_another_address_rejoins_as_itself() {
 fn of_two_running_copies_of_a_disk_only_one_goes_on() {
     let mut studio = Studio::up(8, 6);
     let twin = studio.add_computer();
+    studio.kill(twin);
     studio.computers[twin].disk().restore(&studio.computers[5].disk().copy());
     let started = studio.start(twin, studio.through(0));
     let has_twin_won = studio.finish(started).is_ok();

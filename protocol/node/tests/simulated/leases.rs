@@ -12,7 +12,7 @@ fn lease(studio: &Studio, index: usize) -> LeaseId {
 
 /// Until every other running node knows that `lease` has ended.
 fn time_to_end(studio: &Studio, lease: LeaseId) -> Duration {
-    let taken = studio.world.stopwatch();
+    let taken = studio.stopwatch();
     let others = || studio.running().filter(|node| node.view().me() != lease.node);
     assert!(studio.run_until(seconds(30.0), || others().all(|node| node.view().map().has_ended(lease))));
     taken()
@@ -92,7 +92,7 @@ fn a_node_that_stops_cleanly_is_waited_for_by_nobody() {
         let node = studio.node(index);
         let stopped = studio.computers[index].spawn(async move { node.stop().await });
         for round in 0..200 {
-            let taken = studio.world.stopwatch();
+            let taken = studio.stopwatch();
             studio.save(3, &format!("scene {round}"), 300_000);
             assert!(taken() < seconds(0.2), "stopping {index}, round {round}: {:?}", taken());
             if stopped.take().is_some() {

@@ -64,8 +64,10 @@ fn an_emptied_disk_is_a_new_node_and_the_old_one_is_replaced_at_once() {
 
 #[test]
 fn an_old_copy_of_a_disk_returns_as_a_new_incarnation() {
-    for (count, index) in [(3, 0), (6, 1), (6, 5)] {
+    for (count, rank) in [(3, 0), (3, 2), (8, 0), (8, 4)] {
         let studio = Studio::up(5, count);
+        // A replica of the root's shard, whose disk the save will change.
+        let index = studio.index_of(studio.map(0).shards[0].replicas[rank].node);
         let (image, before) = (studio.computers[index].disk().copy(), studio.node(index).view().replica());
         studio.save(2, "scene", MIB);
         studio.run_for(seconds(5.0));

@@ -138,6 +138,11 @@ impl Studio {
         })
     }
 
+    pub fn stopwatch(&self) -> impl Fn() -> Duration {
+        let started = self.world.now();
+        move || self.world.now() - started
+    }
+
     pub fn run_for(&self, span: Duration) {
         self.run_until(span, || false);
     }
@@ -154,7 +159,7 @@ impl Studio {
 
     /// Until node `index` says "ok", and has as many nodes up as there are running computers.
     pub fn wait_until_ok(&self, index: usize, limit: Duration) -> Duration {
-        let taken = self.world.stopwatch();
+        let taken = self.stopwatch();
         loop {
             let status = self.status(index);
             let running = self.computers.iter().filter(|computer| computer.is_running()).count();
