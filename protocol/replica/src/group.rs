@@ -321,6 +321,7 @@ impl Replica {
     fn apply_change(&mut self, change: Change) {
         let members = self.log.borrow().head.members.after(change);
         if members.is_valid() && self.raft.apply_conf_change(&change.to_raft()).is_ok() {
+            tracing::debug!(group = %self.group, ?change, index = self.raft.raft_log.applied, "members changed");
             self.log.borrow_mut().head.members = members;
             self.take_new_members(change);
             self.store_changes();

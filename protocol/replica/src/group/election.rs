@@ -166,7 +166,7 @@ impl Replica {
         }
     }
 
-    fn lose_leader(&mut self) {
+    pub(super) fn lose_leader(&mut self) {
         let doubt = self.election.doubt.take().unwrap_or_default();
         if let Some(leader) = self.leader_hint() {
             self.election.lost_leader = Some(leader);
@@ -272,6 +272,7 @@ impl Replica {
         if now >= stand_at {
             let retry = (TRIAL_RETRY_MIN * (1 + self.election.trials.min(8))).min(TRIAL_RETRY_MAX);
             self.election.trials += 1;
+            tracing::trace!(group = %self.group, last = ?self.last(), head = ?self.log.borrow().head, "standing");
             self.election.stand_at = Some(now + host.jitter(retry) + self.turn());
             let _refused = self.raft.step(Message { msg_type: MessageType::MsgHup, ..Default::default() });
         }

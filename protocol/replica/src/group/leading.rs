@@ -100,6 +100,10 @@ impl Replica {
     }
 
     pub(super) fn take_new_members(&mut self, change: Change) {
+        // No leader proposes its own removal, but one may inherit it.
+        if self.leading.is_none() && self.leader_hint().map(Change::Remove) == Some(change) {
+            self.lose_leader();
+        }
         let Some(leading) = &mut self.leading else { return };
         match change {
             Change::Remove(replica) if replica == self.node.me => return self.step_down(),

@@ -113,9 +113,12 @@ impl StorageBackend for Pages {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         if offset == 0 && data.len() <= HEADER_BYTES {
-            let mut header = [0; HEADER_BYTES];
+            let mut sector = [0; HEADER_BYTES + 4];
+            let (header, sum) = sector.split_at_mut(HEADER_BYTES);
             header[..data.len()].copy_from_slice(data);
-            return Ok(self.file()?.write_at(place(0), &[&header, &checksum(&header).to_le_bytes()])?);
+            sum.copy_from_slice(&checksum(header).to_le_bytes());
+            // In one piece: a write of several may fail between them.
+            return Ok(self.file()?.write_at(place(0), &[&sector])?);
         }
         for stretch in stretches(offset, data.len())? {
             let pages = &data[stretch.within];

@@ -209,3 +209,14 @@ fn no_faults_or_moves_lose_or_fork_a_log_and_every_group_settles_afterwards() {
 fn a_seed_replays_exactly() {
     assert!((0..5).all(|seed| run(seed) == run(seed)));
 }
+
+#[test]
+fn a_write_error_in_the_databases_header_is_not_damage() {
+    run(3022);
+}
+
+#[test]
+fn a_leader_that_inherits_its_own_removal_is_replaced() {
+    run(3056);
+    run(4140);
+}
