@@ -1,0 +1,5 @@
+//! Logs, stores and repair together in a simulated world, under a map that the tests edit by hand.
+
+mod repair;
+mod rig;
+mod saves;

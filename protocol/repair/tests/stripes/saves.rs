@@ -1,0 +1,108 @@
+//! What a writer does about nodes that are dead, slow, failing or full.
+
+use std::time::Duration;
+
+use larkfs_base::{KIB, MIB, ShardId};
+use larkfs_host::Class;
+use larkfs_log::{LowestPending, SaveError};
+use larkfs_world::DiskFaults;
+
+use crate::rig::{Rig, contents, id, seconds};
+
+#[test]
+fn short_segments_are_mirrored_and_long_ones_take_a_quarter_more_than_their_size() {
+    let mut rig = Rig::roomy(12, 0);
+    let long = [rig.save(8 * MIB), rig.save(3 * MIB + 1)];
+    rig.run_for(seconds(1));
+    let used: u64 = rig.nodes.iter().map(|node| node.store.space().used_bytes).sum();
+    assert!(used < 11 * MIB as u64 * 127 / 100);
+    let short = rig.save(10 * KIB);
+    rig.run_for(seconds(1));
+    assert_eq!((long[0].layout.fragments(), short.layout.fragments()), (10, 3));
+    rig.assert_whole(&[long[0], long[1], short]);
+}
+
+#[test]
+fn a_node_that_has_silently_died_holds_up_no_save() {
+    for slots in [3, 10, 12] {
+        let rig = Rig::roomy(slots, 0);
+        rig.nodes[2].computer.lose_power();
+        assert!((0..200).all(|_| rig.time_save(100 * KIB * slots / 2) < Duration::from_millis(30)));
+    }
+}
+
+#[test]
+fn a_ten_times_slower_node_holds_up_no_save_and_is_then_mostly_left_out() {
+    let rig = Rig::roomy(12, 0);
+    rig.nodes.iter().for_each(|node| node.computer.set_link_rate(Some(200_000_000)));
+    let usual = (0..5).map(|_| rig.time_save(2 * MIB)).max().unwrap();
+    rig.nodes[5].computer.set_link_rate(Some(2_000_000));
+    let before = rig.nodes[5].store.space().used_bytes;
+    assert!((0..40).all(|_| rig.time_save(2 * MIB) < usual * 5 / 4));
+    rig.world.run_for(seconds(60));
+    assert!(rig.nodes[5].store.space().used_bytes - before < rig.nodes[6].store.space().used_bytes / 3);
+}
+
+#[test]
+fn with_two_members_dead_and_one_disk_failing_a_save_goes_elsewhere() {
+    let mut rig = Rig::roomy(12, 0);
+    rig.nodes[1].computer.lose_power();
+    rig.nodes[2].computer.kill();
+    rig.nodes[3].computer.disk().set_faults(DiskFaults { sync_errors: 1.0, ..DiskFaults::default() });
+    for _ in 0..20 {
+        let segment = rig.save(MIB);
+        assert!(rig.sound_fragments(segment) > segment.layout.data_fragments());
+        rig.run_for(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn a_save_waits_while_it_could_not_survive_a_loss() {
+    let mut rig = Rig::roomy(3, 0);
+    rig.switch_off(1);
+    rig.switch_off(2);
+    let log = rig.nodes[0].log.clone();
+    let save = rig.nodes[0]
+        .computer
+        .spawn(async move { log.save(ShardId(0), contents(9).into(), Class::Save).await });
+    rig.run_for(seconds(30));
+    assert!(!save.is_ready());
+    rig.switch_on(1);
+    rig.run_for(seconds(2));
+    assert!(save.take().unwrap().is_ok());
+}
+
+#[test]
+fn disks_of_different_sizes_fill_evenly_until_there_is_no_space_and_saves_resume_when_there_is() {
+    let mut rig = Rig::new(12, 0, |index| if index % 3 == 0 { 20 * MIB } else { 16 * MIB });
+    let mut saved = 0;
+    while let Ok(segment) = rig.try_save(MIB) {
+        saved += u64::from(segment.len);
+    }
+    assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
+    assert!(rig.nodes[0].log.space().is_full);
+    let capacity: u64 = rig.nodes[1..].iter().map(|node| node.store.space().capacity_bytes).sum();
+    assert!(saved * 10 / 8 > capacity * 90 / 100, "{saved} of {capacity}");
+
+    for node in &rig.nodes {
+        let store = node.store.clone();
+        node.computer.run(async move { store.delete(store.list(Default::default(), None, 9999)).await });
+    }
+    rig.run_for(seconds(2));
+    assert!(!rig.nodes[0].log.space().is_full && rig.try_save(MIB).is_ok());
+}
+
+#[test]
+fn a_writer_holds_the_fence_back_only_for_segments_that_it_may_still_commit() {
+    let rig = Rig::roomy(3, 0);
+    let (view, log) = (rig.nodes[0].view.clone(), rig.nodes[0].log.clone());
+    rig.nodes[0].computer.run(async move {
+        let lowest =
+            async |shard| view.rpc().call(id(0), &LowestPending(shard), seconds(1)).await.unwrap().unwrap();
+        let saved = log.save(ShardId(1), contents(9).into(), Class::Save).await.unwrap();
+        let id = saved.segment().id;
+        assert!(lowest(ShardId(1)).await == id && lowest(ShardId(0)).await > id);
+        drop(saved);
+        assert!(lowest(ShardId(1)).await > id);
+    });
+}

@@ -1,0 +1,232 @@
+//! One store on a simulated disk that loses power, fails and fills.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, GroupId, Incarnation, KIB, Layout, MIB, NodeId, ReplicaId, Segment, SegmentId};
+use larkfs_host::Class;
+use larkfs_map::{ClusterMap, Edit, Group, Slot, View};
+use larkfs_store::{OpenError, Purpose, Put, PutError, ReadError, StaleGroup, Store};
+use larkfs_stripe::{Blocks, Fragment, crc32c};
+use larkfs_world::{Computer, DiskFaults, World};
+use rand::Rng;
+
+const ME: NodeId = NodeId(1);
+const CAPACITY: u64 = 16 * MIB as u64;
+
+fn group(version: u64) -> Group {
+    Group { version, slots: (1..=3).map(|node| Slot { node: NodeId(node), previous: None }).collect() }
+}
+
+fn view(computer: &Computer) -> View {
+    let map = ClusterMap { groups: vec![group(1)], ..ClusterMap::default() };
+    View::new(&computer.rpc(), ReplicaId { node: ME, incarnation: Incarnation(0) }, map)
+}
+
+fn open(computer: &Computer) -> (View, Store) {
+    let view = view(computer);
+    (view.clone(), computer.run(async move { Store::open(&view, CAPACITY).await.unwrap() }))
+}
+
+fn blocks(counter: u64, len: usize) -> Blocks {
+    let (id, layout) = (SegmentId { counter, ..SegmentId::default() }, Layout::new(0b111, 0).unwrap());
+    let segment = Segment { id, shard: Default::default(), group: GroupId(0), layout, len: len as u32 };
+    larkfs_stripe::encode(segment, &Bytes::from(vec![counter as u8 | 1; len]).into()).remove(0)
+}
+
+async fn put(view: &View, blocks: Blocks, group_version: u64, purpose: Purpose) -> Result<(), PutError> {
+    let put = Put { fragment: blocks.fragment(), group_version, purpose };
+    let reply = view.rpc().call_with_body(ME, Class::Save, &put, blocks.into_body(), Duration::from_secs(9));
+    reply.await.unwrap().0.outcome
+}
+
+async fn fill(view: &View, counters: std::ops::Range<u64>, purpose: Purpose) -> PutError {
+    for counter in counters {
+        if let Err(error) = put(view, blocks(counter, 60 * KIB), 1, purpose).await {
+            return error;
+        }
+    }
+    panic!("the store never filled");
+}
+
+#[test]
+fn what_was_acknowledged_survives_power_cuts_and_failed_syncs_and_nothing_torn_is_listed() {
+    for seed in 0..60 {
+        let world = World::new(seed);
+        let computer = world.add_computer();
+        let acknowledged: Rc<RefCell<BTreeMap<u64, Fragment>>> = Rc::default();
+        for life in 0..5 {
+            let (view, store) = open(&computer);
+            let (checked, kept) = (store.clone(), acknowledged.borrow().clone());
+            computer.run(async move {
+                assert!(kept.values().all(|&fragment| checked.has(fragment)), "seed {seed}");
+                for fragment in checked.list(GroupId(0), None, usize::MAX) {
+                    assert!(checked.is_sound(fragment).await, "seed {seed}");
+                }
+            });
+            let errors = if seed % 2 == 0 { 0.0 } else { 0.1 };
+            computer.disk().set_faults(DiskFaults {
+                write_errors: errors / 4.0,
+                sync_errors: errors,
+                ..Default::default()
+            });
+            computer.disk().lose_power_after(computer.host().random(|random| random.random_range(1..300)));
+            for writer in 0..4 {
+                let (view, store, acknowledged) = (view.clone(), store.clone(), acknowledged.clone());
+                computer.spawn(async move {
+                    for counter in (life * 4 + writer) * 1000.. {
+                        let blocks =
+                            blocks(counter, view.host().random(|random| random.random_range(1..40_000)));
+                        if put(&view, blocks.clone(), 1, Purpose::User).await.is_ok() {
+                            acknowledged.borrow_mut().insert(counter, blocks.fragment());
+                        }
+                        let victim = acknowledged.borrow_mut().remove(&(counter.saturating_sub(2) | 1));
+                        store.delete(victim.into_iter().collect()).await;
+                    }
+                });
+            }
+            assert!(world.run_until(Duration::from_secs(60), || !computer.is_running()));
+            computer.disk().set_faults(DiskFaults::default());
+            computer.restart();
+        }
+        assert!(!acknowledged.borrow().is_empty());
+    }
+}
+
+#[test]
+fn users_stop_short_of_the_reserve_and_the_file_stays_within_the_capacity_under_churn() {
+    let world = World::new(1);
+    let computer = world.add_computer();
+    let (view, store) = open(&computer);
+    assert!(computer.disk().used_bytes() <= 4 * KIB as u64);
+    let disk = computer.disk().clone();
+    computer.run(async move {
+        assert_eq!(fill(&view, 0..1000, Purpose::User).await, PutError::Full);
+        let for_users = store.space().used_bytes;
+        assert_eq!(fill(&view, 1000..2000, Purpose::Upkeep).await, PutError::Full);
+        assert!(for_users > CAPACITY * 95 / 100 && store.space().used_bytes > for_users);
+
+        // Larger and larger fragments never fit the gaps that the smaller ones leave.
+        for counter in 2000..2400 {
+            while put(&view, blocks(counter, (counter as usize - 1940) * KIB), 1, Purpose::User)
+                .await
+                .is_err()
+            {
+                let all = store.list(GroupId(0), None, usize::MAX);
+                store.delete(vec![all[view.host().random(|random| random.random_range(0..all.len()))]]).await;
+            }
+            assert!(disk.used_bytes() <= CAPACITY);
+        }
+        store.delete(store.list(GroupId(0), None, usize::MAX)).await;
+        view.host().sleep(Duration::from_secs(1)).await;
+        assert!(store.space().used_bytes == 0 && disk.used_bytes() <= 128 * KIB as u64);
+    });
+}
+
+#[test]
+fn a_disk_that_others_fill_takes_writes_again_once_they_make_room() {
+    let world = World::new(2);
+    let computer = world.add_computer();
+    let (view, store) = open(&computer);
+    let disk = computer.disk().clone();
+    computer.run(async move {
+        disk.set_capacity(2 * MIB as u64);
+        assert_eq!(fill(&view, 0..100, Purpose::User).await, PutError::Full);
+        assert!(disk.used_bytes() < 2 * MIB as u64 && store.space().capacity_bytes < 2 * MIB as u64);
+        disk.set_capacity(u64::MAX / 2);
+        view.host().sleep(Duration::from_secs(6)).await;
+        assert_eq!(put(&view, blocks(100, MIB), 1, Purpose::User).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_put_under_an_old_version_is_refused_and_one_under_a_new_version_fetches_the_map() {
+    let world = World::new(3);
+    let computer = world.add_computer();
+    let (view, _) = open(&computer);
+    let fetcher = view.clone();
+    computer.spawn(async move {
+        fetcher.map_wanted().notified().await;
+        fetcher.edit_map(2, [Edit::Group(GroupId(0), group(2))]);
+    });
+    computer.run(async move {
+        assert_eq!(put(&view, blocks(0, 1), 2, Purpose::User).await, Ok(()));
+        assert_eq!(put(&view, blocks(1, 1), 1, Purpose::User).await, Err(StaleGroup.into()));
+        assert_eq!(put(&view, blocks(2, 1), 3, Purpose::User).await, Err(StaleGroup.into()));
+    });
+}
+
+#[test]
+fn thousands_of_small_fragments_spill_into_further_tables_and_are_all_found_again() {
+    let world = World::new(4);
+    let computer = world.add_computer();
+    let (view, _) = open(&computer);
+    computer.run(async move {
+        for counter in 0..1500 {
+            put(&view, blocks(counter, 10), 1, Purpose::User).await.unwrap();
+        }
+    });
+    computer.lose_power();
+    computer.restart();
+    assert_eq!(open(&computer).1.list(GroupId(0), None, usize::MAX).len(), 1500);
+}
+
+#[test]
+fn a_flipped_bit_is_never_returned_and_is_reported() {
+    let world = World::new(5);
+    let computer = world.add_computer();
+    let (view, store) = open(&computer);
+    let file = computer.disk().mount().open("fragments").unwrap();
+    computer.run(async move {
+        let blocks = blocks(0, 8 * KIB);
+        put(&view, blocks.clone(), 1, Purpose::User).await.unwrap();
+        file.write_at(128 * KIB as u64 + 5000, &[&[3]]).unwrap();
+        assert!(store.read(blocks.fragment(), 0..1).await.is_ok());
+        assert_eq!(store.read(blocks.fragment(), 1..2).await.unwrap_err(), ReadError::Damaged);
+        assert!(store.take_suspects().await.contains(&blocks.fragment()));
+    });
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let world = World::new(6);
+    let computer = world.add_computer();
+    let mut label = [0; 124];
+    label[..9].copy_from_slice(b"larkfrag\x02");
+    let file = computer.disk().mount().open("fragments").unwrap();
+    file.write_at(0, &[&crc32c(&label).to_le_bytes(), &label]).unwrap();
+    let view = view(&computer);
+    let opened = computer.run(async move { Store::open(&view, CAPACITY).await });
+    assert!(matches!(opened, Err(OpenError::NewerFormat(2))));
+}
+
+#[test]
+fn a_table_of_noise_with_good_checksums_opens_without_harm() {
+    for seed in 0..200 {
+        let world = World::new(seed);
+        let computer = world.add_computer();
+        let file = computer.disk().mount().open("fragments").unwrap();
+        for cell in 1..200 {
+            let mut bytes = [0; 124];
+            let valid = larkfs_base::codec::encode(&(
+                blocks(cell, 9000).fragment(),
+                (128 + cell % 50 * 4) * 1024,
+                cell,
+            ));
+            bytes[..valid.len()].copy_from_slice(&valid);
+            computer.host().random(|random| bytes[random.random_range(0..24)] = random.random());
+            file.write_at(cell * 128, &[&crc32c(&bytes).to_le_bytes(), &bytes]).unwrap();
+        }
+        let (view, store) = open(&computer);
+        computer.run(async move {
+            let blocks = blocks(999, 20_000);
+            store
+                .delete(store.groups().iter().flat_map(|&group| store.list(group, None, 9999)).collect())
+                .await;
+            put(&view, blocks.clone(), 1, Purpose::User).await.unwrap();
+            assert!(store.is_sound(blocks.fragment()).await);
+        });
+    }
+}
