@@ -22,6 +22,7 @@ use crate::ids::Ids;
 pub use crate::ids::{LowestPending, Saved};
 use crate::peers::Peers;
 use crate::place::Unplaced;
+pub use crate::place::{disk_bytes_for, full_width};
 pub use crate::space::UserSpace;
 
 /// Data on its way out. Saves are let in by arrival, so that a file's first segments finish first.
@@ -29,7 +30,7 @@ const LONG_BYTES_IN_FLIGHT_MAX: usize = 32 * MIB;
 /// Short saves have a line of their own, so that a small fsync never waits behind a large file.
 const SHORT_BYTES_IN_FLIGHT_MAX: usize = 8 * MIB;
 const SHORT_BYTES: usize = 256 * KIB;
-const BACKGROUND_BYTES_IN_FLIGHT_MAX: usize = 16 * MIB;
+const COPIED_BYTES_IN_FLIGHT_MAX: usize = 16 * MIB;
 /// Last fragments that are still being sent after their segments were saved.
 const STRAGGLER_BYTES_MAX: usize = 32 * MIB;
 const PAUSE_MIN: Duration = Duration::from_millis(5);
@@ -52,7 +53,7 @@ struct Shared {
     peers: RefCell<Peers>,
     long: Budget,
     short: Budget,
-    background: Budget,
+    copies: Budget,
     stragglers: Budget,
     /// When users' saves first and last found no room, if none has found any since.
     full: Cell<Option<(Instant, Instant)>>,
@@ -66,7 +67,7 @@ impl Log {
             peers: RefCell::default(),
             long: Budget::new(LONG_BYTES_IN_FLIGHT_MAX),
             short: Budget::new(SHORT_BYTES_IN_FLIGHT_MAX),
-            background: Budget::new(BACKGROUND_BYTES_IN_FLIGHT_MAX),
+            copies: Budget::new(COPIED_BYTES_IN_FLIGHT_MAX),
             stragglers: Budget::new(STRAGGLER_BYTES_MAX),
             full: Cell::new(None),
         }))
@@ -74,23 +75,29 @@ impl Log {
 
     /// Saves 1 to [`SEGMENT_BYTES_MAX`] bytes as a segment that `shard` may point to. It waits out faults
     /// for as long as they last. If it is dropped midway, it leaves only garbage, which the cleaner clears.
-    ///
-    /// [`Class::Background`] is for the cleaner, and may use the disks' reserve.
     pub async fn save(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
+self.save_for(Purpose::User, shard, data, class).await
+}
+
+/// The same for the cleaner, which may use the disks' reserve, and does not wait for room.
+pub async fn save_copy(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
+self.save_for(Purpose::Upkeep, shard, data, class).await
+}
+
+async fn save_for(&self, purpose: Purpose, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
         assert!((1..=SEGMENT_BYTES_MAX).contains(&data.len()), "a segment of {} bytes", data.len());
         let (view, host) = (&self.0.view, self.0.view.host());
         let began = host.now();
-        let (purpose, line) = match class {
-            Class::Background => (Purpose::Upkeep, &self.0.background),
-            _ if data.len() < SHORT_BYTES => (Purpose::User, &self.0.short),
-            _ => (Purpose::User, &self.0.long),
-        };
+        let line = match purpose {
+Purpose::Upkeep => &self.0.copies,
+Purpose::User if data.len() < SHORT_BYTES => &self.0.short,
+Purpose::User => &self.0.long,
+};
         let _turn = line.take(data.len()).await;
         let mut failures = 0;
         loop {
             let lease = view.lease_changed().wait_for(|| view.lease()).await.id;
-            let placement = place::choose(view, &mut self.0.peers.borrow_mut(), data.len(), purpose);
-            match placement {
+            match self.place(data.len(), purpose) {
                 Ok(placement) => {
                     let saved = self.0.ids.issue(lease, shard, &placement, data.len());
                     if self.spread(saved.segment(), placement, &data, class, failures).await {

@@ -1,6 +1,6 @@
 //! What this writer has lately learned of the stores, from the replies to its own puts.
 //!
-//! All of it fades, so that a node that was slow or full is tried again.
+//! A bad mark fades, so that a node that was slow is tried again. One that was full is asked before that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use larkfs_map::Space;
 use larkfs_store::Purpose;
 
 const FILL_MEMORY: Duration = Duration::from_secs(20);
-const FULL_MEMORY: Duration = Duration::from_millis(400);
+
 const LATENESS_MEMORY: Duration = Duration::from_secs(20);
 /// How long a node whose put failed is passed over.
 const SHUN_TIME: Duration = Duration::from_secs(3);
@@ -21,8 +21,7 @@ pub struct Peers(BTreeMap<NodeId, Peer>);
 #[derive(Default, Clone, Copy)]
 pub struct Peer {
     space: Option<(Instant, Space)>,
-    full_for_users_until: Instant,
-    full_until: Instant,
+    asked_at: Option<Instant>,
     shunned_until: Instant,
     /// Smoothed: how many doublings its puts take longer than the others of their stripes.
     lateness: f64,
@@ -47,9 +46,17 @@ impl Peer {
         self.space.filter(|&(heard, _)| now - heard < FILL_MEMORY).map(|(_, space)| fill(space))
     }
 
-    pub fn is_full(&self, now: Instant, purpose: Purpose) -> bool {
-        now < self.full_until || purpose == Purpose::User && now < self.full_for_users_until
-    }
+    pub fn has_room(&self, purpose: Purpose, bytes: u64) -> bool {
+self.space.is_none_or(|(_, it)| it.used_bytes.saturating_add(bytes) <= purpose.limit_bytes(it.capacity_bytes))
+}
+
+/// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.
+pub fn should_ask(&mut self, now: Instant, age: Duration) -> bool {
+let last = self.asked_at.max(self.space.map(|(heard, _)| heard));
+let is_due = last.is_none_or(|last| now - last >= age);
+if is_due { self.asked_at = Some(now); }
+is_due
+}
 
     pub fn is_shunned(&self, now: Instant) -> bool {
         now < self.shunned_until
@@ -70,12 +77,12 @@ impl Peer {
         }
     }
 
-    pub fn note_full(&mut self, now: Instant, purpose: Purpose) {
-        match purpose {
-            Purpose::User => self.full_for_users_until = now + FULL_MEMORY,
-            Purpose::Upkeep => self.full_until = now + FULL_MEMORY,
-        }
-    }
+    /// For when it refuses a put that its figures had room for.
+pub fn note_full(&mut self, purpose: Purpose) {
+if let Some((_, space)) = &mut self.space {
+space.used_bytes = space.used_bytes.max(purpose.limit_bytes(space.capacity_bytes));
+}
+}
 
     pub fn shun(&mut self, now: Instant) {
         self.shunned_until = now + SHUN_TIME;

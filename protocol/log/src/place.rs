@@ -4,11 +4,16 @@
 //! ones while the stripe can do without them; the rest are ranked by how full and how late they are. The
 //! widest stripe wins, and of those the cheapest. Chance is mixed in, so that writers do not all agree.
 
+use std::cell::RefCell;
+use std::time::Duration;
+
 use larkfs_base::{GroupId, Instant, KIB, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Group, Standing, View};
-use larkfs_store::Purpose;
+use larkfs_store::{Measure, Purpose, footprint};
+use larkfs_stripe::BLOCK_BYTES;
 use rand::Rng;
 
+use crate::Log;
 use crate::peers::{self, Peers};
 
 /// A stripe is made narrower rather than have fragments shorter than this.
@@ -20,6 +25,10 @@ const NARROWEST: usize = 1 + PARITY_FRAGMENTS;
 /// In doublings of the typical time of a put.
 const LATENESS_MAX: f64 = 1.5;
 const STRAGGLERS_MAX: u32 = 8;
+/// Above this mean fill, no stripe is narrowed for want of room, and fills are kept fresh by asking.
+const CROWDED_FILL: f64 = 0.8;
+const FULL_NEWS_AGE_MAX: Duration = Duration::from_millis(200);
+const CROWDED_NEWS_AGE_MAX: Duration = Duration::from_secs(2);
 const CHANCE: f64 = 0.3;
 /// A fragment kept by its writer takes no time on the wire.
 const OWN_DISK_DISCOUNT: f64 = 0.4;
@@ -69,28 +78,74 @@ struct Chooser<'a> {
     now: Instant,
     purpose: Purpose,
     fragments_wanted: usize,
-    mean_fill: f64,
+    fragment_bytes: u64, mean_fill: f64,
+/// The members that were passed over for want of room.
+full: RefCell<Vec<NodeId>>, }
+
+/// Data fragments in the widest stripe that the cluster's groups allow.
+pub fn full_width(map: &ClusterMap) -> usize {
+    let slots = map.groups.first().map_or(0, |group| group.slots.len());
+    slots.saturating_sub(PARITY_FRAGMENTS).min(usize::from(map.data_fragments_max)).max(1)
 }
 
-pub fn choose(view: &View, peers: &mut Peers, bytes: usize, purpose: Purpose) -> Result<Placement, Unplaced> {
-    let (map, host) = (view.map(), view.host());
-    let width = (bytes / FRAGMENT_BYTES_MIN).min(usize::from(map.data_fragments_max)).max(1);
-    peers.of(view.me()).note_space(host.now(), view.report().space);
-    let chooser = Chooser {
-        view,
-        map: &map,
-        peers,
-        now: host.now(),
-        purpose,
-        fragments_wanted: width + PARITY_FRAGMENTS,
-        mean_fill: peers::fill(view.cluster_space()),
-    };
+/// The data fragments of a segment of `bytes` when nothing hinders it, and what each takes of its store.
+fn cut(bytes: usize, full_width: usize) -> (usize, u64) {
+    let width = (bytes / FRAGMENT_BYTES_MIN).min(full_width).max(1);
+    (width, footprint(bytes.div_ceil(width * BLOCK_BYTES) as u32))
+}
 
+/// The disk space that a segment of `bytes` would take if it were saved with nothing to hinder it.
+pub fn disk_bytes_for(bytes: usize, full_width: usize) -> u64 {
+    let (width, fragment_bytes) = cut(bytes, full_width);
+    (width + PARITY_FRAGMENTS) as u64 * fragment_bytes
+}
+
+impl Log {
+pub(crate) fn place(&self, bytes: usize, purpose: Purpose) -> Result<Placement, Unplaced> {
+    let (view, map) = (&self.0.view, self.0.view.map());
+    let (width, fragment_bytes) = cut(bytes, full_width(&map));
+    let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
+    let (placement, full) = {
+        let mut peers = self.0.peers.borrow_mut();
+        peers.of(view.me()).note_space(now, view.report().space);
+        let fragments_wanted = width + PARITY_FRAGMENTS;
+        let full = RefCell::default();
+        let chooser = Chooser { view, map: &map, peers: &peers, now, purpose, fragments_wanted, fragment_bytes, mean_fill, full };
+        (chooser.choose(), chooser.full.take())
+    };
+    full.into_iter().for_each(|node| self.refresh_fill(node, FULL_NEWS_AGE_MAX));
+    if let Some(group) = placement.as_ref().ok().and_then(|it| map.group(it.group)) && mean_fill > CROWDED_FILL {
+        group.slots.iter().for_each(|slot| self.refresh_fill(slot.node, CROWDED_NEWS_AGE_MAX));
+    }
+    placement
+}
+
+fn refresh_fill(&self, node: NodeId, age_max: Duration) {
+    let (log, host) = (self.clone(), self.0.view.host());
+    if self.0.peers.borrow_mut().of(node).should_ask(host.now(), age_max) && self.0.view.is_responsive(node) {
+        host.spawn(async move {
+            if let Ok(space) = log.0.view.rpc().call(node, &Measure, CROWDED_NEWS_AGE_MAX).await {
+                log.0.peers.borrow_mut().of(node).note_space(log.0.view.host().now(), space);
+            }
+        });
+    }
+}
+}
+
+fn draw_groups<'a>(view: &View, map: &'a ClusterMap) -> impl Iterator<Item = (GroupId, &'a Group)> + use<'a> {
+    let count = map.groups.len();
+    let drawn =
+        view.host().random(|random| rand::seq::index::sample(random, count, count.min(GROUPS_TRIED_MAX)));
+    drawn.into_iter().map(|index| (GroupId(index as u32), &map.groups[index]))
+}
+
+impl Chooser<'_> {
+fn choose(&self) -> Result<Placement, Unplaced> {
     let (mut best, mut why_not, mut whole_offers) = (None::<Offer>, Unplaced::NoGroups, 0);
-    for (id, group) in draw_groups(view, &map) {
-        match chooser.offer(id, group) {
+    for (id, group) in draw_groups(self.view, self.map) {
+        match self.offer(id, group) {
             Ok(offer) => {
-                let is_whole = offer.placement.nodes.len() == chooser.fragments_wanted.min(group.slots.len());
+                let is_whole = offer.placement.nodes.len() == self.fragments_wanted;
                 whole_offers += usize::from(is_whole && offer.fitness == Fitness::Good);
                 best = best.filter(|best| best.rank() <= offer.rank()).or(Some(offer));
             }
@@ -103,14 +158,6 @@ pub fn choose(view: &View, peers: &mut Peers, bytes: usize, purpose: Purpose) ->
     best.map(|offer| offer.placement).ok_or(why_not)
 }
 
-fn draw_groups<'a>(view: &View, map: &'a ClusterMap) -> impl Iterator<Item = (GroupId, &'a Group)> + use<'a> {
-    let count = map.groups.len();
-    let drawn =
-        view.host().random(|random| rand::seq::index::sample(random, count, count.min(GROUPS_TRIED_MAX)));
-    drawn.into_iter().map(|index| (GroupId(index as u32), &map.groups[index]))
-}
-
-impl Chooser<'_> {
     fn offer(&self, id: GroupId, group: &Group) -> Result<Offer, Unplaced> {
         let mut ranked: Vec<(Fitness, f64, usize)> = (group.slots.iter().enumerate().take(Layout::SLOTS_MAX))
             .map(|(slot, member)| (self.fitness(member.node), self.cost(member.node), slot))
@@ -121,14 +168,15 @@ impl Chooser<'_> {
         // Narrow stripes take more space, so a nearly full cluster must not resort to them.
         let unhindered =
             self.fragments_wanted.min(count(Fitness::Slow) + ranked.len() - count(Fitness::Down));
-        if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < (unhindered * 3 / 4).max(NARROWEST) {
+        let least = if self.mean_fill > CROWDED_FILL { unhindered } else { unhindered * 3 / 4 };
+if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < least.max(NARROWEST) {
             return Err(Unplaced::Full);
         }
         // Only the narrowest stripe may include a member that is down: it is saved without it.
         if count(Fitness::Slow) < NARROWEST - 1 || ranked.len() < NARROWEST {
             return Err(Unplaced::TooManyDown);
         }
-        let fewest = count(Fitness::Slow).min(unhindered * 3 / 4).max(NARROWEST);
+        let fewest = count(Fitness::Slow).min(least).max(NARROWEST);
         ranked.truncate(count(Fitness::Good).max(fewest).min(self.fragments_wanted));
 
         let slots = ranked.iter().fold(0, |slots, &(_, _, slot)| slots | 1 << slot);
@@ -147,7 +195,8 @@ impl Chooser<'_> {
         let is_serving = self.map.members.get(&node).is_some_and(|it| it.standing == Standing::Serving);
         if !self.view.is_responsive(node) {
             Fitness::Down
-        } else if peer.is_full(self.now, self.purpose) {
+        } else if !peer.has_room(self.purpose, self.fragment_bytes) {
+self.full.borrow_mut().push(node);
             Fitness::Full
         } else if !is_serving
             || peer.is_shunned(self.now)
@@ -163,7 +212,7 @@ impl Chooser<'_> {
     fn cost(&self, node: NodeId) -> f64 {
         let peer = self.peers.get(node);
         // A difference in fill counts for more the nearer the disks are to empty or to full.
-        let scale = self.mean_fill.min((0.96 - self.mean_fill) / 4.0).max(0.002);
+        let scale = self.mean_fill.min((0.98 - self.mean_fill) / 4.0).max(0.002);
         let excess =
             peer.fill(self.now).map_or(0.0, |fill| ((fill - self.mean_fill) / scale).clamp(-2.0, 4.0));
         let discount = if node == self.view.me() { OWN_DISK_DISCOUNT } else { 0.0 };

@@ -5,16 +5,18 @@
 
 use std::time::Duration;
 
-use larkfs_base::PARITY_FRAGMENTS;
-use larkfs_store::{Purpose, user_limit_bytes};
+use larkfs_base::SEGMENT_BYTES_MAX;
+use larkfs_store::Purpose;
 
-use crate::{Log, SaveError};
+use crate::{Log, SaveError, disk_bytes_for, full_width};
 
-const FULL_PATIENCE: Duration = Duration::from_secs(8);
+/// Files that have just been deleted are free within this time.
+const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(5);
+const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 
-/// In bytes of large files, after parity and reserve. It is a little old.
+/// In bytes of large files, after parity and reserve, with garbage counted as free. It is a little old.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct UserSpace {
     pub total_bytes: u64,
@@ -25,16 +27,16 @@ pub struct UserSpace {
 
 impl Log {
     pub fn space(&self) -> UserSpace {
-        let (view, map) = (&self.0.view, self.0.view.map());
-        let slots = map.groups.first().map_or(0, |group| group.slots.len());
-        let width = slots.saturating_sub(PARITY_FRAGMENTS).min(usize::from(map.data_fragments_max)) as u64;
-        let without_parity = |bytes: u64| bytes / (width + PARITY_FRAGMENTS as u64) * width;
-        let raw = view.cluster_space();
-        let limit = user_limit_bytes(raw.capacity_bytes);
+        let view = &self.0.view;
+        let per_segment = disk_bytes_for(SEGMENT_BYTES_MAX, full_width(&view.map()));
+        let as_data = |disk_bytes: u64| (disk_bytes as f64 / per_segment as f64 * SEGMENT_BYTES_MAX as f64) as u64;
+        let disks = view.cluster_space();
+        let limit = Purpose::User.limit_bytes(disks.capacity_bytes);
+        let live = disks.used_bytes.saturating_sub(view.cluster_garbage().bytes);
         UserSpace {
-            total_bytes: without_parity(limit),
-            free_bytes: without_parity(limit.saturating_sub(raw.used_bytes)),
-            is_full: self.full_for().is_some_and(|span| span >= FULL_PATIENCE),
+            total_bytes: as_data(limit),
+            free_bytes: as_data(limit.saturating_sub(live)),
+            is_full: self.full_for().is_some_and(|span| span >= self.patience()),
         }
     }
 
@@ -47,7 +49,13 @@ impl Log {
         let since = self.full_for().and(self.0.full.get()).map_or(now, |(since, _)| since);
         self.0.full.set(Some((since, now)));
         self.0.view.host().meters().add("log_waits_for_space", 1);
-        if now - since < FULL_PATIENCE { Ok(()) } else { Err(SaveError::NoSpace) }
+        if now - since < self.patience() { Ok(()) } else { Err(SaveError::NoSpace) }
+    }
+
+    fn patience(&self) -> Duration {
+        let view = &self.0.view;
+        let can_clean = view.cluster_garbage().bytes > view.cluster_space().capacity_bytes / 200;
+        if can_clean { PATIENCE_WITH_CLEANER } else { PATIENCE_WITH_DELETES }
     }
 
     fn full_for(&self) -> Option<Duration> {

@@ -103,7 +103,7 @@ impl Log {
             match reply.outcome {
                 Ok(()) => {}
                 Err(PutError::Stale(_)) => view.map_wanted().notify(),
-                Err(PutError::Full) => peer.note_full(now, purpose),
+                Err(PutError::Full) => peer.note_full(purpose),
                 Err(PutError::Disk | PutError::Invalid) => peer.shun(now),
             }
             (index, reply.outcome.is_ok())

@@ -132,8 +132,8 @@ impl Manager {
         if effects.orphaned {
             self.orphans.added.notify();
         }
-        if effects.segments_died {
-            self.segments_died.notify();
+        if effects.segments_changed {
+            self.segments_changed.notify();
         }
         Ok(())
     }

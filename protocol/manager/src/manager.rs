@@ -36,7 +36,7 @@ pub struct Manager {
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
     pub(crate) times_lag: Signal,
-    pub(crate) segments_died: Signal,
+    pub(crate) segments_changed: Signal,
 }
 
 impl Manager {
@@ -56,7 +56,7 @@ impl Manager {
             unblocked: Signal::default(),
             unlocked: Signal::default(),
             times_lag: Signal::default(),
-            segments_died: Signal::default(),
+            segments_changed: Signal::default(),
         });
         manager.applied(|state| {
             state.intents().into_iter().for_each(|intent| manager.watch_intent(intent));
@@ -85,9 +85,9 @@ impl Manager {
         self.tokens.borrow().holders([token]).into_keys().map(|lease| lease.node).collect()
     }
 
-    /// Notified when the dead list has grown.
-    pub fn segments_died(&self) -> &Signal {
-        &self.segments_died
+    /// Notified when a segment was admitted, or has lost bytes or died.
+    pub fn segments_changed(&self) -> &Signal {
+        &self.segments_changed
     }
 
     /// Reads committed state, which is stale if this manager has been deposed without knowing it.

@@ -9,5 +9,5 @@ mod view;
 
 pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Shard, Slot, Standing};
 pub use petition::{Petition, PetitionError, Ruling};
-pub use space::{Report, Space};
+pub use space::{Garbage, Report, Space};
 pub use view::{HeldLease, View};

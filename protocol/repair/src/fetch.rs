@@ -29,23 +29,23 @@ enum Miss {
     Unheard,
 }
 
-/// The blocks come checked, and travel as background work.
-pub async fn fetch(view: &View, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, FetchError> {
-    let mut misses = match copy(view, fragment, blocks.clone()).await {
+/// The blocks come checked.
+pub async fn fetch(view: &View, fragment: Fragment, blocks: Range<u32>, class: Class) -> Result<Blocks, FetchError> {
+    let mut misses = match copy(view, fragment, blocks.clone(), class).await {
         Ok(copied) => return Ok(copied),
         Err(miss) => vec![miss],
     };
     let needed = fragment.segment.layout.data_fragments();
     let mut others = Fragment::all_of(fragment.segment).filter(|&other| other != fragment);
     let mut reads: FuturesUnordered<_> =
-        others.by_ref().take(needed).map(|other| copy(view, other, blocks.clone())).collect();
+        others.by_ref().take(needed).map(|other| copy(view, other, blocks.clone(), class)).collect();
     let mut sources = Vec::new();
     while let Some(read) = reads.next().await {
         match read {
             Ok(source) => sources.push(source),
             Err(miss) => {
                 misses.push(miss);
-                reads.extend(others.next().map(|other| copy(view, other, blocks.clone())));
+                reads.extend(others.next().map(|other| copy(view, other, blocks.clone(), class)));
             }
         }
     }
@@ -60,7 +60,7 @@ pub async fn fetch(view: &View, fragment: Fragment, blocks: Range<u32>) -> Resul
         let middle = blocks.start.midpoint(blocks.end);
         let mut data = Rope::new();
         for half in [blocks.start..middle, middle..blocks.end] {
-            data.append(Box::pin(fetch(view, fragment, half)).await?.data().clone());
+            data.append(Box::pin(fetch(view, fragment, half, class)).await?.data().clone());
         }
         Ok(Blocks::seal(fragment, blocks.start, data))
     } else if could_be_had(&[Miss::Damaged, Miss::Unheard]) >= needed {
@@ -70,7 +70,7 @@ pub async fn fetch(view: &View, fragment: Fragment, blocks: Range<u32>) -> Resul
     }
 }
 
-async fn copy(view: &View, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, Miss> {
+async fn copy(view: &View, fragment: Fragment, blocks: Range<u32>, class: Class) -> Result<Blocks, Miss> {
     let slot = slot_of(&view.map(), fragment).ok_or(Miss::Unheard)?;
     let read = Read { fragment, blocks: blocks.clone() };
     let mut miss = Miss::Absent;
@@ -82,7 +82,7 @@ async fn copy(view: &View, fragment: Fragment, blocks: Range<u32>) -> Result<Blo
             }
             continue;
         }
-        match view.rpc().call_with_body(node, Class::Background, &read, Rope::new(), READ_TIME_MAX).await {
+        match view.rpc().call_with_body(node, class, &read, Rope::new(), READ_TIME_MAX).await {
             Ok((Ok(()), body)) => match Blocks::from_body(fragment, blocks.clone(), &body) {
                 Ok(copied) => return Ok(copied),
                 Err(_) => miss = Miss::Damaged,

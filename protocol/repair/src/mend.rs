@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use larkfs_base::MIB;
+use larkfs_host::Class;
 use larkfs_stripe::Fragment;
 
 use crate::{FetchError, Repair, fetch};
@@ -38,7 +39,7 @@ impl Repair {
             return true;
         }
         let began = host.now();
-        let blocks = match fetch(view, fragment, 0..fragment.blocks()).await {
+        let blocks = match fetch(view, fragment, 0..fragment.blocks(), Class::Background).await {
             Ok(blocks) => blocks,
             Err(FetchError::TooLittle) => return true,
             Err(FetchError::Unavailable) => return false,

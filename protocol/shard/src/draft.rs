@@ -99,7 +99,7 @@ pub struct Effects {
     pub holds_tree: bool,
     pub born: Option<Ino>,
     pub orphaned: bool,
-    pub segments_died: bool,
+    pub segments_changed: bool,
 }
 
 impl Effects {

@@ -116,3 +116,12 @@ impl Request for Lacking {
     const METHOD: Method = Method(Service::Store, 5);
     type Reply = Result<Vec<Fragment>, StaleGroup>;
 }
+
+/// Asks how full the store is, which the reply to a put tells too.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Measure;
+
+impl Request for Measure {
+    const METHOD: Method = Method(Service::Store, 6);
+    type Reply = Space;
+}

@@ -79,7 +79,7 @@ impl Store {
         if !fragment.is_valid() || body.len() != Blocks::body_bytes(fragment.blocks() as usize) {
             return Err(PutError::Invalid);
         }
-        let queued = self.0.queue.bytes.get() + format::footprint(fragment);
+        let queued = self.0.queue.bytes.get() + format::footprint(fragment.blocks());
         if self.0.index.borrow().used_bytes() + queued > self.0.room.limit_bytes(purpose) {
             return Err(PutError::Full);
         }
@@ -152,7 +152,7 @@ impl Store {
             answers.push(answer);
             match change {
                 Change::Put(fragment, body) => {
-                    let claim = index.claim(format::footprint(fragment));
+                    let claim = index.claim(format::footprint(fragment.blocks()));
                     batch_bytes += claim.bytes;
                     puts.push((fragment, claim, body));
                 }

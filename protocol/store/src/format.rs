@@ -52,9 +52,8 @@ pub fn zone_space(zone: u32) -> Range<u64> {
     start + TABLE_BYTES as u64..start + ZONE_BYTES
 }
 
-/// What a fragment takes of the file.
-pub fn footprint(fragment: Fragment) -> u64 {
-    Blocks::body_bytes(fragment.blocks() as usize).next_multiple_of(BLOCK_BYTES) as u64
+/// What a fragment of so many blocks takes of a store.
+pub fn footprint(blocks: u32) -> u64 { Blocks::body_bytes(blocks as usize).next_multiple_of(BLOCK_BYTES) as u64
 }
 
 /// A checksum, then the value, then zeros.

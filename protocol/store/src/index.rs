@@ -60,7 +60,7 @@ impl Stored {
 
     fn claim(&self, key: Key) -> Claim {
         let place = Place { cell: self.cell, offset: self.offset };
-        Claim { place, bytes: format::footprint(self.fragment(key)) }
+        Claim { place, bytes: format::footprint(self.fragment(key).blocks()) }
     }
 }
 
@@ -92,8 +92,8 @@ impl Index {
         for mut rest in (0..zones).map(format::zone_space) {
             while let Some((fragment, place)) = fragments.next_if(|(_, place)| place.offset < rest.end) {
                 gaps.push(rest.start..place.offset);
-                rest.start = place.offset + format::footprint(fragment);
-                index.claimed_bytes += format::footprint(fragment);
+                rest.start = place.offset + format::footprint(fragment.blocks());
+                index.claimed_bytes += format::footprint(fragment.blocks());
                 index.insert(fragment, place);
             }
             gaps.push(rest);

@@ -26,13 +26,14 @@ use larkfs_map::{Space, View};
 use larkfs_stripe::{Blocks, Fragment};
 
 pub use crate::calls::{
-    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Purpose, Put, PutError, PutReply, Read, ReadError,
+    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read, ReadError,
     StaleGroup, Suspect,
 };
 use crate::commit::{Change, Queue};
 use crate::index::Index;
+pub use crate::format::footprint;
 pub use crate::recover::OpenError;
-pub use crate::room::user_limit_bytes;
+
 pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.

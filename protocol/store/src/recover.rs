@@ -45,7 +45,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let last_batch = entries.first().map_or(0, |(_, entry)| entry.batch);
     let (mut kept, mut seen, mut taken) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
     for (cell, Entry { fragment, offset, batch }) in entries {
-        let end = offset.saturating_add(format::footprint(fragment));
+        let end = offset.saturating_add(format::footprint(fragment.blocks()));
         let space = format::zone_space((offset / ZONE_BYTES).min(u64::from(zones) - 1) as u32);
         let is_sound = fragment.is_valid()
             && (space.start <= offset && end <= space.end && offset.is_multiple_of(BLOCK_BYTES as u64))

@@ -14,16 +14,18 @@ use larkfs_map::Space;
 use crate::index::Index;
 use crate::{Purpose, Store};
 
-const USER_PERMILLE: u64 = 960;
+const USER_PERMILLE: u64 = 965;
 const UPKEEP_PERMILLE: u64 = 990;
 /// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
 const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;
 const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
 const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(5);
 
-/// How much of `capacity_bytes` users' writes may fill, parity included.
-pub fn user_limit_bytes(capacity_bytes: u64) -> u64 {
-    capacity_bytes / 1000 * USER_PERMILLE
+impl Purpose {
+/// How much of a capacity such writes may fill, parity included.
+pub fn limit_bytes(self, capacity_bytes: u64) -> u64 {
+capacity_bytes / 1000 * if self == Purpose::User { USER_PERMILLE } else { UPKEEP_PERMILLE }
+}
 }
 
 pub struct Room {
@@ -45,10 +47,7 @@ impl Room {
     }
 
     pub fn limit_bytes(&self, purpose: Purpose) -> u64 {
-        match purpose {
-            Purpose::User => user_limit_bytes(self.capacity_bytes()),
-            Purpose::Upkeep => self.capacity_bytes() / 1000 * UPKEEP_PERMILLE,
-        }
+        purpose.limit_bytes(self.capacity_bytes())
     }
 
     /// Freed space beyond this goes back to the workstation.

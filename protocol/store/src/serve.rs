@@ -12,7 +12,7 @@ use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
 use crate::{
-    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Purpose, Put, PutError, PutReply, Read, StaleGroup, Store,
+    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read, StaleGroup, Store,
     Suspect,
 };
 
@@ -42,7 +42,9 @@ impl Store {
         let store = self.clone();
         rpc.serve(move |_, lacking: Lacking| store.clone().lacking(lacking));
         let store = self.clone();
-        rpc.serve(move |_, list: List| store.clone().list_under_version(list));
+        rpc.serve(move |_, Measure| std::future::ready(store.space()));
+let store = self.clone();
+rpc.serve(move |_, list: List| store.clone().list_under_version(list));
         let store = self.clone();
         rpc.serve(move |_, Delete(fragments)| {
             let store = store.clone();

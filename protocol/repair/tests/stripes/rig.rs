@@ -176,7 +176,7 @@ impl Rig {
             let read = self.nodes[0].computer.run(async move {
                 let mut read = Vec::new();
                 for piece in locate(Span::whole(segment)) {
-                    let blocks = fetch(&view, piece.fragment, piece.blocks()).await.unwrap();
+                    let blocks = fetch(&view, piece.fragment, piece.blocks(), Class::Read).await.unwrap();
                     read.extend_from_slice(&blocks.bytes(piece.bytes).to_bytes());
                 }
                 read

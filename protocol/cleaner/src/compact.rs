@@ -1,0 +1,166 @@
+//! A manager's side of compaction: deciding when, and handing jobs to other nodes.
+//!
+//! Each manager reports the score of its best victim, and hears the best in the cluster with its lease
+//! renewals. It cleans only victims that come near that. So the cluster cleans much as one cleaner with one
+//! list would, though nobody has such a list.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use larkfs_base::{Instant, NodeId, SegmentId, Span};
+use larkfs_log::full_width;
+use larkfs_manager::Manager;
+use larkfs_map::{Garbage, Standing};
+use rand::seq::IteratorRandom;
+
+use crate::Cleaner;
+use crate::copy::{COPY_TIME_MAX, Copy, CopyError};
+use crate::pressure::Pressure;
+use crate::survey::{Survey, Victim, disk_bytes};
+
+/// How near the cluster's best score a victim must come.
+const NEAR_THE_BEST: f64 = 0.6;
+/// A manager that has held back for this long in a dire shortage stops waiting for those with better
+/// victims, who may be unable to clean them.
+const HOLDING_BACK_MAX: Duration = Duration::from_secs(8);
+const SCORE_UNITS: f64 = 100.0;
+const PRESSED_POLL: Duration = Duration::from_millis(200);
+const EASY_POLL: Duration = Duration::from_secs(1);
+/// The pause between surveys grows with the table, so that they take a small share of a core.
+const SURVEY_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(200);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+const PAUSE_AFTER_NO_GAIN: Duration = Duration::from_secs(30);
+/// With room to spare, a shard rests this many times as long as a job took.
+const EASY_REST_FACTOR: u32 = 10;
+const EASY_REST_MAX: Duration = Duration::from_secs(20);
+const SPANS_PER_JOB_MAX: usize = 2048;
+const WORKERS_TRIED_MAX: usize = 4;
+
+impl Cleaner {
+    pub(crate) async fn compact(self, manager: Rc<Manager>) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let (mut survey, mut next_survey, mut is_stale) = (Survey::default(), Instant::default(), true);
+        let mut changed = manager.segments_changed().notified();
+        let mut jobs = FuturesUnordered::new();
+        let mut busy: BTreeSet<SegmentId> = BTreeSet::new();
+        let mut last_unhindered = host.now();
+        loop {
+            let pressure = Pressure::now(view);
+            let poll = if pressure == Pressure::Easy { EASY_POLL } else { PRESSED_POLL };
+            if futures::poll!(&mut changed).is_ready() {
+                (changed, is_stale) = (manager.segments_changed().notified(), true);
+            }
+            if is_stale && host.now() >= next_survey {
+                (survey, is_stale) = (Survey::take(host, &manager, full_width(&view.map())).await, false);
+                next_survey = host.now() + poll + SURVEY_PAUSE_PER_SEGMENT * survey.segments as u32;
+            }
+
+            let now = host.wall_clock();
+            if pressure < Pressure::Dire {
+                last_unhindered = host.now();
+            }
+            let bar = match host.now() - last_unhindered < HOLDING_BACK_MAX {
+                true => f64::from(view.cluster_garbage().best_score) / SCORE_UNITS * NEAR_THE_BEST,
+                false => 0.0,
+            };
+            let eligible = |victim: &Victim| pressure > Pressure::Easy || victim.is_easy(now);
+            while jobs.len() < pressure.jobs_per_shard_max()
+                && let Some(job) = self.next_job(&survey, &busy, pressure, bar, eligible)
+            {
+                busy.extend(job.iter().map(|victim| victim.usage.segment.id));
+                jobs.push(self.run_job(&manager, job, pressure));
+                last_unhindered = host.now();
+            }
+            let best = survey.job(&busy, |_| true).map_or(0.0, |job| job[0].score(now));
+            let garbage = Garbage { bytes: survey.garbage_bytes, best_score: (best * SCORE_UNITS) as u32 };
+            self.report_garbage(|all| drop(all.insert(manager.shard(), garbage)));
+
+            if !jobs.is_empty() {
+                if let Ok(Some(done)) = host.timeout(poll, jobs.next()).await {
+                    busy.retain(|id| !done.contains(id));
+                    survey.forget(&done);
+                    is_stale = true;
+                }
+            } else if survey.is_barren() && !is_stale {
+                (&mut changed).await;
+            } else if is_stale || pressure > Pressure::Easy || survey.may_have_easy_work() {
+                host.sleep(poll).await;
+            } else if host.timeout(poll * 2, &mut changed).await.is_ok() {
+                host.sleep(poll).await;
+            }
+        }
+    }
+
+    fn next_job(
+        &self,
+        survey: &Survey,
+        busy: &BTreeSet<SegmentId>,
+        pressure: Pressure,
+        bar: f64,
+        eligible: impl Fn(&Victim) -> bool,
+    ) -> Option<Vec<Victim>> {
+        let now = self.0.view.host().wall_clock();
+        if pressure == Pressure::Easy {
+            return survey.job(busy, eligible);
+        }
+        // A good victim that cannot pay alone, such as a scrap, takes worse ones along.
+        let good_ones = survey.job(busy, |victim| victim.score(now) >= bar);
+        good_ones.or_else(|| survey.job(busy, eligible).filter(|job| job[0].score(now) >= bar))
+    }
+
+    /// Returns the victims, once they may be chosen again.
+    async fn run_job(&self, manager: &Manager, job: Vec<Victim>, pressure: Pressure) -> Vec<SegmentId> {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let copy = Copy { shard: manager.shard(), spans: live_spans(manager, &job), pressure };
+        let (began, mut outcome) = (host.now(), Err(CopyError::Busy));
+        for _ in 0..WORKERS_TRIED_MAX {
+            if outcome == Err(CopyError::Busy) && !copy.spans.is_empty() {
+                let reply = view.rpc().call(self.draw_worker(), &copy, COPY_TIME_MAX * 2).await;
+                outcome = reply.unwrap_or(Err(CopyError::Busy));
+            }
+        }
+        tracing::debug!(shard = %copy.shard, victims = job.len(), ?pressure, ?outcome, "compacted");
+        let taken: u64 = job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum();
+        let rest = match outcome {
+            // Nodes are down, so stripes come out narrower than was reckoned.
+            Ok(segment) if disk_bytes(segment) >= taken => PAUSE_AFTER_NO_GAIN,
+            Ok(_) if pressure == Pressure::Easy => ((host.now() - began) * EASY_REST_FACTOR).min(EASY_REST_MAX),
+            Ok(_) => Duration::ZERO,
+            Err(CopyError::Busy) => PRESSED_POLL,
+            Err(CopyError::Failed) => PAUSE_AFTER_FAILURE,
+        };
+        if outcome.is_ok() {
+            host.meters().add("cleaner_segments_compacted", job.len() as u64);
+        }
+        // A rest gives way to a shortage that has begun meanwhile.
+        let rested = host.now() + rest;
+        while host.now() < rested && Pressure::now(view) <= pressure {
+            host.sleep_until(rested.min(host.now() + EASY_POLL)).await;
+        }
+        job.iter().map(|victim| victim.usage.segment.id).collect()
+    }
+
+    fn draw_worker(&self) -> NodeId {
+        let (view, map) = (&self.0.view, self.0.view.map());
+        let serving = map.members.iter().filter(|(_, member)| member.standing == Standing::Serving);
+        let drawn = view.host().random(|random| serving.map(|(&node, _)| node).choose(random));
+        drawn.filter(|&node| view.is_responsive(node)).unwrap_or(view.me())
+    }
+}
+
+/// What is live in the victims now, in the order of its files, so that they read well afterwards.
+fn live_spans(manager: &Manager, job: &[Victim]) -> Vec<Span> {
+    let mut pieces = Vec::new();
+    for whole in job.iter().map(|victim| Span::whole(victim.usage.segment)) {
+        if pieces.len() < SPANS_PER_JOB_MAX {
+            let live = manager.applied(|state| state.pieces(whole));
+            pieces.extend(live.into_iter().map(|it| ((it.ino, it.file_offset), whole.slice(it.offset, it.len))));
+        }
+    }
+    pieces.truncate(SPANS_PER_JOB_MAX);
+    pieces.sort();
+    pieces.into_iter().map(|(_, span)| span).collect()
+}

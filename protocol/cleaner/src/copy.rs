@@ -1,0 +1,149 @@
+//! A worker's side of compaction: read the live bytes, save them as one segment, and have the pointers moved.
+//!
+//! The worker takes no lock. The manager moves only those pointers that still point where they did, so a
+//! user's write always wins. If the worker dies, its segment is an orphan like any other.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use larkfs_base::{Rope, SEGMENT_BYTES_MAX, Segment, ShardId, Span};
+use larkfs_host::Class;
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_manager::{Failure, Manager};
+use larkfs_meta::{Redirect, Refusal};
+use larkfs_repair::fetch;
+use larkfs_shard::{Move, Obstacle};
+use larkfs_stripe::{Blocks, Fragment, locate};
+use serde::{Deserialize, Serialize};
+
+use crate::Cleaner;
+use crate::pressure::Pressure;
+
+/// Each holds up to a few segments' worth of memory.
+pub const JOBS_PER_NODE_MAX: usize = 2;
+pub const COPY_TIME_MAX: Duration = Duration::from_secs(60);
+const READS_AT_ONCE: usize = 8;
+/// Live runs with no more than this between them are read together.
+const GAP_BLOCKS_MAX: u32 = 4;
+
+/// Asks a node to move `spans` into one new segment, which is the reply.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Copy {
+    pub shard: ShardId,
+    pub spans: Vec<Span>,
+    pub pressure: Pressure,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyError {
+    Busy,
+    Failed,
+}
+
+impl Request for Copy {
+    const METHOD: Method = Method(Service::Cleaner, 0);
+    type Reply = Result<Segment, CopyError>;
+}
+
+/// The reply is false if the new segment was refused.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Relocate {
+    shard: ShardId,
+    moves: Vec<Move>,
+    complaint: bool,
+}
+
+impl Request for Relocate {
+    const METHOD: Method = Method(Service::Cleaner, 1);
+    type Reply = Result<bool, Redirect>;
+}
+
+impl Cleaner {
+    pub(crate) fn serve_copies(&self) {
+        let cleaner = self.clone();
+        self.0.view.rpc().serve(move |_, copy: Copy| {
+            let cleaner = cleaner.clone();
+            async move {
+                let _place = cleaner.0.copying.try_take(1).ok_or(CopyError::Busy)?;
+                let copied = cleaner.0.view.host().timeout(COPY_TIME_MAX, cleaner.copy(copy)).await;
+                copied.ok().flatten().ok_or(CopyError::Failed)
+            }
+        });
+        let host = self.0.view.host().clone();
+        self.0.managers.serve(
+            |relocate: &Relocate| (relocate.shard, relocate.complaint),
+            move |manager, request| relocate(manager, request.moves, host.wall_clock()),
+        );
+    }
+
+    async fn copy(&self, Copy { shard, spans, pressure }: Copy) -> Option<Segment> {
+        let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
+        let is_valid = |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
+        if !(1..=SEGMENT_BYTES_MAX).contains(&bytes) || !spans.iter().all(is_valid) {
+            return None;
+        }
+        // A victim that cannot be read, most likely because it has just died, does not hold up the others.
+        let runs = self.read_runs(&spans, pressure.class()).await;
+        let (mut data, mut copied) = (Rope::new(), Vec::new());
+        for span in spans {
+            if let Some(bytes) = bytes_of(span, &runs) {
+                copied.push((span, data.len() as u32));
+                data.append(bytes);
+            }
+        }
+        if data.is_empty() {
+            return None;
+        }
+
+        let saved = self.0.log.save_copy(shard, data, pressure.class()).await.ok()?;
+        let whole = Span::whole(saved.segment());
+        let moves: Vec<Move> = copied.iter().map(|&(from, at)| Move { from, to: whole.slice(at, from.len) }).collect();
+        let request = |complaint| Relocate { shard, moves: moves.clone(), complaint };
+        self.0.managers.router().call(shard, request).await.ok()?.then_some(saved.segment())
+    }
+
+    async fn read_runs(&self, spans: &[Span], class: Class) -> BTreeMap<(Fragment, u32), Blocks> {
+        let mut wanted: Vec<_> = spans.iter().flat_map(|&span| locate(span)).map(|it| (it.fragment, it.blocks())).collect();
+        wanted.sort_by_key(|(fragment, blocks)| (*fragment, blocks.start));
+        let mut runs: Vec<(Fragment, Range<u32>)> = Vec::new();
+        for (fragment, blocks) in wanted {
+            match runs.last_mut() {
+                Some((of, run)) if *of == fragment && blocks.start <= run.end + GAP_BLOCKS_MAX => {
+                    run.end = run.end.max(blocks.end);
+                }
+                _ => runs.push((fragment, blocks)),
+            }
+        }
+        stream::iter(runs)
+            .map(|(fragment, run)| fetch(&self.0.view, fragment, run, class))
+            .buffer_unordered(READS_AT_ONCE)
+            .map_ok(|blocks| ((blocks.fragment(), blocks.range().start), blocks))
+            .filter_map(async |run| run.ok())
+            .collect()
+            .await
+    }
+}
+
+fn bytes_of(span: Span, runs: &BTreeMap<(Fragment, u32), Blocks>) -> Option<Rope> {
+    let mut bytes = Rope::new();
+    for piece in locate(span) {
+        let (_, run) = runs.range((piece.fragment, 0)..=(piece.fragment, piece.blocks().start)).next_back()?;
+        bytes.append(run.bytes(piece.bytes));
+    }
+    (bytes.len() == span.len as usize).then_some(bytes)
+}
+
+async fn relocate(manager: Rc<Manager>, moves: Vec<Move>, now: larkfs_base::Timestamp) -> Result<bool, Redirect> {
+    loop {
+        match manager.commit(now, |draft| Ok(draft.relocate(&moves)?)).await {
+            // An earlier try has admitted the segment.
+            Ok(()) | Err(Failure::Obstacle(Obstacle::Refused(Refusal::Invalid))) => return Ok(true),
+            Err(Failure::Obstacle(Obstacle::Retry)) => {}
+            Err(Failure::Obstacle(_)) => return Ok(false),
+            Err(Failure::Redirect(redirect)) => return Err(redirect),
+        }
+    }
+}

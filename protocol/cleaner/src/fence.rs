@@ -1,0 +1,74 @@
+//! A manager's word on whether segments are live, dead, or still undecided.
+//!
+//! A segment that the shard has never admitted may be an orphan, or may be committed a moment from now. The
+//! manager settles that by committing a fence, below which it will admit none of that writer's segments. The
+//! fence alone makes deletion safe. Asking the writer where to put it only spares the writer from saving twice.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::{LeaseId, NodeId, SegmentId, ShardId};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_log::LowestPending;
+use larkfs_manager::Manager;
+use larkfs_meta::Redirect;
+use larkfs_shard::Fate;
+use serde::{Deserialize, Serialize};
+
+use crate::Cleaner;
+
+const WRITER_ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// The reply has the fate of each, in order.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct AskFates {
+    pub shard: ShardId,
+    pub segments: Vec<SegmentId>,
+    pub complaint: bool,
+}
+
+impl Request for AskFates {
+    const METHOD: Method = Method(Service::Cleaner, 2);
+    type Reply = Result<Vec<Fate>, Redirect>;
+}
+
+impl Cleaner {
+    pub(crate) fn serve_fates(&self) {
+        let cleaner = self.clone();
+        self.0.managers.serve(
+            |ask: &AskFates| (ask.shard, ask.complaint),
+            move |manager, ask| cleaner.clone().fates(manager, ask.segments),
+        );
+    }
+
+    async fn fates(self, manager: Rc<Manager>, segments: Vec<SegmentId>) -> Result<Vec<Fate>, Redirect> {
+        let fates = || manager.applied(|state| segments.iter().map(|&id| state.fate(id)).collect::<Vec<_>>());
+        let mut earliest_open: BTreeMap<NodeId, SegmentId> = BTreeMap::new();
+        for (&id, _) in segments.iter().zip(fates()).filter(|&(_, fate)| fate == Fate::Open) {
+            earliest_open.entry(id.writer.node).and_modify(|it| *it = id.min(*it)).or_insert(id);
+        }
+        if earliest_open.is_empty() {
+            return Ok(fates());
+        }
+        let fences = join_all(earliest_open.into_values().map(|open| self.fence_past(manager.shard(), open))).await;
+        if fences.iter().any(Option::is_some) {
+            manager.record(|draft| fences.into_iter().flatten().for_each(|it| draft.raise_fence(it))).await?;
+            self.0.view.host().meters().add("cleaner_fences", 1);
+        }
+        Ok(fates())
+    }
+
+    /// A fence above `open` that overtakes no live writer, if there is one.
+    async fn fence_past(&self, shard: ShardId, open: SegmentId) -> Option<SegmentId> {
+        let (view, writer) = (&self.0.view, open.writer);
+        if view.is_responsive(writer.node)
+            && let Ok(Some(lowest)) = view.rpc().call(writer.node, &LowestPending(shard), WRITER_ANSWER_TIME_MAX).await
+        {
+            return (lowest > open && lowest.writer.node == writer.node).then_some(lowest);
+        }
+        let past_its_lease = SegmentId { writer: LeaseId { epoch: writer.epoch.checked_add(1)?, ..writer }, counter: 0 };
+        view.map().has_ended(writer).then_some(past_its_lease)
+    }
+}

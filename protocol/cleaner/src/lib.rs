@@ -1,0 +1,82 @@
+//! Turning dead bytes back into free space.
+//!
+//! A segment belongs to one shard, whose manager knows exactly what is live in it. So each manager deletes
+//! its own dead segments (`reap`), and chooses which of its partly dead ones to compact (`survey`,
+//! `compact`), while any node may do the copying (`copy`). Stores find what nobody ever committed by asking
+//! the managers about what they hold (`sweep`, `fence`).
+//!
+//! A fragment is deleted only on a shard's committed word that nothing points to its segment and nothing
+//! ever will. All else here is a hint, and any step may be repeated or abandoned.
+
+mod compact;
+mod copy;
+mod fence;
+mod pressure;
+mod reap;
+mod survey;
+mod sweep;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use larkfs_base::ShardId;
+use larkfs_host::Budget;
+use larkfs_log::Log;
+use larkfs_manager::Managers;
+use larkfs_map::{Garbage, View};
+use larkfs_store::Store;
+
+#[derive(Clone)]
+pub struct Cleaner(Rc<Shared>);
+
+struct Shared {
+    view: View,
+    store: Store,
+    log: Log,
+    managers: Managers,
+    /// Copy jobs that this node is doing.
+    copying: Budget,
+    garbage: RefCell<BTreeMap<ShardId, Garbage>>,
+}
+
+impl Cleaner {
+    pub fn start(view: &View, store: &Store, log: &Log, managers: &Managers) {
+        let cleaner = Cleaner(Rc::new(Shared {
+            view: view.clone(),
+            store: store.clone(),
+            log: log.clone(),
+            managers: managers.clone(),
+            copying: Budget::new(copy::JOBS_PER_NODE_MAX),
+            garbage: RefCell::default(),
+        }));
+        cleaner.serve_copies();
+        cleaner.serve_fates();
+        view.host().spawn(cleaner.clone().sweep());
+        view.host().spawn(cleaner.follow_managers());
+    }
+
+    async fn follow_managers(self) {
+        let mut terms = BTreeMap::new();
+        loop {
+            let changed = self.0.managers.changed().notified();
+            let known = std::mem::take(&mut terms);
+            for manager in self.0.managers.all() {
+                terms.insert(manager.shard(), manager.term());
+                if known.get(&manager.shard()) != Some(&manager.term()) {
+                    manager.spawn(self.clone().reap(manager.clone()));
+                    manager.spawn(self.clone().compact(manager.clone()));
+                }
+            }
+            self.report_garbage(|garbage| garbage.retain(|shard, _| terms.contains_key(shard)));
+            changed.await;
+        }
+    }
+
+    fn report_garbage(&self, update: impl FnOnce(&mut BTreeMap<ShardId, Garbage>)) {
+        update(&mut self.0.garbage.borrow_mut());
+        let garbage: Garbage = self.0.garbage.borrow().values().copied().sum();
+        self.0.view.update_report(|report| report.garbage = garbage);
+        self.0.view.host().meters().set("cleaner_garbage_bytes", garbage.bytes);
+    }
+}

@@ -1,0 +1,72 @@
+//! Deleting the fragments of a shard's dead segments.
+//!
+//! A segment stays on the replicated dead list until every holder that is up has deleted its part, so a new
+//! manager just carries on. A holder that is down finds out by its own sweep when it returns.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::{NodeId, Segment, SegmentId};
+use larkfs_manager::Manager;
+use larkfs_meta::Redirect;
+use larkfs_store::{Delete, slot_of};
+use larkfs_stripe::Fragment;
+
+use crate::Cleaner;
+
+const SEGMENTS_PER_ROUND_MAX: usize = 1024;
+/// Lets deaths gather into one round, and reads that are under way finish.
+const GATHERING_TIME: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const DELETE_TIME_MAX: Duration = Duration::from_secs(5);
+
+impl Cleaner {
+    pub(crate) async fn reap(self, manager: Rc<Manager>) -> Result<(), Redirect> {
+        let host = self.0.view.host();
+        let mut from = SegmentId::default();
+        loop {
+            let changed = manager.segments_changed().notified();
+            let dead = manager.applied(|state| state.dead_segments(from, SEGMENTS_PER_ROUND_MAX));
+            if dead.is_empty() && from == SegmentId::default() {
+                changed.await;
+                host.sleep(GATHERING_TIME).await;
+                continue;
+            }
+            from = dead.get(SEGMENTS_PER_ROUND_MAX - 1).map_or(SegmentId::default(), |last| last.id);
+
+            let undeleted = self.delete_everywhere(&dead).await;
+            let deleted: Vec<_> = dead.iter().map(|it| it.id).filter(|id| !undeleted.contains(id)).collect();
+            if deleted.is_empty() {
+                host.sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            manager.record(|draft| deleted.iter().for_each(|&id| draft.forget_dead(id))).await?;
+            host.meters().add("cleaner_segments_deleted", deleted.len() as u64);
+        }
+    }
+
+    /// Returns the segments that a holder who is up may still have.
+    async fn delete_everywhere(&self, dead: &[Segment]) -> BTreeSet<SegmentId> {
+        let view = &self.0.view;
+        let mut by_holder: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
+        let mut undeleted = BTreeSet::new();
+        for fragment in dead.iter().flat_map(|&segment| Fragment::all_of(segment)) {
+            let map = view.map();
+            let Some(slot) = slot_of(&map, fragment) else {
+                undeleted.insert(fragment.segment.id);
+                continue;
+            };
+            for holder in [slot.node].into_iter().chain(slot.previous).filter(|&node| map.is_up(node)) {
+                by_holder.entry(holder).or_default().push(fragment);
+            }
+        }
+        let failures = join_all(by_holder.into_iter().map(async |(holder, fragments)| {
+            let delete = Delete(fragments);
+            view.rpc().call(holder, &delete, DELETE_TIME_MAX).await.err().map(|_| delete.0)
+        }));
+        undeleted.extend(failures.await.into_iter().flatten().flatten().map(|fragment| fragment.segment.id));
+        undeleted
+    }
+}

@@ -1,0 +1,154 @@
+//! Finding a shard's segments that are worth compacting, and putting them into jobs.
+//!
+//! One measure covers dead bytes, mirrored scraps and narrow stripes alike: the *need* of a segment is the
+//! share of its disk space that its live bytes would take in a full stripe. Victims are ranked as RAMCloud
+//! ranks them, by (1 - need) / need times the segment's age.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkfs_base::{SEGMENT_BYTES_MAX, Segment, SegmentId, Timestamp};
+use larkfs_host::Host;
+use larkfs_log::disk_bytes_for;
+use larkfs_manager::Manager;
+use larkfs_shard::Usage;
+use larkfs_store::footprint;
+use larkfs_stripe::Fragment;
+
+/// Above this, a segment would cost more than 20 bytes copied for each byte won.
+const NEED_MAX: f64 = 0.955;
+/// With room to spare, nothing above this is touched. A mirror is below it where stripes are wide.
+const EASY_NEED_MAX: f64 = 0.45;
+const EASY_AGE_MIN: Duration = Duration::from_secs(20);
+const VICTIMS_KEPT_MAX: usize = 512;
+const VICTIMS_PER_JOB_MAX: usize = 128;
+const USAGES_PER_STEP: usize = 512;
+const PAUSE_BETWEEN_STEPS: Duration = Duration::from_millis(2);
+
+#[derive(Debug, Clone, Copy)]
+pub struct Victim {
+    pub usage: Usage,
+    need: f64,
+}
+
+#[derive(Default)]
+pub struct Survey {
+    /// Best first.
+    victims: Vec<Victim>,
+    full_width: usize,
+    pub garbage_bytes: u64,
+    pub segments: usize,
+}
+
+pub fn disk_bytes(segment: Segment) -> u64 {
+    segment.layout.fragments() as u64 * footprint(Fragment { segment, index: 0 }.blocks())
+}
+
+impl Victim {
+    /// Wall clocks differ and jump, which at worst makes a poor choice.
+    fn age_seconds(&self, now: Timestamp) -> f64 {
+        let nanos = f64::from(now.nanos) - f64::from(self.usage.admitted.nanos);
+        (now.seconds.saturating_sub(self.usage.admitted.seconds) as f64 + nanos / 1e9).abs()
+    }
+
+    pub fn score(&self, now: Timestamp) -> f64 {
+        (1.0 - self.need) / self.need.max(0.01) * (self.age_seconds(now) + 1.0)
+    }
+
+    pub fn is_easy(&self, now: Timestamp) -> bool {
+        self.may_become_easy() && self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
+    }
+
+    fn may_become_easy(&self) -> bool {
+        self.need <= EASY_NEED_MAX
+    }
+}
+
+impl Survey {
+    /// Reads the whole segment table, in steps that keep no client waiting.
+    pub async fn take(host: &Host, manager: &Manager, full_width: usize) -> Survey {
+        let cost_per_byte = disk_bytes_for(SEGMENT_BYTES_MAX, full_width) as f64 / SEGMENT_BYTES_MAX as f64;
+        let mut survey = Survey { full_width, ..Survey::default() };
+        let (mut from, now) = (SegmentId::default(), host.wall_clock());
+        loop {
+            let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP));
+            survey.segments += usages.len();
+            for &usage in &usages {
+                let (taken, needed) = (disk_bytes(usage.segment), f64::from(usage.live_bytes) * cost_per_byte);
+                let need = needed / taken as f64;
+                if need <= NEED_MAX {
+                    survey.garbage_bytes += taken - needed as u64;
+                    survey.victims.push(Victim { usage, need });
+                }
+            }
+            survey.victims.sort_by(|a, b| b.score(now).total_cmp(&a.score(now)));
+            survey.victims.truncate(VICTIMS_KEPT_MAX);
+            let Some(last) = usages.get(USAGES_PER_STEP - 1) else { break };
+            from = SegmentId { counter: last.segment.id.counter.saturating_add(1), ..last.segment.id };
+            host.sleep(PAUSE_BETWEEN_STEPS).await;
+        }
+        if survey.job(&BTreeSet::new(), |_| true).is_none() {
+            (survey.victims, survey.garbage_bytes) = (Vec::new(), 0);
+        }
+        survey
+    }
+
+    pub fn is_barren(&self) -> bool {
+        self.victims.is_empty()
+    }
+
+    pub fn may_have_easy_work(&self) -> bool {
+        self.job(&BTreeSet::new(), Victim::may_become_easy).is_some()
+    }
+
+    /// The best victims that are `eligible`, are not `busy`, and whose live bytes fit in one segment that
+    /// takes less room than they do.
+    pub fn job(&self, busy: &BTreeSet<SegmentId>, eligible: impl Fn(&Victim) -> bool) -> Option<Vec<Victim>> {
+        let free = |victim: &&Victim| eligible(victim) && !busy.contains(&victim.usage.segment.id);
+        let (mut job, mut live_bytes, mut taken) = (Vec::new(), 0, 0);
+        for victim in self.victims.iter().filter(free) {
+            let with_it = live_bytes + victim.usage.live_bytes as usize;
+            if with_it <= SEGMENT_BYTES_MAX && job.len() < VICTIMS_PER_JOB_MAX {
+                (live_bytes, taken) = (with_it, taken + disk_bytes(victim.usage.segment));
+                job.push(*victim);
+            }
+        }
+        let pays = !job.is_empty() && (disk_bytes_for(live_bytes, self.full_width) as f64) < taken as f64 * 0.97;
+        pays.then_some(job)
+    }
+
+    pub fn forget(&mut self, done: &[SegmentId]) {
+        self.victims.retain(|victim| !done.contains(&victim.usage.segment.id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkfs_base::{KIB, Layout, MIB};
+
+    use super::*;
+
+    fn survey(segments: &[(u16, usize, usize)]) -> Survey {
+        let victim = |(counter, &(fragments, len, live)): (u64, &(u16, usize, usize))| {
+            let (shard, group, admitted) = Default::default();
+            let (id, layout) = (SegmentId { counter, ..Default::default() }, Layout::new((1 << fragments) - 1, 0));
+            let segment = Segment { id, shard, group, layout: layout.unwrap(), len: len as u32 };
+            Victim { usage: Usage { segment, live_bytes: live as u32, admitted }, need: 0.5 }
+        };
+        Survey { victims: (0..).zip(segments).map(victim).collect(), full_width: 8, ..Survey::default() }
+    }
+
+    #[test]
+    fn scraps_are_left_alone_until_there_are_enough_for_a_wider_stripe() {
+        let scrap = (3, 20 * KIB, 20 * KIB);
+        assert!(survey(&[scrap]).job(&BTreeSet::new(), |_| true).is_none());
+        assert_eq!(survey(&[scrap; 30]).job(&BTreeSet::new(), |_| true).unwrap().len(), 30);
+    }
+
+    #[test]
+    fn a_job_passes_over_what_would_not_fit_in_one_segment() {
+        let survey = survey(&[(10, 8 * MIB, 5 * MIB), (10, 8 * MIB, 4 * MIB), (10, 8 * MIB, 3 * MIB)]);
+        let job = survey.job(&BTreeSet::new(), |_| true).unwrap();
+        assert_eq!(job.iter().map(|it| it.usage.segment.id.counter).collect::<Vec<_>>(), [0, 2]);
+    }
+}

@@ -1,0 +1,120 @@
+//! A store's search for fragments of dead segments that no manager will tell it about.
+//!
+//! Those are orphans, which were never committed, and segments that died while this node was away or while
+//! the fragment was on its way here. So each fragment's shard is asked about it a little after it arrives,
+//! and about all of them whenever the node has a new lease.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join, select};
+use futures::{StreamExt, stream};
+use larkfs_base::ShardId;
+use larkfs_host::Signal;
+use larkfs_shard::Fate;
+use larkfs_store::LIST_PAGE_FRAGMENTS;
+use larkfs_stripe::Fragment;
+
+use crate::Cleaner;
+use crate::fence::AskFates;
+use crate::pressure::Pressure;
+
+/// By then nearly every segment has been committed. It is shorter when space is.
+const SETTLING_TIME: Duration = Duration::from_secs(8);
+/// By then every manager knows that this node is back, and tells it of further deaths.
+const RETURN_NEWS_TIME: Duration = Duration::from_secs(2);
+const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+const UNVETTED_MAX: usize = 65_536;
+const SEGMENTS_PER_CALL_MAX: usize = 1024;
+const CALLS_AT_ONCE: usize = 8;
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Unvetted {
+    fragments: RefCell<BTreeSet<Fragment>>,
+    /// Some were left out, so all must be gone through again.
+    overflowed: Cell<bool>,
+    changed: Signal,
+}
+
+impl Unvetted {
+    fn add(&self, fragment: Fragment) {
+        match self.len() < UNVETTED_MAX {
+            true => drop(self.fragments.borrow_mut().insert(fragment)),
+            false => self.overflowed.set(true),
+        }
+        self.changed.notify();
+    }
+
+    fn len(&self) -> usize {
+        self.fragments.borrow().len()
+    }
+}
+
+impl Cleaner {
+    pub(crate) async fn sweep(self) {
+        let unvetted = Rc::new(Unvetted::default());
+        let arrivals = unvetted.clone();
+        self.0.store.on_stored(move |fragment| arrivals.add(fragment));
+        join(self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted)).await;
+    }
+
+    async fn doubt_everything_at_times(&self, unvetted: &Unvetted) {
+        let (view, store, host) = (&self.0.view, &self.0.store, self.0.view.host());
+        loop {
+            let lease = view.wait_for_lease().await.id;
+            host.sleep(RETURN_NEWS_TIME).await;
+            unvetted.overflowed.set(false);
+            for group in store.groups() {
+                let mut after = None;
+                while let page @ [.., last] = &store.list(group, after, LIST_PAGE_FRAGMENTS)[..] {
+                    after = Some(last.segment.id);
+                    unvetted.changed.wait_until(|| unvetted.len() < UNVETTED_MAX / 2).await;
+                    page.iter().for_each(|&fragment| unvetted.add(fragment));
+                }
+            }
+            let new_lease = pin!(view.lease_changed().wait_until(|| view.lease().map(|it| it.id) != Some(lease)));
+            let overflow = pin!(unvetted.changed.wait_until(|| unvetted.overflowed.get()));
+            let _or_time_is_up = host.timeout(host.jitter(FULL_SWEEP_INTERVAL), select(new_lease, overflow)).await;
+        }
+    }
+
+    async fn vet_in_rounds(&self, unvetted: &Unvetted) {
+        let (view, store) = (&self.0.view, &self.0.store);
+        loop {
+            unvetted.changed.wait_until(|| unvetted.len() > 0).await;
+            let round = unvetted.fragments.take();
+            unvetted.changed.notify();
+            let haste = if Pressure::now(view) == Pressure::Easy { 1 } else { 4 };
+            view.host().sleep(view.host().jitter(SETTLING_TIME / haste)).await;
+
+            let mut by_shard: BTreeMap<ShardId, Vec<Fragment>> = BTreeMap::new();
+            for fragment in round.into_iter().filter(|&fragment| store.has(fragment)) {
+                by_shard.entry(fragment.segment.shard).or_default().push(fragment);
+            }
+            let calls = by_shard.iter().flat_map(|(&shard, all)| all.chunks(SEGMENTS_PER_CALL_MAX).map(move |it| (shard, it)));
+            stream::iter(calls).for_each_concurrent(CALLS_AT_ONCE, |(shard, it)| self.vet(shard, it, unvetted)).await;
+        }
+    }
+
+    async fn vet(&self, shard: ShardId, fragments: &[Fragment], unvetted: &Unvetted) {
+        let host = self.0.view.host();
+        let segments = || fragments.iter().map(|fragment| fragment.segment.id).collect();
+        let ask = self.0.managers.router().call(shard, |complaint| AskFates { shard, segments: segments(), complaint });
+        let fates = host.timeout(ANSWER_TIME_MAX, ask).await.ok().and_then(Result::ok).unwrap_or_default();
+
+        let mut dead = Vec::new();
+        for (at, &fragment) in fragments.iter().enumerate() {
+            match fates.get(at) {
+                Some(Fate::Live) => {}
+                Some(Fate::Dead) => dead.push(fragment),
+                Some(Fate::Open) | None => unvetted.add(fragment),
+            }
+        }
+        host.meters().add("cleaner_fragments_swept", dead.len() as u64);
+        self.0.store.delete(dead).await;
+    }
+}
