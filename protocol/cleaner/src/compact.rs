@@ -76,7 +76,7 @@ impl Cleaner {
             }
             let best = survey.job(&busy, |_| true).map_or(0.0, |job| job[0].score(now));
             let garbage = Garbage { bytes: survey.garbage_bytes, best_score: (best * SCORE_UNITS) as u32 };
-            self.report_garbage(|all| drop(all.insert(manager.shard(), garbage)));
+            self.report_garbage(|all| _ = all.insert(manager.shard(), garbage));
 
             if !jobs.is_empty() {
                 if let Ok(Some(done)) = host.timeout(poll, jobs.next()).await {
@@ -86,9 +86,7 @@ impl Cleaner {
                 }
             } else if survey.is_barren() && !is_stale {
                 (&mut changed).await;
-            } else if is_stale || pressure > Pressure::Easy || survey.may_have_easy_work() {
-                host.sleep(poll).await;
-            } else if host.timeout(poll * 2, &mut changed).await.is_ok() {
+            } else {
                 host.sleep(poll).await;
             }
         }
@@ -127,7 +125,9 @@ impl Cleaner {
         let rest = match outcome {
             // Nodes are down, so stripes come out narrower than was reckoned.
             Ok(segment) if disk_bytes(segment) >= taken => PAUSE_AFTER_NO_GAIN,
-            Ok(_) if pressure == Pressure::Easy => ((host.now() - began) * EASY_REST_FACTOR).min(EASY_REST_MAX),
+            Ok(_) if pressure == Pressure::Easy => {
+                ((host.now() - began) * EASY_REST_FACTOR).min(EASY_REST_MAX)
+            }
             Ok(_) => Duration::ZERO,
             Err(CopyError::Busy) => PRESSED_POLL,
             Err(CopyError::Failed) => PAUSE_AFTER_FAILURE,
@@ -157,7 +157,9 @@ fn live_spans(manager: &Manager, job: &[Victim]) -> Vec<Span> {
     for whole in job.iter().map(|victim| Span::whole(victim.usage.segment)) {
         if pieces.len() < SPANS_PER_JOB_MAX {
             let live = manager.applied(|state| state.pieces(whole));
-            pieces.extend(live.into_iter().map(|it| ((it.ino, it.file_offset), whole.slice(it.offset, it.len))));
+            pieces.extend(
+                live.into_iter().map(|it| ((it.ino, it.file_offset), whole.slice(it.offset, it.len))),
+            );
         }
     }
     pieces.truncate(SPANS_PER_JOB_MAX);

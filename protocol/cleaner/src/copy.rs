@@ -81,10 +81,12 @@ impl Cleaner {
 
     async fn copy(&self, Copy { shard, spans, pressure }: Copy) -> Option<Segment> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
-        let is_valid = |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
+        let is_valid =
+            |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
         if !(1..=SEGMENT_BYTES_MAX).contains(&bytes) || !spans.iter().all(is_valid) {
             return None;
         }
+        self.0.store.pay_for_upkeep(2 * bytes).await;
         // A victim that cannot be read, most likely because it has just died, does not hold up the others.
         let runs = self.read_runs(&spans, pressure.class()).await;
         let (mut data, mut copied) = (Rope::new(), Vec::new());
@@ -100,13 +102,15 @@ impl Cleaner {
 
         let saved = self.0.log.save_copy(shard, data, pressure.class()).await.ok()?;
         let whole = Span::whole(saved.segment());
-        let moves: Vec<Move> = copied.iter().map(|&(from, at)| Move { from, to: whole.slice(at, from.len) }).collect();
+        let moves: Vec<Move> =
+            copied.iter().map(|&(from, at)| Move { from, to: whole.slice(at, from.len) }).collect();
         let request = |complaint| Relocate { shard, moves: moves.clone(), complaint };
         self.0.managers.router().call(shard, request).await.ok()?.then_some(saved.segment())
     }
 
     async fn read_runs(&self, spans: &[Span], class: Class) -> BTreeMap<(Fragment, u32), Blocks> {
-        let mut wanted: Vec<_> = spans.iter().flat_map(|&span| locate(span)).map(|it| (it.fragment, it.blocks())).collect();
+        let mut wanted: Vec<_> =
+            spans.iter().flat_map(|&span| locate(span)).map(|it| (it.fragment, it.blocks())).collect();
         wanted.sort_by_key(|(fragment, blocks)| (*fragment, blocks.start));
         let mut runs: Vec<(Fragment, Range<u32>)> = Vec::new();
         for (fragment, blocks) in wanted {
@@ -130,13 +134,18 @@ impl Cleaner {
 fn bytes_of(span: Span, runs: &BTreeMap<(Fragment, u32), Blocks>) -> Option<Rope> {
     let mut bytes = Rope::new();
     for piece in locate(span) {
-        let (_, run) = runs.range((piece.fragment, 0)..=(piece.fragment, piece.blocks().start)).next_back()?;
+        let (_, run) =
+            runs.range((piece.fragment, 0)..=(piece.fragment, piece.blocks().start)).next_back()?;
         bytes.append(run.bytes(piece.bytes));
     }
     (bytes.len() == span.len as usize).then_some(bytes)
 }
 
-async fn relocate(manager: Rc<Manager>, moves: Vec<Move>, now: larkfs_base::Timestamp) -> Result<bool, Redirect> {
+async fn relocate(
+    manager: Rc<Manager>,
+    moves: Vec<Move>,
+    now: larkfs_base::Timestamp,
+) -> Result<bool, Redirect> {
     loop {
         match manager.commit(now, |draft| Ok(draft.relocate(&moves)?)).await {
             // An earlier try has admitted the segment.

@@ -52,7 +52,8 @@ impl Cleaner {
         if earliest_open.is_empty() {
             return Ok(fates());
         }
-        let fences = join_all(earliest_open.into_values().map(|open| self.fence_past(manager.shard(), open))).await;
+        let fences =
+            join_all(earliest_open.into_values().map(|open| self.fence_past(manager.shard(), open))).await;
         if fences.iter().any(Option::is_some) {
             manager.record(|draft| fences.into_iter().flatten().for_each(|it| draft.raise_fence(it))).await?;
             self.0.view.host().meters().add("cleaner_fences", 1);
@@ -64,11 +65,13 @@ impl Cleaner {
     async fn fence_past(&self, shard: ShardId, open: SegmentId) -> Option<SegmentId> {
         let (view, writer) = (&self.0.view, open.writer);
         if view.is_responsive(writer.node)
-            && let Ok(Some(lowest)) = view.rpc().call(writer.node, &LowestPending(shard), WRITER_ANSWER_TIME_MAX).await
+            && let Ok(Some(lowest)) =
+                view.rpc().call(writer.node, &LowestPending(shard), WRITER_ANSWER_TIME_MAX).await
         {
             return (lowest > open && lowest.writer.node == writer.node).then_some(lowest);
         }
-        let past_its_lease = SegmentId { writer: LeaseId { epoch: writer.epoch.checked_add(1)?, ..writer }, counter: 0 };
+        let past_its_lease =
+            SegmentId { writer: LeaseId { epoch: writer.epoch.checked_add(1)?, ..writer }, counter: 0 };
         view.map().has_ended(writer).then_some(past_its_lease)
     }
 }

@@ -56,11 +56,7 @@ impl Victim {
     }
 
     pub fn is_easy(&self, now: Timestamp) -> bool {
-        self.may_become_easy() && self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
-    }
-
-    fn may_become_easy(&self) -> bool {
-        self.need <= EASY_NEED_MAX
+        self.need <= EASY_NEED_MAX && self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
     }
 }
 
@@ -74,7 +70,8 @@ impl Survey {
             let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP));
             survey.segments += usages.len();
             for &usage in &usages {
-                let (taken, needed) = (disk_bytes(usage.segment), f64::from(usage.live_bytes) * cost_per_byte);
+                let (taken, needed) =
+                    (disk_bytes(usage.segment), f64::from(usage.live_bytes) * cost_per_byte);
                 let need = needed / taken as f64;
                 if need <= NEED_MAX {
                     survey.garbage_bytes += taken - needed as u64;
@@ -97,10 +94,6 @@ impl Survey {
         self.victims.is_empty()
     }
 
-    pub fn may_have_easy_work(&self) -> bool {
-        self.job(&BTreeSet::new(), Victim::may_become_easy).is_some()
-    }
-
     /// The best victims that are `eligible`, are not `busy`, and whose live bytes fit in one segment that
     /// takes less room than they do.
     pub fn job(&self, busy: &BTreeSet<SegmentId>, eligible: impl Fn(&Victim) -> bool) -> Option<Vec<Victim>> {
@@ -113,7 +106,8 @@ impl Survey {
                 job.push(*victim);
             }
         }
-        let pays = !job.is_empty() && (disk_bytes_for(live_bytes, self.full_width) as f64) < taken as f64 * 0.97;
+        let pays =
+            !job.is_empty() && (disk_bytes_for(live_bytes, self.full_width) as f64) < taken as f64 * 0.97;
         pays.then_some(job)
     }
 
@@ -131,7 +125,8 @@ mod tests {
     fn survey(segments: &[(u16, usize, usize)]) -> Survey {
         let victim = |(counter, &(fragments, len, live)): (u64, &(u16, usize, usize))| {
             let (shard, group, admitted) = Default::default();
-            let (id, layout) = (SegmentId { counter, ..Default::default() }, Layout::new((1 << fragments) - 1, 0));
+            let (id, layout) =
+                (SegmentId { counter, ..Default::default() }, Layout::new((1 << fragments) - 1, 0));
             let segment = Segment { id, shard, group, layout: layout.unwrap(), len: len as u32 };
             Victim { usage: Usage { segment, live_bytes: live as u32, admitted }, need: 0.5 }
         };

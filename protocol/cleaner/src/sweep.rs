@@ -76,9 +76,11 @@ impl Cleaner {
                     page.iter().for_each(|&fragment| unvetted.add(fragment));
                 }
             }
-            let new_lease = pin!(view.lease_changed().wait_until(|| view.lease().map(|it| it.id) != Some(lease)));
+            let new_lease =
+                pin!(view.lease_changed().wait_until(|| view.lease().map(|it| it.id) != Some(lease)));
             let overflow = pin!(unvetted.changed.wait_until(|| unvetted.overflowed.get()));
-            let _or_time_is_up = host.timeout(host.jitter(FULL_SWEEP_INTERVAL), select(new_lease, overflow)).await;
+            let _or_time_is_up =
+                host.timeout(host.jitter(FULL_SWEEP_INTERVAL), select(new_lease, overflow)).await;
         }
     }
 
@@ -95,15 +97,23 @@ impl Cleaner {
             for fragment in round.into_iter().filter(|&fragment| store.has(fragment)) {
                 by_shard.entry(fragment.segment.shard).or_default().push(fragment);
             }
-            let calls = by_shard.iter().flat_map(|(&shard, all)| all.chunks(SEGMENTS_PER_CALL_MAX).map(move |it| (shard, it)));
-            stream::iter(calls).for_each_concurrent(CALLS_AT_ONCE, |(shard, it)| self.vet(shard, it, unvetted)).await;
+            let calls = by_shard
+                .iter()
+                .flat_map(|(&shard, all)| all.chunks(SEGMENTS_PER_CALL_MAX).map(move |it| (shard, it)));
+            stream::iter(calls)
+                .for_each_concurrent(CALLS_AT_ONCE, |(shard, it)| self.vet(shard, it, unvetted))
+                .await;
         }
     }
 
     async fn vet(&self, shard: ShardId, fragments: &[Fragment], unvetted: &Unvetted) {
         let host = self.0.view.host();
         let segments = || fragments.iter().map(|fragment| fragment.segment.id).collect();
-        let ask = self.0.managers.router().call(shard, |complaint| AskFates { shard, segments: segments(), complaint });
+        let ask = self.0.managers.router().call(shard, |complaint| AskFates {
+            shard,
+            segments: segments(),
+            complaint,
+        });
         let fates = host.timeout(ANSWER_TIME_MAX, ask).await.ok().and_then(Result::ok).unwrap_or_default();
 
         let mut dead = Vec::new();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, ClusterId, Incarnation, Instant, LeaseId, NodeId, ReplicaId};
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_map::{ClusterMap, Council, Report, Space};
+use larkfs_map::{ClusterMap, Council, Garbage, Report, Space};
 use larkfs_replica::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -126,6 +126,7 @@ pub struct Renewed {
     pub council: u64,
     pub is_chair: bool,
     pub cluster_space: Option<Space>,
+    pub cluster_garbage: Garbage,
     pub map_version: u64,
     /// All that the holder's map lacks, if that fits.
     pub deltas: Vec<Bytes>,

@@ -150,6 +150,7 @@ impl Local {
         }
         if let Some(space) = answer.cluster_space {
             self.view.set_cluster_space(space);
+            self.view.set_cluster_garbage(answer.cluster_garbage);
         }
 
         let mut holder = renewal.holder.borrow_mut();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, LeaseId, NodeId, ReplicaId};
 use larkfs_host::rpc::Peer;
-use larkfs_map::{ClusterMap, Space, Standing};
+use larkfs_map::{ClusterMap, Garbage, Space, Standing};
 
 use crate::calls::{Filed, Renew, Renewed, Testify, Testimony};
 use crate::lease::{Grantor, RENEWAL_INTERVAL};
@@ -25,6 +25,8 @@ pub struct Seat {
     grantor: RefCell<Grantor>,
     reports: RefCell<BTreeMap<NodeId, Filed>>,
     space: Cell<(Instant, Space)>,
+    /// Summed when `space` is.
+    garbage: Cell<Garbage>,
 }
 
 impl Seat {
@@ -54,6 +56,9 @@ impl Seat {
             let space =
                 Space { capacity_bytes: sum(|s| s.capacity_bytes), used_bytes: sum(|s| s.used_bytes) };
             self.space.set((now, space));
+            // The shards of a node that is down are reported by their new managers.
+            let of_those_up = reports.iter().filter(|&(&node, _)| map.is_up(node));
+            self.garbage.set(of_those_up.map(|(_, filed)| filed.report.garbage).sum());
         }
         (now - taken_at >= RENEWAL_INTERVAL * 2).then(|| self.space.get().1)
     }
@@ -111,6 +116,7 @@ impl Local {
             council: map.council.version,
             is_chair: self.chair().is_some(),
             cluster_space: seat.cluster_space(&map, now),
+            cluster_garbage: seat.garbage.get(),
             map_version: map.version,
             deltas: self.atlas.datagram_after(request.map_version),
         }

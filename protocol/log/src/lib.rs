@@ -76,23 +76,29 @@ impl Log {
     /// Saves 1 to [`SEGMENT_BYTES_MAX`] bytes as a segment that `shard` may point to. It waits out faults
     /// for as long as they last. If it is dropped midway, it leaves only garbage, which the cleaner clears.
     pub async fn save(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
-self.save_for(Purpose::User, shard, data, class).await
-}
+        self.save_for(Purpose::User, shard, data, class).await
+    }
 
-/// The same for the cleaner, which may use the disks' reserve, and does not wait for room.
-pub async fn save_copy(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
-self.save_for(Purpose::Upkeep, shard, data, class).await
-}
+    /// The same for the cleaner, which may use the disks' reserve, and does not wait for room.
+    pub async fn save_copy(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
+        self.save_for(Purpose::Upkeep, shard, data, class).await
+    }
 
-async fn save_for(&self, purpose: Purpose, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
+    async fn save_for(
+        &self,
+        purpose: Purpose,
+        shard: ShardId,
+        data: Rope,
+        class: Class,
+    ) -> Result<Saved, SaveError> {
         assert!((1..=SEGMENT_BYTES_MAX).contains(&data.len()), "a segment of {} bytes", data.len());
         let (view, host) = (&self.0.view, self.0.view.host());
         let began = host.now();
         let line = match purpose {
-Purpose::Upkeep => &self.0.copies,
-Purpose::User if data.len() < SHORT_BYTES => &self.0.short,
-Purpose::User => &self.0.long,
-};
+            Purpose::Upkeep => &self.0.copies,
+            Purpose::User if data.len() < SHORT_BYTES => &self.0.short,
+            Purpose::User => &self.0.long,
+        };
         let _turn = line.take(data.len()).await;
         let mut failures = 0;
         loop {

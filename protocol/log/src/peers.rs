@@ -47,16 +47,20 @@ impl Peer {
     }
 
     pub fn has_room(&self, purpose: Purpose, bytes: u64) -> bool {
-self.space.is_none_or(|(_, it)| it.used_bytes.saturating_add(bytes) <= purpose.limit_bytes(it.capacity_bytes))
-}
+        self.space.is_none_or(|(_, it)| {
+            it.used_bytes.saturating_add(bytes) <= purpose.limit_bytes(it.capacity_bytes)
+        })
+    }
 
-/// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.
-pub fn should_ask(&mut self, now: Instant, age: Duration) -> bool {
-let last = self.asked_at.max(self.space.map(|(heard, _)| heard));
-let is_due = last.is_none_or(|last| now - last >= age);
-if is_due { self.asked_at = Some(now); }
-is_due
-}
+    /// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.
+    pub fn should_ask(&mut self, now: Instant, age: Duration) -> bool {
+        let last = self.asked_at.max(self.space.map(|(heard, _)| heard));
+        let is_due = last.is_none_or(|last| now - last >= age);
+        if is_due {
+            self.asked_at = Some(now);
+        }
+        is_due
+    }
 
     pub fn is_shunned(&self, now: Instant) -> bool {
         now < self.shunned_until
@@ -78,11 +82,11 @@ is_due
     }
 
     /// For when it refuses a put that its figures had room for.
-pub fn note_full(&mut self, purpose: Purpose) {
-if let Some((_, space)) = &mut self.space {
-space.used_bytes = space.used_bytes.max(purpose.limit_bytes(space.capacity_bytes));
-}
-}
+    pub fn note_full(&mut self, purpose: Purpose) {
+        if let Some((_, space)) = &mut self.space {
+            space.used_bytes = space.used_bytes.max(purpose.limit_bytes(space.capacity_bytes));
+        }
+    }
 
     pub fn shun(&mut self, now: Instant) {
         self.shunned_until = now + SHUN_TIME;

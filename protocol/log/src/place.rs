@@ -78,9 +78,11 @@ struct Chooser<'a> {
     now: Instant,
     purpose: Purpose,
     fragments_wanted: usize,
-    fragment_bytes: u64, mean_fill: f64,
-/// The members that were passed over for want of room.
-full: RefCell<Vec<NodeId>>, }
+    fragment_bytes: u64,
+    mean_fill: f64,
+    /// The members that were passed over for want of room.
+    full: RefCell<Vec<NodeId>>,
+}
 
 /// Data fragments in the widest stripe that the cluster's groups allow.
 pub fn full_width(map: &ClusterMap) -> usize {
@@ -101,35 +103,49 @@ pub fn disk_bytes_for(bytes: usize, full_width: usize) -> u64 {
 }
 
 impl Log {
-pub(crate) fn place(&self, bytes: usize, purpose: Purpose) -> Result<Placement, Unplaced> {
-    let (view, map) = (&self.0.view, self.0.view.map());
-    let (width, fragment_bytes) = cut(bytes, full_width(&map));
-    let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
-    let (placement, full) = {
-        let mut peers = self.0.peers.borrow_mut();
-        peers.of(view.me()).note_space(now, view.report().space);
-        let fragments_wanted = width + PARITY_FRAGMENTS;
-        let full = RefCell::default();
-        let chooser = Chooser { view, map: &map, peers: &peers, now, purpose, fragments_wanted, fragment_bytes, mean_fill, full };
-        (chooser.choose(), chooser.full.take())
-    };
-    full.into_iter().for_each(|node| self.refresh_fill(node, FULL_NEWS_AGE_MAX));
-    if let Some(group) = placement.as_ref().ok().and_then(|it| map.group(it.group)) && mean_fill > CROWDED_FILL {
-        group.slots.iter().for_each(|slot| self.refresh_fill(slot.node, CROWDED_NEWS_AGE_MAX));
+    pub(crate) fn place(&self, bytes: usize, purpose: Purpose) -> Result<Placement, Unplaced> {
+        let (view, map) = (&self.0.view, self.0.view.map());
+        let (width, fragment_bytes) = cut(bytes, full_width(&map));
+        let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
+        let (placement, full) = {
+            let mut peers = self.0.peers.borrow_mut();
+            peers.of(view.me()).note_space(now, view.report().space);
+            let fragments_wanted = width + PARITY_FRAGMENTS;
+            let full = RefCell::default();
+            let chooser = Chooser {
+                view,
+                map: &map,
+                peers: &peers,
+                now,
+                purpose,
+                fragments_wanted,
+                fragment_bytes,
+                mean_fill,
+                full,
+            };
+            (chooser.choose(), chooser.full.take())
+        };
+        full.into_iter().for_each(|node| self.refresh_fill(node, FULL_NEWS_AGE_MAX));
+        if let Some(group) = placement.as_ref().ok().and_then(|it| map.group(it.group))
+            && mean_fill > CROWDED_FILL
+        {
+            group.slots.iter().for_each(|slot| self.refresh_fill(slot.node, CROWDED_NEWS_AGE_MAX));
+        }
+        placement
     }
-    placement
-}
 
-fn refresh_fill(&self, node: NodeId, age_max: Duration) {
-    let (log, host) = (self.clone(), self.0.view.host());
-    if self.0.peers.borrow_mut().of(node).should_ask(host.now(), age_max) && self.0.view.is_responsive(node) {
-        host.spawn(async move {
-            if let Ok(space) = log.0.view.rpc().call(node, &Measure, CROWDED_NEWS_AGE_MAX).await {
-                log.0.peers.borrow_mut().of(node).note_space(log.0.view.host().now(), space);
-            }
-        });
+    fn refresh_fill(&self, node: NodeId, age_max: Duration) {
+        let (log, host) = (self.clone(), self.0.view.host());
+        if self.0.peers.borrow_mut().of(node).should_ask(host.now(), age_max)
+            && self.0.view.is_responsive(node)
+        {
+            host.spawn(async move {
+                if let Ok(space) = log.0.view.rpc().call(node, &Measure, CROWDED_NEWS_AGE_MAX).await {
+                    log.0.peers.borrow_mut().of(node).note_space(log.0.view.host().now(), space);
+                }
+            });
+        }
     }
-}
 }
 
 fn draw_groups<'a>(view: &View, map: &'a ClusterMap) -> impl Iterator<Item = (GroupId, &'a Group)> + use<'a> {
@@ -140,23 +156,23 @@ fn draw_groups<'a>(view: &View, map: &'a ClusterMap) -> impl Iterator<Item = (Gr
 }
 
 impl Chooser<'_> {
-fn choose(&self) -> Result<Placement, Unplaced> {
-    let (mut best, mut why_not, mut whole_offers) = (None::<Offer>, Unplaced::NoGroups, 0);
-    for (id, group) in draw_groups(self.view, self.map) {
-        match self.offer(id, group) {
-            Ok(offer) => {
-                let is_whole = offer.placement.nodes.len() == self.fragments_wanted;
-                whole_offers += usize::from(is_whole && offer.fitness == Fitness::Good);
-                best = best.filter(|best| best.rank() <= offer.rank()).or(Some(offer));
+    fn choose(&self) -> Result<Placement, Unplaced> {
+        let (mut best, mut why_not, mut whole_offers) = (None::<Offer>, Unplaced::NoGroups, 0);
+        for (id, group) in draw_groups(self.view, self.map) {
+            match self.offer(id, group) {
+                Ok(offer) => {
+                    let is_whole = offer.placement.nodes.len() == self.fragments_wanted;
+                    whole_offers += usize::from(is_whole && offer.fitness == Fitness::Good);
+                    best = best.filter(|best| best.rank() <= offer.rank()).or(Some(offer));
+                }
+                Err(reason) => why_not = why_not.max(reason),
             }
-            Err(reason) => why_not = why_not.max(reason),
+            if whole_offers == GROUPS_COMPARED {
+                break;
+            }
         }
-        if whole_offers == GROUPS_COMPARED {
-            break;
-        }
+        best.map(|offer| offer.placement).ok_or(why_not)
     }
-    best.map(|offer| offer.placement).ok_or(why_not)
-}
 
     fn offer(&self, id: GroupId, group: &Group) -> Result<Offer, Unplaced> {
         let mut ranked: Vec<(Fitness, f64, usize)> = (group.slots.iter().enumerate().take(Layout::SLOTS_MAX))
@@ -169,7 +185,7 @@ fn choose(&self) -> Result<Placement, Unplaced> {
         let unhindered =
             self.fragments_wanted.min(count(Fitness::Slow) + ranked.len() - count(Fitness::Down));
         let least = if self.mean_fill > CROWDED_FILL { unhindered } else { unhindered * 3 / 4 };
-if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < least.max(NARROWEST) {
+        if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < least.max(NARROWEST) {
             return Err(Unplaced::Full);
         }
         // Only the narrowest stripe may include a member that is down: it is saved without it.
@@ -196,7 +212,7 @@ if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < least.max(NARRO
         if !self.view.is_responsive(node) {
             Fitness::Down
         } else if !peer.has_room(self.purpose, self.fragment_bytes) {
-self.full.borrow_mut().push(node);
+            self.full.borrow_mut().push(node);
             Fitness::Full
         } else if !is_serving
             || peer.is_shunned(self.now)

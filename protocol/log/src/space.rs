@@ -29,7 +29,8 @@ impl Log {
     pub fn space(&self) -> UserSpace {
         let view = &self.0.view;
         let per_segment = disk_bytes_for(SEGMENT_BYTES_MAX, full_width(&view.map()));
-        let as_data = |disk_bytes: u64| (disk_bytes as f64 / per_segment as f64 * SEGMENT_BYTES_MAX as f64) as u64;
+        let as_data =
+            |disk_bytes: u64| (disk_bytes as f64 / per_segment as f64 * SEGMENT_BYTES_MAX as f64) as u64;
         let disks = view.cluster_space();
         let limit = Purpose::User.limit_bytes(disks.capacity_bytes);
         let live = disks.used_bytes.saturating_sub(view.cluster_garbage().bytes);

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub space: Space,
-/// In the shards that this node manages.
-pub garbage: Garbage,
+    /// In the shards that this node manages.
+    pub garbage: Garbage,
     /// Fragments that belong in this node's slots and are known to be missing or damaged.
     pub fragments_missing: u64,
     /// Shards that this node manages.

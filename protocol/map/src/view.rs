@@ -28,7 +28,8 @@ struct Shared {
     lease: Cell<Option<HeldLease>>,
     lease_changed: Signal,
     report: Cell<Report>,
-    cluster_space: Cell<Space>, cluster_garbage: Cell<Garbage>,
+    cluster_space: Cell<Space>,
+    cluster_garbage: Cell<Garbage>,
 }
 
 impl View {
@@ -43,7 +44,8 @@ impl View {
             lease: Cell::new(None),
             lease_changed: Signal::default(),
             report: Cell::default(),
-            cluster_space: Cell::default(), cluster_garbage: Cell::default(),
+            cluster_space: Cell::default(),
+            cluster_garbage: Cell::default(),
         }));
         view.replace_map(map);
         view
@@ -116,9 +118,12 @@ impl View {
     }
 
     pub fn cluster_space(&self) -> Space {
-        self.0.cluster_space.get() }
+        self.0.cluster_space.get()
+    }
 
-pub fn cluster_garbage(&self) -> Garbage { self.0.cluster_garbage.get() }
+    pub fn cluster_garbage(&self) -> Garbage {
+        self.0.cluster_garbage.get()
+    }
 }
 
 /// For the part that talks to the council.
@@ -151,7 +156,10 @@ impl View {
     }
 
     pub fn set_cluster_space(&self, space: Space) {
-        self.0.cluster_space.set(space); }
+        self.0.cluster_space.set(space);
+    }
 
-pub fn set_cluster_garbage(&self, garbage: Garbage) { self.0.cluster_garbage.set(garbage); }
+    pub fn set_cluster_garbage(&self, garbage: Garbage) {
+        self.0.cluster_garbage.set(garbage);
+    }
 }

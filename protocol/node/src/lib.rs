@@ -2,10 +2,12 @@
 
 mod status;
 
+use std::num::NonZeroU64;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_cache::Cache;
+use larkfs_cleaner::Cleaner;
 use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
 pub use larkfs_council::{Entry, JoinError, Settings, Verdict};
@@ -29,11 +31,13 @@ pub struct Config {
     pub cache_bytes: usize,
     /// How long the scrub takes to read all that the node stores.
     pub scrub_period: Duration,
+    /// Bytes a second that this node may move for repair, scrubbing and cleaning.
+    pub background_rate: Option<NonZeroU64>,
 }
 
 impl Config {
     pub fn new(settings: Settings, cache_bytes: usize) -> Config {
-        Config { settings, cache_bytes, scrub_period: larkfs_repair::SCRUB_PERIOD }
+        Config { settings, cache_bytes, scrub_period: larkfs_repair::SCRUB_PERIOD, background_rate: None }
     }
 }
 
@@ -65,8 +69,10 @@ impl Node {
         let view = membership.view();
         let managers = Managers::start(&view, &membership.replicas());
         let store = Store::open(&view, capacity_bytes).await?;
+        store.limit_upkeep(config.background_rate);
         Repair::start(&view, &store, config.scrub_period);
         let log = Log::start(&view);
+        Cleaner::start(&view, &store, &log, &managers);
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
         Ok(Node(Rc::new(Parts { membership, view, log, client, _managers: managers })))

@@ -30,7 +30,12 @@ enum Miss {
 }
 
 /// The blocks come checked.
-pub async fn fetch(view: &View, fragment: Fragment, blocks: Range<u32>, class: Class) -> Result<Blocks, FetchError> {
+pub async fn fetch(
+    view: &View,
+    fragment: Fragment,
+    blocks: Range<u32>,
+    class: Class,
+) -> Result<Blocks, FetchError> {
     let mut misses = match copy(view, fragment, blocks.clone(), class).await {
         Ok(copied) => return Ok(copied),
         Err(miss) => vec![miss],

@@ -38,6 +38,7 @@ impl Repair {
         if !store.owns(fragment) || store.is_sound(fragment).await {
             return true;
         }
+        store.pay_for_upkeep(fragment.segment.len as usize).await;
         let began = host.now();
         let blocks = match fetch(view, fragment, 0..fragment.blocks(), Class::Background).await {
             Ok(blocks) => blocks,

@@ -21,6 +21,7 @@ impl Repair {
                 let mut after = None;
                 while let Some(&fragment) = store.list(group, after, 1).first() {
                     after = Some(fragment.segment.id);
+                    store.pay_for_upkeep(fragment.bytes()).await;
                     // The store itself reports damage for mending.
                     let _ = store.read_for_upkeep(fragment, 0..fragment.blocks()).await;
                     host.meters().add("repair_scrubbed_bytes", fragment.bytes() as u64);

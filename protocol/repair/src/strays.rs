@@ -87,6 +87,7 @@ impl Repair {
         store.delete(strays).await;
 
         for &fragment in lacking.iter().filter(|_| may_hand_in) {
+            store.pay_for_upkeep(fragment.bytes()).await;
             if let Ok(blocks) = store.read_for_upkeep(fragment, 0..fragment.blocks()).await {
                 let put = Put { fragment, group_version, purpose: Purpose::Upkeep };
                 let body = blocks.into_body();

@@ -152,13 +152,13 @@ impl Draft<'_> {
 
     pub(crate) fn settle_usages(&mut self) {
         self.effects.segments_changed |= !self.usages.is_empty();
-for (id, usage) in std::mem::take(&mut self.usages) {
+        for (id, usage) in std::mem::take(&mut self.usages) {
             if usage.live_bytes > 0 {
                 self.put(keys::usage(id), &usage);
             } else {
                 self.delete(keys::usage(id));
                 self.put(keys::dead(id), &usage.segment);
-                }
+            }
         }
     }
 }

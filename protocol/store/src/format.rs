@@ -53,7 +53,8 @@ pub fn zone_space(zone: u32) -> Range<u64> {
 }
 
 /// What a fragment of so many blocks takes of a store.
-pub fn footprint(blocks: u32) -> u64 { Blocks::body_bytes(blocks as usize).next_multiple_of(BLOCK_BYTES) as u64
+pub fn footprint(blocks: u32) -> u64 {
+    Blocks::body_bytes(blocks as usize).next_multiple_of(BLOCK_BYTES) as u64
 }
 
 /// A checksum, then the value, then zeros.

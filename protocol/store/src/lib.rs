@@ -8,20 +8,20 @@ mod commit;
 mod format;
 mod free;
 mod index;
+mod pace;
 mod recover;
 mod room;
 mod serve;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use larkfs_base::{GroupId, Instant, SegmentId};
+use larkfs_base::{GroupId, SegmentId};
 use larkfs_host::disk::File;
-use larkfs_host::{Class, Lane, Signal};
+use larkfs_host::{Lane, Signal};
 use larkfs_map::{Space, View};
 use larkfs_stripe::{Blocks, Fragment};
 
@@ -30,15 +30,14 @@ pub use crate::calls::{
     StaleGroup, Suspect,
 };
 use crate::commit::{Change, Queue};
-use crate::index::Index;
 pub use crate::format::footprint;
+use crate::index::Index;
 pub use crate::recover::OpenError;
 
 pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.
 const SUSPECTS_MAX: usize = 16_384;
-const BUSY_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Store(Rc<Shared>);
@@ -53,7 +52,7 @@ struct Shared {
     suspects: RefCell<BTreeSet<Fragment>>,
     suspected: Signal,
     subscribers: RefCell<Vec<Subscriber>>,
-    busy_until: Cell<Instant>,
+    pace: pace::Pace,
 }
 
 type Subscriber = Box<dyn Fn(Fragment)>;
@@ -72,7 +71,7 @@ impl Store {
             suspects: RefCell::default(),
             suspected: Signal::default(),
             subscribers: RefCell::default(),
-            busy_until: Cell::default(),
+            pace: pace::Pace::default(),
         }));
         store.measure_disk().await;
         store.serve();
@@ -174,19 +173,5 @@ impl Store {
     /// Calls `subscriber` for each fragment that is stored from now on. It must not hold the store.
     pub fn on_stored(&self, subscriber: impl Fn(Fragment) + 'static) {
         self.0.subscribers.borrow_mut().push(Box::new(subscriber));
-    }
-
-    /// Whether users have lately needed this node's disk or link, so that upkeep should make way.
-    pub fn is_busy(&self) -> bool {
-        let host = self.0.view.host();
-        if [Class::Save, Class::Read, Class::Prefetch].iter().any(|&it| host.machine().backlog_bytes(it) > 0)
-        {
-            self.note_user();
-        }
-        host.now() < self.0.busy_until.get()
-    }
-
-    fn note_user(&self) {
-        self.0.busy_until.set(self.0.view.host().now() + BUSY_MEMORY);
     }
 }

@@ -22,10 +22,10 @@ const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
 const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Purpose {
-/// How much of a capacity such writes may fill, parity included.
-pub fn limit_bytes(self, capacity_bytes: u64) -> u64 {
-capacity_bytes / 1000 * if self == Purpose::User { USER_PERMILLE } else { UPKEEP_PERMILLE }
-}
+    /// How much of a capacity such writes may fill, parity included.
+    pub fn limit_bytes(self, capacity_bytes: u64) -> u64 {
+        capacity_bytes / 1000 * if self == Purpose::User { USER_PERMILLE } else { UPKEEP_PERMILLE }
+    }
 }
 
 pub struct Room {

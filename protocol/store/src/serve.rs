@@ -12,8 +12,8 @@ use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
 use crate::{
-    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read, StaleGroup, Store,
-    Suspect,
+    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read, StaleGroup,
+    Store, Suspect,
 };
 
 const MAP_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -43,8 +43,8 @@ impl Store {
         rpc.serve(move |_, lacking: Lacking| store.clone().lacking(lacking));
         let store = self.clone();
         rpc.serve(move |_, Measure| std::future::ready(store.space()));
-let store = self.clone();
-rpc.serve(move |_, list: List| store.clone().list_under_version(list));
+        let store = self.clone();
+        rpc.serve(move |_, list: List| store.clone().list_under_version(list));
         let store = self.clone();
         rpc.serve(move |_, Delete(fragments)| {
             let store = store.clone();

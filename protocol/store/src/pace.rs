@@ -1,0 +1,51 @@
+//! Keeping this node's upkeep out of its user's way: a cap on its rate, and a sense of when users are active.
+
+use std::cell::Cell;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+use larkfs_host::Class;
+
+use crate::Store;
+
+const BUSY_MEMORY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Pace {
+    bytes_per_second: Cell<Option<NonZeroU64>>,
+    /// When all the upkeep that has been let through is paid for.
+    paid_at: Cell<Instant>,
+    busy_until: Cell<Instant>,
+}
+
+impl Store {
+    /// Caps the bytes a second that repair, scrubbing and cleaning by this node read and send.
+    pub fn limit_upkeep(&self, bytes_per_second: Option<NonZeroU64>) {
+        self.0.pace.bytes_per_second.set(bytes_per_second);
+    }
+
+    /// Waits until earlier upkeep is paid for, and charges `bytes` to whatever comes next.
+    pub async fn pay_for_upkeep(&self, bytes: usize) {
+        let (pace, host) = (&self.0.pace, self.0.view.host());
+        let Some(rate) = pace.bytes_per_second.get() else { return };
+        while host.now() < pace.paid_at.get() {
+            host.sleep_until(pace.paid_at.get()).await;
+        }
+        pace.paid_at.set(host.now() + Duration::from_secs_f64(bytes as f64 / rate.get() as f64));
+    }
+
+    /// Whether users have lately needed this node's disk or link, so that upkeep should make way.
+    pub fn is_busy(&self) -> bool {
+        let host = self.0.view.host();
+        if [Class::Save, Class::Read, Class::Prefetch].iter().any(|&it| host.machine().backlog_bytes(it) > 0)
+        {
+            self.note_user();
+        }
+        host.now() < self.0.pace.busy_until.get()
+    }
+
+    pub(crate) fn note_user(&self) {
+        self.0.pace.busy_until.set(self.0.view.host().now() + BUSY_MEMORY);
+    }
+}
