@@ -1,0 +1,298 @@
+//! One situation a test.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use larkfs_base::{Bytes, Ino, KIB, MIB};
+use larkfs_client::{Access, Client, Error, Kind, Lock, LockFamily, LockOwner, Lookup, Place, Refusal};
+
+use crate::cluster::{LEASE_ENDS, cluster, cluster_with_disks, new, noise, save};
+
+const ROOT: Ino = Ino::ROOT;
+const OWNER: LockOwner = LockOwner { family: LockFamily::Fcntl, id: 1 };
+const WHOLE: Lock = Lock { owner: OWNER, range: 0..u64::MAX, exclusive: true, pid: 1 };
+
+/// Reads every file below `dir`, tries a name that is not there, and counts the files.
+async fn walk(fs: &Client, dir: Ino) -> usize {
+    let handle = fs.opendir(dir).await.unwrap();
+    let entries = fs.readdir(handle, 2, usize::MAX).await.unwrap();
+    fs.releasedir(handle);
+    assert!(matches!(fs.lookup(dir, b"missing").await, Ok(Lookup::Absent { .. })));
+    let mut files = 0;
+    for entry in entries {
+        let Ok(Lookup::Found(named)) = fs.lookup(dir, &entry.name).await else { panic!("{entry:?} is gone") };
+        let ino = named.stat.attr.ino;
+        if entry.entry.kind == Kind::Directory {
+            files += Box::pin(walk(fs, ino)).await;
+        } else {
+            let file = fs.open(ino, Access::Read).await.unwrap();
+            assert_eq!(fs.read(file, 0, MIB).await.unwrap().to_bytes(), entry.name);
+            fs.flush(file, Some(OWNER)).await.unwrap();
+            fs.release(file);
+            files += 1;
+        }
+    }
+    files
+}
+
+#[test]
+fn a_cluster_of_two_shows_an_empty_root_and_says_why_it_takes_no_files() {
+    let (_world, ws) = cluster(1, 2);
+    assert_eq!(ws[1].run(async |fs| walk(&fs, ROOT).await), 0);
+    assert_eq!(ws[1].run(async |fs| fs.make(ROOT, b"a", new(Kind::File)).await), Err(Error::TooFewNodes));
+}
+
+#[test]
+fn a_cold_walk_takes_a_call_a_directory_and_a_second_walk_takes_none() {
+    let (_world, ws) = cluster(2, 5);
+    for dir in 0..8 {
+        let dir = ws[0].mkdir(ROOT, &format!("dir{dir}"));
+        for name in (0..20).map(|file| format!("layer{file}")) {
+            ws[0].save(dir, &name, name.clone().into());
+        }
+    }
+    assert_eq!(ws[1].run(async |fs| walk(&fs, ROOT).await), 160);
+    assert_eq!(ws[1].calls(), 9);
+    assert_eq!(ws[1].run(async |fs| walk(&fs, ROOT).await), 160);
+    assert_eq!(ws[1].calls(), 9);
+}
+
+#[test]
+fn misses_on_a_search_path_soon_stop_costing_calls_and_a_new_file_is_still_seen() {
+    let (_world, ws) = cluster(3, 5);
+    let dir = ws[0].mkdir(ROOT, "path");
+    for name in (0..100).map(|miss| format!("layer{miss}")) {
+        assert!(matches!(
+            ws[1].run(async move |fs| fs.lookup(dir, name.as_bytes()).await),
+            Ok(Lookup::Absent { .. })
+        ));
+    }
+    assert!(ws[1].calls() <= 3);
+    ws[0].save(dir, "layer50", Bytes::new());
+    assert!(matches!(ws[1].run(async move |fs| fs.lookup(dir, b"layer50").await), Ok(Lookup::Found(_))));
+}
+
+#[test]
+fn a_save_by_rename_recalls_nothing_from_its_own_node() {
+    let (_world, ws) = cluster(4, 5);
+    let dir = ws[0].mkdir(ROOT, "shot");
+    let save_scene = || {
+        ws[0].save(dir, "scene@", noise(1, MIB));
+        ws[0].run(async move |fs| fs.lookup(dir, b"scene").await).unwrap();
+        ws[0].run(async move |fs| fs.rename(dir, b"scene@", dir, b"scene", true).await).unwrap();
+    };
+    save_scene();
+    let before = (ws[0].calls(), ws[0].count("client_recalls"));
+    save_scene();
+    // Create, commit and rename.
+    assert_eq!((ws[0].calls(), ws[0].count("client_recalls")), (before.0 + 3, before.1));
+}
+
+#[test]
+fn a_file_larger_than_the_bound_on_dirty_bytes_streams_through() {
+    let (_world, ws) = cluster(5, 5);
+    ws[0].computer.set_link_rate(Some(1_000_000_000));
+    let bytes = noise(5, 150 * MIB + 77);
+    let ino = ws[0].save(ROOT, "cache", bytes.clone());
+    let handle = ws[1].open(ino, Access::Read);
+    for offset in [0, 8 * MIB - 1, 127 * MIB, 149 * MIB] {
+        let read = ws[1].run(async move |fs| fs.read(handle, offset as u64, 2 * MIB).await).unwrap();
+        assert!(read.to_bytes() == bytes[offset..bytes.len().min(offset + 2 * MIB)]);
+    }
+}
+
+#[test]
+fn a_read_spans_more_extents_than_one_answer_holds() {
+    let (_world, ws) = cluster(6, 5);
+    let ino = ws[0].save(ROOT, "sparse", Bytes::new());
+    let handle = ws[0].open(ino, Access::Write);
+    ws[0].run(async move |fs| {
+        for offset in 0..5000 {
+            fs.write(handle, Place::At(offset * 2), Bytes::from_static(b"x")).await.unwrap();
+        }
+        fs.fsync(handle).await.unwrap();
+    });
+    assert_eq!(ws[1].read_all(ws[1].open(ino, Access::Read)), b"x\0".repeat(5000)[..9999]);
+}
+
+#[test]
+fn writes_are_committed_without_a_flush() {
+    let (world, ws) = cluster(7, 5);
+    let ino = ws[0].save(ROOT, "log", Bytes::new());
+    let (writer, reader) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Read));
+    ws[0].run(async move |fs| fs.write(writer, Place::End, noise(7, 100 * KIB)).await).unwrap();
+    world.run_for(Duration::from_millis(1500));
+    assert!(ws[1].read_all(reader) == noise(7, 100 * KIB));
+}
+
+#[test]
+fn appends_from_many_nodes_stay_whole_and_in_each_nodes_order() {
+    const RECORD: usize = 3000;
+    let (world, ws) = cluster(8, 5);
+    let ino = ws[0].save(ROOT, "log", Bytes::new());
+    let append = |(node, fs): (u8, Client)| async move {
+        let handle = fs.open(ino, Access::Write).await.unwrap();
+        for record in 0..20 {
+            fs.write(handle, Place::End, vec![node * 20 + record; RECORD].into()).await.unwrap();
+            if record % (node + 1) == 0 {
+                fs.fsync(handle).await.unwrap();
+            }
+        }
+        fs.flush(handle, None).await.unwrap();
+    };
+    let writers: Vec<_> =
+        (0..).zip(&ws).map(|(node, ws)| ws.computer.spawn(append((node, ws.node.client())))).collect();
+    assert!(world.run_until(Duration::from_secs(60), || writers.iter().all(|writer| writer.is_ready())));
+    let log = ws[1].read_all(ws[1].open(ino, Access::Read));
+    assert!(log.chunks(RECORD).all(|record| record == [record[0]; RECORD]));
+    let mut records: Vec<u8> = log.chunks(RECORD).map(|record| record[0]).collect();
+    records.sort_by_key(|record| record / 20);
+    assert_eq!(records, Vec::from_iter(0..100));
+}
+
+#[test]
+fn a_file_unlinked_elsewhere_stays_readable_until_it_is_closed() {
+    let (world, ws) = cluster(9, 5);
+    let ino = ws[0].save(ROOT, "texture", noise(9, MIB));
+    let handle = ws[1].open(ino, Access::Read);
+    ws[0].run(async |fs| fs.unlink(ROOT, b"texture").await).unwrap();
+    world.run_for(Duration::from_secs(30));
+    assert!(ws[1].read_all(handle) == noise(9, MIB));
+    ws[1].node.client().release(handle);
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(ws[1].run(async move |fs| fs.open(ino, Access::Read).await), Err(Refusal::Stale.into()));
+}
+
+#[test]
+fn a_listing_skips_and_repeats_nothing_while_the_directory_changes() {
+    let (_world, ws) = cluster(10, 5);
+    let name = |number: usize| format!("{number:05}");
+    ws[0].run(async move |fs| {
+        join_all((0..2500).map(async |file| save(&fs, ROOT, &name(file), Bytes::new()).await)).await
+    });
+    let handle = ws[1].run(async |fs| fs.opendir(ROOT).await).unwrap();
+    let read = |offset| ws[1].run(async move |fs| fs.readdir(handle, offset, 100).await).unwrap();
+    let mut listed = read(2);
+    while let last = listed.last().unwrap().clone()
+        && let more = read(last.next)
+        && !more.is_empty()
+    {
+        ws[0].run(async move |fs| fs.unlink(ROOT, &last.name).await).unwrap();
+        listed.extend(more);
+    }
+    assert!(listed.iter().map(|entry| entry.name.clone()).eq((0..2500).map(name)));
+    assert_eq!(read(listed[99].next)[..50], listed[100..150], "an old offset, whose own name has gone");
+}
+
+#[test]
+fn a_waiter_gets_the_lock_at_its_holders_close_and_reads_what_was_written_under_it() {
+    let (world, ws) = cluster(11, 5);
+    let ino = ws[0].save(ROOT, "db", "old".into());
+    let (first, second) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Write));
+    assert_eq!(ws[1].read_all(second), "old");
+    ws[0].run(async move |fs| fs.lock(first, WHOLE, false).await).unwrap();
+    assert_eq!(ws[1].run(async move |fs| fs.lock(second, WHOLE, false).await), Err(Refusal::Locked.into()));
+    let fs = ws[1].node.client();
+    let waiter = ws[1].computer.spawn(async move {
+        fs.lock(second, WHOLE, true).await.unwrap();
+        fs.read(second, 0, 9).await.unwrap().to_bytes()
+    });
+    world.run_for(Duration::from_secs(5));
+    ws[0]
+        .run(async move |fs| fs.write(first, Place::At(0), "new".into()).await.map(|()| fs.release(first)))
+        .unwrap();
+    assert!(world.run_until(Duration::from_millis(100), || waiter.is_ready()));
+    assert_eq!(waiter.take().unwrap(), "new");
+}
+
+#[test]
+fn an_interrupted_lock_call_leaves_no_lock() {
+    let (world, ws) = cluster(12, 5);
+    let ino = ws[0].save(ROOT, "db", Bytes::new());
+    let (first, second) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Write));
+    assert_eq!(ws[0].run(async move |fs| fs.lock(first, WHOLE, true).now_or_never()), None);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(ws[1].run(async move |fs| fs.lock(second, WHOLE, false).await), Ok(()));
+}
+
+#[test]
+fn after_its_lease_ends_a_node_saves_plain_writes_but_fails_those_under_a_lock() {
+    let (world, ws) = cluster(13, 5);
+    let [plain, locked] = ["plain", "locked"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
+    let [of_plain, of_locked] = [plain, locked].map(|ino| ws[4].open(ino, Access::Write));
+    ws[4].run(async move |fs| {
+        fs.lock(of_locked, WHOLE, false).await.unwrap();
+        fs.write(of_plain, Place::At(0), noise(1, MIB)).await.unwrap();
+        fs.write(of_locked, Place::At(0), "stale".into()).await.unwrap();
+    });
+    world.isolate(&ws[4].computer);
+    let successor = ws[1].open(locked, Access::Write);
+    ws[1].run(async move |fs| {
+        fs.lock(successor, WHOLE, true).await.unwrap();
+        fs.write(successor, Place::At(0), "fresh".into()).await.unwrap();
+        fs.flush(successor, Some(OWNER)).await.unwrap();
+    });
+    world.heal();
+    assert_eq!(ws[4].run(async move |fs| fs.fsync(of_plain).await), Ok(()));
+    assert_eq!(ws[4].run(async move |fs| fs.fsync(of_locked).await), Err(Error::LockLost));
+    assert_eq!(
+        ws[4].run(async move |fs| fs.write(of_locked, Place::End, "x".into()).await),
+        Err(Error::LockLost)
+    );
+    assert!(ws[1].read_all(ws[1].open(plain, Access::Read)) == noise(1, MIB));
+    assert_eq!(ws[1].read_all(successor), "fresh");
+
+    ws[4].run(async move |fs| fs.unlock(of_locked, OWNER, 0..u64::MAX).await).unwrap();
+    ws[4].run(async move |fs| fs.lock(of_locked, WHOLE, false).await).unwrap();
+    assert_eq!(ws[4].read_all(of_locked), "fresh");
+}
+
+#[test]
+fn a_node_that_is_cut_off_serves_no_cached_read_and_keeps_no_pages() {
+    let (world, ws) = cluster(14, 5);
+    let ino = ws[0].save(ROOT, "texture", "old".into());
+    let (handle, kept) = (ws[4].open(ino, Access::Read), ws[4].kernel.kept.clone());
+    let page = ws[4].run(async move |fs| fs.fill_pages(handle, 0, 3).await).unwrap();
+    kept.borrow_mut().pages.insert((ino, 0), page.to_bytes());
+    world.isolate(&ws[4].computer);
+    let view = ws[4].node.view();
+    assert!(world.run_until(LEASE_ENDS, || view.valid_lease().is_none()));
+    assert!(kept.borrow().pages.is_empty());
+    assert!(ws[4].run(async move |fs| fs.read(handle, 0, 3).now_or_never()).is_none());
+}
+
+#[test]
+fn a_full_cluster_fails_the_writer_and_keeps_what_was_saved() {
+    let (_world, ws) = cluster_with_disks(15, 5, 24 * MIB as u64);
+    let ino = ws[0].save(ROOT, "frames", Bytes::new());
+    let handle = ws[0].open(ino, Access::Write);
+    let (saved, error) = ws[0].run(async move |fs| {
+        for piece in 0.. {
+            let written = fs.write(handle, Place::End, noise(piece, MIB)).await;
+            if let Err(error) = written.and(fs.fsync(handle).await) {
+                return (piece, error);
+            }
+        }
+        unreachable!()
+    });
+    assert_eq!(error, Error::NoSpace);
+    let bytes = ws[1].read_all(ws[1].open(ino, Access::Read));
+    assert!(saved > 20 && bytes.len() >= saved as usize * MIB);
+    assert!((0..).zip(bytes.chunks(MIB)).all(|(piece, bytes)| bytes == noise(piece, MIB)));
+    ws[0].open(ino, Access::Truncate);
+    assert_eq!(ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.size, 0);
+}
+
+#[test]
+fn an_idle_node_gives_back_its_tokens_and_a_change_no_longer_waits_for_it() {
+    let (world, ws) = cluster(16, 5);
+    let ino = ws[0].save(ROOT, "texture", "old".into());
+    ws[4].run(async move |fs| fs.getattr(ino).await).unwrap();
+    world.run_for(Duration::from_secs(480));
+    let (calls, recalls) = (ws[4].calls(), ws[4].count("client_recalls"));
+    ws[0].open(ino, Access::Truncate);
+    world.run_for(Duration::from_secs(120));
+    assert_eq!((ws[4].calls(), ws[4].count("client_recalls")), (calls, recalls));
+    assert_eq!(ws[4].run(async move |fs| fs.getattr(ino).await).unwrap().attr.size, 0);
+}
