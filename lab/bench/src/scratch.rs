@@ -34,6 +34,12 @@ impl Scratch {
     pub fn dir(&self, mount: usize) -> PathBuf {
         self.dirs[mount].clone()
     }
+
+    /// Makes a directory inside it through one mount, and gives its name back.
+    pub fn make_dir(&self, mount: usize, name: String) -> Result<String> {
+        let made = name.clone();
+        alone(self.dir(mount), move |client| client.make_dir(&made)).map(|_| name)
+    }
 }
 
 impl Drop for Scratch {

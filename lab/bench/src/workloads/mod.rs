@@ -1,9 +1,13 @@
 //! The workloads. To add one, write its file and give it a line in each list here.
 
+pub mod creates;
+pub mod frames;
 pub mod fresh;
 pub mod hot;
 pub mod peak;
+pub mod republish;
 pub mod stream;
+pub mod tree;
 
 use std::path::PathBuf;
 
@@ -20,6 +24,14 @@ pub enum Workload {
     Hot(On<hot::Options>),
     /// One client's rate of writing with fsync, and another's of reading cold
     Stream(On<stream::Options>),
+    /// Durable creates of small files a second, by one client and by more
+    Creates(On<creates::Options>),
+    /// A tree of tiny files, walked and searched, cold and again
+    Tree(On<tree::Options>),
+    /// Every client writes frames into its own directory, and then all into one
+    Frames(On<frames::Options>),
+    /// Saving a texture that every other client holds open and cached, against one that none does
+    Republish(On<republish::Options>),
 }
 
 impl Workload {
@@ -29,6 +41,10 @@ impl Workload {
             Workload::Fresh(on) => fresh::run(&on.options, &on.mounts),
             Workload::Hot(on) => hot::run(&on.options, &on.mounts),
             Workload::Stream(on) => stream::run(&on.options, &on.mounts),
+            Workload::Creates(on) => creates::run(&on.options, &on.mounts),
+            Workload::Tree(on) => tree::run(&on.options, &on.mounts),
+            Workload::Frames(on) => frames::run(&on.options, &on.mounts),
+            Workload::Republish(on) => republish::run(&on.options, &on.mounts),
         }
     }
 }

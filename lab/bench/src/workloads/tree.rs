@@ -1,0 +1,142 @@
+//! A scene of many tiny layers. One mount walks and reads the tree; another opens the layers by name,
+//! in no order, behind search paths that miss. Each does so cold, and then again.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{fmt, fs, io};
+
+use serde::Serialize;
+
+use crate::client::Client;
+use crate::crew::{Crew, alone};
+use crate::data::Content;
+use crate::report::Report;
+use crate::scratch::Scratch;
+use crate::{Error, Result};
+
+const MEDIAN_BYTES: f64 = 213.0;
+/// Sizes are log-normal. With this spread, 3% of the files are over 4 KiB and 1 in 10,000 over 80 KB.
+const SIZE_SIGMA: f64 = 1.6;
+const FILES_PER_DIR: usize = 20;
+const DIRS_PER_DIR: usize = 6;
+const SEARCH_PATHS: [&str; 2] = ["shot", "sequence"];
+const BUILDERS: usize = 8;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    #[arg(long, default_value_t = 5000)]
+    pub files: usize,
+}
+
+#[derive(Serialize)]
+struct Figures {
+    files: usize,
+    directories: usize,
+    cold_walk_s: f64,
+    second_walk_s: f64,
+    cold_search_s: f64,
+    second_search_s: f64,
+}
+
+type Layers = BTreeMap<String, Content>;
+
+pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
+    if mounts.len() < 3 {
+        return Err(Error::Usage("give three mounts: one builds the tree, and two read it".into()));
+    }
+    let scratch = Scratch::create(mounts, 0)?;
+    let mut dirs = vec![scratch.make_dir(0, "assets".into())?];
+    for dir in 1..options.files.div_ceil(FILES_PER_DIR) {
+        dirs.push(scratch.make_dir(0, format!("{}/d{dir}", dirs[(dir - 1) / DIRS_PER_DIR]))?);
+    }
+    for path in SEARCH_PATHS {
+        scratch.make_dir(0, path.into())?;
+    }
+    let layer = |file| {
+        (format!("{}/layer{file}.usda", dirs[fastrand::usize(..dirs.len())]), Content::fresh(layer_size()))
+    };
+    let layers: Arc<Layers> = Arc::new((0..options.files).map(layer).collect());
+    build(&scratch, &layers)?;
+
+    let time = |mount, pass: fn(&Client, &Layers) -> Result<()>| {
+        let layers = layers.clone();
+        alone(scratch.dir(mount), move |client| pass(client, &layers))
+    };
+    let figures = Figures {
+        files: options.files,
+        directories: dirs.len(),
+        cold_walk_s: time(1, walk)?,
+        second_walk_s: time(1, walk)?,
+        cold_search_s: time(2, search)?,
+        second_search_s: time(2, search)?,
+    };
+    Ok(Report::new("tree", &figures, &[]))
+}
+
+fn layer_size() -> u64 {
+    let normal = (0..12).map(|_| fastrand::f64()).sum::<f64>() - 6.0;
+    (MEDIAN_BYTES * (SIZE_SIGMA * normal).exp()) as u64
+}
+
+fn build(scratch: &Scratch, layers: &Arc<Layers>) -> Result<()> {
+    let mut crew = Crew::default();
+    for builder in 0..BUILDERS {
+        let layers = layers.clone();
+        crew.spawn(scratch.dir(0), move |client| {
+            let (mut bytes, share) = (Vec::new(), layers.len().div_ceil(BUILDERS));
+            for (name, content) in layers.iter().skip(builder * share).take(share) {
+                content.fill(&mut bytes);
+                client.task("save", || client.save(name, &bytes));
+            }
+        });
+    }
+    crew.succeed().map(drop)
+}
+
+fn walk(client: &Client, layers: &Layers) -> Result<()> {
+    let (mut dirs, mut found) = (vec![String::from("assets")], 0);
+    while let Some(dir) = dirs.pop() {
+        let path = client.dir.join(&dir);
+        for entry in client.call("readdir", &path, || fs::read_dir(&path)?.collect::<io::Result<Vec<_>>>())? {
+            let name = format!("{dir}/{}", entry.file_name().display());
+            if client.call("stat", &entry.path(), || entry.metadata())?.is_dir() {
+                dirs.push(name);
+            } else {
+                client.load(
+                    &name,
+                    *layers.get(&name).ok_or(Error::Failed(format!("{name} was never made")))?,
+                )?;
+                found += 1;
+            }
+        }
+    }
+    if found == layers.len() {
+        Ok(())
+    } else {
+        Err(Error::Failed(format!("found {found} of {} files", layers.len())))
+    }
+}
+
+fn search(client: &Client, layers: &Layers) -> Result<()> {
+    let mut order: Vec<_> = layers.iter().collect();
+    fastrand::shuffle(&mut order);
+    for (name, content) in order {
+        for dir in SEARCH_PATHS {
+            let path = client.dir.join(dir).join(name.rsplit('/').next().unwrap_or(name));
+            if client.call("stat", &path, || path.try_exists())? {
+                return Err(Error::Failed(format!("{} was never made", path.display())));
+            }
+        }
+        client.load(name, *content)?;
+    }
+    Ok(())
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{} files in {} directories\n          cold s   again s", self.files, self.directories)?;
+        writeln!(f, "walk  {:10.3}{:10.3}", self.cold_walk_s, self.second_walk_s)?;
+        writeln!(f, "search{:10.3}{:10.3}", self.cold_search_s, self.second_search_s)
+    }
+}
