@@ -155,7 +155,7 @@ impl Client {
     /// Other nodes may see a directory's times late, but this one must see its own change at once.
     async fn change_names(&self, order: Order, dirs: &[Ino]) -> Result<Done> {
         for &dir in dirs {
-            self.0.interest.borrow_mut().pause_listing(dir, self.host().now());
+            self.0.foresight.borrow_mut().pause_listing(dir, self.host().now());
         }
         let answer = self.submit(order).await;
         let is_current = |dir: Ino| {

@@ -1,11 +1,6 @@
 //! Finding out about names and inodes: from the cache under a valid lease, or else by asking.
-//!
-//! A directory in which lookups keep needing the manager is listed whole, which answers the rest of
-//! them, misses on search paths included, and brings its small files along.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, Instant, Timestamp};
 use larkfs_meta::{
@@ -15,47 +10,7 @@ use larkfs_meta::{
 use crate::tokens::{Page, Tokens};
 use crate::{Client, Error, Lookup, Named, Result, Stat};
 
-/// Lookups in one directory that go to its manager before it is listed instead.
-const LOOKUPS_BEFORE_LISTING: u32 = 2;
-/// For this long after a listing, or a change from here, another would probably be wasted.
-const LISTING_PAUSE: Duration = Duration::from_secs(10);
-const DIRECTORIES_WATCHED_MAX: usize = 4096;
 const CACHED_PAGE_NAMES_MAX: usize = 1024;
-
-/// How lookups have gone in directories that are not listed here. Only a hint.
-#[derive(Default)]
-pub(crate) struct Interest(BTreeMap<Ino, Lookups>);
-
-#[derive(Default)]
-struct Lookups {
-    asked: u32,
-    found_files: bool,
-    no_listing_until: Instant,
-}
-
-impl Interest {
-    fn of(&mut self, dir: Ino) -> &mut Lookups {
-        if self.0.len() >= DIRECTORIES_WATCHED_MAX {
-            self.0.clear();
-        }
-        self.0.entry(dir).or_default()
-    }
-
-    pub fn pause_listing(&mut self, dir: Ino, now: Instant) {
-        *self.of(dir) = Lookups { no_listing_until: now + LISTING_PAUSE, ..Lookups::default() };
-    }
-
-    /// The listing to ask for in place of a lookup, if it is time for one.
-    fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Query> {
-        let lookups = self.of(dir);
-        lookups.asked += u32::from(now >= lookups.no_listing_until);
-        let inodes = lookups.found_files;
-        (lookups.asked > LOOKUPS_BEFORE_LISTING).then(|| {
-            self.pause_listing(dir, now);
-            Query::List { dir, after: None, inodes }
-        })
-    }
-}
 
 impl Client {
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Lookup> {
@@ -72,6 +27,7 @@ impl Client {
             };
             match stat {
                 Ok(stat) if stat.attr.nlink > 0 => {
+                    self.0.foresight.borrow_mut().note_found(dir, &name, &stat.attr);
                     return Ok(Lookup::Found(Named {
                         stat,
                         keep_until: self.lend_name(dir, &name, Some(entry)),
@@ -90,6 +46,7 @@ impl Client {
         let name = Name::new(name).ok()?;
         let entry = self.cached_entry(dir, &name)??;
         let view = self.cached_inode(entry.ino, None).filter(|_| !self.has_writes(entry.ino))?;
+        self.0.foresight.borrow_mut().note_found(dir, &name, &view.attr);
         Some(Named { stat: self.stat(view.attr), keep_until: self.lend_name(dir, &name, Some(entry)) })
     }
 
@@ -146,6 +103,10 @@ impl Client {
         Some(self.cached(|tokens, now| tokens.name(dir, name, now))?.0)
     }
 
+    pub(crate) fn cached_page(&self, dir: Ino, after: Option<&Name>, limit: usize) -> Option<Page> {
+        self.cached(|tokens, now| tokens.page(dir, after, limit, now))
+    }
+
     /// Waits out a lapse, after which the cache may well have the answer. False if the cluster has
     /// no shards yet.
     async fn is_founded(&self) -> bool {
@@ -158,6 +119,11 @@ impl Client {
         if !self.is_founded().await {
             return if ino == Ino::ROOT { Ok(Rc::new(unborn_root())) } else { Err(Refusal::Stale.into()) };
         }
+        if let Some(view) = self.cached_inode(ino, offset) {
+            return Ok(view);
+        }
+        // A directory comes with its listing.
+        self.wait_if_asked(&Token::Listing(ino)).await;
         let query = || Query::Inode { ino, from: offset.unwrap_or(0), purpose: Purpose::Look };
         match self.cached_or_asked(Token::Inode(ino), query, || self.cached_inode(ino, offset)).await {
             Ok(view) => Ok(view),
@@ -173,7 +139,7 @@ impl Client {
         if let Some(entry) = self.cached_entry(dir, name) {
             return Ok((entry, None));
         }
-        let listing = self.0.interest.borrow_mut().listing_due(dir, self.host().now());
+        let listing = self.0.foresight.borrow_mut().listing_due(dir, self.host().now());
         if let Some(listing) = listing {
             self.ask_unless_asked(Token::Listing(dir), listing).await;
         } else {
@@ -193,7 +159,6 @@ impl Client {
         });
         match (entry, &answer.outcome) {
             (Some(Some(entry)), _) => {
-                self.0.interest.borrow_mut().of(dir).found_files |= entry.kind != Kind::Directory;
                 Ok((Some(entry), inode_in(answer, entry.ino).ok().map(|view| view.attr)))
             }
             (Some(None), _) | (None, Ok(_) | Err(Refusal::NotFound)) => Ok((None, None)),
@@ -206,7 +171,7 @@ impl Client {
             return Ok((Vec::new(), true));
         }
         let query = || Query::List { dir, after: after.cloned(), inodes: true };
-        let look = || self.cached(|tokens, now| tokens.page(dir, after, CACHED_PAGE_NAMES_MAX, now));
+        let look = || self.cached_page(dir, after, CACHED_PAGE_NAMES_MAX);
         match self.cached_or_asked(Token::Listing(dir), query, look).await {
             Ok(page) => Ok(page),
             Err(answer) => match answer.outcome? {

@@ -85,6 +85,8 @@ pub(crate) struct OpenFile {
     pub failure: Cell<Option<Error>>,
     pub failure_reported: Cell<bool>,
     pub read_ahead: RefCell<ReadAhead>,
+    /// How much of the file has been read or prefetched, from its start and without a gap.
+    pub covered: Cell<u64>,
 }
 
 impl OpenFile {
@@ -171,6 +173,7 @@ impl Client {
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
             read_ahead: RefCell::default(),
+            covered: Cell::new(0),
         };
         self.0.files.borrow_mut().handles.insert(handle, Rc::new(opened));
         handle

@@ -9,6 +9,7 @@ mod changes;
 mod error;
 mod facts;
 mod files;
+mod foresight;
 mod kernel;
 mod locks;
 mod pages;
@@ -58,7 +59,7 @@ struct Shared {
     lease: Cell<Option<LeaseId>>,
     tokens: RefCell<tokens::Tokens>,
     unforgotten: recall::Unforgotten,
-    interest: RefCell<facts::Interest>,
+    foresight: RefCell<foresight::Foresight>,
     sweeping: Cell<bool>,
 
     files: Rc<RefCell<files::Files>>,
@@ -88,7 +89,7 @@ impl Client {
             lease: Cell::new(None),
             tokens: RefCell::default(),
             unforgotten: Default::default(),
-            interest: RefCell::default(),
+            foresight: RefCell::default(),
             sweeping: Cell::new(false),
             files: Rc::default(),
             created: Signal::default(),

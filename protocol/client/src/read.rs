@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use larkfs_base::{Bytes, Ino, KIB, Rope, Span};
 use larkfs_cache::ReadError;
 use larkfs_host::Class;
-use larkfs_meta::{Data, InodeView};
+use larkfs_meta::{Data, INLINE_BYTES_MAX, InodeView};
 
 use crate::files::{File, OpenFile};
 use crate::{Client, Error, Handle, Result, Seek};
@@ -236,15 +236,30 @@ impl Client {
 
     /// In a task, so that the demanded bytes are asked for first.
     fn read_ahead(&self, opened: &OpenFile, read: &Plan) {
-        let Some(ahead) = opened.read_ahead.borrow_mut().observe(read.range.clone(), read.file_size) else {
+        let ahead = opened.read_ahead.borrow_mut().observe(read.range.clone(), read.file_size);
+        let covered = opened.covered.get();
+        if read.range.start <= covered {
+            opened.covered.set(covered.max(ahead.as_ref().unwrap_or(&read.range).end));
+        }
+        let reached_end = covered < read.file_size && opened.covered.get() >= read.file_size;
+        if ahead.is_none() && !(reached_end && read.file_size > INLINE_BYTES_MAX as u64) {
             return;
-        };
+        }
         let (client, ino) = (self.clone(), opened.file().ino);
         self.host().spawn(async move {
-            if let Ok(plan) = client.plan_committed(ino, ahead).await {
-                client.0.cache.prefetch(&plan.spans());
+            if let Some(ahead) = ahead {
+                client.prefetch(ino, ahead).await;
+            }
+            if reached_end {
+                client.read_next_files(ino).await;
             }
         });
+    }
+
+    pub(crate) async fn prefetch(&self, ino: Ino, range: Range<u64>) {
+        if let Ok(plan) = self.plan_committed(ino, range).await {
+            self.0.cache.prefetch(&plan.spans());
+        }
     }
 }
 

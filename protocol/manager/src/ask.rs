@@ -133,6 +133,7 @@ impl Answering<'_> {
         let last = taken == entries.len();
         entries.truncate(taken);
         self.grant(Token::Listing(dir));
+        self.offer_inode(dir, 0);
         Ok(Found::Page { entries, last })
     }
 

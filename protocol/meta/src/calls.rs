@@ -31,7 +31,8 @@ pub enum Query {
     Inode { ino: Ino, from: u64, purpose: Purpose },
     /// Gives the name as a fact, and its inode if that is in the same shard.
     Lookup { dir: Ino, name: Name },
-    /// Gives a page of names. With `inodes`, those of them that are in this shard come as facts.
+    /// Gives a page of names, and the directory as a fact. With `inodes`, so are those named, if they
+    /// are in this shard.
     List { dir: Ino, after: Option<Name>, inodes: bool },
     /// Finds a lock that conflicts with this one, waiting up to `wait` for there to be none.
     TestLock { ino: Ino, lock: Lock, wait: Duration },

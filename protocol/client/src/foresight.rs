@@ -1,0 +1,165 @@
+//! Guessing what will be wanted next in a directory, and fetching it early. All of it is hints.
+//!
+//! - Where lookups keep needing the manager, the directory is listed whole. That answers the rest of
+//!   them, misses on search paths included, and brings its small files along.
+//! - Where a tree is being walked, subdirectories are listed before the walk gets to them.
+//! - Where files are being read whole, one after another, the next ones are prefetched.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant, MIB};
+use larkfs_meta::{Attr, Entry, INLINE_BYTES_MAX, Kind, Name, Query, Token};
+
+use crate::Client;
+
+/// Lookups in one directory that go to its manager before it is listed instead.
+const LOOKUPS_BEFORE_LISTING: u32 = 2;
+/// For this long after a listing, or a change from here, another would probably be wasted.
+const LISTING_PAUSE: Duration = Duration::from_secs(10);
+const DIRECTORIES_WATCHED_MAX: usize = 4096;
+const FILES_WATCHED_MAX: usize = 8192;
+const SUBDIRECTORIES_AHEAD_MAX: usize = 16;
+/// Each file that is read in its turn doubles how many are prefetched, up to these.
+const FILES_AHEAD_MAX: usize = 16;
+const BYTES_AHEAD_MAX: u64 = 16 * MIB as u64;
+
+#[derive(Default)]
+pub(crate) struct Foresight {
+    directories: BTreeMap<Ino, Habits>,
+    /// By what name each file was reached.
+    origins: BTreeMap<Ino, (Ino, Name)>,
+}
+
+#[derive(Default)]
+struct Habits {
+    lookups: u32,
+    found_files: bool,
+    no_listing_until: Instant,
+    last_read: Option<Name>,
+    /// Files in a row that have followed their neighbour.
+    streak: u32,
+    prefetched: Vec<Ino>,
+}
+
+impl Foresight {
+    fn habits(&mut self, dir: Ino) -> &mut Habits {
+        if self.directories.len() >= DIRECTORIES_WATCHED_MAX {
+            self.directories.clear();
+        }
+        self.directories.entry(dir).or_default()
+    }
+
+    pub fn pause_listing(&mut self, dir: Ino, now: Instant) {
+        let habits = self.habits(dir);
+        (habits.lookups, habits.no_listing_until) = (0, now + LISTING_PAUSE);
+    }
+
+    /// The listing to ask for in place of a lookup, if it is time for one.
+    pub fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Query> {
+        let habits = self.habits(dir);
+        habits.lookups += u32::from(now >= habits.no_listing_until);
+        let inodes = habits.found_files;
+        (habits.lookups > LOOKUPS_BEFORE_LISTING).then(|| {
+            self.pause_listing(dir, now);
+            Query::List { dir, after: None, inodes }
+        })
+    }
+
+    pub fn note_found(&mut self, dir: Ino, name: &Name, attr: &Attr) {
+        self.habits(dir).found_files |= attr.kind != Kind::Directory;
+        if attr.kind == Kind::File && attr.size > INLINE_BYTES_MAX as u64 {
+            if self.origins.len() >= FILES_WATCHED_MAX {
+                self.origins.clear();
+            }
+            self.origins.insert(attr.ino, (dir, name.clone()));
+        }
+    }
+}
+
+impl Client {
+    /// Going down from a listed directory into one of its own is taken for a walk.
+    pub(crate) fn list_ahead(&self, parent: Ino, entries: impl Iterator<Item = Entry>) {
+        if self.cached_page(parent, None, 1).is_none() {
+            return;
+        }
+        let subdirectories =
+            entries.filter(|entry| entry.kind == Kind::Directory).take(SUBDIRECTORIES_AHEAD_MAX);
+        for Entry { ino, .. } in subdirectories.filter(|entry| self.cached_page(entry.ino, None, 1).is_none())
+        {
+            let client = self.clone();
+            self.host().spawn(async move { client.list_unless_paused(ino).await });
+        }
+    }
+
+    async fn list_unless_paused(&self, dir: Ino) {
+        let now = self.host().now();
+        if now >= self.0.foresight.borrow_mut().habits(dir).no_listing_until {
+            self.0.foresight.borrow_mut().pause_listing(dir, now);
+            self.ask_unless_asked(Token::Listing(dir), Query::List { dir, after: None, inodes: true }).await;
+        }
+    }
+
+    /// All of a file has been read or prefetched, from its start.
+    pub(crate) async fn read_next_files(&self, ino: Ino) {
+        let Some((dir, name)) = self.0.foresight.borrow().origins.get(&ino).cloned() else { return };
+        let last = self.0.foresight.borrow_mut().habits(dir).last_read.replace(name.clone());
+        let Some(last) = last.filter(|last| *last != name) else { return };
+        if self.cached_page(dir, None, 1).is_none() {
+            self.list_unless_paused(dir).await;
+        }
+        let next = self.files_following(dir, &last, &name);
+        let (count, earlier) = {
+            let mut foresight = self.0.foresight.borrow_mut();
+            let habits = foresight.habits(dir);
+            habits.streak = if next.is_empty() { 0 } else { FILES_AHEAD_MAX.ilog2().min(habits.streak + 1) };
+            (1 << habits.streak, std::mem::take(&mut habits.prefetched))
+        };
+        let (mut room, mut prefetched) = (BYTES_AHEAD_MAX, Vec::new());
+        for view in next.into_iter().take(count).map_while(|ino| self.cached_inode(ino, Some(0))) {
+            if !earlier.contains(&view.attr.ino) {
+                self.host().meters().add("client_files_prefetched", 1);
+                self.prefetch(view.attr.ino, 0..BYTES_AHEAD_MAX).await;
+            }
+            prefetched.push(view.attr.ino);
+            room = room.saturating_sub(view.attr.size);
+            if room == 0 {
+                break;
+            }
+        }
+        self.0.foresight.borrow_mut().habits(dir).prefetched = prefetched;
+    }
+
+    /// The files after `name`, if it comes straight after `last`: as listed, or as people count.
+    fn files_following(&self, dir: Ino, last: &Name, name: &Name) -> Vec<Ino> {
+        let is_large = |(_, entry): &(Name, Entry)| {
+            entry.kind == Kind::File
+                && self
+                    .cached_inode(entry.ino, None)
+                    .is_none_or(|view| view.attr.size > INLINE_BYTES_MAX as u64)
+        };
+        let after_name = |entries: Vec<(Name, Entry)>| {
+            let mut files = entries.into_iter().filter(is_large).take(1 + FILES_AHEAD_MAX);
+            (files.next()?.0 == *name).then(|| files.map(|(_, entry)| entry.ino).collect())
+        };
+        let counted = || {
+            let (mut entries, _) =
+                self.cached_page(dir, None, 16 * FILES_AHEAD_MAX).filter(|(_, all)| *all)?;
+            entries.retain(|(other, _)| by_numbers(other, last).is_gt());
+            entries.sort_by(|a, b| by_numbers(&a.0, &b.0));
+            after_name(entries)
+        };
+        let listed = || after_name(self.cached_page(dir, Some(last), 4 * FILES_AHEAD_MAX)?.0);
+        counted().or_else(listed).unwrap_or_default()
+    }
+}
+
+/// Puts `frame9` before `frame10`.
+fn by_numbers(a: &Name, b: &Name) -> Ordering {
+    fn runs(name: &Name) -> impl Iterator<Item = (usize, &[u8])> {
+        let runs = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit());
+        runs.map(|run| (if run[0].is_ascii_digit() { run.len() } else { 0 }, run))
+    }
+    runs(a).cmp(runs(b))
+}
