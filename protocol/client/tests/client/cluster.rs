@@ -31,7 +31,7 @@ pub fn cluster_with_disks(seed: u64, nodes: usize, capacity_bytes: u64) -> (Worl
             if computer.index() == 0 { Entry::New } else { Entry::Join(vec![computers[0].address()]) };
         let settings = Settings::new(entry, format!("ws{}", computer.index()), capacity_bytes);
         let (rpc, kernel) = (computer.rpc(), Rc::new(KeepingKernel::new(computer.host())));
-        let (config, its_kernel) = (Config { settings, cache_bytes: 16 * MIB }, kernel.clone());
+        let (config, its_kernel) = (Config::new(settings, 16 * MIB), kernel.clone());
         let node = computer.run(async move { Node::start(&rpc, config, its_kernel).await.unwrap() });
         Workstation { computer: computer.clone(), node, kernel }
     };
