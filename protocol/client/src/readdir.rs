@@ -109,7 +109,9 @@ impl Client {
         };
         if offset < AFTER_DOTS {
             let parent = self.inode(dir, None).await?.attr.parent;
-            self.list_ahead(parent, open.borrow().page.iter().map(|named| named.entry));
+            if parent != dir {
+                self.list_ahead(parent, open.borrow().page.iter().map(|named| named.entry));
+            }
             let dots =
                 [(".", dir, AFTER_DOT), ("..", parent, AFTER_DOTS)].map(|(name, ino, next)| DirEntry {
                     name: Bytes::from_static(name.as_bytes()),

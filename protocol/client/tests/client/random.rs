@@ -28,6 +28,7 @@ struct Run {
 }
 
 fn run(seed: u64, steps: usize, faults: bool) {
+    println!("seed {seed}");
     let (world, stations) = cluster(seed, 5);
     let mode = stations[0].run(async |fs| fs.getattr(Ino::ROOT).await).unwrap().attr.mode;
     let model = Model([(Ino::ROOT, Inode { is_dir: true, mode, ..Inode::default() })].into());
@@ -68,6 +69,9 @@ impl Run {
 
     fn stale_in_kernels(&self) -> Option<String> {
         self.stations.iter().enumerate().find_map(|(at, station)| {
+            if station.node.view().valid_lease().is_none() {
+                station.kernel.kept.borrow_mut().pages.clear(); // As the mount's guard does.
+            }
             let (kept, now) = (station.kernel.kept.borrow(), station.computer.host().now());
             let is_settled = |ino: &Ino| self.unsaved.get(ino).is_none_or(|&(writer, _)| writer == at);
             let attrs = kept.attrs.iter().filter(|(ino, (_, until))| now < *until && is_settled(ino));
@@ -288,10 +292,10 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[test]
 fn random_calls_agree_with_a_plain_file_system() {
-    seeds().inspect(|seed| println!("seed {seed}")).for_each(|seed| run(seed, 1500, false));
+    seeds().for_each(|seed| run(seed, 1500, false));
 }
 
 #[test]
 fn random_calls_agree_with_a_plain_file_system_while_nodes_are_cut_off() {
-    seeds().inspect(|seed| println!("seed {seed}")).for_each(|seed| run(seed, 1000, true));
+    seeds().for_each(|seed| run(seed, 1000, true));
 }

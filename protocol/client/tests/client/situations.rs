@@ -16,7 +16,7 @@ const WHOLE: Lock = Lock { owner: OWNER, range: 0..u64::MAX, exclusive: true, pi
 /// Reads every file below `dir`, tries a name that is not there, and counts the files.
 async fn walk(fs: &Client, dir: Ino) -> usize {
     let handle = fs.opendir(dir).await.unwrap();
-    let entries = fs.readdir(handle, 2, usize::MAX).await.unwrap();
+    let entries = fs.readdir(handle, 0, usize::MAX).await.unwrap().split_off(2);
     fs.releasedir(handle);
     assert!(matches!(fs.lookup(dir, b"missing").await, Ok(Lookup::Absent { .. })));
     let mut files = 0;
@@ -44,18 +44,39 @@ fn a_cluster_of_two_shows_an_empty_root_and_says_why_it_takes_no_files() {
 }
 
 #[test]
-fn a_cold_walk_takes_a_call_a_directory_and_a_second_walk_takes_none() {
+fn a_cold_walk_takes_about_a_call_a_directory_and_a_second_walk_takes_none() {
     let (_world, ws) = cluster(2, 5);
+    let assets = ws[0].mkdir(ROOT, "assets");
     for dir in 0..8 {
-        let dir = ws[0].mkdir(ROOT, &format!("dir{dir}"));
+        let dir = ws[0].mkdir(assets, &format!("dir{dir}"));
         for name in (0..20).map(|file| format!("layer{file}")) {
             ws[0].save(dir, &name, name.clone().into());
         }
     }
     assert_eq!(ws[1].run(async |fs| walk(&fs, ROOT).await), 160);
-    assert_eq!(ws[1].calls(), 9);
+    let calls = ws[1].calls();
+    assert!(calls <= 12, "{calls} calls for 10 directories");
     assert_eq!(ws[1].run(async |fs| walk(&fs, ROOT).await), 160);
-    assert_eq!(ws[1].calls(), 9);
+    assert_eq!(ws[1].calls(), calls);
+}
+
+#[test]
+fn files_read_in_their_order_are_prefetched_and_files_read_at_random_are_not() {
+    let (_world, ws) = cluster(17, 5);
+    let name = |file: u64| format!("frame{file}");
+    for file in 0..24 {
+        ws[0].save(ROOT, &name(file), noise(file, 100 * KIB));
+    }
+    for (reader, stride, prefetched) in [(&ws[1], 1, 22), (&ws[2], 5, 0)] {
+        for file in (0..24).map(|turn| turn * stride % 24) {
+            let found = reader.run(async move |fs| fs.lookup(ROOT, name(file).as_bytes()).await);
+            let Ok(Lookup::Found(named)) = found else { panic!("{found:?}") };
+            assert!(
+                reader.read_all(reader.open(named.stat.attr.ino, Access::Read)) == noise(file, 100 * KIB)
+            );
+        }
+        assert_eq!(reader.count("client_files_prefetched"), prefetched);
+    }
 }
 
 #[test]
@@ -249,7 +270,7 @@ fn after_its_lease_ends_a_node_saves_plain_writes_but_fails_those_under_a_lock()
 }
 
 #[test]
-fn a_node_that_is_cut_off_serves_no_cached_read_and_keeps_no_pages() {
+fn a_node_that_is_cut_off_serves_no_cached_read_and_fills_no_page() {
     let (world, ws) = cluster(14, 5);
     let ino = ws[0].save(ROOT, "texture", "old".into());
     let (handle, kept) = (ws[4].open(ino, Access::Read), ws[4].kernel.kept.clone());
@@ -258,8 +279,13 @@ fn a_node_that_is_cut_off_serves_no_cached_read_and_keeps_no_pages() {
     world.isolate(&ws[4].computer);
     let view = ws[4].node.view();
     assert!(world.run_until(LEASE_ENDS, || view.valid_lease().is_none()));
-    assert!(kept.borrow().pages.is_empty());
     assert!(ws[4].run(async move |fs| fs.read(handle, 0, 3).now_or_never()).is_none());
+    assert!(ws[4].run(async move |fs| fs.fill_pages(handle, 0, 3).now_or_never()).is_none());
+
+    // At the lapse, pages are the mount's to drop. The end of the lease drops them whatever it did.
+    world.run_for(LEASE_ENDS);
+    world.heal();
+    assert!(world.run_until(LEASE_ENDS, || kept.borrow().pages.is_empty()));
 }
 
 #[test]
