@@ -16,8 +16,8 @@ use crate::{Error, Place};
 const EDITS_PER_BATCH_MAX: usize = 2048;
 /// Adjacent pieces are copied together while they are smaller than this.
 const PIECE_BYTES_MIN: usize = 16 * KIB;
-/// Bytes past this offset never go into the shard, or a database would end up there page by page.
-const INLINE_OFFSET_MAX: u64 = 16 * KIB as u64;
+/// A larger file's bytes never go into the shard, or a database would end up there page by page.
+const INLINE_FILE_BYTES_MAX: u64 = 16 * KIB as u64;
 
 pub(crate) enum Edit {
     Put(Place, Pieces),
@@ -55,6 +55,15 @@ impl Pieces {
 }
 
 impl Edit {
+    fn size_after(&self, size: u64) -> u64 {
+        match self {
+            Edit::Put(Place::At(offset), data) => size.max(offset + data.len),
+            Edit::Put(Place::End, data) => size.saturating_add(data.len),
+            Edit::Punch(_) => size,
+            Edit::GrowTo(end) => size.max(*end),
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         if let Edit::Put(_, data) = self { data.len as usize } else { 0 }
     }
@@ -79,8 +88,8 @@ pub(crate) struct Batch {
     /// Named in a commit that has no answer yet.
     pub sent: bool,
     pub mtime: Timestamp,
-    /// Whether all of it lies near the start of the file.
-    shallow: bool,
+    /// Whether the file was small at each of its writes.
+    small_file: bool,
     edits: Vec<Edit>,
     /// Its share of the node's bound on dirty bytes.
     room: Vec<Permit>,
@@ -88,7 +97,7 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn needs_segment(&self) -> bool {
-        self.bytes > if self.shallow { INLINE_BYTES_MAX } else { 0 }
+        self.bytes > if self.small_file { INLINE_BYTES_MAX } else { 0 }
     }
 
     pub fn has_appends(&self) -> bool {
@@ -137,7 +146,7 @@ pub(crate) struct Buffer {
     pub flushes: VecDeque<u64>,
     /// The last batch that was given up, and why.
     pub lost: Option<(u64, Error)>,
-    /// About where an append will land.
+    /// About how long the file is, with these writes.
     pub size_hint: u64,
 }
 
@@ -159,12 +168,8 @@ impl Buffer {
     }
 
     pub fn push(&mut self, edit: Edit, room: Option<Permit>, now: Instant, mtime: Timestamp) {
-        let end = match &edit {
-            Edit::Put(Place::At(offset), data) => offset + data.len,
-            Edit::Put(Place::End, data) => self.size_hint.saturating_add(data.len),
-            Edit::Punch(_) | Edit::GrowTo(_) => 0,
-        };
-        self.size_hint = self.size_hint.max(end);
+        self.size_hint = edit.size_after(self.size_hint);
+        let small_file = self.size_hint <= INLINE_FILE_BYTES_MAX;
         if self.open_batch().is_none() {
             self.last_number += 1;
             self.batches.push_back(Batch {
@@ -175,7 +180,7 @@ impl Buffer {
                 stuck: None,
                 sent: false,
                 mtime,
-                shallow: true,
+                small_file: true,
                 edits: Vec::new(),
                 room: Vec::new(),
             });
@@ -183,7 +188,7 @@ impl Buffer {
         let batch = self.open_batch().expect("one was just opened");
         batch.bytes += edit.bytes();
         batch.mtime = mtime;
-        batch.shallow &= end <= INLINE_OFFSET_MAX;
+        batch.small_file &= small_file;
         batch.room.extend(room);
         match (batch.edits.last_mut(), edit) {
             (Some(Edit::Put(Place::End, data)), Edit::Put(Place::End, more)) => data.append(more),
@@ -196,47 +201,44 @@ impl Buffer {
         }
     }
 
-    /// Calls `visit` with the range that each edit covers and its bytes, if any, on a file of `size`.
-    /// Returns the size after them all.
-    fn replay(&self, mut size: u64, mut visit: impl FnMut(Range<u64>, Option<&Pieces>)) -> u64 {
-        for edit in self.batches.iter().flat_map(|batch| &batch.edits) {
-            match edit {
-                Edit::Put(place, data) => {
-                    let start = if let Place::At(offset) = place { *offset } else { size };
-                    let end = start.saturating_add(data.len);
-                    visit(start..end, Some(data));
-                    size = size.max(end);
-                }
-                Edit::Punch(range) => visit(range.clone(), None),
-                Edit::GrowTo(end) => size = size.max(*end),
-            }
-        }
-        size
+    fn edits(&self) -> impl Iterator<Item = &Edit> {
+        self.batches.iter().flat_map(|batch| &batch.edits)
     }
 
     /// Makes committed attributes look as they will after these writes.
     pub fn count_into(&self, attr: &mut Attr) {
         let Some(last) = self.batches.back() else { return };
-        let mut written = 0;
-        attr.size = self.replay(attr.size, |_, data| written += data.map_or(0, |data| data.len));
+        attr.size = self.edits().fold(attr.size, |size, edit| edit.size_after(size));
+        let written = self.batches.iter().map(|batch| batch.bytes as u64).sum();
         attr.stored_bytes = attr.stored_bytes.saturating_add(written).min(attr.size);
         (attr.mtime, attr.ctime) = (last.mtime, last.mtime);
     }
 
     /// Calls `paint` in order with what falls within `range`: bytes, or `None` for a hole. Returns the
     /// size of the file with these writes.
+    ///
+    /// Nobody knows yet where an append will land, except that it is past `size`. So unless `range`
+    /// ends before that, only the writes before the first append count.
     pub fn paint(
         &self,
-        size: u64,
+        mut size: u64,
         range: &Range<u64>,
         mut paint: impl FnMut(Range<u64>, Option<Rope>),
     ) -> u64 {
-        self.replay(size, |covers, data| {
+        for edit in self.edits() {
+            let (covers, data) = match edit {
+                Edit::Put(Place::End, _) if range.end > size => break,
+                Edit::Put(Place::End, _) | Edit::GrowTo(_) => (0..0, None),
+                Edit::Put(Place::At(offset), data) => (*offset..offset + data.len, Some(data)),
+                Edit::Punch(hole) => (hole.clone(), None),
+            };
             let (start, end) = (covers.start.max(range.start), covers.end.min(range.end));
             if start < end {
-                let within = || (start - covers.start) as usize..(end - covers.start) as usize;
-                paint(start..end, data.map(|data| data.rope().slice(within())));
+                let within = (start - covers.start) as usize..(end - covers.start) as usize;
+                paint(start..end, data.map(|data| data.rope().slice(within)));
             }
-        })
+            size = edit.size_after(size);
+        }
+        size
     }
 }

@@ -3,6 +3,10 @@
 //! They are filled only under a token, and dropped when it is let go. Pages have no timeout, so
 //! dropping them when the lease lapses is left to the mount, which can do it for a stopped node too.
 
+use std::pin::pin;
+
+use futures::FutureExt;
+use futures::future::select;
 use larkfs_base::{Ino, Instant, Rope};
 use larkfs_meta::{Purpose, Query, Token};
 
@@ -15,6 +19,11 @@ impl Client {
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.opened(handle)?;
         let ino = opened.file().ino;
+        // Once a drop is waiting for this fill, another node's commit may be too, and ours for that.
+        let in_the_way =
+            pin!(self.0.unforgotten.changed.wait_until(|| self.0.unforgotten.has_pages(ino)).map(Ok));
+        let placed = pin!(self.place_appends(opened.file(), offset.saturating_add(len as u64)));
+        select(placed, in_the_way).await.factor_first().0?;
         loop {
             self.wait_for_lease().await;
             let Some(since) = self.pages_held_since(ino) else {

@@ -100,7 +100,7 @@ impl Client {
     /// Short only at the end of the file.
     pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.opened(handle)?;
-        self.place_appends(opened.file()).await;
+        self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
         let bytes = self.read_as(Reader::Direct, &opened, offset, len).await?;
         if opened.has_locked.get() && opened.failure.get() == Some(Error::LockLost) {
             opened.check()?;
@@ -132,12 +132,18 @@ impl Client {
         }
     }
 
-    /// Only the manager knows where appends land. If they cannot be committed, that is for their
-    /// writer to hear, and a reader sees them where the file ends now.
-    async fn place_appends(&self, file: &File) {
-        if file.buffer.borrow().batches.iter().any(|batch| batch.has_appends()) {
-            let _heard_by_writer = self.commit_writes(file.ino).await;
+    /// Only the manager knows where appends land, so they are committed before they are read. If they
+    /// cannot be, what lies before them can still be read.
+    pub(crate) async fn place_appends(&self, file: &File, read_end: u64) -> Result<()> {
+        let has_appends = || file.buffer.borrow().batches.iter().any(|batch| batch.has_appends());
+        if has_appends()
+            && let Err(error) = self.commit_writes(file.ino).await
+            && has_appends()
+            && read_end > self.saved_size(file.ino).await?
+        {
+            return Err(error);
         }
+        Ok(())
     }
 
     pub(crate) async fn read_as(

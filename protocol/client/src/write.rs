@@ -350,7 +350,7 @@ impl Client {
         drop(turn);
         file.changed.notify();
         if appends {
-            // Pages may show them where they were expected to land.
+            // A fill that could not wait for them has left them out.
             self.let_go(vec![Token::Pages(ino)]);
         }
     }

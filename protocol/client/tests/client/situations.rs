@@ -173,6 +173,22 @@ fn appends_from_many_nodes_stay_whole_and_in_each_nodes_order() {
 }
 
 #[test]
+fn an_append_made_during_a_read_is_not_shown_where_it_will_not_land() {
+    let (_world, ws) = cluster(18, 5);
+    let ino = ws[0].save(ROOT, "log", Bytes::new());
+    let (here, there) = (ws[1].open(ino, Access::Write), ws[2].open(ino, Access::Write));
+    let append = async |fs: &Client, handle, record: &'static str| {
+        fs.write(handle, Place::End, record.into()).await.unwrap()
+    };
+    let during = ws[1].run(async move |fs| {
+        append(&fs, here, "a").await;
+        futures::join!(fs.read(here, 0, 9), append(&fs, here, "b")).0.unwrap().to_bytes()
+    });
+    ws[2].run(async move |fs| futures::join!(append(&fs, there, "c"), fs.fsync(there)).1).unwrap();
+    assert_eq!((during, ws[1].read_all(here)), ("a".into(), "acb".into()));
+}
+
+#[test]
 fn a_file_unlinked_elsewhere_stays_readable_until_it_is_closed() {
     let (world, ws) = cluster(9, 5);
     let ino = ws[0].save(ROOT, "texture", noise(9, MIB));
