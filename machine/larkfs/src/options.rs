@@ -51,6 +51,12 @@ pub struct NodeOptions {
     /// How long a node may be away before its data is rebuilt elsewhere. Give all nodes the same.
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=1 << 25))]
     pub lost_after: Option<u64>,
+    /// The most that this node moves in a second for repair, scrubbing and cleaning, such as 20MiB [default: no cap; it yields to users]
+    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    pub background_rate: Option<u64>,
+    /// How long the scrub takes to read all that this node stores [default: a week]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=1 << 25))]
+    pub scrub_period: Option<u64>,
 }
 
 impl NodeOptions {
@@ -66,7 +72,13 @@ impl NodeOptions {
         let mut settings = Settings::new(entry, self.name.clone().unwrap_or_else(host_name), capacity_bytes);
         settings.zone = self.zone.clone();
         settings.lost_after = self.lost_after.map_or(settings.lost_after, Duration::from_secs);
-        Ok(Config::new(settings, self.cache.unwrap_or_else(default_cache_bytes) as usize))
+        let mut config = Config::new(settings, self.cache.unwrap_or_else(default_cache_bytes) as usize);
+        config.scrub_period = self.scrub_period.map_or(config.scrub_period, Duration::from_secs);
+        if let Some(rate) = self.background_rate {
+            config.background_rate =
+                Some(rate.try_into().context("--background-rate must be more than zero")?);
+        }
+        Ok(config)
     }
 }
 
