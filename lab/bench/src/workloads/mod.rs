@@ -6,6 +6,7 @@ pub mod fresh;
 pub mod hot;
 pub mod peak;
 pub mod republish;
+pub mod space;
 pub mod stream;
 pub mod tree;
 
@@ -24,6 +25,12 @@ pub enum Workload {
     Hot(On<hot::Options>),
     /// One client's rate of writing with fsync, and another's of reading cold
     Stream(On<stream::Options>),
+    /// Frame caches and scenes, written and deleted on a nearly full larkfs cluster
+    Churn(On<space::churn::Options>),
+    /// Skewed random overwrites on a nearly full larkfs cluster
+    Overwrite(On<space::Steady>),
+    /// Fill a larkfs cluster until it is out of space, then delete everything
+    Fill(On<space::fill::Options>),
     /// Durable creates of small files a second, by one client and by more
     Creates(On<creates::Options>),
     /// A tree of tiny files, walked and searched, cold and again
@@ -40,6 +47,9 @@ impl Workload {
             Workload::Peak(on) => peak::run(&on.options, &on.mounts),
             Workload::Fresh(on) => fresh::run(&on.options, &on.mounts),
             Workload::Hot(on) => hot::run(&on.options, &on.mounts),
+            Workload::Churn(on) => space::churn::run(&on.options, &on.mounts),
+            Workload::Overwrite(on) => space::overwrite::run(&on.options, &on.mounts),
+            Workload::Fill(on) => space::fill::run(&on.options, &on.mounts),
             Workload::Stream(on) => stream::run(&on.options, &on.mounts),
             Workload::Creates(on) => creates::run(&on.options, &on.mounts),
             Workload::Tree(on) => tree::run(&on.options, &on.mounts),
