@@ -40,6 +40,12 @@ pub fn run(scenario: &Scenario) -> Verdict {
         report.violations.rotate_right(1);
     }
     studio.complaints.drain(..).for_each(|complaint| report.fail(Promise::NoErrors, complaint));
+    if studio.counts.contains_key("replica_lost_entries") {
+        report.fail(
+            Promise::FsyncSaves,
+            "a replica took part in its group without entries that it had acknowledged",
+        );
+    }
     if scenario.lone_fault {
         check_stalls(&history, &mut report);
     }
