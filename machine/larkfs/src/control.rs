@@ -13,6 +13,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use larkfs_base::Ino;
+use larkfs_map::Petition;
+use larkfs_operator::Place;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +24,19 @@ const MOUNT_TYPE: &[u8] = b"fuse.larkfs";
 const REQUEST_BYTES_MAX: u64 = 64 << 10;
 /// For a command that is slow to say what it wants, or to take its answer.
 const COMMAND_LIMIT: Duration = Duration::from_secs(1);
-const ANSWER_LIMIT: Duration = Duration::from_secs(8);
+const STATUS_LIMIT: Duration = Duration::from_secs(8);
+/// For a step that waits for many other nodes.
+const ANSWER_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     Status,
     Meters,
+    Survey { with_files: bool },
+    Locate(Ino),
+    Warm { ino: Ino, offset: u64, everywhere: bool },
+    Check(Place),
+    Petition(Petition),
 }
 
 pub struct Listener(UnixListener);
@@ -87,7 +97,8 @@ pub fn ask<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<T> {
             }
             _ => anyhow!("the node of {shown} is not running ({error}): start it with `larkfs node`"),
         })?;
-    stream.set_read_timeout(Some(ANSWER_LIMIT))?;
+    let is_quick = matches!(request, Request::Status | Request::Meters);
+    stream.set_read_timeout(Some(if is_quick { STATUS_LIMIT } else { ANSWER_LIMIT }))?;
     // A node that refuses us may do so before reading.
     let _ = write_line(&stream, request);
     let answer: Result<T, String> = read_line(&stream).with_context(|| {
@@ -112,14 +123,29 @@ fn with_socket_path<T>(data: &Path, use_path: impl FnOnce(&Path) -> io::Result<T
     use_path(Path::new(&format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd())))
 }
 
-fn find_data_directory(place: &Path) -> Result<PathBuf> {
+/// For a command that names no mount.
+pub fn only_mount() -> Result<PathBuf> {
+    match &mounts()?[..] {
+        [(_, mount)] => Ok(mount.clone()),
+        [] => bail!("no larkfs is mounted here: start a node, or give its data directory"),
+        [(_, first), ..] => bail!("there are several larkfs mounts: name one, such as {}", first.display()),
+    }
+}
+
+/// Each node's data directory and mount point, the newest first.
+fn mounts() -> Result<Vec<(PathBuf, PathBuf)>> {
     let table = fs::read("/proc/self/mounts").context("cannot read the mount table")?;
+    let parse = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
+        [source, mount, MOUNT_TYPE, ..] => Some((unescape(source), unescape(mount))),
+        _ => None,
+    };
+    Ok(table.rsplit(|&byte| byte == b'\n').filter_map(parse).collect())
+}
+
+fn find_data_directory(place: &Path) -> Result<PathBuf> {
+    let mounts = mounts()?;
     let source_of = |path: &Path| {
-        let mut newest_first = table.rsplit(|&byte| byte == b'\n');
-        newest_first.find_map(|line| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
-            [source, mount, MOUNT_TYPE, ..] if path.starts_with(unescape(mount)) => Some(unescape(source)),
-            _ => None,
-        })
+        mounts.iter().find(|(_, mount)| path.starts_with(mount)).map(|(source, _)| source.clone())
     };
     // Each way of spelling it looks at more of the path, and so is likelier to touch the mount.
     let absolute = std::path::absolute(place)?;

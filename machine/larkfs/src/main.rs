@@ -1,18 +1,24 @@
 //! The one program that a workstation runs, and that an operator asks about it.
 
 mod address;
+mod commands;
+mod config_file;
 mod control;
+mod http;
 mod key_file;
+mod manual;
 mod node;
 mod options;
-mod status;
 mod units;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
 use tracing::Level;
+
+use crate::commands::Exit;
 
 /// A POSIX network file system with no server.
 #[derive(Parser)]
@@ -30,39 +36,35 @@ enum Command {
     ///
     /// SIGTERM stops it cleanly. SIGHUP makes it read its key file again.
     Node(Box<options::NodeOptions>),
-    /// Say how the cluster is, as one node sees it.
-    ///
-    /// Exits with 0 if all is well, 1 if it works but needs attention, 2 if it does not, and 3 if
-    /// the node cannot be asked.
-    Status {
-        #[arg(long)]
-        json: bool,
-        /// The node's mount, or its data directory.
-        mount: PathBuf,
-    },
-    /// Print all that a node has counted, as JSON.
+    #[command(flatten)]
+    Operate(commands::Command),
+    /// Write the manual pages and shell completions into DIR.
     #[command(hide = true)]
-    Meters { mount: PathBuf },
+    Manual { dir: PathBuf },
     /// Started by a node, to look after its mount.
     #[command(hide = true)]
     Guard,
 }
 
 fn main() -> ExitCode {
-    let command = Arguments::parse().command;
-    let failure = if matches!(command, Command::Status { .. }) { status::UNKNOWN } else { 1 };
     start_logging();
-    let outcome = match command {
-        Command::Keygen { file } => key_file::create(&file).map(|()| 0),
-        Command::Node(options) => node::run(*options).map(|()| 0),
-        Command::Status { json, mount } => status::print(&mount, json),
-        Command::Meters { mount } => status::print_meters(&mount).map(|()| 0),
-        Command::Guard => larkfs_fuse::guard().map(|()| 0).map_err(Into::into),
-    };
-    ExitCode::from(outcome.unwrap_or_else(|error| {
+    let command = config_file::arguments(Arguments::command()).map(|all| Arguments::parse_from(all).command);
+    let failure = if matches!(command, Ok(Command::Operate(_))) { Exit::Unknown as u8 } else { 1 };
+    ExitCode::from(command.and_then(run).map(|exit| exit as u8).unwrap_or_else(|error| {
         eprintln!("larkfs: {error:#}");
         failure
     }))
+}
+
+fn run(command: Command) -> Result<Exit> {
+    match command {
+        Command::Operate(command) => return command.run(),
+        Command::Keygen { file } => key_file::create(&file)?,
+        Command::Node(options) => node::run(*options)?,
+        Command::Manual { dir } => manual::write_all(Arguments::command(), &dir)?,
+        Command::Guard => larkfs_fuse::guard()?,
+    }
+    Ok(Exit::Ok)
 }
 
 /// One line for each event, on stderr. `LARKFS_LOG=debug` says more.

@@ -3,12 +3,12 @@
 //! Everything that an operator can have got wrong is checked before anything is written. After that
 //! this thread only waits: for a signal, an operator's command, or news from the node.
 
+mod answers;
 mod inbox;
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,17 +16,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use larkfs_fuse::{Bridge, Mount};
 use larkfs_host::rpc::Rpc;
-use larkfs_host::{Host, Readings};
 use larkfs_net::{Keys, Network, Threads};
 use larkfs_node::{Config, Node};
-use larkfs_runtime::{Baton, DataDirectory, defer, memory};
+use larkfs_runtime::{Baton, DataDirectory, memory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde_json::{Value, json};
 
 use self::inbox::{Inbox, News, Post};
-use crate::control::{Listener, Replier, Request};
+use crate::control::Listener;
 use crate::options::NodeOptions;
-use crate::{address, key_file};
+use crate::{address, http, key_file};
 
 /// A stop that takes longer is waiting for a cluster that is not there.
 const STOP_LIMIT: Duration = Duration::from_secs(30);
@@ -59,6 +57,8 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let address = address::advertised(options.listen, &options.join)?;
     address::check_seeds(&options.join, &keys)?;
     let (network, threads) = bind(options.listen, address, keys)?;
+    let bind_http = |at| TcpListener::bind(at).with_context(|| format!("cannot serve --http on {at}"));
+    let http = options.http.map(bind_http).transpose()?;
     larkfs_fuse::check(&options.mount)?;
     ensure!(
         !disk.path().starts_with(options.mount.canonicalize()?),
@@ -75,6 +75,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
         Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host), node: OnceCell::new() })
     });
     start(&baton, config, post.clone());
+    http.map(|listener| http::serve(listener, baton.clone())).transpose()?;
 
     let mut mount = None;
     let mut trimmer = memory::Trimmer::default();
@@ -83,7 +84,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
         match inbox.next(TRIM_INTERVAL) {
             News::Nothing => {}
             News::Command(request, replier) => {
-                baton.enter(|parts, host| answer(parts, host, request, replier))
+                baton.enter(|parts, host| answers::answer(parts, host, request, replier))
             }
             News::Reload => match key_file::read(&options.key_file) {
                 Ok(keys) => {
@@ -160,29 +161,4 @@ fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {
             _ => {}
         }
     }
-}
-
-fn answer(parts: &Parts, host: &Host, request: Request, replier: Replier) {
-    match (request, parts.node.get().cloned()) {
-        (Request::Meters, _) => {
-            let readings = host.meters().read();
-            defer(move || replier.reply(Ok(meters_as_json(readings))));
-        }
-        (_, None) => {
-            let why = "the node is waiting to hear from its cluster: start most of the other nodes";
-            defer(move || replier.reply::<()>(Err(why.into())));
-        }
-        (Request::Status, Some(node)) => host.spawn(async move {
-            let status = node.status().await;
-            defer(move || replier.reply(Ok(status)));
-        }),
-    }
-}
-
-fn meters_as_json(Readings { counters, gauges, histograms }: Readings) -> Value {
-    let histograms: BTreeMap<_, _> = histograms
-        .into_iter()
-        .map(|(name, it)| (name, json!({ "buckets": it.buckets, "total_seconds": it.total.as_secs_f64() })))
-        .collect();
-    json!({ "counters": counters, "gauges": gauges, "histograms": histograms })
 }

@@ -18,38 +18,44 @@ const DEFAULT_CACHE_BYTES_MAX: u64 = 1 << 30;
 #[derive(Args)]
 #[command(group = ArgGroup::new("entry").required(true))]
 pub struct NodeOptions {
+    /// Read options from FILE, as `name = value` lines. Flags and the environment override it.
+    #[arg(long, env = "LARKFS_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
     /// Where this node keeps its share of the cluster's data.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, env = "LARKFS_DATA", value_name = "DIR")]
     pub data: PathBuf,
     /// The address at which other nodes reach this one, by TCP and UDP.
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, env = "LARKFS_LISTEN", value_name = "IP:PORT")]
     pub listen: SocketAddr,
     /// The cluster's key, as made by `larkfs keygen`.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, env = "LARKFS_KEY_FILE", value_name = "FILE")]
     pub key_file: PathBuf,
     /// Where the file system appears.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, env = "LARKFS_MOUNT", value_name = "DIR")]
     pub mount: PathBuf,
     /// Found a cluster, unless the data directory already belongs to one.
-    #[arg(long, group = "entry")]
+    #[arg(long, env = "LARKFS_NEW", group = "entry")]
     pub new: bool,
     /// Join the cluster of these nodes. One that answers is enough.
-    #[arg(long, group = "entry", value_name = "IP:PORT", value_delimiter = ',', value_parser = address::resolve)]
+    #[arg(long, env = "LARKFS_JOIN", group = "entry", value_name = "IP:PORT", value_delimiter = ',', value_parser = address::resolve)]
     pub join: Vec<SocketAddr>,
     /// The most disk space to use, such as 2GiB [default: half of the disk]
-    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    #[arg(long, env = "LARKFS_CAPACITY", value_name = "SIZE", value_parser = units::parse_size)]
     pub capacity: Option<u64>,
     /// The most memory to use for cached data, such as 256MiB [default: 1/32 of memory, up to 1GiB]
-    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    #[arg(long, env = "LARKFS_CACHE", value_name = "SIZE", value_parser = units::parse_size)]
     pub cache: Option<u64>,
     /// Nodes that may fail together, such as those on one switch, share a zone.
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, env = "LARKFS_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
+    /// Serve a read-only dashboard at / and Prometheus metrics at /metrics, to anybody.
+    #[arg(long, env = "LARKFS_HTTP", value_name = "IP:PORT")]
+    pub http: Option<SocketAddr>,
     /// What people call this node [default: the host's name]
-    #[arg(long)]
+    #[arg(long, env = "LARKFS_NAME")]
     pub name: Option<String>,
     /// How long a node may be away before its data is rebuilt elsewhere. Give all nodes the same.
-    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=1 << 25))]
+    #[arg(long, env = "LARKFS_LOST_AFTER", value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=1 << 25))]
     pub lost_after: Option<u64>,
     /// The most that this node moves in a second for repair, scrubbing and cleaning, such as 20MiB [default: no cap; it yields to users]
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]

@@ -30,6 +30,10 @@ pub fn size(bytes: u64) -> String {
     }
 }
 
+pub fn rate(bytes_per_second: f64) -> String {
+    format!("{:.1} MB/s", bytes_per_second / 1e6)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -15,6 +15,7 @@ use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
 use larkfs_map::View;
+use larkfs_operator::Operator;
 use larkfs_repair::Repair;
 use larkfs_store::Store;
 pub use status::Status;
@@ -57,7 +58,7 @@ struct Parts {
     view: View,
     log: Log,
     client: Client,
-    _managers: Managers,
+    operator: Operator,
 }
 
 impl Node {
@@ -75,11 +76,16 @@ impl Node {
         Cleaner::start(&view, &store, &log, &managers);
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
-        Ok(Node(Rc::new(Parts { membership, view, log, client, _managers: managers })))
+        let operator = Operator::start(&view, &client, &cache, &store, &managers);
+        Ok(Node(Rc::new(Parts { membership, view, log, client, operator })))
     }
 
     pub fn client(&self) -> Client {
         self.0.client.clone()
+    }
+
+    pub fn operator(&self) -> &Operator {
+        &self.0.operator
     }
 
     pub fn view(&self) -> &View {

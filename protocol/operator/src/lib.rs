@@ -3,6 +3,7 @@
 //! Every call here is one bounded step, so that a command can show progress between steps. None takes
 //! a token, except to warm a cache: looking at the cluster must not slow its writers.
 
+mod activity;
 mod check;
 mod inspect;
 mod locate;
@@ -21,6 +22,7 @@ use larkfs_map::{Petition, PetitionError, View};
 use larkfs_meta::Refusal;
 use larkfs_store::Store;
 
+pub use activity::{Activity, BusyNode};
 pub use check::{Checked, Condition, Finding, Place};
 pub use locate::{Cached, Location, Stripe};
 pub use survey::{BusyFile, NodeState, NodeSummary, Survey, Vitals};

@@ -1,0 +1,169 @@
+//! The operator's commands. Each asks a running node, in steps, and prints what it learns.
+
+mod check;
+mod files;
+mod members;
+mod status;
+mod top;
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::control::{self, Request};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Say how the cluster is, as one node sees it.
+    ///
+    /// Exits with 0 if all is well, 1 if it works but needs attention, 2 if it does not, and 3 if
+    /// the node cannot be asked.
+    Status {
+        /// With --json, also ask every node, as the plain report does: adds slow nodes and rates.
+        #[arg(long)]
+        survey: bool,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// List the nodes, with their state, space and duties.
+    Nodes(Via),
+    /// Show live rates, waits and cache hits, and the busiest nodes and files.
+    Top {
+        /// Stop after this many reports, two seconds apart.
+        #[arg(long)]
+        count: Option<usize>,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Show a file's manager, its stripes, and who has it in memory.
+    Where {
+        #[arg(long)]
+        json: bool,
+        path: PathBuf,
+    },
+    /// Pull a file, or all below a directory, into this node's cache.
+    Warm {
+        /// Into the cache of every node.
+        #[arg(long)]
+        all: bool,
+        #[arg(long)]
+        json: bool,
+        path: PathBuf,
+    },
+    /// Move a node's data and duties to the others, so that it can be retired.
+    Drain {
+        /// Its name, id or address.
+        node: String,
+        /// Let the node take duties again.
+        #[arg(long)]
+        cancel: bool,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Give up on a node that is drained or gone. Refuses if that would lose data.
+    Forget {
+        /// Its name, id or address.
+        node: String,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Check, while the cluster runs, that every name has its inode and every pointer its stripe.
+    ///
+    /// Exits with 0 if all is safe, 1 if some files have reduced redundancy, 2 if some cannot be
+    /// read, and 3 if the check could not be made.
+    Fsck(Via),
+    /// Print all that a node has counted, as JSON.
+    #[command(hide = true)]
+    Meters(Via),
+}
+
+/// Which node to ask, and how to print its answer.
+#[derive(Args)]
+pub struct Via {
+    #[arg(long)]
+    json: bool,
+    /// The node's mount or data directory [default: the only larkfs mount on this machine]
+    #[arg(env = "LARKFS_MOUNT")]
+    mount: Option<PathBuf>,
+}
+
+/// The exit codes are those of monitoring plug-ins.
+#[derive(Clone, Copy)]
+pub enum Exit {
+    Ok = 0,
+    Warning = 1,
+    Critical = 2,
+    Unknown = 3,
+}
+
+impl Command {
+    pub fn run(self) -> Result<Exit> {
+        match self {
+            Command::Status { survey, via } => return status::print(&via, survey),
+            Command::Fsck(via) => return check::run(&via),
+            Command::Nodes(via) => members::list(&via)?,
+            Command::Top { count, via } => top::run(&via, count)?,
+            Command::Where { json, path } => files::locate(path, json)?,
+            Command::Warm { all, json, path } => files::warm(path, all, json)?,
+            Command::Drain { node, cancel, via } => members::drain(&via, &node, cancel)?,
+            Command::Forget { node, via } => members::forget(&via, &node)?,
+            Command::Meters(via) => {
+                writeln!(stdout(), "{:#}", via.ask::<serde_json::Value>(Request::Meters)?)?
+            }
+        }
+        Ok(Exit::Ok)
+    }
+}
+
+impl Via {
+    fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        control::ask(&self.mount.clone().map_or_else(control::only_mount, Ok)?, &request)
+    }
+
+    fn print<T: Serialize>(&self, report: &T, describe: impl FnOnce(&T) -> String) -> Result<()> {
+        let text = if self.json { serde_json::to_string_pretty(report)? } else { describe(report) };
+        Ok(writeln!(stdout(), "{text}")?)
+    }
+}
+
+/// On stderr, and only if that is a terminal.
+fn progress_bar(length: u64, counts: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(&format!("{{wide_bar}} {counts}, {{eta}} left"));
+    let bar = ProgressBar::new(length).with_style(style.expect("the template is well formed"));
+    bar.enable_steady_tick(Duration::from_millis(200));
+    bar
+}
+
+/// Columns, each as wide as its widest cell.
+fn table<const COLUMNS: usize>(
+    header: [&str; COLUMNS],
+    rows: impl IntoIterator<Item = [String; COLUMNS]>,
+) -> String {
+    let rows: Vec<_> = [header.map(String::from)].into_iter().chain(rows).collect();
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    let line = |row: &[String; COLUMNS]| {
+        let cells: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        cells.trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+/// How a variant is spelled in JSON, so that text and JSON agree.
+fn word(variant: impl Serialize) -> String {
+    serde_json::to_value(variant)
+        .ok()
+        .and_then(|value| Some(value.as_str()?.replace('_', " ")))
+        .unwrap_or_default()
+}
+
+/// Users choose file names, and must not be able to put escape sequences on an operator's terminal.
+fn printable(path: &std::path::Path) -> String {
+    path.to_string_lossy().chars().map(|char| if char.is_control() { '?' } else { char }).collect()
+}

@@ -1,0 +1,102 @@
+//! `larkfs fsck`: walks the whole tree, a few directories at a time, and names what is not safe.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use larkfs_base::Ino;
+use larkfs_operator::{Checked, Condition, Place};
+use serde::Serialize;
+
+use super::{Exit, Via, printable, progress_bar, word};
+use crate::control::Request;
+use crate::units::size;
+
+const PAGES_AT_ONCE_MAX: usize = 8;
+/// Reduced redundancy is only counted beyond this. Worse is always named.
+const REDUCED_NAMED_MAX: u64 = 100;
+
+#[derive(Default, Serialize)]
+struct Report {
+    names: u64,
+    bytes: u64,
+    reduced_redundancy: u64,
+    unreadable: u64,
+    findings: Vec<Finding>,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    path: String,
+    condition: Condition,
+}
+
+pub fn run(via: &Via) -> Result<Exit> {
+    let mut report = Report::default();
+    let mut pending = vec![(PathBuf::from("/"), Place { dir: Ino::ROOT, after: None })];
+    let bar = progress_bar(1, "{pos} of {len} pages of names found so far");
+    while !pending.is_empty() {
+        let round = pending.split_off(pending.len().saturating_sub(PAGES_AT_ONCE_MAX));
+        let pages: Vec<Result<Checked>> = std::thread::scope(|scope| {
+            let asking: Vec<_> = round
+                .iter()
+                .map(|(_, place)| scope.spawn(|| via.ask(Request::Check(place.clone()))))
+                .collect();
+            asking.into_iter().map(|asking| asking.join().expect("asking does not panic")).collect()
+        });
+        for ((path, _), page) in round.into_iter().zip(pages) {
+            let page = page.with_context(|| format!("cannot check {}", printable(&path)))?;
+            let path_of = |name: &[u8]| path.join(OsStr::from_bytes(name));
+            report.names += page.names;
+            report.bytes += page.bytes;
+            for finding in page.findings {
+                report.add(Finding {
+                    path: printable(&path_of(finding.name.as_bytes())),
+                    condition: finding.condition,
+                });
+            }
+            pending.extend(page.next.map(|next| (path.clone(), next)));
+            pending.extend(
+                page.subdirectories
+                    .into_iter()
+                    .map(|(name, dir)| (path_of(name.as_bytes()), Place { dir, after: None })),
+            );
+            bar.inc(1);
+        }
+        bar.set_length(bar.position() + pending.len() as u64);
+    }
+    bar.finish_and_clear();
+    report.findings.sort_by(|a, b| (a.condition, &a.path).cmp(&(b.condition, &b.path)));
+    via.print(&report, describe)?;
+    Ok(match (report.unreadable, report.reduced_redundancy) {
+        (0, 0) => Exit::Ok,
+        (0, _) => Exit::Warning,
+        _ => Exit::Critical,
+    })
+}
+
+impl Report {
+    fn add(&mut self, finding: Finding) {
+        let is_readable = finding.condition == Condition::ReducedRedundancy;
+        *(if is_readable { &mut self.reduced_redundancy } else { &mut self.unreadable }) += 1;
+        if !is_readable || self.reduced_redundancy <= REDUCED_NAMED_MAX {
+            self.findings.push(finding);
+        }
+    }
+}
+
+fn describe(report: &Report) -> String {
+    let findings =
+        report.findings.iter().map(|finding| format!("{:18}  {}\n", word(finding.condition), finding.path));
+    let verdict = match (report.unreadable, report.reduced_redundancy) {
+        (0, 0) => "all safe".into(),
+        (unreadable, reduced) => format!("{unreadable} cannot be read, {reduced} have reduced redundancy"),
+    };
+    format!(
+        "{}checked {} names, {}: {verdict}",
+        findings.collect::<String>(),
+        report.names,
+        size(report.bytes)
+    )
+}

@@ -1,0 +1,75 @@
+//! `larkfs top`: the cluster's traffic, redrawn every two seconds.
+
+use std::io::{IsTerminal, Write, stdout};
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::HumanDuration;
+use larkfs_operator::{Activity, Survey};
+
+use super::{Via, printable, table};
+use crate::control::Request;
+use crate::units::rate;
+
+const INTERVAL: Duration = Duration::from_secs(2);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+pub fn run(via: &Via, count: Option<usize>) -> Result<()> {
+    let mut earlier: Survey = via.ask(Request::Survey { with_files: false })?;
+    for _ in 0..count.unwrap_or(usize::MAX) {
+        std::thread::sleep(INTERVAL);
+        let later: Survey = via.ask(Request::Survey { with_files: true })?;
+        let activity = Activity::between(&earlier, &later);
+        let clear = if stdout().is_terminal() && count.is_none() { CLEAR_SCREEN } else { "" };
+        match via.json {
+            true => writeln!(stdout(), "{}", serde_json::to_string(&activity)?)?,
+            false => writeln!(stdout(), "{clear}{}\n", describe(&activity))?,
+        }
+        earlier = later;
+    }
+    Ok(())
+}
+
+fn describe(activity: &Activity) -> String {
+    let wait = |seconds: Option<f64>| {
+        seconds.map_or("-".into(), |seconds| format!("under {:.0} ms", (seconds * 1e3).ceil()))
+    };
+    let hits = activity.hit_ratio.map_or("-".into(), |ratio| format!("{:.0}%", ratio * 100.0));
+    let (p50, p99) = (wait(activity.save_p50_seconds), wait(activity.save_p99_seconds));
+    let mut lines = vec![
+        format!("read     {}, already in the reader's memory: {hits}", rate(activity.read)),
+        format!(
+            "fetched  {} from holders, {} from peers' caches, {} from parity; disks read {}",
+            rate(activity.from_holders),
+            rate(activity.from_peers),
+            rate(activity.from_parity),
+            rate(activity.disk_read)
+        ),
+        format!("written  {}", rate(activity.written)),
+        format!("saves    {:.1} a second, p50 {p50}, p99 {p99}", activity.saves_per_second),
+    ];
+    lines.extend(upkeep(activity));
+    let nodes = activity
+        .busiest_nodes
+        .iter()
+        .map(|node| [node.id.to_string(), node.name.clone(), rate(node.read), rate(node.written)]);
+    let files = activity.busiest_files.iter().map(|file| {
+        [
+            rate(file.bytes_per_second as f64),
+            file.path.as_deref().map_or_else(|| format!("inode {}", file.ino.0), printable),
+        ]
+    });
+    [lines.join("\n"), table(["NODE", "NAME", "READ", "WRITTEN"], nodes), table(["TRAFFIC", "FILE"], files)]
+        .join("\n\n")
+}
+
+/// A line each for repair and cleaning, if they are at work.
+pub fn upkeep(activity: &Activity) -> impl Iterator<Item = String> {
+    let pace = activity.repair_seconds_left.map_or("waiting for their sources".into(), |seconds| {
+        format!("about {} left", HumanDuration(Duration::from_secs(seconds.ceil() as u64)))
+    });
+    let repair = (activity.fragments_missing > 0)
+        .then(|| format!("repair   {} fragments to go, {pace}", activity.fragments_missing));
+    let cleaning = (activity.cleaned > 0.0).then(|| format!("cleaner  copying {}", rate(activity.cleaned)));
+    repair.into_iter().chain(cleaning)
+}

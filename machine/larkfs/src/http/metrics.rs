@@ -1,0 +1,38 @@
+//! A node's meters in Prometheus's text format. There are no labels by peer: at 1,000 nodes they
+//! would make a million series.
+
+use larkfs_host::Readings;
+use larkfs_node::{Status, Verdict};
+
+pub fn render(readings: &Readings, status: Option<&Status>) -> String {
+    let cluster = status.into_iter().flat_map(|status| {
+        [
+            ("cluster_healthy", u64::from(status.health <= Verdict::Settling)),
+            ("cluster_nodes", status.nodes as u64),
+            ("cluster_nodes_up", status.nodes_up as u64),
+            ("cluster_capacity_bytes", status.capacity_bytes),
+            ("cluster_used_bytes", status.used_bytes),
+            ("shards_managed", u64::from(status.shards_managed)),
+        ]
+    });
+    let mut text = String::new();
+    for (name, value) in cluster.chain(readings.gauges.iter().map(|(&name, &value)| (name, value))) {
+        text += &format!("# TYPE larkfs_{name} gauge\nlarkfs_{name} {value}\n");
+    }
+    for (name, value) in &readings.counters {
+        text += &format!("# TYPE larkfs_{name}_total counter\nlarkfs_{name}_total {value}\n");
+    }
+    for (name, histogram) in &readings.histograms {
+        let name = format!("larkfs_{}_seconds", name.trim_end_matches("_seconds").trim_end_matches("_time"));
+        text += &format!("# TYPE {name} histogram\n");
+        let mut count = 0;
+        for (power, in_bucket) in (0..).zip(histogram.buckets) {
+            count += in_bucket;
+            let is_last = power as usize + 1 == histogram.buckets.len();
+            let bound = if is_last { "+Inf".into() } else { (2f64.powi(power) / 1e6).to_string() };
+            text += &format!("{name}_bucket{{le=\"{bound}\"}} {count}\n");
+        }
+        text += &format!("{name}_sum {}\n{name}_count {count}\n", histogram.total.as_secs_f64());
+    }
+    text
+}

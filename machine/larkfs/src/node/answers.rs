@@ -1,0 +1,67 @@
+//! A running node's side of operator commands and of `--http`.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use larkfs_host::{Host, Readings};
+use larkfs_node::{Node, Status};
+use larkfs_operator::Survey;
+use larkfs_runtime::{Baton, defer};
+use serde_json::{Value, json};
+
+use super::Parts;
+use crate::control::{Replier, Request};
+use crate::http;
+
+pub(super) fn answer(parts: &Parts, host: &Host, request: Request, replier: Replier) {
+    let (node, own_host) = (parts.node.get().cloned(), host.clone());
+    host.spawn(async move {
+        let answer = carry_out(node, &own_host, request).await.map_err(|error| error.to_string());
+        defer(move || replier.reply(answer));
+    });
+}
+
+async fn carry_out(node: Option<Node>, host: &Host, request: Request) -> Result<Value> {
+    let node = || {
+        node.as_ref().context("the node is waiting to hear from its cluster: start most of the other nodes")
+    };
+    let operator = || node().map(Node::operator);
+    Ok(match request {
+        Request::Meters => meters_as_json(host.meters().read()),
+        Request::Status => json!(node()?.status().await),
+        Request::Survey { with_files } => json!(operator()?.survey(with_files).await),
+        Request::Locate(ino) => json!(operator()?.locate(ino).await?),
+        Request::Warm { ino, offset, everywhere } => json!(operator()?.warm(ino, offset, everywhere).await),
+        Request::Check(place) => json!(operator()?.check(place).await?),
+        Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
+    })
+}
+
+fn meters_as_json(Readings { counters, gauges, histograms }: Readings) -> Value {
+    let histograms: BTreeMap<_, _> = histograms
+        .into_iter()
+        .map(|(name, it)| (name, json!({ "buckets": it.buckets, "total_seconds": it.total.as_secs_f64() })))
+        .collect();
+    json!({ "counters": counters, "gauges": gauges, "histograms": histograms })
+}
+
+impl http::Source for Baton<Rc<Parts>> {
+    fn readings(&self) -> Readings {
+        self.enter(|_, host| host.meters().read())
+    }
+
+    fn status(&self) -> Option<Status> {
+        self.block_on(|parts, _| {
+            let node = parts.node.get().cloned();
+            async move { Some(node?.status().await) }
+        })
+    }
+
+    fn survey(&self) -> Option<Survey> {
+        self.block_on(|parts, _| {
+            let node = parts.node.get().cloned();
+            async move { Some(node?.operator().survey(false).await) }
+        })
+    }
+}
