@@ -66,6 +66,10 @@ machine was cut off for two seconds. Fills wait instead, and the guard drops the
 
 The guard starts at the first need, so a node that only stores and manages has none.
 
+**What failed: following growth.** `sendfile` and `copy_file_range` stop at the kernel's old size. I tried raising it
+with an empty `NOTIFY_STORE` at the new end (commit c610162); the kernel ignores a store of no bytes. Storing a real
+last byte can block, and can put an old byte into a fresh page, so the gap is documented instead.
+
 ## Signals
 Answering every `INTERRUPT` with EINTR would fail a `mkdir` because a child exited during a failover, and the
 retry would meet EEXIST. But the kernel reports only a caller's first signal, so ignoring it would make the

@@ -54,15 +54,23 @@ def stores_to_a_mapping_reach_other_nodes(a, b, *_):
 
 @scenario
 def sendfile_and_copy_file_range_are_fresh(a, b, *_):
-    (a / "f").touch()
+    (a / "f").write_bytes(bytes(10_000))
     reader, writer = os.pipe()
     with opened(b / "f", "rb") as source, opened(b / "copy", "wb") as copy:
-        for turn in range(50):
-            data = os.urandom(10_000 + turn * 100)
-            save(a / "f", data)
+
+        def publish(size):
+            data, has_grown = os.urandom(size), size > (a / "f").stat().st_size
+            (a / "f").write_bytes(data)
+            if has_grown:
+                # See "Growth" in docs/semantics.md.
+                equal(os.fstat(source.fileno()).st_size, size)
+            return data
+
+        for size in [10_000, 10_000, 30_000, 30_000, 100] * 10:
+            data = publish(size)
             equal(os.read(reader, os.sendfile(writer, source.fileno(), 0, MIB)), data)
-            data = os.urandom(len(data) + 50)
-            save(a / "f", data)
+            data = publish(size)
+            copy.truncate(0)
             equal(os.copy_file_range(source.fileno(), copy.fileno(), MIB, 0, 0), len(data))
             os.fsync(copy.fileno())
             equal((a / "copy").read_bytes(), data)

@@ -36,7 +36,8 @@ def main():
     for function in _scenarios:
         if os.environ.get("SCENARIO", "") not in function.__name__:
             continue
-        began, name = time.monotonic(), f"{function.__name__[:24]}-{os.getpid()}-{_scenarios.index(function)}"
+        # Short, because the path of a socket is.
+        began, name = time.monotonic(), f"{os.getpid()}.{_scenarios.index(function)}"
         try:
             (MOUNTS[0] / name).mkdir()
             function(*(mount / name for mount in MOUNTS))

@@ -6,8 +6,7 @@ from tools import *
 @root_scenario
 def pjdfstest_passes(a, *_):
     with tempfile.TemporaryDirectory() as other:
-        report = sh(f"pjdfstest -c {HERE}/pjdfstest.toml -p {a} -s {other} | grep -v ' ok$'", cwd=a)
-    print(report)
+        print(sh(f"RUST_BACKTRACE=0 pjdfstest -c {HERE}/pjdfstest.toml -p {a} -s {other} | grep -v ' ok$'", cwd=a))
 
 
 @scenario

@@ -22,7 +22,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(3600);
 /// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, and panics if any fails.
 pub fn run(file: &str) {
     static CLUSTERS: AtomicUsize = AtomicUsize::new(0);
-    let name = format!("larkfs-posix-{}-{}", process::id(), CLUSTERS.fetch_add(1, Ordering::Relaxed));
+    let name = format!("lark{}.{}", process::id(), CLUSTERS.fetch_add(1, Ordering::Relaxed));
     let dir = env::temp_dir().join(name);
     let options = Options {
         nodes: NODES,

@@ -74,10 +74,6 @@ impl Kernel for Ends {
     }
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {
-        self.if_mounted(async move |server| {
-            if server.pages.drop_all(ino).await {
-                server.tell_size(ino).await;
-            }
-        })
+        self.if_mounted(async move |server| server.pages.drop_all(ino).await)
     }
 }

@@ -72,14 +72,11 @@ impl Pages {
         drop_at
     }
 
-    /// Returns false if the kernel can have had none.
-    pub async fn drop_all(&self, ino: Ino) -> bool {
-        let is_watched = self.guard.is_watching(ino);
-        if is_watched {
+    pub async fn drop_all(&self, ino: Ino) {
+        if self.guard.is_watching(ino) {
             self.host.meters().add("mount_page_drops", 1);
             self.guard.drop_pages(ino).await;
         }
-        is_watched
     }
 }
 

@@ -19,8 +19,8 @@ pub trait Kernel {
     /// answered: this node's own `unlink` and `rename` wait for it, with the directory locked.
     fn forget_names(&self, dir: Ino, name: Option<&Name>) -> Forgetting;
 
-    /// May wait for [`fill_pages`](crate::Client::fill_pages), [`saved_size`](crate::Client::saved_size)
-    /// and [`write_back`](crate::Client::write_back), and for nothing else.
+    /// May wait for [`fill_pages`](crate::Client::fill_pages) and
+    /// [`write_back`](crate::Client::write_back), and for nothing else.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
 }
 

@@ -40,11 +40,6 @@ impl Client {
         }
     }
 
-    /// The size without this node's buffered writes. Like a fill, it never waits for a commit.
-    pub async fn saved_size(&self, ino: Ino) -> Result<u64> {
-        Ok(self.inode(ino, None).await?.attr.size)
-    }
-
     fn pages_held_since(&self, ino: Ino) -> Option<Ticket> {
         Some(self.0.tokens.borrow_mut().get(&Token::Pages(ino), self.host().now())?.since)
     }

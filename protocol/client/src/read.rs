@@ -139,7 +139,7 @@ impl Client {
         if has_appends()
             && let Err(error) = self.commit_writes(file.ino).await
             && has_appends()
-            && read_end > self.saved_size(file.ino).await?
+            && read_end > self.inode(file.ino, None).await?.attr.size
         {
             return Err(error);
         }

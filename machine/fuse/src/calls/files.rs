@@ -46,7 +46,6 @@ impl Server {
     pub(super) async fn fill_pages(&self, request: &Request, read: ReadIn) {
         let unique = request.header.unique;
         loop {
-            self.tell_size(request.ino()).await;
             let deadline = self.pages.admit_fill(request.ino()).await;
             let data = match self.client.fill_pages(Handle(read.fh), read.offset, read.size as usize).await {
                 Ok(data) => data,
@@ -62,14 +61,6 @@ impl Server {
             if was_too_late.await.is_err() {
                 return;
             }
-        }
-    }
-
-    /// `sendfile`, `copy_file_range` and page faults stop at the size that the kernel saw last, and
-    /// never ask. This can only raise it; a size that is too large is put right by the next fill.
-    pub async fn tell_size(&self, ino: Ino) {
-        if let Ok(size) = self.client.saved_size(ino).await {
-            self.device.raise_size(ino, size);
         }
     }
 
@@ -93,7 +84,6 @@ impl Server {
     pub(super) async fn copy(&self, mut request: Request) -> Result<Reply> {
         let CopyFileRangeIn { fh_in, off_in, fh_out, off_out, len, .. } = request.record()?;
         let read = self.client.read(Handle(fh_in), off_in, len.min(COPY_BYTES_MAX as u64) as usize).await?;
-        self.tell_size(request.ino()).await;
         let size = read.len() as u32;
         if size > 0 {
             let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;

@@ -11,7 +11,7 @@ use rustix::event::{self, PollFd, PollFlags, Timespec};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
-use super::abi::{self, InvalEntryOut, InvalInodeOut, OutHeader, StoreOut};
+use super::abi::{self, InvalEntryOut, InvalInodeOut, OutHeader};
 use super::request::REQUEST_BYTES_MAX;
 use super::{Reply, Request, punctual};
 
@@ -83,12 +83,6 @@ impl Device {
     /// Never blocks. Fails with `NOENT` if the kernel does not have the inode.
     pub fn expire_attrs(&self, ino: Ino) -> Result<()> {
         self.notify(abi::NOTIFY_INVAL_INODE, &Reply::of(&InvalInodeOut { ino: ino.0, off: -1, len: 0 }))
-    }
-
-    /// Never blocks. It stores no bytes, at the offset where the file is to end.
-    pub fn raise_size(&self, ino: Ino, size: u64) {
-        let notice = StoreOut { nodeid: ino.0, offset: size, ..StoreOut::default() };
-        let _nothing_to_raise = self.notify(abi::NOTIFY_STORE, &Reply::of(&notice));
     }
 
     /// Blocks, and cannot be killed, while a page in the range is being filled or written back.
