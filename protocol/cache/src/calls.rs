@@ -18,7 +18,11 @@ pub struct Fetch {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Terms {
     /// The reader will follow a referral, and will pass the chunk on in its turn.
-    Open(Offer),
+    Open {
+        offer: Offer,
+        /// It wants the rest of the row anyway, so parity would do as well.
+        may_be_declined: bool,
+    },
     /// The peer that the reader was referred to has failed it, so the holder must send the bytes.
     Insist { failed: NodeId },
 }
@@ -28,9 +32,11 @@ pub enum Terms {
 pub struct Offer {
     /// The serial of the flight that brings it the chunk.
     pub flight: u64,
-    /// What a full chunk takes on its link.
+    /// The reader waits for this and little else, so a round trip costs it more than the bytes.
+    pub is_small: bool,
+    /// What this chunk takes on its link.
     pub chunk_time: Duration,
-    /// How long its link is already spoken for, in chunk times.
+    /// How long its link is already spoken for, in such times.
     pub load: u32,
     /// How long it expects to keep the chunk.
     pub stay: Duration,
@@ -41,6 +47,7 @@ pub enum Answer {
     /// The body is for [`Blocks::from_body`](larkfs_stripe::Blocks::from_body).
     Bytes,
     Refer(Referral),
+    Declined,
     Absent {
         map_version: u64,
     },

@@ -2,16 +2,16 @@
 
 use std::ops::Range;
 
-use larkfs_base::{SegmentId, Span};
+use larkfs_base::{KIB, SegmentId, Span};
 use larkfs_stripe::{BLOCK_BYTES, Fragment, Piece, locate};
 use serde::{Deserialize, Serialize};
 
-/// A chunk is passed on only once it is whole, so each level of a referral tree costs its time on
-/// the wire. Smaller chunks cost more messages.
-const CHUNK_BLOCKS_MAX: u32 = 32;
-pub const CHUNK_BYTES_MAX: usize = CHUNK_BLOCKS_MAX as usize * BLOCK_BYTES;
+/// Chunks are cut on a grid of some power of two in this range, which [`Pace`](crate::pace::Pace) chooses.
+pub const CHUNK_BYTES_MIN: usize = 32 * KIB;
+pub const CHUNK_BYTES_MAX: usize = 512 * KIB;
+const CHUNK_BLOCKS_MAX: u32 = (CHUNK_BYTES_MAX / BLOCK_BYTES) as u32;
 
-/// Blocks of one fragment, all in one cell of a fixed grid. The grid makes all who read the same
+/// Blocks of one fragment, all in one cell of the coarsest grid. Grids make all who read the same
 /// bytes ask for the same chunks, while a small read asks for its own blocks alone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
@@ -49,7 +49,7 @@ impl Chunk {
     }
 
     /// The start of its cell.
-    pub fn cell(&self) -> Address {
+    fn cell(&self) -> Address {
         self.address_of(self.blocks.start - self.blocks.start % CHUNK_BLOCKS_MAX)
     }
 
@@ -68,10 +68,10 @@ pub fn covers(outer: &Range<u32>, inner: &Range<u32>) -> bool {
 }
 
 /// The chunks of a span in order, each with the bytes of its fragment that the span takes from it.
-pub fn chunks_of(span: Span) -> impl Iterator<Item = (Chunk, Range<usize>)> {
-    locate(span).flat_map(|Piece { fragment, bytes }| {
-        (bytes.start / CHUNK_BYTES_MAX..bytes.end.div_ceil(CHUNK_BYTES_MAX)).map(move |cell| {
-            let bytes = bytes.start.max(cell * CHUNK_BYTES_MAX)..bytes.end.min((cell + 1) * CHUNK_BYTES_MAX);
+pub fn chunks_of(span: Span, grid_bytes: usize) -> impl Iterator<Item = (Chunk, Range<usize>)> {
+    locate(span).flat_map(move |Piece { fragment, bytes }| {
+        (bytes.start / grid_bytes..bytes.end.div_ceil(grid_bytes)).map(move |cell| {
+            let bytes = bytes.start.max(cell * grid_bytes)..bytes.end.min((cell + 1) * grid_bytes);
             let piece = Piece { fragment, bytes };
             (Chunk { fragment, blocks: piece.blocks() }, piece.bytes)
         })

@@ -8,13 +8,13 @@
 use std::time::Duration;
 
 use larkfs_base::{PARITY_FRAGMENTS, Rope};
-use larkfs_host::{Class, Lane};
+use larkfs_host::Lane;
 use larkfs_store::{Read, Suspect};
 use larkfs_stripe::{Blocks, Fragment, rebuild};
 
 use crate::chunk::Chunk;
 use crate::fetch::{HOLDER_TIME_MAX, holders};
-use crate::flight::{Failure, Gathering, Progress};
+use crate::flight::{Failure, Gathering, Progress, Urgency};
 use crate::{Cache, ReadError};
 
 const MAP_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -27,10 +27,10 @@ impl Cache {
         &self,
         chunk: &Chunk,
         mut direct: Gathering,
-        class: Class,
+        urgency: Urgency,
     ) -> Result<Blocks, ReadError> {
         for _ in 0..MAP_WAITS_MAX {
-            let failures = match self.fetch_or_rebuild(chunk, direct, class).await {
+            let failures = match self.fetch_or_rebuild(chunk, direct, urgency).await {
                 Ok(blocks) => return Ok(blocks),
                 Err(failures) => failures,
             };
@@ -41,11 +41,11 @@ impl Cache {
             let old_map =
                 |failure: &Failure| if let Failure::OldMap(newer) = *failure { Some(newer) } else { None };
             match failures.iter().filter_map(old_map).max() {
-                Some(version) if self.await_map(version).await => direct = self.gather(chunk, class),
+                Some(version) if self.await_map(version).await => direct = self.gather(chunk, urgency),
                 _ => break,
             }
         }
-        let blocks = self.last_resort(chunk, class).await;
+        let blocks = self.last_resort(chunk, urgency).await;
         blocks.inspect(|blocks| self.land(blocks)).ok_or_else(|| {
             self.host().meters().add("cache_unavailable_reads", 1);
             ReadError::Unavailable
@@ -57,10 +57,11 @@ impl Cache {
         &self,
         chunk: &Chunk,
         direct: Gathering,
-        class: Class,
+        urgency: Urgency,
     ) -> Result<Blocks, Vec<Failure>> {
         let needed = chunk.fragment.segment.layout.data_fragments();
         let mut asked = vec![direct];
+        let mut fragments = vec![chunk.fragment.index];
         let mut spares = None;
         loop {
             let (mut landed, mut coming, mut failures) = (Vec::new(), 0, Vec::new());
@@ -70,7 +71,7 @@ impl Cache {
                     Gathering::any_change(&asked).await;
                     continue;
                 }
-                Progress::Late => None,
+                Progress::Declined | Progress::Late => None,
                 Progress::Failed(failure) => Some(failure),
             };
             failures.extend(own_failure);
@@ -78,7 +79,7 @@ impl Cache {
                 match sibling.progress() {
                     Progress::Landed(blocks) => landed.push(blocks),
                     Progress::Coming => coming += 1,
-                    Progress::Late => {}
+                    Progress::Declined | Progress::Late => {}
                     Progress::Failed(failure) => failures.push(failure),
                 }
             }
@@ -86,10 +87,14 @@ impl Cache {
                 return self.rebuild(chunk.fragment, landed, own_failure).await.ok_or(failures);
             }
             let spares = spares.get_or_insert_with(|| self.siblings(chunk));
-            if landed.len() + coming < needed
-                && let Some(spare) = spares.next()
-            {
-                asked.push(self.gather(&spare, class));
+            let is_short = landed.len() + coming < needed;
+            // All who rebuild from this row pick the same one, so that no more is fetched than is needed.
+            let declined = (0..asked.len()).filter(|&at| matches!(asked[at].progress(), Progress::Declined));
+            if is_short && let Some(spare) = spares.next() {
+                asked.push(self.gather(&spare, urgency));
+                fragments.push(spare.fragment.index);
+            } else if is_short && let Some(at) = declined.min_by_key(|&at| fragments[at]) {
+                self.insist(&asked[at]);
             } else if landed.len() + failures.len() == asked.len() {
                 return Err(failures);
             } else {
@@ -100,14 +105,16 @@ impl Cache {
 
     /// The same blocks of the other fragments: first those that cost nothing more, then data, then parity.
     fn siblings(&self, chunk: &Chunk) -> std::vec::IntoIter<Chunk> {
-        let others = Fragment::all_of(chunk.fragment.segment).filter(|&other| other != chunk.fragment);
-        let mut siblings: Vec<_> = others.map(|fragment| Chunk { fragment, ..chunk.clone() }).collect();
-        siblings.sort_by_cached_key(|sibling| {
-            !self.0.store.has(sibling.fragment)
-                && self.0.flights.overlapping(sibling).is_empty()
-                && self.0.memory.borrow().get(sibling).is_none()
-        });
+        let mut siblings: Vec<_> = rest_of_row(chunk).collect();
+        siblings.sort_by_cached_key(|sibling| !self.is_at_hand(sibling));
         siblings.into_iter()
+    }
+
+    /// Whether rebuilding `chunk` would put no more on this node's link than fetching it.
+    pub(crate) fn is_cheap_to_rebuild(&self, chunk: &Chunk) -> bool {
+        let others_needed = chunk.fragment.segment.layout.data_fragments() - 1;
+        rest_of_row(chunk).filter(|sibling| self.is_at_hand(sibling)).take(others_needed).count()
+            == others_needed
     }
 
     async fn rebuild(&self, wanted: Fragment, sources: Vec<Blocks>, why: Option<Failure>) -> Option<Blocks> {
@@ -129,8 +136,9 @@ impl Cache {
     }
 
     /// Asks the holder though it seems to be down, and then by way of nodes that may still reach it.
-    async fn last_resort(&self, chunk: &Chunk, class: Class) -> Option<Blocks> {
+    async fn last_resort(&self, chunk: &Chunk, urgency: Urgency) -> Option<Blocks> {
         let (view, rpc) = (&self.0.view, self.0.view.rpc());
+        let class = urgency.class();
         let request = Read { fragment: chunk.fragment, blocks: chunk.blocks.clone() };
         for holder in holders(self.slot_of(chunk.fragment)?) {
             let mut reply = rpc.call_with_body(holder, class, &request, Rope::new(), HOLDER_TIME_MAX).await;
@@ -153,4 +161,9 @@ impl Cache {
         }
         None
     }
+}
+
+fn rest_of_row(chunk: &Chunk) -> impl Iterator<Item = Chunk> {
+    let others = Fragment::all_of(chunk.fragment.segment).filter(|&other| other != chunk.fragment);
+    others.map(|fragment| Chunk { fragment, blocks: chunk.blocks.clone() })
 }

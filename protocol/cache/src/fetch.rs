@@ -5,18 +5,19 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{NodeId, Rope};
+use larkfs_host::TimedOut;
 use larkfs_map::Slot;
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Cache;
 use crate::calls::{Answer, Fetch, Referral, Share, Terms};
 use crate::chunk::Chunk;
-use crate::flight::{Failure, Flight, Progress};
+use crate::flight::{Failure, Flight, Progress, Urgency};
 use crate::window::Seat;
 
 /// A silent node fails a call much sooner, and parity stands in for a slow one sooner still.
 pub const HOLDER_TIME_MAX: Duration = Duration::from_secs(10);
-const PEER_TIME_MAX: Duration = Duration::from_secs(2);
+pub const PEER_TIME_MAX: Duration = Duration::from_secs(2);
 
 impl Cache {
     pub(crate) fn slot_of(&self, fragment: Fragment) -> Option<Slot> {
@@ -49,26 +50,27 @@ impl Cache {
     /// A flight without a seat goes to this node's own disk.
     async fn fly(self, flight: Rc<Flight>, seat: Option<Seat>) {
         let began = self.host().now();
+        let is_cheap_to_rebuild = self.is_cheap_to_rebuild(&flight.chunk);
+        flight.may_be_declined.update(|may| may && is_cheap_to_rebuild);
         let mut trip = pin!(async {
             match &seat {
                 Some(seat) => self.fetch(&flight, seat).await,
-                None => self.load(&flight.chunk).await,
+                None => self.load(&flight).await.map(Some),
             }
         });
-        let outcome = loop {
-            let patience = self.0.pace.borrow().patience();
-            if let Ok(outcome) = self.host().timeout(patience, &mut trip).await {
-                break outcome;
-            }
-            if self.0.pace.borrow_mut().may_hedge() {
+        let patience = self.0.pace.borrow().patience(is_cheap_to_rebuild);
+        let outcome = match self.host().timeout(patience, &mut trip).await {
+            Ok(outcome) => outcome,
+            Err(TimedOut) => {
                 self.host().meters().add("cache_late_fetches", 1);
                 flight.advance(Progress::Late);
                 seat.iter().for_each(Seat::vacate);
-                break trip.await;
+                trip.await
             }
         };
         match outcome {
-            Ok(blocks) => {
+            Ok(None) => flight.advance(Progress::Declined),
+            Ok(Some(blocks)) => {
                 if seat.is_some() {
                     let (now, mut pace) = (self.host().now(), self.0.pace.borrow_mut());
                     pace.landed(flight.chunk.bytes(), began, now);
@@ -81,8 +83,13 @@ impl Cache {
         }
     }
 
-    async fn load(&self, chunk: &Chunk) -> Result<Blocks, Failure> {
-        match self.0.store.read(chunk.fragment, chunk.blocks.clone()).await {
+    async fn load(&self, flight: &Flight) -> Result<Blocks, Failure> {
+        let (store, chunk) = (&self.0.store, &flight.chunk);
+        let read = match flight.urgency.get() {
+            Urgency::Background => store.read_for_upkeep(chunk.fragment, chunk.blocks.clone()).await,
+            _ => store.read(chunk.fragment, chunk.blocks.clone()).await,
+        };
+        match read {
             Ok(blocks) => {
                 self.host().meters().add("cache_disk_bytes", chunk.bytes() as u64);
                 Ok(blocks)
@@ -92,8 +99,8 @@ impl Cache {
         }
     }
 
-    /// While a slot moves, the fragment may be with either of its nodes.
-    async fn fetch(&self, flight: &Flight, seat: &Seat) -> Result<Blocks, Failure> {
+    /// `None` if the holder declines, or the chunk has come some other way. While a slot moves, the fragment may be with either of its nodes.
+    async fn fetch(&self, flight: &Flight, seat: &Seat) -> Result<Option<Blocks>, Failure> {
         let map_version = self.0.view.map().version;
         let mut failure = Failure::Absent;
         for holder in holders(self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?) {
@@ -116,19 +123,30 @@ impl Cache {
         flight: &Flight,
         seat: &Seat,
         map_version: u64,
-    ) -> Result<Blocks, Failure> {
+    ) -> Result<Option<Blocks>, Failure> {
         let ask = async |terms| {
-            seat.set_source(holder);
+            seat.blame(Some(holder));
             let (rpc, request) = (self.0.view.rpc(), Fetch { chunk: flight.chunk.clone(), terms });
-            let call = rpc.call_with_body(holder, flight.class.get(), &request, Rope::new(), HOLDER_TIME_MAX);
+            let call = rpc.call_with_body(
+                holder,
+                flight.urgency.get().class(),
+                &request,
+                Rope::new(),
+                HOLDER_TIME_MAX,
+            );
             call.await.map_err(|_| Failure::Unreachable)
         };
-        let mut reply = ask(Terms::Open(self.offer_for(flight))).await?;
+        let may_be_declined = flight.may_be_declined.get();
+        let mut reply = ask(Terms::Open { offer: self.offer_for(flight), may_be_declined }).await?;
         if let Answer::Refer(referral) = reply.0 {
-            seat.set_source(referral.peer);
+            // A peer may only be waiting for another in its turn.
+            seat.blame(None);
             if let Some(blocks) = self.follow(referral, flight).await {
                 self.host().meters().add("cache_peer_bytes", flight.chunk.bytes() as u64);
-                return Ok(blocks);
+                return Ok(Some(blocks));
+            }
+            if flight.is_over() {
+                return Ok(None);
             }
             self.host().meters().add("cache_failed_referrals", 1);
             reply = ask(Terms::Insist { failed: referral.peer }).await?;
@@ -136,13 +154,14 @@ impl Cache {
         match reply {
             (Answer::Bytes, body) => {
                 self.host().meters().add("cache_holder_bytes", flight.chunk.bytes() as u64);
-                self.verify(&flight.chunk, &body, holder).ok_or(Failure::Damaged)
+                self.verify(&flight.chunk, &body, holder).map(Some).ok_or(Failure::Damaged)
             }
+            (Answer::Declined, _) if may_be_declined => Ok(None),
             // A holder with a newer map may have handed its slot on.
             (Answer::Absent { map_version: newer }, _) if newer > map_version => Err(Failure::OldMap(newer)),
             (Answer::Absent { .. }, _) => Err(Failure::Absent),
             (Answer::Damaged, _) => Err(Failure::Damaged),
-            (Answer::Refer(_), _) => Err(Failure::Unreachable),
+            (Answer::Refer(_) | Answer::Declined, _) => Err(Failure::Unreachable),
         }
     }
 
@@ -152,8 +171,10 @@ impl Cache {
         }
         let (rpc, request) =
             (self.0.view.rpc(), Share { chunk: flight.chunk.clone(), flight: referral.flight });
+        // Parity gets its chance first: all who wait behind a stuck peer would go to the holder at once.
+        let limit = PEER_TIME_MAX.min(self.0.pace.borrow().patience(false) * 3 / 2);
         match rpc
-            .call_with_body(referral.peer, flight.class.get(), &request, Rope::new(), PEER_TIME_MAX)
+            .call_with_body(referral.peer, flight.urgency.get().class(), &request, Rope::new(), limit)
             .await
         {
             Ok((true, body)) => self.verify(&flight.chunk, &body, referral.peer),

@@ -27,9 +27,31 @@ pub enum Failure {
     Unreachable,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Somebody waits for it, and for little else: a tile, or a small file.
+    Small,
+    Bulk,
+    Ahead,
+    Background,
+}
+
+impl Urgency {
+    pub fn class(self) -> Class {
+        match self {
+            Urgency::Small | Urgency::Bulk => Class::Read,
+            Urgency::Ahead => Class::Prefetch,
+            Urgency::Background => Class::Background,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub enum Progress {
     Coming,
+    /// Its holder is busy, and would rather that the reader used parity. Nothing more happens to it
+    /// until somebody [insists](Cache::insist).
+    Declined,
     /// Still coming, but no longer worth waiting for if there is another way.
     Late,
     Landed(Blocks),
@@ -47,7 +69,8 @@ pub struct Flight {
     /// Rises from one flight to the next.
     pub serial: u64,
     /// Of the most urgent who waits for it.
-    pub class: Cell<Class>,
+    pub urgency: Cell<Urgency>,
+    pub may_be_declined: Cell<bool>,
     progress: RefCell<Progress>,
     changed: Signal,
     table: Table,
@@ -77,7 +100,7 @@ impl Flight {
     pub async fn outcome(&self) -> Result<Blocks, Failure> {
         self.changed
             .wait_for(|| match &*self.progress.borrow() {
-                Progress::Coming | Progress::Late => None,
+                Progress::Coming | Progress::Declined | Progress::Late => None,
                 Progress::Landed(blocks) => Some(Ok(blocks.clone())),
                 Progress::Failed(failure) => Some(Err(*failure)),
             })
@@ -106,11 +129,12 @@ impl Flights {
         near.filter(|flight| flight.chunk.blocks.end > chunk.blocks.start).collect()
     }
 
-    fn begin(&self, chunk: Chunk, class: Class) -> Rc<Flight> {
+    fn begin(&self, chunk: Chunk, urgency: Urgency) -> Rc<Flight> {
         let flight = Rc::new(Flight {
             chunk,
             serial: self.next_serial.replace(self.next_serial.get() + 1),
-            class: Cell::new(class),
+            urgency: Cell::new(urgency),
+            may_be_declined: Cell::new(true),
             progress: RefCell::new(Progress::Coming),
             changed: Signal::default(),
             table: self.table.clone(),
@@ -141,20 +165,11 @@ impl Gathering {
         let worst = parts.reduce(|all, next| match (all, next) {
             (Progress::Landed(all), Progress::Landed(next)) => Progress::Landed(all.joined(next)),
             (Progress::Failed(failure), _) | (_, Progress::Failed(failure)) => Progress::Failed(failure),
+            (Progress::Declined, _) | (_, Progress::Declined) => Progress::Declined,
             (Progress::Late, _) | (_, Progress::Late) => Progress::Late,
             _ => Progress::Coming,
         });
         worst.unwrap_or(Progress::Failed(Failure::Absent))
-    }
-
-    pub async fn outcome(&self) -> Result<Blocks, Failure> {
-        loop {
-            match self.progress() {
-                Progress::Landed(blocks) => return Ok(blocks),
-                Progress::Failed(failure) => return Err(failure),
-                Progress::Coming | Progress::Late => Gathering::any_change(std::slice::from_ref(self)).await,
-            }
-        }
     }
 
     pub async fn any_change(gatherings: &[Gathering]) {
@@ -173,10 +188,10 @@ impl Gathering {
 
 impl Cache {
     /// Takes what is in memory, joins the flights that exist, and begins flights for the rest.
-    pub(crate) fn gather(&self, chunk: &Chunk, class: Class) -> Gathering {
+    pub(crate) fn gather(&self, chunk: &Chunk, urgency: Urgency) -> Gathering {
         let mut parts = Vec::new();
         let begin = |blocks: Range<u32>| {
-            let flight = self.0.flights.begin(chunk.with_blocks(blocks.clone()), class);
+            let flight = self.0.flights.begin(chunk.with_blocks(blocks.clone()), urgency);
             self.launch(&flight);
             Part::Awaited(flight, blocks)
         };
@@ -195,7 +210,7 @@ impl Cache {
                     parts.push(begin(gap.start..shared.start));
                 }
                 gap.start = shared.end;
-                self.0.window.hurry(&flight, class);
+                self.0.window.hurry(&flight, urgency);
                 parts.push(Part::Awaited(flight, shared));
             }
             if !gap.is_empty() {
@@ -203,6 +218,39 @@ impl Cache {
             }
         }
         Gathering(parts)
+    }
+
+    /// Gets `chunk` itself, however long that takes, and never by way of parity.
+    pub(crate) async fn gather_whole(&self, chunk: &Chunk, urgency: Urgency) -> Result<Blocks, Failure> {
+        let gathering = [self.gather(chunk, urgency)];
+        loop {
+            match gathering[0].progress() {
+                Progress::Landed(blocks) => return Ok(blocks),
+                Progress::Failed(failure) => return Err(failure),
+                Progress::Declined => self.insist(&gathering[0]),
+                Progress::Coming | Progress::Late => Gathering::any_change(&gathering).await,
+            }
+        }
+    }
+
+    /// Sends a gathering's declined flights again, this time to be served.
+    pub(crate) fn insist(&self, gathering: &Gathering) {
+        for part in &gathering.0 {
+            if let Part::Awaited(flight, _) = part
+                && matches!(*flight.progress.borrow(), Progress::Declined)
+            {
+                flight.may_be_declined.set(false);
+                flight.advance(Progress::Coming);
+                self.launch(flight);
+            }
+        }
+    }
+
+    /// Whether `chunk` is here or on its way, so that asking for it costs the link nothing.
+    pub(crate) fn is_at_hand(&self, chunk: &Chunk) -> bool {
+        !self.0.flights.overlapping(chunk).is_empty()
+            || self.0.store.has(chunk.fragment)
+            || self.0.memory.borrow().has(chunk)
     }
 
     /// Takes in a verified chunk, wherever it came from, and ends the flights that it makes needless.

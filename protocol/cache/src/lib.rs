@@ -23,14 +23,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use larkfs_base::{MIB, Rope, Segment, Span};
+use larkfs_base::{KIB, MIB, Rope, SEGMENT_BYTES_MAX, Segment, Span};
 use larkfs_host::{Class, Host};
 use larkfs_map::View;
 use larkfs_store::Store;
 use larkfs_stripe::Blocks;
 
-use crate::chunk::chunks_of;
-use crate::flight::{Flights, Progress};
+use crate::chunk::{CHUNK_BYTES_MAX, chunks_of};
+use crate::flight::{Flights, Progress, Urgency};
 use crate::memory::Memory;
 use crate::pace::Pace;
 use crate::prefetch::Prefetcher;
@@ -38,6 +38,8 @@ pub use crate::read_ahead::ReadAhead;
 use crate::referrals::Referrals;
 use crate::window::Window;
 
+/// A read this small is a tile or a small file, and need not wait for bulk reads.
+const SMALL_READ_BYTES_MAX: usize = 64 * KIB;
 /// Small writes are often read back at once. Large ones seldom are, and copying them would slow saves.
 const OFFER_BYTES_MAX: usize = MIB / 2;
 
@@ -87,16 +89,21 @@ impl Cache {
     /// Verified bytes. Ready at the first poll, and not copied, if they are in memory. The future
     /// may be dropped at any time.
     pub async fn read(&self, span: Span, class: Class) -> Result<Rope, ReadError> {
-        if !span.is_within_segment() || !chunks_of(span).all(|(chunk, _)| chunk.is_valid()) {
+        if !span.is_within_segment() || span.segment.len as usize > SEGMENT_BYTES_MAX {
             return Err(ReadError::Gone);
         }
-        let parts = chunks_of(span).map(|(chunk, bytes)| {
+        let (urgency, grid_bytes) = match class {
+            Class::Background => (Urgency::Background, self.0.pace.borrow().chunk_bytes()),
+            _ if span.len as usize <= SMALL_READ_BYTES_MAX => (Urgency::Small, CHUNK_BYTES_MAX),
+            _ => (Urgency::Bulk, self.0.pace.borrow().chunk_bytes()),
+        };
+        let parts = chunks_of(span, grid_bytes).map(|(chunk, bytes)| {
             self.note_demand(&chunk);
-            let direct = self.gather(&chunk, class);
+            let direct = self.gather(&chunk, urgency);
             async move {
                 let (blocks, meter) = match direct.progress() {
                     Progress::Landed(blocks) => (blocks, "cache_hit_bytes"),
-                    _ => (Box::pin(self.obtain(&chunk, direct, class)).await?, "cache_miss_bytes"),
+                    _ => (Box::pin(self.obtain(&chunk, direct, urgency)).await?, "cache_miss_bytes"),
                 };
                 self.host().meters().add(meter, bytes.len() as u64);
                 if class != Class::Background {
@@ -115,7 +122,10 @@ impl Cache {
     /// About how much of `span` is in memory.
     pub fn resident_bytes(&self, span: Span) -> usize {
         let memory = self.0.memory.borrow();
-        chunks_of(span).filter(|(chunk, _)| memory.get(chunk).is_some()).map(|(_, bytes)| bytes.len()).sum()
+        chunks_of(span, CHUNK_BYTES_MAX)
+            .filter(|(chunk, _)| memory.has(chunk))
+            .map(|(_, bytes)| bytes.len())
+            .sum()
     }
 
     /// Offers the whole of a segment that this node has just saved.
@@ -124,7 +134,7 @@ impl Cache {
             return;
         }
         let mut offset = 0;
-        for (chunk, bytes) in chunks_of(Span::whole(segment)) {
+        for (chunk, bytes) in chunks_of(Span::whole(segment), CHUNK_BYTES_MAX) {
             // A copy, since the writer's buffers may be much larger than what they hold.
             let mut padded = Vec::with_capacity(chunk.bytes());
             data.slice(offset..offset + bytes.len())

@@ -103,6 +103,12 @@ impl Memory {
         found
     }
 
+    pub fn has(&self, chunk: &Chunk) -> bool {
+        let near = self.entries.range(chunk.surroundings()).map(|(_, entry)| entry.blocks.range());
+        near.fold(chunk.blocks.start, |next, range| if range.contains(&next) { range.end } else { next })
+            >= chunk.blocks.end
+    }
+
     pub fn get(&self, chunk: &Chunk) -> Option<Blocks> {
         let have = |found| if let Found::Have(blocks) = found { Some(blocks) } else { None };
         self.find(chunk).into_iter().map(have).reduce(|all, next| Some(all?.joined(next?)))?

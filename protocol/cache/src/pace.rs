@@ -2,27 +2,33 @@
 
 use std::time::Duration;
 
-use larkfs_base::{Instant, MIB};
+use larkfs_base::{Instant, KIB, MIB};
 
-use crate::chunk::CHUNK_BYTES_MAX;
+use crate::chunk::{CHUNK_BYTES_MAX, CHUNK_BYTES_MIN};
 
 /// The window holds what the link carries in this long, beyond what covers the bare round trip.
 const QUEUE_TIME: Duration = Duration::from_millis(8);
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(50);
-const WINDOW_BYTES_MIN: usize = 3 * CHUNK_BYTES_MAX;
+const WINDOW_BYTES_MIN: usize = 256 * KIB;
+/// A chunk is passed on only once it is whole, so each level of a referral tree costs its time on
+/// the wire, and a window must hold several. Smaller chunks cost more messages.
+const CHUNK_TIME_MAX: Duration = Duration::from_millis(1);
+
 const WINDOW_BYTES_MAX: usize = 8 * MIB;
 /// A rate is measured over at least this long and this much, so that one burst does not pass for it.
 const SAMPLE_TIME_MIN: Duration = Duration::from_millis(10);
-const SAMPLE_BYTES_MIN: usize = 8 * CHUNK_BYTES_MAX;
-const SAMPLES_PER_ERA: u32 = 64;
+const SAMPLE_BYTES_MIN: usize = MIB;
+/// On a slow link, it is measured over this long instead.
+const SAMPLE_TIME_MAX: Duration = Duration::from_millis(100);
+/// Counted only while the link is in use.
+const ERA_TIME: Duration = Duration::from_secs(1);
 /// Assumed until a rate has been measured.
-const CHUNK_TIME_AT_FIRST: Duration = Duration::from_millis(1);
+const BYTES_PER_SECOND_AT_FIRST: f64 = 25e6;
 const LATENCY_AT_FIRST: Duration = Duration::from_millis(25);
 const PATIENCE_MIN: Duration = Duration::from_millis(20);
-const PATIENCE_PER_LATENCY: u32 = 4;
-/// Going round a late flight adds load, which must stay a small part of all when everything is slow.
-const FLIGHTS_PER_HEDGE: u32 = 8;
-const HEDGES_SAVED_MAX: u32 = 16;
+const PATIENCE_PER_LATENCY: u32 = 5;
+/// Going round a flight is worth a longer wait where it means fetching a whole row for one chunk.
+const COSTLY_HEDGE_FACTOR: u32 = 2;
 
 pub struct Pace {
     /// The best seen in this era and in the one before, so that an old best is forgotten.
@@ -30,19 +36,19 @@ pub struct Pace {
     sample_began: Instant,
     sample_bytes: usize,
     last_landing: Instant,
+    /// Near the median, which a few slow nodes do not move.
     latency: Duration,
-    hedge_credit: u32,
 }
 
 #[derive(Clone, Copy)]
 struct Era {
-    samples: u32,
+    sampled: Duration,
     bytes_per_second: f64,
     round_trip: Duration,
 }
 
 impl Era {
-    const NEW: Era = Era { samples: 0, bytes_per_second: 0.0, round_trip: ROUND_TRIP_MAX };
+    const NEW: Era = Era { sampled: Duration::ZERO, bytes_per_second: 0.0, round_trip: ROUND_TRIP_MAX };
 }
 
 impl Default for Pace {
@@ -53,15 +59,15 @@ impl Default for Pace {
             sample_bytes: 0,
             last_landing: Instant::default(),
             latency: LATENCY_AT_FIRST,
-            hedge_credit: HEDGES_SAVED_MAX * FLIGHTS_PER_HEDGE,
         }
     }
 }
 
 impl Pace {
     pub fn landed(&mut self, bytes: usize, began: Instant, now: Instant) {
-        self.latency = (self.latency * 15 + (now - began).min(self.patience())) / 16;
-        self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED_MAX * FLIGHTS_PER_HEDGE);
+        self.latency =
+            if now - began > self.latency { self.latency * 17 / 16 } else { self.latency * 16 / 17 }
+                .max(PATIENCE_MIN / PATIENCE_PER_LATENCY);
         self.eras[0].round_trip = self.eras[0].round_trip.min(now - began);
 
         if began - self.last_landing > SAMPLE_TIME_MIN {
@@ -71,40 +77,43 @@ impl Pace {
         self.last_landing = now;
         self.sample_bytes += bytes;
         let sample_time = now - self.sample_began;
-        if sample_time >= SAMPLE_TIME_MIN && self.sample_bytes >= SAMPLE_BYTES_MIN {
+        if sample_time >= SAMPLE_TIME_MIN && self.sample_bytes >= SAMPLE_BYTES_MIN
+            || sample_time >= SAMPLE_TIME_MAX
+        {
             let era = &mut self.eras[0];
             era.bytes_per_second =
                 era.bytes_per_second.max(self.sample_bytes as f64 / sample_time.as_secs_f64());
-            era.samples += 1;
-            if era.samples == SAMPLES_PER_ERA {
+            era.sampled += sample_time;
+            if era.sampled >= ERA_TIME {
                 self.eras = [Era::NEW, *era];
             }
             (self.sample_began, self.sample_bytes) = (now, 0);
         }
     }
 
-    fn bytes_per_second(&self) -> Option<f64> {
-        Some(self.eras[0].bytes_per_second.max(self.eras[1].bytes_per_second)).filter(|&rate| rate > 0.0)
+    fn bytes_per_second(&self) -> f64 {
+        let measured = self.eras[0].bytes_per_second.max(self.eras[1].bytes_per_second);
+        if measured > 0.0 { measured } else { BYTES_PER_SECOND_AT_FIRST }
     }
 
     pub fn window_bytes(&self) -> usize {
         let round_trip = self.eras[0].round_trip.min(self.eras[1].round_trip);
-        let bytes = self.bytes_per_second().unwrap_or(0.0) * (round_trip + QUEUE_TIME).as_secs_f64();
+        let bytes = self.bytes_per_second() * (round_trip + QUEUE_TIME).as_secs_f64();
         (bytes as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
 
-    pub fn chunk_time(&self) -> Duration {
-        let time = |rate| Duration::from_secs_f64(CHUNK_BYTES_MAX as f64 / rate);
-        self.bytes_per_second().map_or(CHUNK_TIME_AT_FIRST, time)
+    /// A power of two, and the same for all nodes with like links, so that they can share chunks.
+    pub fn chunk_bytes(&self) -> usize {
+        let bytes = (self.bytes_per_second() * CHUNK_TIME_MAX.as_secs_f64() * 0.75) as usize;
+        1 << bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX).ilog2()
+    }
+
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_second())
     }
 
     /// How long a flight may take before it counts as late.
-    pub fn patience(&self) -> Duration {
-        PATIENCE_MIN.max(self.latency * PATIENCE_PER_LATENCY)
-    }
-
-    /// Uses up the right to go round one late flight, if that has been earned.
-    pub fn may_hedge(&mut self) -> bool {
-        self.hedge_credit.checked_sub(FLIGHTS_PER_HEDGE).map(|left| self.hedge_credit = left).is_some()
+    pub fn patience(&self, is_cheap_to_rebuild: bool) -> Duration {
+        self.latency * PATIENCE_PER_LATENCY * if is_cheap_to_rebuild { 1 } else { COSTLY_HEDGE_FACTOR }
     }
 }

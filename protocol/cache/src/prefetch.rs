@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use larkfs_base::{Instant, MIB, Span};
-use larkfs_host::Class;
 
 use crate::Cache;
 use crate::chunk::{Address, Chunk, chunks_of};
+use crate::flight::Urgency;
 
 const WISHES_MAX: usize = 4096;
 const WISH_TIME_MAX: Duration = Duration::from_secs(10);
@@ -72,9 +72,13 @@ impl Cache {
     /// Asks for `spans` to be fetched, in order, as the link and the memory allow.
     pub fn prefetch(&self, spans: &[Span]) {
         let expires = self.host().now() + WISH_TIME_MAX;
-        let chunks = spans.iter().filter(|span| span.is_within_segment()).flat_map(|&span| chunks_of(span));
+        let grid_bytes = self.0.pace.borrow().chunk_bytes();
+        let chunks = spans
+            .iter()
+            .filter(|span| span.is_within_segment())
+            .flat_map(|&span| chunks_of(span, grid_bytes));
         for (chunk, _) in chunks.take(WISHES_MAX) {
-            if chunk.is_valid() && self.0.memory.borrow().get(&chunk).is_none() {
+            if chunk.is_valid() && !self.0.memory.borrow().has(&chunk) {
                 self.0.prefetcher.borrow_mut().wishes.add(chunk, expires);
             }
         }
@@ -113,10 +117,10 @@ impl Cache {
 
     fn fetch_ahead(&self, chunk: Chunk) {
         self.0.prefetcher.borrow_mut().under_way_bytes += chunk.bytes();
-        let (cache, direct) = (self.clone(), self.gather(&chunk, Class::Prefetch));
+        let (cache, direct) = (self.clone(), self.gather(&chunk, Urgency::Ahead));
         self.host().spawn(async move {
             // Whoever reads it will meet the error again, if it lasts.
-            let _ignored = cache.obtain(&chunk, direct, Class::Prefetch).await;
+            let _ignored = cache.obtain(&chunk, direct, Urgency::Ahead).await;
             cache.0.prefetcher.borrow_mut().under_way_bytes -= chunk.bytes();
             cache.grant_wishes();
         });

@@ -12,14 +12,16 @@ use std::time::Duration;
 use larkfs_base::{Instant, NodeId};
 
 use crate::calls::{Offer, Referral};
-use crate::chunk::{Address, CHUNK_BYTES_MAX, Chunk, covers};
+use crate::chunk::{Address, Chunk, covers};
 
 /// How often one node is made to send one chunk to one crowd, while there is anybody else.
 const SENDS_MAX: u32 = 4;
 /// Each earlier send counts against a source as this many chunk times, to spread the work.
-const SEND_PENALTY: u32 = 1;
+const SEND_PENALTY: u32 = 4;
+/// With this many chunks waiting for its link, a holder asks readers to use parity if they can.
+const DECLINE_LOAD_MIN: u32 = 4;
 const SOURCES_PER_CELL_MAX: usize = 64;
-const CELLS_MAX: usize = 2048;
+const CELLS_MAX: usize = 4096;
 const STAY_MAX: Duration = Duration::from_secs(10);
 /// Readers of a small chunk are a crowd only while they come this close together. Otherwise the
 /// holder serves them itself, since a referral's round trip costs more than the bytes.
@@ -27,6 +29,12 @@ const SMALL_CROWD_GAP: Duration = Duration::from_millis(50);
 /// Bounds on what a peer may claim.
 const CHUNK_TIME_MAX: Duration = Duration::from_secs(1);
 const LOAD_MAX: u32 = 1024;
+
+pub enum Verdict {
+    Serve,
+    Refer(Referral),
+    Decline,
+}
 
 #[derive(Default)]
 pub struct Referrals {
@@ -59,17 +67,18 @@ impl Source {
 }
 
 impl Referrals {
-    /// Whom `reader` should ask for `chunk`, or `None` for the holder itself, whose link has `own_load`.
+    /// Decides who serves `chunk` to `reader`. The holder's own link has `own_load`.
     pub fn assign(
         &mut self,
         chunk: &Chunk,
         reader: NodeId,
         offer: Offer,
         own_load: u32,
+        may_decline: bool,
         now: Instant,
-    ) -> Option<Referral> {
-        let crowd = self.crowd(chunk.cell());
-        let (chunk_time, is_small) = (offer.chunk_time.min(CHUNK_TIME_MAX), chunk.bytes() < CHUNK_BYTES_MAX);
+    ) -> Verdict {
+        let crowd = self.crowd(chunk.start());
+        let (chunk_time, is_small) = (offer.chunk_time.min(CHUNK_TIME_MAX), offer.is_small);
         crowd.sources.retain(|source| source.expires > now && source.referral.peer != reader);
         if crowd.sources.is_empty() || is_small && now - crowd.last_asked > SMALL_CROWD_GAP {
             crowd.own_sends = 0;
@@ -83,15 +92,16 @@ impl Referrals {
         let best = candidates
             .min_by_key(|source| source.wait(now, chunk_time))
             .filter(|source| crowd.own_sends >= SENDS_MAX || source.wait(now, chunk_time) < own_wait);
-        let (referral, arrival) = match best {
+        let (verdict, arrival) = match best {
             Some(source) => {
                 source.free_at = source.free_at.max(now) + source.chunk_time;
                 source.sends += 1;
-                (Some(source.referral), source.free_at)
+                (Verdict::Refer(source.referral), source.free_at)
             }
+            None if may_decline && own_load >= DECLINE_LOAD_MIN => return Verdict::Decline,
             None => {
                 crowd.own_sends = crowd.own_sends.saturating_add(1);
-                (None, now + chunk_time * (1 + own_load.min(LOAD_MAX)))
+                (Verdict::Serve, now + chunk_time * (1 + own_load.min(LOAD_MAX)))
             }
         };
         crowd.sources.retain(|source| source.sends < SENDS_MAX);
@@ -107,11 +117,11 @@ impl Referrals {
             expires: arrival + offer.stay.min(STAY_MAX),
             sends: 0,
         });
-        referral
+        verdict
     }
 
     pub fn forget(&mut self, chunk: &Chunk, peer: NodeId) {
-        if let Some(crowd) = self.crowds.get_mut(&chunk.cell()) {
+        if let Some(crowd) = self.crowds.get_mut(&chunk.start()) {
             crowd.sources.retain(|source| source.referral.peer != peer);
         }
     }

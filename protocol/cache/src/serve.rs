@@ -9,8 +9,10 @@ use larkfs_stripe::{BLOCK_BYTES, Blocks};
 
 use crate::Cache;
 use crate::calls::{Answer, Fetch, Offer, Share, Terms};
-use crate::chunk::{CHUNK_BYTES_MAX, Chunk, covers};
-use crate::flight::{Failure, Flight};
+use crate::chunk::{CHUNK_BYTES_MIN, Chunk, covers};
+use crate::fetch::PEER_TIME_MAX;
+use crate::flight::{Failure, Flight, Urgency};
+use crate::referrals::Verdict;
 
 /// A node with a save on its link claims this load, so that nearly any other source is preferred.
 const SAVING_LOAD: u32 = 32;
@@ -23,18 +25,20 @@ impl Cache {
         rpc.serve_with_body(move |_, request, _| cache.clone().answer_as_peer(request));
     }
 
-    /// How long this node's link is spoken for, in chunk times.
-    fn link_load(&self) -> u32 {
+    /// How long this node's link is spoken for, in the time that `chunk` takes.
+    fn link_load(&self, chunk: &Chunk) -> u32 {
         let backlog = |class| self.host().machine().backlog_bytes(class);
-        let reads = (backlog(Class::Read) + backlog(Class::Prefetch)).div_ceil(CHUNK_BYTES_MAX) as u32;
+        let reads = (backlog(Class::Read) + backlog(Class::Prefetch))
+            .div_ceil(chunk.bytes().max(CHUNK_BYTES_MIN)) as u32;
         reads + if backlog(Class::Save) > 0 { SAVING_LOAD } else { 0 }
     }
 
     pub(crate) fn offer_for(&self, flight: &Flight) -> Offer {
         Offer {
             flight: flight.serial,
-            chunk_time: self.0.pace.borrow().chunk_time(),
-            load: self.link_load(),
+            is_small: flight.urgency.get() == Urgency::Small,
+            chunk_time: self.0.pace.borrow().time_for(flight.chunk.bytes()),
+            load: self.link_load(&flight.chunk) + (self.0.window.late_bytes() / CHUNK_BYTES_MIN) as u32,
             stay: self.0.memory.borrow().stay().map_or(Duration::MAX, |stay| stay * 3 / 4),
         }
     }
@@ -46,17 +50,24 @@ impl Cache {
         }
         match terms {
             Terms::Insist { failed } => self.0.referrals.borrow_mut().forget(&chunk, failed),
-            Terms::Open(offer) => {
-                let (load, now) = (self.link_load(), self.host().now());
-                if let Some(referral) =
-                    self.0.referrals.borrow_mut().assign(&chunk, caller.node, offer, load, now)
-                {
-                    self.host().meters().add("cache_referrals", 1);
-                    return (Answer::Refer(referral), Rope::new());
+            Terms::Open { offer, may_be_declined } => {
+                let (load, now, mut referrals) =
+                    (self.link_load(&chunk), self.host().now(), self.0.referrals.borrow_mut());
+                match referrals.assign(&chunk, caller.node, offer, load, may_be_declined, now) {
+                    Verdict::Serve => {}
+                    Verdict::Refer(referral) => {
+                        self.host().meters().add("cache_referrals", 1);
+                        return (Answer::Refer(referral), Rope::new());
+                    }
+                    Verdict::Decline => {
+                        self.host().meters().add("cache_declined_fetches", 1);
+                        return (Answer::Declined, Rope::new());
+                    }
                 }
             }
         }
-        match self.gather(&chunk, caller.class).outcome().await {
+        let urgency = if caller.class == Class::Background { Urgency::Background } else { Urgency::Bulk };
+        match self.gather_whole(&chunk, urgency).await {
             Ok(blocks) => {
                 let bytes =
                     chunk.blocks.start as usize * BLOCK_BYTES..chunk.blocks.end as usize * BLOCK_BYTES;
@@ -85,7 +96,14 @@ impl Cache {
         let mut flights = self.0.flights.overlapping(chunk).into_iter();
         let flight =
             flights.find(|flight| flight.serial == serial && covers(&flight.chunk.blocks, &chunk.blocks))?;
-        Some(flight.outcome().await.ok()?.slice(chunk.blocks.clone()))
+        Some(
+            self.host()
+                .timeout(PEER_TIME_MAX, flight.outcome())
+                .await
+                .ok()?
+                .ok()?
+                .slice(chunk.blocks.clone()),
+        )
     }
 
     fn body_of(&self, blocks: Blocks) -> Rope {

@@ -2,23 +2,22 @@
 //!
 //! All that a reader has asked for may reach its switch port at once, and there it delays saves and
 //! metadata too, which a switch cannot tell from reads. So only a few chunks are in the air, and the
-//! rest wait here. They are spread over as many holders as are waited for, so that a holder which
-//! is busy saving holds up one seat and not all.
+//! rest wait here. A segment is fetched row by row across its fragments, so that each holder needs
+//! only a part of the reader's rate, and each row is soon whole enough to rebuild from.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 
-use larkfs_base::{KIB, MIB, NodeId};
+use larkfs_base::{MIB, NodeId, SegmentId};
 use larkfs_host::{Class, Signal};
 
-use crate::flight::{Flight, Progress};
+use crate::flight::{Flight, Progress, Urgency};
 
-/// How far down the line a flight to an idle holder is looked for.
-const LOOK_AHEAD_FLIGHTS: usize = 96;
-/// A demanded chunk this small is a tile or a small file, and need not wait for bulk reads.
-const SMALL_BYTES_MAX: usize = 68 * KIB;
+/// How far small reads may overdraw the window.
 const SMALL_EXCESS_BYTES_MAX: usize = MIB / 2;
+/// If more than this is late, the fault is probably with this node's own link.
+const LATE_WINDOWS_MAX: usize = 2;
 /// One flight in this many is of the last class that waits, so that it does not starve.
 const TURNS_PER_FAVOUR: u64 = 8;
 
@@ -27,41 +26,77 @@ pub struct Window(Rc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    line: RefCell<BTreeMap<Place, Waiter>>,
+    line: RefCell<Line>,
     limit_bytes: Cell<usize>,
     flying_bytes: Cell<usize>,
-    /// Flights in the air, by the holder that they left for.
-    flying: Tally,
-    /// Late flights in the air, by the node that they wait for.
-    late: Tally,
-    turns: Cell<u64>,
+    /// Of late flights, which no longer count as flying.
+    late_bytes: Cell<usize>,
+    laggards: RefCell<BTreeMap<NodeId, Laggard>>,
     changed: Signal,
 }
 
-type Place = (Class, u64);
+#[derive(Default)]
+struct Line {
+    small: VecDeque<Waiter>,
+    /// In order of arrival.
+    segments: VecDeque<Rows>,
+    turns: u64,
+}
+
+/// The waiting flights of one segment. They go in the class of the most urgent of them.
+struct Rows {
+    segment: SegmentId,
+    class: Class,
+    by_block_and_fragment: BTreeMap<(u32, u8), Waiter>,
+}
 
 struct Waiter {
     flight: Weak<Flight>,
     holder: NodeId,
 }
 
+/// A node that has kept a flight waiting too long, and still does.
 #[derive(Default)]
-struct Tally(RefCell<BTreeMap<NodeId, usize>>);
+struct Laggard {
+    late_flights: usize,
+    held_back: Vec<Waiter>,
+}
 
-impl Tally {
-    fn of(&self, node: NodeId) -> usize {
-        self.0.borrow().get(&node).copied().unwrap_or(0)
+impl Line {
+    fn push(&mut self, flight: &Flight, waiter: Waiter) {
+        let (fragment, urgency) = (flight.chunk.fragment, flight.urgency.get());
+        if urgency == Urgency::Small {
+            return self.small.push_back(waiter);
+        }
+        let (segment, class) = (fragment.segment.id, urgency.class());
+        let at = self.segments.iter().position(|rows| rows.segment == segment).unwrap_or_else(|| {
+            self.segments.push_back(Rows { segment, class, by_block_and_fragment: BTreeMap::new() });
+            self.segments.len() - 1
+        });
+        let rows = &mut self.segments[at];
+        rows.class = rows.class.min(class);
+        rows.by_block_and_fragment.insert((flight.chunk.blocks.start, fragment.index), waiter);
     }
 
-    fn add(&self, node: NodeId) {
-        *self.0.borrow_mut().entry(node).or_default() += 1;
-    }
-
-    fn remove(&self, node: NodeId) {
-        match self.of(node) {
-            0 | 1 => self.0.borrow_mut().remove(&node),
-            count => self.0.borrow_mut().insert(node, count - 1),
+    fn pop_bulk(&mut self) -> Option<Waiter> {
+        self.turns += 1;
+        let is_favour = self.turns.is_multiple_of(TURNS_PER_FAVOUR);
+        let key = |&at: &usize| match self.segments[at].class {
+            Class::Background if is_favour => Class::Control,
+            class => class,
         };
+        let at = (0..self.segments.len()).min_by_key(key)?;
+        let (_, waiter) = self.segments[at].by_block_and_fragment.pop_first()?;
+        let rows = self.segments.remove(at)?;
+        match rows.class {
+            _ if rows.by_block_and_fragment.is_empty() => {}
+            // Readers who wait take turns.
+            Class::Read if self.segments.iter().any(|other| other.class == Class::Read) => {
+                self.segments.push_back(rows)
+            }
+            _ => self.segments.insert(at, rows),
+        }
+        Some(waiter)
     }
 }
 
@@ -70,120 +105,119 @@ impl Window {
         Window(Rc::new(Shared { limit_bytes: Cell::new(limit_bytes), ..Shared::default() }))
     }
 
+    pub fn late_bytes(&self) -> usize {
+        self.0.late_bytes.get()
+    }
+
     pub fn set_limit(&self, limit_bytes: usize) {
         self.0.limit_bytes.set(limit_bytes);
     }
 
     pub fn enqueue(&self, flight: &Rc<Flight>, holder: NodeId) {
-        let waiter = Waiter { flight: Rc::downgrade(flight), holder };
-        self.0.line.borrow_mut().insert((flight.class.get(), flight.serial), waiter);
+        self.0.line.borrow_mut().push(flight, Waiter { flight: Rc::downgrade(flight), holder });
         self.0.changed.notify();
     }
 
-    /// Moves a flight up to `class`, if that is more urgent than its own.
-    pub fn hurry(&self, flight: &Rc<Flight>, class: Class) {
-        if class < flight.class.get() {
-            let waiter = self.0.line.borrow_mut().remove(&(flight.class.replace(class), flight.serial));
-            if let Some(waiter) = waiter {
-                self.enqueue(flight, waiter.holder);
-            }
+    /// Moves a flight up, if `urgency` is more than its own.
+    pub fn hurry(&self, flight: &Flight, urgency: Urgency) {
+        if urgency >= flight.urgency.get() {
+            return;
+        }
+        flight.urgency.set(urgency);
+        let (fragment, mut line) = (flight.chunk.fragment, self.0.line.borrow_mut());
+        let Some(at) = line.segments.iter().position(|rows| rows.segment == fragment.segment.id) else {
+            return;
+        };
+        let waiters = &mut line.segments[at].by_block_and_fragment;
+        if let Some(waiter) = waiters.remove(&(flight.chunk.blocks.start, fragment.index)) {
+            line.push(flight, waiter);
+            line.segments.retain(|rows| !rows.by_block_and_fragment.is_empty());
+            self.0.changed.notify();
         }
     }
 
     /// Waits until a flight may leave.
     pub async fn next(&self) -> (Rc<Flight>, Seat) {
-        let (flight, holder) = self.0.changed.wait_for(|| self.choose()).await;
+        let flight = self.0.changed.wait_for(|| self.choose()).await;
         let bytes = flight.chunk.bytes();
-        self.0.turns.update(|turns| turns + 1);
         self.0.flying_bytes.update(|flying| flying + bytes);
-        self.0.flying.add(holder);
-        let seat =
-            Seat { window: self.clone(), holder, bytes, source: Cell::new(holder), late: Cell::new(None) };
-        (flight, seat)
+        (flight, Seat { window: self.clone(), bytes, blamed: Cell::new(None), is_late: Cell::new(false) })
     }
 
-    fn choose(&self) -> Option<(Rc<Flight>, NodeId)> {
-        let (flying, limit) = (self.0.flying_bytes.get(), self.0.limit_bytes.get());
-        if flying >= limit + SMALL_EXCESS_BYTES_MAX {
-            return None;
-        }
+    fn choose(&self) -> Option<Rc<Flight>> {
+        let limit = self.0.limit_bytes.get();
+        let flying = self.0.flying_bytes.get() + self.late_bytes().saturating_sub(limit * LATE_WINDOWS_MAX);
         let mut line = self.0.line.borrow_mut();
-        let is_favour = self.0.turns.get().is_multiple_of(TURNS_PER_FAVOUR) && flying < limit;
-        let favoured = line.range((Class::Background, 0)..).take(usize::from(is_favour));
-        let (mut best, mut needless, mut looked_at) = (None, Vec::new(), 0);
-        for (&place, waiter) in favoured.chain(line.iter()) {
-            if looked_at == LOOK_AHEAD_FLIGHTS || flying >= limit && place.0 > Class::Read {
-                break;
-            }
-            let Some(flight) = waiter.flight.upgrade().filter(|flight| !flight.is_over()) else {
-                needless.push(place);
-                continue;
-            };
-            if self.0.late.of(waiter.holder) > 0 {
-                // Nobody waits for a laggard twice. The flight keeps its place in case parity fails.
-                flight.advance(Progress::Late);
-                continue;
-            }
-            looked_at += 1;
-            let is_small = place.0 <= Class::Read && flight.chunk.bytes() <= SMALL_BYTES_MAX;
-            let rivals = match place.0 {
-                _ if is_small => 0,
-                _ if flying >= limit => continue,
-                Class::Background if is_favour => 0,
-                Class::Background => usize::MAX,
-                _ => self.0.flying.of(waiter.holder),
-            };
-            if best.as_ref().is_none_or(|&(fewest, _, _)| rivals < fewest) {
-                best = Some((rivals, place, flight));
-            }
-            if rivals == 0 {
-                break;
+        loop {
+            let waiter = match line.small.is_empty() {
+                false if flying < limit + SMALL_EXCESS_BYTES_MAX => line.small.pop_front(),
+                true if flying < limit => line.pop_bulk(),
+                _ => None,
+            }?;
+            let Some(flight) = waiter.flight.upgrade().filter(|flight| !flight.is_over()) else { continue };
+            match self.0.laggards.borrow_mut().get_mut(&waiter.holder) {
+                // Nobody waits for a laggard twice. The flight is kept in case parity fails.
+                Some(laggard) => {
+                    flight.advance(Progress::Late);
+                    laggard.held_back.retain(|waiter| waiter.flight.strong_count() > 0);
+                    laggard.held_back.push(waiter);
+                }
+                None => return Some(flight),
             }
         }
-        needless.iter().for_each(|place| drop(line.remove(place)));
-        let (_, place, flight) = best?;
-        Some((flight, line.remove(&place)?.holder))
+    }
+
+    fn give_back(&self, bytes: usize) {
+        self.0.flying_bytes.update(|flying| flying - bytes);
+        self.0.changed.notify();
+    }
+
+    fn end_late_flight(&self, holder: NodeId) {
+        let Some(mut laggard) = self.0.laggards.borrow_mut().remove(&holder) else { return };
+        laggard.late_flights -= 1;
+        if laggard.late_flights > 0 {
+            self.0.laggards.borrow_mut().insert(holder, laggard);
+        } else {
+            let flights = laggard.held_back.iter().filter_map(|waiter| waiter.flight.upgrade());
+            flights.for_each(|flight| self.enqueue(&flight, holder));
+        }
     }
 }
 
 /// A flight's part of the window, until this is dropped.
 pub struct Seat {
     window: Window,
-    holder: NodeId,
     bytes: usize,
-    source: Cell<NodeId>,
-    /// Whom it was waiting for when it became late.
-    late: Cell<Option<NodeId>>,
+    blamed: Cell<Option<NodeId>>,
+    is_late: Cell<bool>,
 }
 
 impl Seat {
-    /// Notes whom the flight now waits for.
-    pub fn set_source(&self, source: NodeId) {
-        self.source.set(source);
+    /// Notes whose fault it is if the flight is late.
+    pub fn blame(&self, holder: Option<NodeId>) {
+        if !self.is_late.get() {
+            self.blamed.set(holder);
+        }
     }
 
     /// The flight is late: others may use its room.
     pub fn vacate(&self) {
-        self.late.set(Some(self.source.get()));
-        self.window.0.late.add(self.source.get());
-        self.give_room_back();
-    }
-
-    fn give_room_back(&self) {
-        self.window.0.flying_bytes.update(|flying| flying - self.bytes);
-        self.window.0.flying.remove(self.holder);
-        self.window.0.changed.notify();
+        self.is_late.set(true);
+        self.window.0.late_bytes.update(|late| late + self.bytes);
+        if let Some(holder) = self.blamed.get() {
+            self.window.0.laggards.borrow_mut().entry(holder).or_default().late_flights += 1;
+        }
+        self.window.give_back(self.bytes);
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        match self.late.get() {
-            Some(laggard) => {
-                self.window.0.late.remove(laggard);
-                self.window.0.changed.notify();
-            }
-            None => self.give_room_back(),
+        if !self.is_late.get() {
+            return self.window.give_back(self.bytes);
         }
+        self.window.0.late_bytes.update(|late| late - self.bytes);
+        self.window.0.changed.notify();
+        self.blamed.get().into_iter().for_each(|holder| self.window.end_late_flight(holder));
     }
 }

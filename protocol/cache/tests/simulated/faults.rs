@@ -1,0 +1,196 @@
+//! Holders and peers that are down, slow, damaged, moving or out of reach.
+
+use std::cell::Cell;
+use std::future::ready;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{GroupId, KIB, MIB, Rope};
+use larkfs_cache::ReadError;
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_map::{Edit, Slot};
+use larkfs_store::Suspect;
+use larkfs_stripe::Fragment;
+use serde::{Deserialize, Serialize};
+
+use crate::studio::{File, STRIPE_WIDTH, Studio, id_of};
+
+const READER: usize = 10;
+const LEN: usize = 4 * MIB;
+
+fn studio() -> (Studio, File) {
+    let studio = Studio::new(2, 10, 3, |_| 64 * MIB);
+    let file = studio.publish(LEN);
+    (studio, file)
+}
+
+#[test]
+fn any_two_silent_holders_cost_no_more_traffic_and_little_time() {
+    for (first, second) in (0..STRIPE_WIDTH).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let (studio, file) = studio();
+        [first, second].iter().for_each(|&down| studio.nodes[down].computer.lose_power());
+        assert!(studio.load(READER..READER + 1, &[file]) < Duration::from_millis(600));
+        assert_eq!(studio.nodes[READER].fetched_bytes(), LEN as u64);
+    }
+}
+
+#[test]
+fn a_silent_holder_is_waited_for_once() {
+    let (studio, file) = studio();
+    studio.nodes[0].computer.pause();
+    studio.nodes[READER].read(&file, 0..KIB).unwrap();
+    for start in (1..20).map(|tile| tile * 20 * KIB) {
+        let began = studio.world.now();
+        studio.nodes[READER].read(&file, start..start + KIB).unwrap();
+        assert!(studio.world.now() - began < Duration::from_millis(10));
+        studio.world.run_for(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_slow_disk_is_gone_round_even_by_its_own_node() {
+    for reader in [READER, 3] {
+        let (studio, file) = studio();
+        studio.nodes[3].computer.set_disk_latency(Duration::from_secs(5));
+        assert!(studio.load(reader..reader + 1, &[file]) < Duration::from_millis(300));
+    }
+}
+
+#[test]
+fn three_holders_down_is_unavailable_and_not_gone_until_they_return() {
+    let (studio, file) = studio();
+    (0..3).for_each(|down| studio.world.isolate(&studio.nodes[down].computer));
+    assert_eq!(studio.nodes[READER].read(&file, 0..LEN), Err(ReadError::Unavailable));
+    studio.world.heal();
+    studio.world.run_for(Duration::from_secs(1));
+    studio.nodes[READER].read(&file, 0..LEN).unwrap();
+}
+
+#[test]
+fn only_more_absences_than_the_parity_covers_mean_gone() {
+    let (studio, file) = studio();
+    (0..2).for_each(|index| studio.nodes[index].delete(file.fragment(index)));
+    studio.nodes[9].computer.kill();
+    assert_eq!(studio.nodes[READER].read(&file, 0..KIB), Err(ReadError::Unavailable));
+    studio.nodes[8].delete(file.fragment(8));
+    assert_eq!(studio.nodes[READER].read(&file, 8 * KIB..9 * KIB), Err(ReadError::Gone));
+}
+
+#[test]
+fn a_missing_fragment_is_rebuilt_and_reported() {
+    let (studio, file) = studio();
+    let (holder, reported) = (&studio.nodes[4], Rc::new(Cell::new(None)));
+    let report = reported.clone();
+    holder.view.rpc().serve(move |_, Suspect(fragment)| {
+        report.set(Some(fragment));
+        ready(())
+    });
+    holder.delete(file.fragment(4));
+    studio.nodes[READER].read(&file, 0..LEN).unwrap();
+    studio.world.run_for(Duration::from_millis(10));
+    assert_eq!(reported.get(), Some(file.fragment(4)));
+}
+
+#[test]
+fn flipped_bits_on_two_disks_are_never_seen() {
+    let (studio, file) = studio();
+    for holder in &studio.nodes[..2] {
+        (0..200).for_each(|_| drop(holder.computer.disk().flip_bit(|_| true)));
+    }
+    studio.nodes[READER].read(&file, 0..LEN).unwrap();
+    studio.nodes[0].read(&file, 0..LEN).unwrap();
+    assert!(studio.total("cache_rebuilt_bytes") > 0);
+}
+
+/// The first fields of a cache's request, to which a node with bad memory says "here it is".
+#[derive(Serialize, Deserialize)]
+struct Share(Fragment, std::ops::Range<u32>, u64);
+
+impl Request for Share {
+    const METHOD: Method = Method(Service::Cache, 1);
+    type Reply = bool;
+}
+
+#[test]
+fn a_peer_that_sends_the_right_blocks_of_the_wrong_fragment_is_not_believed() {
+    let (studio, file) = studio();
+    let (liar, wrong_store, wrong) = (&studio.nodes[9], studio.nodes[9].store.clone(), file.fragment(9));
+    liar.read(&file, 0..LEN).unwrap();
+    liar.view.rpc().serve_with_body(move |_, Share(_, blocks, _), _: Rope| {
+        let store = wrong_store.clone();
+        async move { (true, store.read(wrong, blocks).await.unwrap().into_body()) }
+    });
+    studio.load(READER..READER + 3, &[file]);
+    assert!(studio.total("cache_damaged_fetches") > 0);
+}
+
+#[test]
+fn holders_that_only_this_node_cannot_reach_are_asked_through_others() {
+    let (studio, file) = studio();
+    (0..4).for_each(|far| studio.world.cut(&studio.nodes[READER].computer, &studio.nodes[far].computer));
+    studio.nodes[READER].read(&file, 0..LEN).unwrap();
+}
+
+/// Gives the first three slots to the last three nodes.
+fn move_slots(studio: &Studio, is_filled: bool) -> Edit {
+    let mut group = studio.nodes[0].view.map().groups[0].clone();
+    group.version += 1;
+    for index in 0..3 {
+        group.slots[index] =
+            Slot { node: id_of(READER + index), previous: (!is_filled).then(|| id_of(index)) };
+    }
+    Edit::Group(GroupId(0), group)
+}
+
+#[test]
+fn a_slot_in_motion_is_read_from_its_previous_node() {
+    let (studio, file) = studio();
+    studio.edit_map(0..13, &move_slots(&studio, false));
+    studio.load(9..11, &[file]);
+    assert_eq!(studio.total("cache_rebuilt_bytes"), 0);
+}
+
+#[test]
+fn a_reader_with_an_old_map_does_not_take_moved_fragments_for_gone() {
+    let (studio, file) = studio();
+    for index in 0..3 {
+        let (old, new, fragment) =
+            (&studio.nodes[index], &studio.nodes[READER + index], file.fragment(index));
+        let (from, to) = (old.store.clone(), new.store.clone());
+        let blocks =
+            old.computer.run(async move { from.read(fragment, 0..fragment.blocks()).await.unwrap() });
+        new.computer.run(async move { to.restore(blocks).await.unwrap() });
+        old.delete(fragment);
+    }
+    let (edit, reader) = (move_slots(&studio, true), &studio.nodes[9]);
+    studio.edit_map(0..9, &edit);
+    assert_eq!(reader.read(&file, 0..LEN), Err(ReadError::Unavailable));
+    let load = reader.start_loading(&[file]);
+    studio.world.run_for(Duration::from_millis(100));
+    studio.edit_map(9..10, &edit);
+    studio.finish(vec![load]);
+}
+
+#[test]
+fn a_crowd_gets_right_bytes_whichever_two_nodes_fail_under_it() {
+    for seed in 0..12 {
+        let studio = Studio::new(seed, 12, 6, |index| [0, MIB, 32 * MIB][index % 3]);
+        let files = [studio.publish(6 * MIB), studio.publish(300 * KIB)];
+        studio.set_links(200);
+        let mut loads: Vec<_> = studio.nodes.iter().map(|node| Some(node.start_loading(&files))).collect();
+        let mut random = studio.random.borrow_mut();
+        for victim in random.choose_multiple(0..loads.len(), 2) {
+            studio.world.run_for(Duration::from_millis(random.u64(0..150)));
+            let computer = &studio.nodes[victim].computer;
+            match random.u8(0..4) {
+                0 => computer.kill(),
+                1 => computer.pause(),
+                2 => computer.set_link_rate(Some(2_000_000)),
+                _ => studio.world.isolate(computer),
+            }
+            loads[victim] = None;
+        }
+        let took = studio.finish(loads.into_iter().flatten().collect());
+        assert!(took < Duration::from_secs(5), "seed {seed} took {took:?}");
+    }
+}

@@ -1,0 +1,6 @@
+//! Caches and stores on simulated machines, with fragments put straight on their disks.
+
+mod crowds;
+mod faults;
+mod reading;
+mod studio;

@@ -1,0 +1,128 @@
+//! One reader, and nothing wrong.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use larkfs_base::{Bytes, KIB, MIB, Span};
+use larkfs_cache::ReadError;
+use larkfs_host::Class;
+
+use crate::studio::Studio;
+
+const READER: usize = 10;
+
+fn studio(cache_bytes: usize) -> Studio {
+    Studio::new(1, 10, 1, |_| cache_bytes)
+}
+
+#[test]
+fn overlapping_reads_at_odd_places_are_right_with_any_size_of_cache() {
+    for cache_bytes in [0, 300 * KIB, 64 * MIB] {
+        let studio = studio(cache_bytes);
+        for len in [1, 4097, 700_001, 5 * MIB + 3] {
+            let file = studio.publish(len);
+            for node in [&studio.nodes[0], &studio.nodes[READER]].repeat(20) {
+                let mut random = studio.random.borrow_mut();
+                let reads: Vec<_> = (0..8)
+                    .map(|_| {
+                        let (start, most) = (random.usize(0..len), 1 << random.u32(0..20));
+                        file.clone().read(node.cache.clone(), start..len.min(start + random.usize(1..=most)))
+                    })
+                    .collect();
+                node.computer.run(try_join_all(reads)).unwrap();
+                let used = node.view.host().meters().read().gauges["cache_used_bytes"];
+                assert!(used <= cache_bytes as u64);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_hit_is_ready_at_once_and_shares_the_cached_bytes() {
+    let studio = studio(64 * MIB);
+    let (file, reader) = (studio.publish(8 * MIB), &studio.nodes[READER]);
+    reader.read(&file, 0..8 * MIB).unwrap();
+    let span = Span::whole(file.segments[0]);
+    let read = || reader.cache.read(span, Class::Read).now_or_never().unwrap().unwrap();
+    assert_eq!(read().pieces()[0].as_ptr(), read().pieces()[0].as_ptr());
+}
+
+#[test]
+fn a_cold_tile_costs_one_request_and_its_own_blocks() {
+    let studio = studio(64 * MIB);
+    let (file, reader) = (studio.publish(4 * MIB), &studio.nodes[READER]);
+    reader.read(&file, 10_000..20_000).unwrap();
+    assert_eq!((reader.count("rpc_messages_sent"), reader.fetched_bytes()), (1, 12 * KIB as u64));
+}
+
+#[test]
+fn concurrent_misses_share_one_fetch_even_with_no_memory() {
+    let studio = studio(0);
+    let (file, reader) = (studio.publish(4 * MIB), &studio.nodes[READER]);
+    reader
+        .computer
+        .run(try_join_all([0; 20].map(|_| file.clone().read(reader.cache.clone(), 0..MIB))))
+        .unwrap();
+    assert_eq!(reader.fetched_bytes(), MIB as u64);
+}
+
+#[test]
+fn a_lone_reader_fills_a_slow_link_a_fast_one_and_a_long_one() {
+    for (megabits, delay_ms, len) in [(200, 0, 32 * MIB), (10_000, 0, 128 * MIB), (1000, 5, 128 * MIB)] {
+        let studio = studio(256 * MIB);
+        let file = studio.publish(len);
+        studio.set_links(megabits);
+        studio.nodes[READER].computer.set_link_delay(Duration::from_millis(delay_ms));
+        let took = studio.load(READER..READER + 1, &[file]);
+        let wire = Duration::from_micros(len as u64 * 8 / megabits);
+        assert!(took < wire.mul_f64(1.2), "{took:?} against {wire:?} at {megabits} Mbit/s");
+    }
+}
+
+#[test]
+fn read_ahead_never_pushes_itself_out_of_a_small_cache() {
+    let studio = studio(4 * MIB);
+    studio.load(READER..READER + 1, &[studio.publish(32 * MIB)]);
+    assert_eq!(studio.nodes[READER].fetched_bytes(), 32 * MIB as u64);
+}
+
+#[test]
+fn read_ahead_that_was_abandoned_gives_its_room_back() {
+    let studio = studio(12 * MIB);
+    let (abandoned, wanted, reader) = (studio.publish(8 * MIB), studio.publish(MIB), &studio.nodes[READER]);
+    reader.cache.prefetch(&abandoned.spans(0..8 * MIB));
+    studio.world.run_for(Duration::from_secs(20));
+    reader.cache.prefetch(&wanted.spans(0..MIB));
+    studio.world.run_for(Duration::from_secs(1));
+    assert!(wanted.read(reader.cache.clone(), 0..MIB).now_or_never().is_some());
+}
+
+#[test]
+fn a_scan_in_small_reads_does_not_flush_hot_data() {
+    let studio = studio(8 * MIB);
+    let (hot, scanned, reader) = (studio.publish(4 * MIB), studio.publish(32 * MIB), &studio.nodes[READER]);
+    studio.load(READER..READER + 1, &[hot.clone(), hot.clone()]);
+    reader.cache.prefetch(&scanned.spans(0..scanned.len()));
+    (0..scanned.len()).step_by(32 * KIB).for_each(|at| reader.read(&scanned, at..at + 32 * KIB).unwrap());
+    assert!(hot.read(reader.cache.clone(), 0..4 * MIB).now_or_never().is_some());
+}
+
+#[test]
+fn a_writer_reads_its_own_small_segment_from_memory() {
+    let studio = studio(8 * MIB);
+    let (segment, reader) = (studio.publish(100_001).segments[0], &studio.nodes[READER]);
+    let (cache, span) = (studio.nodes[0].cache.clone(), Span::whole(segment));
+    let data = studio.nodes[0].computer.run(async move { cache.read(span, Class::Read).await.unwrap() });
+    let expected: Bytes = data.to_bytes();
+    reader.cache.offer(segment, data);
+    assert!(reader.cache.read(span, Class::Read).now_or_never().unwrap().unwrap().to_bytes() == expected);
+}
+
+#[test]
+fn a_span_beyond_its_segment_is_an_error() {
+    let studio = studio(MIB);
+    let span = Span { segment: studio.publish(5000).segments[0], offset: 4000, len: u32::MAX };
+    let read = studio.nodes[READER].cache.read(span, Class::Read).now_or_never();
+    assert!(matches!(read, Some(Err(ReadError::Gone))));
+}
