@@ -136,11 +136,14 @@ fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
             studio.tick_until(STAGE_LIMIT, |_| answer.is_ready());
             last = answer.take();
         }
-        let is_well = |status: &Status| match status.health {
-            Health::Ok => status.nodes_up == studio.up().len(),
-            health => health == Health::Full && studio.scenario.cramped,
+        // "Full" outranks "degraded", so it must be the only concern.
+        let is_well = |status: &Status| {
+            let is_only_full = status.health == Health::Full && status.concerns.len() == 1;
+            status.nodes_up == studio.up().len()
+                && (status.health == Health::Ok || is_only_full && studio.scenario.cramped)
         };
         if last.as_ref().is_some_and(is_well) {
+            tracing::info!(?last, "HEALTHY");
             return Ok(());
         }
         studio.tick_until(STATUS_PERIOD, |_| false);
