@@ -42,8 +42,12 @@ fn standing(map: &ClusterMap, node: NodeId) -> Standing {
     map.members.get(&node).map_or(Standing::Lost, |member| member.standing)
 }
 
-fn serving_count(map: &ClusterMap) -> usize {
-    map.members.values().filter(|member| member.standing == Standing::Serving).count()
+/// The machines that sets should be sized for. A node that is down may never return, and an emptied disk
+/// joins before its old self is known to be gone: a set widened for those would later lack an heir.
+fn machine_count(map: &ClusterMap) -> usize {
+    let serving =
+        map.members.iter().filter(|&(&node, member)| member.standing == Standing::Serving && map.is_up(node));
+    serving.map(|(_, member)| member.address).collect::<BTreeSet<_>>().len()
 }
 
 /// `node` must be a member.

@@ -9,7 +9,7 @@ use larkfs_base::{NodeId, ShardId};
 use larkfs_map::{ClusterMap, Edit, Shard, Standing};
 
 use super::spread::Spread;
-use super::{Absences, NODES_MIN, Scope, replica_of, serving_count, standing, voter_count};
+use super::{Absences, NODES_MIN, Scope, machine_count, replica_of, standing, voter_count};
 use crate::lease::majority_of;
 
 const SHARDS_MIN: usize = 64;
@@ -30,7 +30,7 @@ pub fn has_quorum(map: &ClusterMap, shard: &Shard) -> bool {
 }
 
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
-    let nodes = serving_count(map);
+    let nodes = machine_count(map);
     let count = (nodes * SHARDS_PER_NODE).clamp(SHARDS_MIN, SHARDS_MAX).max(map.shards.len());
     let width = voter_count(nodes).max(NODES_MIN);
     let mut sets: Vec<Vec<NodeId>> =
