@@ -41,6 +41,7 @@ pub struct Health {
 /// What the nodes' reports say of the work that the map has given them.
 pub struct Progress {
     fragments_missing: u64,
+    pub are_shards_managed: bool,
     /// Every shard has a manager, and the voters that the map names.
     pub are_shards_settled: bool,
     are_managers_in_place: bool,
@@ -63,21 +64,24 @@ impl Progress {
         }
         let mut progress = Progress {
             fragments_missing: 0,
+            are_shards_managed: true,
             are_shards_settled: true,
             are_managers_in_place: true,
             is_planned,
         };
-        let mut managed = 0;
+        let (mut managed, mut settled) = (0, 0);
         for (node, member) in map.members.iter().filter(|&(&node, _)| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
             progress.are_managers_in_place &= map_version >= member.lease_epoch
                 && report.shards_managed == due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
-                managed += report.shards_managed.saturating_sub(report.shards_moving) as usize;
+                managed += report.shards_managed as usize;
+                settled += report.shards_managed.saturating_sub(report.shards_moving) as usize;
             }
         }
-        progress.are_shards_settled = managed >= map.shards.len();
+        progress.are_shards_managed = managed >= map.shards.len();
+        progress.are_shards_settled = settled >= map.shards.len();
         progress
     }
 }

@@ -97,6 +97,12 @@ fn begin_lease(
     address: SocketAddr,
     request: &Enrol,
 ) -> Admission {
+    // The disk that was at this address must be given no more duties, or one machine would get two in a set.
+    let at_address = draft.map().members.iter().filter(|(_, member)| member.address == address);
+    let ousted = at_address.map(|(&other, _)| other).find(|&other| other != node && draft.map().is_up(other));
+    if let Some(ousted) = ousted {
+        draft.edit_member(ousted, |member| member.lease_state = LeaseState::Ending);
+    }
     let label = |text: &String| text.chars().take(LABEL_CHARS_MAX).collect();
     let is_draining =
         draft.map().members.get(&node).is_some_and(|member| member.standing == Standing::Draining);

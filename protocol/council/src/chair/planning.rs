@@ -109,6 +109,7 @@ impl Chair {
         let absences = Absences {
             noticed: if is_cold { BTreeSet::new() } else { plans.away_for(URGENT_AFTER, now) },
             prolonged: plans.away_for(UNSEATED_AFTER, now),
+            are_survived: progress.are_shards_managed,
         };
         declare_lost(draft, plans.away_for(lost_after, now));
 

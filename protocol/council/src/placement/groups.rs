@@ -7,7 +7,7 @@ use larkfs_base::{GroupId, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Edit, Group, Member, Slot, Standing};
 
 use super::spread::Spread;
-use super::{Absences, NODES_MIN, Scope, machine_count, standing};
+use super::{Absences, NODES_MIN, Scope, standing, working_count};
 
 const SLOTS_PER_NODE: usize = 16;
 /// Slots beyond a full stripe, which let a writer leave out members that are down, slow or full.
@@ -44,7 +44,7 @@ fn capacity(member: &Member) -> u64 {
 /// Where the cluster `holds_data`, new nodes take their share of the old groups before any group is added.
 /// Otherwise they get the new groups, and little has to move.
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: bool) -> Vec<Edit> {
-    let nodes = machine_count(map);
+    let nodes = working_count(map);
     let width = width(map, nodes);
     let count = (nodes * SLOTS_PER_NODE).div_ceil(width).max(map.groups.len());
     let mut groups = map.groups.clone();

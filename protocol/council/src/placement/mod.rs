@@ -25,6 +25,8 @@ pub struct Absences {
     pub noticed: BTreeSet<NodeId>,
     /// For long enough to lose a seat.
     pub prolonged: BTreeSet<NodeId>,
+    /// Every shard has a manager all the same.
+    pub are_survived: bool,
 }
 
 /// How much a plan may do. Each includes those before it.
@@ -42,12 +44,13 @@ fn standing(map: &ClusterMap, node: NodeId) -> Standing {
     map.members.get(&node).map_or(Standing::Lost, |member| member.standing)
 }
 
-/// The machines that sets should be sized for. A node that is down may never return, and an emptied disk
-/// joins before its old self is known to be gone: a set widened for those would later lack an heir.
-fn machine_count(map: &ClusterMap) -> usize {
-    let serving =
-        map.members.iter().filter(|&(&node, member)| member.standing == Standing::Serving && map.is_up(node));
-    serving.map(|(_, member)| member.address).collect::<BTreeSet<_>>().len()
+/// What sets are sized for. A node that is down may never return, and a set widened for it would then lack
+/// an heir.
+fn working_count(map: &ClusterMap) -> usize {
+    map.members
+        .iter()
+        .filter(|&(&node, member)| member.standing == Standing::Serving && map.is_up(node))
+        .count()
 }
 
 /// `node` must be a member.

@@ -3,7 +3,7 @@
 use larkfs_base::{NodeId, ReplicaId};
 use larkfs_map::{ClusterMap, Standing};
 
-use super::{Absences, NODES_MIN, machine_count, replica_of, standing, voter_count};
+use super::{Absences, NODES_MIN, replica_of, standing, voter_count, working_count};
 use crate::lease::majority_of;
 
 /// Those who stay keep their order, so that the chair stays where it is.
@@ -25,7 +25,7 @@ pub fn choose(map: &ClusterMap, absences: &Absences) -> Vec<ReplicaId> {
         }
     }
     let mut grown = seats.clone();
-    while grown.len() < voter_count(machine_count(map))
+    while grown.len() < voter_count(working_count(map))
         && let Some(node) = candidate(map, &grown, NodeId::default())
     {
         grown.push(node);

@@ -9,7 +9,7 @@ use larkfs_base::{NodeId, ShardId};
 use larkfs_map::{ClusterMap, Edit, Shard, Standing};
 
 use super::spread::Spread;
-use super::{Absences, NODES_MIN, Scope, machine_count, replica_of, standing, voter_count};
+use super::{Absences, NODES_MIN, Scope, replica_of, standing, voter_count, working_count};
 use crate::lease::majority_of;
 
 const SHARDS_MIN: usize = 64;
@@ -30,7 +30,7 @@ pub fn has_quorum(map: &ClusterMap, shard: &Shard) -> bool {
 }
 
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
-    let nodes = machine_count(map);
+    let nodes = working_count(map);
     let count = (nodes * SHARDS_PER_NODE).clamp(SHARDS_MIN, SHARDS_MAX).max(map.shards.len());
     let width = voter_count(nodes).max(NODES_MIN);
     let mut sets: Vec<Vec<NodeId>> =
@@ -86,8 +86,9 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
 
 fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, set: &mut Vec<NodeId>) {
     let up = set.iter().filter(|&&node| map.is_up(node)).count();
-    // Without a quorum nothing could follow the map, which must go on naming those who have the state.
-    if up == set.len() || up < majority_of(set.len()) {
+    // Without a quorum nothing could follow the map, which must go on naming those who have the state. A
+    // shard may have one that the map does not show, if those who are down had not become voters yet.
+    if up == set.len() || up < majority_of(set.len()) && !absences.are_survived {
         return;
     }
     let mut is_urgent = set.len() - up > 1;

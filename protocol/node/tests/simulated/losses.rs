@@ -95,3 +95,20 @@ fn nothing_is_replaced_in_the_first_minutes_after_a_cold_start() {
     studio.run_for(LOST_AFTER / 2);
     assert_eq!(studio.map(4).groups, before.groups);
 }
+
+#[test]
+fn a_disk_that_is_emptied_again_and_again_never_holds_two_places_in_a_set() {
+    for count in [5, 6] {
+        let studio = Studio::up(7, count);
+        studio.save(1, "scene", MIB);
+        for pause in [0.3, 0.3, 1.4, 0.9, 0.6, 2.1, 0.3, 0.5] {
+            studio.kill(3);
+            studio.computers[3].disk().wipe();
+            studio.restart(3);
+            studio.run_for(seconds(pause));
+        }
+        studio.wait_until_ok(1, seconds(30.0));
+        assert_eq!(studio.map(1).members.len(), count);
+        studio.assert_holds(3, "scene", MIB);
+    }
+}
