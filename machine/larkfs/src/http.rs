@@ -43,6 +43,7 @@ struct Snapshot {
 }
 
 pub fn serve(listener: TcpListener, source: impl Source) -> io::Result<()> {
+    tracing::info!("the dashboard is at http://{}/", listener.local_addr()?);
     let server = Arc::new(Server { listener, source, latest: Mutex::default() });
     for _ in 0..THREADS {
         let server = server.clone();

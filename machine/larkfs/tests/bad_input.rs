@@ -128,7 +128,7 @@ fn a_seed_that_does_not_answer() {
 
 #[test]
 fn a_wrong_key_is_named_on_both_sides() {
-    let cluster = TestCluster::up(1);
+    let cluster = TestCluster::up(1, &[]);
     let entry = Attempt::joining(&cluster).entry;
     Attempt { entry, ..Attempt::new() }.fails_harmlessly_saying("different cluster key");
     // The node has logged it by the time that it answers anything later.
@@ -141,7 +141,7 @@ fn a_wrong_key_is_named_on_both_sides() {
 
 #[test]
 fn a_data_directory_or_mount_that_is_in_use() {
-    let cluster = TestCluster::up(1);
+    let cluster = TestCluster::up(1, &[]);
     let node = cluster.nodes()[0];
     Attempt { data: node.data_dir(), ..Attempt::joining(&cluster) }
         .fails_saying("another larkfs node is using it");
@@ -151,7 +151,7 @@ fn a_data_directory_or_mount_that_is_in_use() {
 
 #[test]
 fn a_data_directory_of_another_cluster() {
-    let (cluster, other) = (TestCluster::up(1), TestCluster::up(1));
+    let (cluster, other) = (TestCluster::up(1, &[]), TestCluster::up(1, &[]));
     other.nodes()[0].stop().unwrap();
     Attempt { data: other.nodes()[0].data_dir(), ..Attempt::joining(&cluster) }
         .fails_harmlessly_saying("another cluster");
@@ -159,7 +159,7 @@ fn a_data_directory_of_another_cluster() {
 
 #[test]
 fn garbage_on_the_port_is_logged_once_and_harms_nothing() {
-    let cluster = TestCluster::up(3);
+    let cluster = TestCluster::up(3, &[]);
     let node = cluster.nodes()[0];
     for _ in 0..200 {
         let mut garbage = [0; 300];
@@ -186,7 +186,7 @@ fn an_ordinary_user_cannot_run_operator_commands() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("skipped: only root can act as another user");
     }
-    let (cluster, dir) = (TestCluster::up(1), TempDir::new().unwrap());
+    let (cluster, dir) = (TestCluster::up(1, &[]), TempDir::new().unwrap());
     let node = cluster.nodes()[0];
     // With file permissions out of the way, the node itself must refuse.
     let program = dir.path().join("larkfs");

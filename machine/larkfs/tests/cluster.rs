@@ -19,7 +19,7 @@ static ONE_AT_A_TIME: std::sync::Mutex<()> = std::sync::Mutex::new(());
 
 fn with_cluster(nodes: usize, test: impl FnOnce(&TestCluster)) {
     let _turn = ONE_AT_A_TIME.lock();
-    test(&TestCluster::up(nodes));
+    test(&TestCluster::up(nodes, &[]));
 }
 
 fn contents(seed: usize, size: usize) -> Vec<u8> {

@@ -15,10 +15,11 @@ pub struct TestCluster {
 struct Site(TempDir);
 
 impl TestCluster {
-    pub fn up(nodes: usize) -> TestCluster {
+    pub fn up(nodes: usize, node_args: &[&str]) -> TestCluster {
+        let node_args = node_args.iter().map(ToString::to_string).collect();
         let dir = Site(TempDir::new().unwrap());
         let (capacity, cache) = (Some("1GiB".into()), Some("16MiB".into()));
-        let options = Options { nodes, capacity, cache, binary: Some(LARKFS.into()), ..Options::default() };
+        let options = Options { nodes, capacity, cache, node_args, link: None, binary: Some(LARKFS.into()) };
         TestCluster { cluster: Cluster::up(dir.0.path(), &options).unwrap(), _dir: dir }
     }
 }

@@ -1,0 +1,66 @@
+//! Upgrades and key changes: done one node at a time, while the others work.
+
+use std::fs;
+use std::sync::RwLock;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::commands::under_load;
+use crate::*;
+
+/// Saves on each of `nodes` in turn, and reads the save back on the next.
+fn save_and_read(cluster: &TestCluster, nodes: &[usize], round: u64) {
+    let mount = |turn: u64| cluster.node(nodes[turn as usize % nodes.len()]).unwrap().mount();
+    let (dir, scene) = (format!("shot{}", round % 7), noise(round, 300_000));
+    fs::create_dir_all(mount(round).join(&dir)).unwrap();
+    fs::write(mount(round).join(&dir).join("draft"), &scene).unwrap();
+    fs::rename(mount(round).join(&dir).join("draft"), mount(round).join(&dir).join("scene")).unwrap();
+    assert!(fs::read(mount(round + 1).join(&dir).join("scene")).unwrap() == scene);
+}
+
+#[test]
+fn restarting_every_node_in_turn_under_load_gives_no_error_on_the_others() {
+    with_cluster(5, &[], |cluster| {
+        let working = RwLock::new(Vec::from_iter(0..5));
+        under_load(
+            |round| save_and_read(cluster, &working.read().unwrap(), round),
+            || {
+                for node in cluster.nodes() {
+                    *working.write().unwrap() = (0..5).filter(|&other| other != node.index()).collect();
+                    node.stop().unwrap();
+                    node.restart().unwrap();
+                    cluster.wait_ready().unwrap();
+                }
+            },
+        );
+    });
+}
+
+#[test]
+fn the_key_is_changed_under_load_and_never_logged() {
+    with_cluster(4, &[], |cluster| {
+        let fresh = cluster.key_file().with_extension("new");
+        assert_eq!(larkfs(&["keygen"], &fresh).0, 0);
+        let [old, new] = [cluster.key_file(), fresh].map(|path| fs::read_to_string(path).unwrap());
+        let log_of = |index| fs::read_to_string(cluster.node(index).unwrap().log_file()).unwrap();
+        under_load(
+            |round| save_and_read(cluster, &[0, 1, 2], round),
+            || {
+                for (step, keys) in (1..).zip([old.clone() + &new, new.clone() + &old, new.clone()]) {
+                    fs::write(cluster.key_file(), keys).unwrap();
+                    for node in cluster.nodes() {
+                        kill_process(Pid::from_raw(node.pid().unwrap() as i32).unwrap(), Signal::HUP)
+                            .unwrap();
+                        eventually("the key read", || {
+                            log_of(node.index()).matches("read the key file again").count() == step
+                        });
+                    }
+                }
+                // It has never seen the old key.
+                cluster.node(3).unwrap().restart().unwrap();
+            },
+        );
+        let digits = |key: &str| key.trim().rsplit(':').next().unwrap().to_owned();
+        assert!((0..4).map(log_of).all(|log| !log.contains(&digits(&old)) && !log.contains(&digits(&new))));
+    });
+}
