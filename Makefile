@@ -1,10 +1,18 @@
 # `make demo` and `make test` first install whatever is missing.
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 
-.PHONY: build demo demo-down lint setup test test-long
+.PHONY: audit build deb demo demo-down lint setup test test-long
 
 build: setup
 	cargo build --release --workspace
+
+deb: build
+	@packaging/build-deb target/release/larkfs target
+
+# Licences and advisories of all dependencies. It fetches the advisory database.
+audit: setup
+	@[ -x target/tools/bin/cargo-deny ] || cargo install --quiet --locked --root target/tools cargo-deny
+	target/tools/bin/cargo-deny check
 
 demo: build
 	scripts/demo
