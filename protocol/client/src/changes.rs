@@ -1,7 +1,7 @@
 //! Changes to names and attributes.
 //!
 //! Each gives up the tokens that it would otherwise have recalled from this node, and its answer
-//! brings them back. Buffered writes to a file are committed before a change to it, so that a file
+//! brings them back; a listing is kept and amended. Buffered writes to a file are committed before a change to it, so that a file
 //! renamed into place is whole.
 
 use larkfs_base::{Bytes, Ino};
@@ -16,8 +16,8 @@ impl Client {
     /// `mknod`, `mkdir` and `symlink`.
     pub async fn make(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<Named> {
         let name = Name::new(name)?;
-        let order = self.creation(dir, &name, inode).await?;
-        let done = self.see_through(async move |client| client.change_names(order, &[dir]).await).await?;
+        let change = self.creation(dir, &name, inode).await?;
+        let done = self.see_through(async move |client| client.change_names(change).await).await?;
         Ok(self.named(dir, &name, attr_after(done)?))
     }
 
@@ -25,10 +25,10 @@ impl Client {
     /// needs a permission check: after `Exists`, look the name up again.
     pub async fn create(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<(Named, Handle)> {
         let name = Name::new(name)?;
-        let order = self.creation(dir, &name, inode).await?;
+        let change = self.creation(dir, &name, inode).await?;
         let created = self.see_through(async move |client| {
             let _creating = client.begin_creating();
-            let attr = attr_after(client.change_names(order, &[dir]).await?)?;
+            let attr = attr_after(client.change_names(change).await?)?;
             Ok::<_, Error>((attr, client.count_open(attr.ino)))
         });
         let (attr, open) = created.await?;
@@ -43,10 +43,8 @@ impl Client {
         let name = Name::new(name)?;
         self.require_shards().await?;
         self.commit_writes(target).await?;
-        let mut touches = self.tokens_on_name(dir, &name);
-        touches.push(Token::Inode(target));
-        let order = Order::new(dir.shard(), Change::Link { dir, name: name.clone(), target }, touches);
-        let done = self.see_through(async move |client| client.change_names(order, &[dir]).await).await?;
+        let change = Change::Link { dir, name: name.clone(), target };
+        let done = self.see_through(async move |client| client.change_names(change).await).await?;
         let attr = if self.has_writes(target) { self.getattr(target).await?.attr } else { attr_after(done)? };
         Ok(self.named(dir, &name, attr))
     }
@@ -74,13 +72,8 @@ impl Client {
         {
             self.commit_writes(entry.ino).await?;
         }
-        let mut touches = self.tokens_on_name(dir, &name);
-        touches.extend(self.tokens_on_name(new_dir, &new_name));
-        let order =
-            Order::new(dir.shard(), Change::Rename { dir, name, new_dir, new_name, replace }, touches);
-        self.see_through(async move |client| client.change_names(order, &[dir, new_dir]).await)
-            .await
-            .map(drop)
+        let change = Change::Rename { dir, name, new_dir, new_name, replace };
+        self.see_through(async move |client| client.change_names(change).await).await.map(drop)
     }
 
     pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
@@ -124,46 +117,58 @@ impl Client {
         Ok(())
     }
 
-    async fn creation(&self, dir: Ino, name: &Name, inode: NewInode) -> Result<Order> {
+    async fn creation(&self, dir: Ino, name: &Name, inode: NewInode) -> Result<Change> {
         self.require_shards().await?;
         if self.0.log.space().is_full {
             return Err(Error::NoSpace);
         }
-        let mut touches = self.tokens_on_name(dir, name);
-        touches.extend((inode.kind == Kind::Directory).then_some(Token::Inode(dir)));
-        Ok(Order::new(dir.shard(), Change::Create { dir, name: name.clone(), inode }, touches))
+        Ok(Change::Create { dir, name: name.clone(), inode })
     }
 
     async fn remove(&self, dir: Ino, name: Name, directory: bool) -> Result<()> {
         self.require_shards().await?;
-        let touches = self.tokens_on_name(dir, &name);
-        let order = Order::new(dir.shard(), Change::Remove { dir, name, directory }, touches);
-        self.see_through(async move |client| client.change_names(order, &[dir]).await).await.map(drop)
+        let change = Change::Remove { dir, name, directory };
+        self.see_through(async move |client| client.change_names(change).await).await.map(drop)
     }
 
-    /// What a change to this name would recall, as far as is known here.
-    fn tokens_on_name(&self, dir: Ino, name: &Name) -> Vec<Token> {
-        let mut tokens = vec![Token::Name(dir, name.clone()), Token::Listing(dir)];
-        if let Some(Some(entry)) = self.cached_entry(dir, name) {
-            tokens.push(Token::Inode(entry.ino));
-            // Its link count changes with a subdirectory.
-            tokens.extend((entry.kind == Kind::Directory).then_some(Token::Inode(dir)));
+    async fn change_names(&self, change: Change) -> Result<Done> {
+        let (names, mut touches) = subjects(&change);
+        let shard = names[0].0.shard();
+        let mut began = Vec::new();
+        for (dir, name) in &names {
+            touches.push(Token::Name(*dir, name.clone()));
+            if let Some(Some(entry)) = self.cached_entry(*dir, name) {
+                touches.push(Token::Inode(entry.ino));
+                // Its link count changes with a subdirectory.
+                touches.extend((entry.kind == Kind::Directory).then_some(Token::Inode(*dir)));
+            }
+            let ticket = self.0.tokens.borrow_mut().begin_change(*dir, name);
+            match ticket {
+                Some(_) if dir.shard() == shard => self.forget_listed_name(*dir, name),
+                _ => touches.push(Token::Listing(*dir)),
+            }
+            began.push(ticket);
         }
-        tokens
-    }
+        let answer = self.submit(Order::new(shard, change, touches)).await;
 
-    /// Other nodes may see a directory's times late, but this one must see its own change at once.
-    async fn change_names(&self, order: Order, dirs: &[Ino]) -> Result<Done> {
-        for &dir in dirs {
-            self.0.foresight.borrow_mut().pause_listing(dir, self.host().now());
+        for ((dir, name), began) in names.into_iter().zip(began) {
+            let (mut entry, mut dir_attr) = (None, None);
+            for fact in &answer.facts {
+                match fact {
+                    Fact::Name { dir: of, name: told, entry: now } if (*of, told) == (dir, &name) => {
+                        entry = Some(*now)
+                    }
+                    Fact::Inode(view) if view.attr.ino == dir => dir_attr = Some(&view.attr),
+                    _ => {}
+                }
+            }
+            let amended = self.0.tokens.borrow_mut().end_change(dir, &name, began, entry);
+            // Other nodes may see a directory's times late, but this one must see its own change at once.
+            let current = dir_attr.is_some() && self.cached_inode(dir, None).is_some();
+            let stale = [(!amended).then_some(Token::Listing(dir)), (!current).then_some(Token::Inode(dir))];
+            self.let_go(stale.into_iter().flatten().collect());
+            self.0.foresight.borrow_mut().note_change(dir, dir_attr, self.host().now());
         }
-        let answer = self.submit(order).await;
-        let is_current = |dir: Ino| {
-            let told =
-                answer.facts.iter().any(|fact| matches!(fact, Fact::Inode(view) if view.attr.ino == dir));
-            told && self.cached_inode(dir, None).is_some()
-        };
-        self.let_go(dirs.iter().filter(|&&dir| !is_current(dir)).map(|&dir| Token::Inode(dir)).collect());
         Ok(answer.outcome?)
     }
 
@@ -171,6 +176,21 @@ impl Client {
         let keep_until = self.lend_name(dir, name, Some(Entry { ino: attr.ino, kind: attr.kind }));
         let stat = if self.has_writes(attr.ino) { Stat { attr, keep_until: None } } else { self.stat(attr) };
         Named { stat, keep_until }
+    }
+}
+
+/// The names that a change is to, and the other tokens that it is known to touch.
+fn subjects(change: &Change) -> (Vec<(Ino, Name)>, Vec<Token>) {
+    match change.clone() {
+        Change::Create { dir, name, inode } => {
+            (vec![(dir, name)], Vec::from_iter((inode.kind == Kind::Directory).then_some(Token::Inode(dir))))
+        }
+        Change::Link { dir, name, target } => (vec![(dir, name)], vec![Token::Inode(target)]),
+        Change::Remove { dir, name, .. } => (vec![(dir, name)], Vec::new()),
+        Change::Rename { dir, name, new_dir, new_name, .. } => {
+            (vec![(dir, name), (new_dir, new_name)], Vec::new())
+        }
+        _ => unreachable!("it changes no name"),
     }
 }
 

@@ -16,7 +16,13 @@ use crate::Client;
 
 /// Lookups in one directory that go to its manager before it is listed instead.
 const LOOKUPS_BEFORE_LISTING: u32 = 2;
-/// For this long after a listing, or a change from here, another would probably be wasted.
+/// After this many such listings, each soon after the last, a scene is being loaded: the first lookup lists.
+const RUSH_LISTINGS: u32 = 4;
+const RUSH_GAP_MAX: Duration = Duration::from_millis(250);
+/// A directory that this node writes to is listed only if it seems to be the only writer. Others'
+/// changes would recall the listing, and would have to wait for this node if it died.
+const CHANGES_ALONE_BEFORE_LISTING: u32 = 8;
+/// For this long after a listing, another would probably be wasted.
 const LISTING_PAUSE: Duration = Duration::from_secs(10);
 const DIRECTORIES_WATCHED_MAX: usize = 4096;
 const FILES_WATCHED_MAX: usize = 8192;
@@ -30,6 +36,8 @@ pub(crate) struct Foresight {
     directories: BTreeMap<Ino, Habits>,
     /// By what name each file was reached.
     origins: BTreeMap<Ino, (Ino, Name)>,
+    /// When lookups last led to a listing, and how many such listings have come in quick succession.
+    rush: (Instant, u32),
 }
 
 #[derive(Default)]
@@ -37,6 +45,10 @@ struct Habits {
     lookups: u32,
     found_files: bool,
     no_listing_until: Instant,
+    /// The directory's version after this node's last change to it.
+    version: u64,
+    /// Changes in a row from here, with none from elsewhere between them.
+    changes_alone: u32,
     last_read: Option<Name>,
     /// Files in a row that have followed their neighbour.
     streak: u32,
@@ -51,17 +63,33 @@ impl Foresight {
         self.directories.entry(dir).or_default()
     }
 
-    pub fn pause_listing(&mut self, dir: Ino, now: Instant) {
+    pub fn note_change(&mut self, dir: Ino, after: Option<&Attr>, now: Instant) {
+        let habits = self.habits(dir);
+        let version = after.map_or(0, |attr| attr.version);
+        // A rename within the directory counts twice, and so passes for company.
+        let alone = version.wrapping_sub(std::mem::replace(&mut habits.version, version)) <= 1;
+        habits.changes_alone = if alone { habits.changes_alone.saturating_add(1) } else { 0 };
+        match habits.changes_alone {
+            ..CHANGES_ALONE_BEFORE_LISTING => self.pause_listing(dir, now),
+            CHANGES_ALONE_BEFORE_LISTING => (habits.no_listing_until, habits.found_files) = (now, false),
+            _ => {}
+        }
+    }
+
+    fn pause_listing(&mut self, dir: Ino, now: Instant) {
         let habits = self.habits(dir);
         (habits.lookups, habits.no_listing_until) = (0, now + LISTING_PAUSE);
     }
 
     /// The listing to ask for in place of a lookup, if it is time for one.
     pub fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Query> {
+        let listings = if now - self.rush.0 <= RUSH_GAP_MAX { self.rush.1 } else { 0 };
+        let rushed = listings >= RUSH_LISTINGS;
         let habits = self.habits(dir);
         habits.lookups += u32::from(now >= habits.no_listing_until);
-        let inodes = habits.found_files;
-        (habits.lookups > LOOKUPS_BEFORE_LISTING).then(|| {
+        let inodes = rushed || habits.found_files;
+        (habits.lookups > if rushed { 0 } else { LOOKUPS_BEFORE_LISTING }).then(|| {
+            self.rush = (now, listings.saturating_add(1));
             self.pause_listing(dir, now);
             Query::List { dir, after: None, inodes }
         })

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use larkfs_base::{Ino, Instant, ShardId};
 use larkfs_host::Signal;
 use larkfs_map::HeldLease;
-use larkfs_meta::{Answer, Change, Recall, Serial, Term, Token};
+use larkfs_meta::{Answer, Change, Name, Recall, Serial, Term, Token};
 
 use crate::Client;
 use crate::calls::Order;
@@ -129,6 +129,20 @@ impl Client {
             were_held.push((token, held.serial));
         }
         were_held
+    }
+
+    /// Takes back one of the names that the kernel may have under a listing, which stays held.
+    pub(crate) fn forget_listed_name(&self, dir: Ino, name: &Name) {
+        let now = self.host().now();
+        let held = self
+            .0
+            .tokens
+            .borrow_mut()
+            .get(&Token::Listing(dir), now)
+            .map(|held| (held.serial, held.lent_until));
+        if let Some((serial, _)) = held.filter(|&(_, lent_until)| now < lent_until) {
+            self.see_forgotten(dir.shard(), serial.term, None, self.0.kernel.forget_names(dir, Some(name)));
+        }
     }
 
     fn see_forgotten(&self, shard: ShardId, term: Term, pages: Option<Ino>, mut forgetting: Forgetting) {

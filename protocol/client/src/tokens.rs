@@ -52,6 +52,12 @@ struct Listing {
     complete: bool,
 }
 
+impl Listing {
+    fn covers(&self, name: &Name) -> bool {
+        self.complete || Some(name) <= self.names.keys().next_back()
+    }
+}
+
 /// Names in order, and whether they are the directory's last.
 pub(crate) type Page = (Vec<(Name, Entry)>, bool);
 
@@ -64,6 +70,8 @@ pub(crate) struct Tokens {
     /// The latest call that had begun when each token was let go of.
     let_go: BTreeMap<Token, Ticket>,
     let_go_order: VecDeque<(Ticket, Token)>,
+    /// Names that this node is changing, of which no listing can speak.
+    changing: BTreeMap<Ino, Vec<Name>>,
 }
 
 impl Tokens {
@@ -84,11 +92,58 @@ impl Tokens {
     }
 
     pub fn let_go(&mut self, token: &Token) -> Option<Held> {
+        self.distrust_calls(token);
+        self.held.remove(token).inspect(|held| self.bytes -= held.bytes)
+    }
+
+    fn distrust_calls(&mut self, token: &Token) {
         if !self.calls.is_empty() {
             self.let_go.insert(token.clone(), self.last_ticket);
             self.let_go_order.push_back((self.last_ticket, token.clone()));
         }
-        self.held.remove(token).inspect(|held| self.bytes -= held.bytes)
+    }
+
+    /// Returns what [`Tokens::end_change`] needs, or `None` if the name is being changed already, so
+    /// that neither answer can be trusted to be the later one.
+    pub fn begin_change(&mut self, dir: Ino, name: &Name) -> Option<Ticket> {
+        self.distrust_calls(&Token::Listing(dir));
+        let names = self.changing.entry(dir).or_default();
+        let alone = !names.contains(name);
+        names.push(name.clone());
+        alone.then_some(self.last_ticket)
+    }
+
+    /// Amends the listing to what the change's answer says of the name. That is sound only if it has
+    /// been held since the change `began`, so that nobody else has changed the directory. If not,
+    /// returns false, and the listing must be let go of.
+    pub fn end_change(
+        &mut self,
+        dir: Ino,
+        name: &Name,
+        began: Option<Ticket>,
+        now: Option<Option<Entry>>,
+    ) -> bool {
+        self.distrust_calls(&Token::Listing(dir));
+        let names = self.changing.entry(dir).or_default();
+        names.iter().position(|changing| changing == name).map(|index| names.swap_remove(index));
+        if names.is_empty() {
+            self.changing.remove(&dir);
+        }
+        let held = self.held.get_mut(&Token::Listing(dir)).filter(|held| Some(held.since) <= began);
+        let (Some(Held { known: Known::Listing(listing), bytes, .. }), Some(entry)) = (held, now) else {
+            return false;
+        };
+        let covered = listing.covers(name);
+        if listing.names.remove(name).is_some() {
+            *bytes -= weigh_name(name);
+            self.bytes -= weigh_name(name);
+        }
+        if let Some(entry) = entry.filter(|_| covered) {
+            listing.names.insert(name.clone(), entry);
+            *bytes += weigh_name(name);
+            self.bytes += weigh_name(name);
+        }
+        *bytes <= LISTING_BYTES_MAX
     }
 
     /// Takes the tokens of an answer, with their facts, and says which it took.
@@ -193,13 +248,18 @@ impl Tokens {
         if let Some(Held { known: Known::Name(entry), .. }) = self.get(&token, now) {
             return Some((*entry, token));
         }
+        if self.changing.get(&dir).is_some_and(|names| names.contains(name)) {
+            return None;
+        }
         let token = Token::Listing(dir);
         let Known::Listing(listing) = &self.get(&token, now)?.known else { return None };
-        let covered = listing.complete || Some(name) <= listing.names.keys().next_back();
-        covered.then(|| (listing.names.get(name).copied(), token))
+        listing.covers(name).then(|| (listing.names.get(name).copied(), token))
     }
 
     pub fn page(&mut self, dir: Ino, after: Option<&Name>, limit: usize, now: Instant) -> Option<Page> {
+        if self.changing.contains_key(&dir) {
+            return None;
+        }
         let Known::Listing(listing) = &self.get(&Token::Listing(dir), now)?.known else { return None };
         let mut rest =
             listing.names.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));

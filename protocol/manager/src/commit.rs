@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use larkfs_base::Timestamp;
+use larkfs_base::{LeaseId, Timestamp};
 use larkfs_meta::{Redirect, Refusal, Token};
 use larkfs_replica::Batch;
 use larkfs_shard::{Draft, Effects, Obstacle};
@@ -64,13 +64,15 @@ impl Manager {
         now: Timestamp,
         plan: impl Fn(&mut Draft<'_>) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        self.commit_then(now, plan, |_| ()).await
+        self.commit_then(now, None, plan, |_| ()).await
     }
 
-    /// Calls `proposed` at the instant at which the change enters the log.
+    /// Calls `proposed` at the instant at which the change enters the log. The `submitter` amends
+    /// its own listings.
     pub(crate) async fn commit_then<T>(
         &self,
         now: Timestamp,
+        submitter: Option<LeaseId>,
         plan: impl Fn(&mut Draft<'_>) -> Result<T, Failure>,
         proposed: impl FnOnce(&T),
     ) -> Result<T, Failure> {
@@ -86,7 +88,11 @@ impl Manager {
             }
             let planned = planned?;
             withheld.extend(&effects.falsified);
-            let holders = self.tokens.borrow().holders(&effects.falsified);
+            let mut holders = self.tokens.borrow().holders(&effects.falsified);
+            holders.retain(|&lease, tokens| {
+                tokens.retain(|token| Some(lease) != submitter || !matches!(token, Token::Listing(_)));
+                !tokens.is_empty()
+            });
             if holders.is_empty() {
                 proposed(&planned);
                 self.propose(batch, &effects).await?;

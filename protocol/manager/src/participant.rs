@@ -81,6 +81,7 @@ impl Manager {
         let ticket = Ticket(self.next_serial());
         let prepared = self.commit_then(
             prepare.now,
+            None,
             |draft| Ok(draft.prepare(ticket, prepare.transaction, &prepare.steps)?),
             |(intent, _)| self.watch_intent(intent.clone()),
         );

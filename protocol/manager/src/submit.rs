@@ -126,15 +126,15 @@ impl Manager {
         plan: impl Fn(&mut Draft<'_>) -> Result<Receipt, Obstacle>,
     ) -> Result<Receipt, Failure> {
         let Submit { lease, id, settled_below, now, .. } = *submit;
-        self.commit(now, |draft| {
+        let plan = |draft: &mut Draft<'_>| {
             if !draft.state().is_on_roll(lease) || draft.state().receipt(lease.node, id).is_some() {
                 return Err(Obstacle::Retry.into());
             }
             let receipt = plan(draft)?;
             draft.keep_receipt(lease.node, id, settled_below, receipt.clone());
             Ok(receipt)
-        })
-        .await
+        };
+        self.commit_then(now, Some(lease), plan, |_| ()).await
     }
 }
 

@@ -28,7 +28,8 @@ pub enum Token {
     Inode(Ino),
     /// One name in a directory, or its absence.
     Name(Ino, Name),
-    /// All of a directory's names, and the absence of all others.
+    /// All of a directory's names, and the absence of all others. A change that its holder submits to
+    /// the same shard does not recall it: the holder amends it from the answer, or lets it go.
     Listing(Ino),
     /// A file's bytes in the kernel's page cache. It is always granted, and is recalled just after
     /// a change instead of before, because dropping pages waits for the reads that fill them.

@@ -111,6 +111,22 @@ fn a_save_by_rename_recalls_nothing_from_its_own_node() {
 }
 
 #[test]
+fn a_directorys_only_writer_keeps_its_listing_and_looks_nothing_up() {
+    let (_world, ws) = cluster(19, 5);
+    let dir = ws[0].mkdir(ROOT, "build");
+    let make = |files: std::ops::Range<u32>| {
+        files.for_each(|file| _ = ws[0].save(dir, &format!("{file}"), format!("{file}").into()))
+    };
+    make(0..20);
+    let asks = ws[0].count("client_asks");
+    make(20..40);
+    assert_eq!(ws[0].run(async move |fs| walk(&fs, dir).await), 40);
+    assert_eq!(ws[0].count("client_asks"), asks);
+    ws[1].save(dir, "40", "40".into());
+    assert_eq!(ws[0].run(async move |fs| walk(&fs, dir).await), 41);
+}
+
+#[test]
 fn a_file_larger_than_the_bound_on_dirty_bytes_streams_through() {
     let (_world, ws) = cluster(5, 5);
     ws[0].computer.set_link_rate(Some(1_000_000_000));
