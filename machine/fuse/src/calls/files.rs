@@ -30,7 +30,11 @@ impl Server {
             self.drop_privileges(request.ino()).await?;
         }
         let handle = self.client.open(request.ino(), access).await?;
-        Ok(Reply::of(&self.opened(request.ino(), handle)))
+        let mut opened = self.opened(request.ino(), handle);
+        if access == Access::Read {
+            opened.open_flags &= !abi::FOPEN_DIRECT_IO;
+        }
+        Ok(Reply::of(&opened))
     }
 
     pub(super) fn opened(&self, ino: Ino, Handle(fh): Handle) -> OpenOut {
