@@ -36,7 +36,7 @@ const FEATURES: u64 = feature::ASYNC_READ
     | feature::PARALLEL_DIROPS
     | feature::POSIX_ACL
     | feature::MAX_PAGES
-    | feature::AUTO_INVAL_DATA
+    | feature::EXPLICIT_INVAL_DATA
     | feature::HANDLE_KILLPRIV_V2
     | feature::SETXATTR_EXT
     | feature::INIT_EXT
@@ -99,7 +99,6 @@ impl Mount {
         let mount = Mount { dir };
         let serve = || {
             let features = negotiate(&device)?;
-            widen_read_ahead(&mount.dir);
             let root = baton.map(|_, _| ());
             let server = baton.map(|state, _| bridge(state).serve(device.clone(), features, root));
             Ok(readers::start(device.clone(), server, Box::new(on_unmounted))?)
@@ -112,15 +111,6 @@ impl Mount {
         if let Err(error) = detach(&self.dir) {
             tracing::debug!(%error, "the mount was gone already");
         }
-    }
-}
-
-/// Only root can.
-fn widen_read_ahead(dir: &Path) {
-    let table = fs::read_to_string("/proc/self/mountinfo").unwrap_or_default();
-    let ours = table.lines().rfind(|line| line.split(' ').nth(4) == dir.to_str());
-    if let Some(device) = ours.and_then(|line| line.split(' ').nth(2)) {
-        let _slower_without = fs::write(format!("/sys/class/bdi/{device}/read_ahead_kb"), "4096");
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, LeaseId};
+use larkfs_base::{Ino, Instant};
 use larkfs_host::{Host, Task};
 use larkfs_map::View;
 
@@ -25,21 +25,13 @@ pub(crate) struct Pages {
     guard: Rc<Guard>,
     /// How many handles each open file has.
     open: RefCell<BTreeMap<Ino, usize>>,
-    filled_under: RefCell<BTreeMap<Ino, LeaseId>>,
     /// Tells the guard of each renewal, while it watches anything.
     herald: RefCell<Option<Task>>,
 }
 
 impl Pages {
     pub fn new(host: &Host, view: &View, guard: Rc<Guard>) -> Pages {
-        Pages {
-            host: host.clone(),
-            view: view.clone(),
-            guard,
-            open: RefCell::default(),
-            herald: None.into(),
-            filled_under: RefCell::default(),
-        }
+        Pages { host: host.clone(), view: view.clone(), guard, open: RefCell::default(), herald: None.into() }
     }
 
     /// Returns whether the pages that the kernel has of the file are still good.
@@ -54,7 +46,6 @@ impl Pages {
             Some(handles @ 2..) => *handles -= 1,
             _ => {
                 open.remove(&ino);
-                self.filled_under.borrow_mut().remove(&ino);
                 self.guard.unwatch(ino);
                 if self.guard.is_idle() {
                     self.herald.take();
@@ -67,10 +58,6 @@ impl Pages {
     pub async fn admit_fill(&self, ino: Ino) -> Instant {
         let lasting = || drop_time(&self.view).filter(|&at| self.host.now() < at);
         let drop_at = self.view.lease_changed().wait_for(lasting).await;
-        self.filled_under
-            .borrow_mut()
-            .entry(ino)
-            .or_insert(self.view.lease().map(|lease| lease.id).unwrap_or_default());
         self.guard.watch(ino, drop_at).await;
         self.herald.borrow_mut().get_or_insert_with(|| {
             let (view, guard) = (self.view.clone(), self.guard.clone());
@@ -83,15 +70,6 @@ impl Pages {
             })
         });
         drop_at
-    }
-
-    /// A cached read asks for attributes first, and must find no page from an earlier lease.
-    pub async fn drop_if_outdated(&self, ino: Ino) {
-        let lease = self.view.wait_for_lease().await.id;
-        if self.filled_under.borrow().get(&ino).is_some_and(|&then| then != lease) {
-            self.drop_all(ino).await;
-            self.filled_under.borrow_mut().insert(ino, lease);
-        }
     }
 
     pub async fn drop_all(&self, ino: Ino) {

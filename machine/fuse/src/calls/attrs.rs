@@ -15,7 +15,6 @@ const BLOCK_BYTES: u32 = 4096;
 impl Server {
     pub(super) async fn getattr(&self, request: Request) -> Result<Reply> {
         self.grants.pass_gate(request.ino()).await;
-        self.pages.drop_if_outdated(request.ino()).await;
         Ok(self.attr_reply(self.client.getattr(request.ino()).await?))
     }
 

@@ -30,11 +30,7 @@ impl Server {
             self.drop_privileges(request.ino()).await?;
         }
         let handle = self.client.open(request.ino(), access).await?;
-        let mut opened = self.opened(request.ino(), handle);
-        if access == Access::Read {
-            opened.open_flags &= !abi::FOPEN_DIRECT_IO;
-        }
-        Ok(Reply::of(&opened))
+        Ok(Reply::of(&self.opened(request.ino(), handle)))
     }
 
     pub(super) fn opened(&self, ino: Ino, Handle(fh): Handle) -> OpenOut {
