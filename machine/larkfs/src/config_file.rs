@@ -12,8 +12,9 @@ use clap::{ArgMatches, Command};
 pub fn arguments(command: Command) -> Result<Vec<OsString>> {
     let mut arguments: Vec<OsString> = std::env::args_os().collect();
     // Errors are for the second parse to report, once the file has supplied what it can.
-    let given = command.clone().ignore_errors(true).try_get_matches_from(&arguments).unwrap_or_default();
-    if let Some((given, options)) = given.subcommand_matches("node").zip(command.find_subcommand("node"))
+    let given = command.clone().ignore_errors(true).try_get_matches_from(&arguments);
+    if let Ok(given) = &given
+        && let Some((given, options)) = given.subcommand_matches("node").zip(command.find_subcommand("node"))
         && let Some(path) = given.get_one::<PathBuf>("config")
     {
         arguments

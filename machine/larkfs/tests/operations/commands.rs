@@ -169,6 +169,26 @@ fn flags_override_the_environment_which_overrides_the_file() {
     assert!(complaint("colour = red", &[], &[]).contains("line 6: there is no option `colour`"));
 }
 
+#[test]
+fn every_command_has_help_and_the_package_has_all_its_parts() {
+    for command in ["keygen", "node", "status", "nodes", "top", "where", "warm", "drain", "forget", "fsck"] {
+        let (code, printed) = larkfs(&[command], "--help");
+        assert!(code == 0 && printed.contains("Usage:"), "{printed}");
+    }
+    let dir = tempfile::TempDir::new().unwrap();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/build-deb");
+    let package =
+        String::from_utf8(Command::new(script).arg(LARKFS).arg(dir.path()).output().unwrap().stdout).unwrap();
+    let listing = String::from_utf8(
+        Command::new("dpkg-deb").args(["--contents", package.trim()]).output().unwrap().stdout,
+    )
+    .unwrap();
+    for part in ["bin/larkfs", "larkfs.service", "larkfs.conf", "man1/larkfs-node.1.gz", "completions/larkfs"]
+    {
+        assert!(listing.contains(part), "{part} is not in {listing}");
+    }
+}
+
 /// Repeats `work` on a thread of its own, for as long as `test` runs.
 pub fn under_load(work: impl Fn(u64) + Sync, test: impl FnOnce()) {
     struct Stop<'a>(&'a AtomicBool);
