@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use larkfs_base::NodeId;
 use larkfs_check::OutageKind;
+use larkfs_map::Petition;
 use larkfs_world::{Computer, DiskFaults, DiskImage};
 
 use crate::Harm;
@@ -11,6 +13,7 @@ use crate::studio::{State, Studio};
 /// On both sides of a lease's term, and of the time that it takes to end one.
 const SPANS_MILLIS: [u64; 6] = [100, 700, 1500, 2500, 4000, 7000];
 const LONE_FAULT_SPAN: Duration = Duration::from_secs(8);
+const UNDRAIN_TRIES: usize = 10;
 
 type Undo = Box<dyn FnOnce(&mut Studio)>;
 
@@ -21,6 +24,7 @@ pub(crate) struct Nemesis {
     victim: Option<usize>,
     /// Copies of the disks from a while ago.
     backups: Vec<DiskImage>,
+    drained: Option<NodeId>,
 }
 
 impl Nemesis {
@@ -42,6 +46,27 @@ impl Nemesis {
     pub fn back_up(&mut self, studio: &Studio) {
         if studio.scenario.harms.contains(&Harm::OldDisk) {
             self.backups = studio.stations.iter().map(|station| station.computer.disk().copy()).collect();
+        }
+    }
+
+    pub fn drain_a_node(&mut self, studio: &mut Studio) {
+        let chosen = studio.random.choice(studio.up()).map(|index| &studio.stations[index].state);
+        if let Some(State::Up { node, .. }) = chosen {
+            let node = *self.drained.get_or_insert(node.view().me());
+            tracing::info!(%node, "DRAIN");
+            studio.petition(Petition::Drain { node, draining: true });
+            studio.count("drains", 1);
+        }
+    }
+
+    pub fn end_drain(&mut self, studio: &mut Studio) {
+        let Some(node) = self.drained.take() else { return };
+        for _ in 0..UNDRAIN_TRIES {
+            let Some(ruling) = studio.petition(Petition::Drain { node, draining: false }) else { continue };
+            studio.tick_until(LONE_FAULT_SPAN, |_| ruling.is_ready());
+            if ruling.take() == Some(true) {
+                return;
+            }
         }
     }
 

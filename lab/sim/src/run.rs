@@ -74,7 +74,12 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     strike_under_load(studio, &mut nemesis);
     tracing::info!("HEALED");
     wait_for_rest(studio, "healing")?;
+    nemesis.end_drain(studio);
     audit(studio, true)?;
+    // Full disks have no room for the share of a node that is gone for good.
+    if studio.scenario.cramped && studio.up().len() < studio.stations.len() {
+        make_room(studio)?;
+    }
     wait_for_health(studio, "healing")?;
 
     // "Ok" means that any two nodes may go. Damage that no read or scrub has met yet is not counted.
@@ -88,8 +93,27 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
         up[..2].iter().for_each(|&index| studio.take_down(index, Duration::MAX));
         studio.count("audits_with_two_down", 1);
         audit(studio, false)?;
+    } else if studio.scenario.cramped {
+        make_room(studio)?;
     }
     Ok(())
+}
+
+/// Deleting must work on a full cluster, and writing must then resume by itself.
+fn make_room(studio: &mut Studio) -> Result<(), String> {
+    let index = *studio.up().first().ok_or("no node is up")?;
+    let (client, computer) =
+        (studio.client(index).ok_or("no node is up")?, studio.stations[index].computer.clone());
+    let host = computer.host();
+    let resumed = computer.spawn(async move {
+        client.discard_keepsakes().await.ok()?;
+        while !client.save_once_more().await {
+            host.sleep(STATUS_PERIOD).await;
+        }
+        Some(())
+    });
+    studio.tick_until(STAGE_LIMIT, |_| resumed.is_ready());
+    resumed.take().flatten().ok_or("writing did not resume after space was freed".into())
 }
 
 fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
@@ -98,10 +122,14 @@ fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
     let (start, gap) = (studio.world.now(), studio.scenario.gap);
     let mut next = start + Duration::from_millis(studio.random.u64(500..2000));
     nemesis.back_up(studio);
+    studio.invite_latecomers(studio.scenario.duration);
     while studio.world.now() < start + studio.scenario.duration {
         studio.tick();
         nemesis.undo_due(studio);
         if studio.world.now() >= next {
+            if studio.scenario.drains {
+                nemesis.drain_a_node(studio);
+            }
             nemesis.strike(studio);
             if studio.random.u8(..3) == 0 {
                 nemesis.back_up(studio);

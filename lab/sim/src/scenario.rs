@@ -77,6 +77,10 @@ pub struct Scenario {
     pub cache_bytes: usize,
     pub data_fragments_max: u8,
     pub lost_after: Duration,
+    /// How many of the nodes join only under load, amid the faults.
+    pub latecomers: usize,
+    /// Whether an operator drains nodes amid the faults, and then thinks better of it.
+    pub drains: bool,
 }
 
 fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
@@ -117,7 +121,7 @@ impl Scenario {
             stragglers: 0.01,
             ..Weather::default()
         };
-        Scenario {
+        let mut scenario = Scenario {
             seed,
             plan,
             harms,
@@ -132,6 +136,14 @@ impl Scenario {
             cache_bytes: one_of(random, &[1, 16]) * MIB,
             data_fragments_max: one_of(random, &[2, 8, 8]),
             lost_after: millis(one_of(random, &[3_000, 20_000])),
+            latecomers: 0,
+            drains: false,
+        };
+        if !lone_fault && !cramped {
+            scenario.latecomers = one_of(random, &[0, 0, 0, 0, 0, 0, 1, 3]);
+            scenario.plan.nodes += scenario.latecomers;
+            scenario.drains = random.u8(..8) == 0;
         }
+        scenario
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use larkfs_check::{Line, Nanos, Outage, OutageKind, Worker};
 use larkfs_host::{Host, Task};
+use larkfs_map::Petition;
 use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
 use larkfs_world::{Computer, Outcome, World};
 
@@ -57,7 +58,8 @@ impl Studio {
             let drift = scenario.drift_parts_per_million;
             computer.set_clock_drift(random.i32(-drift..=drift));
             computer.set_link_rate(scenario.link_bits_per_second);
-            let state = State::Down { until: Duration::ZERO };
+            let is_late = computer.index() + scenario.latecomers >= scenario.plan.nodes;
+            let state = State::Down { until: if is_late { Duration::MAX } else { Duration::ZERO } };
             Station { host: computer.host(), computer, state, has_bad_disk: false, down_since: None }
         };
         let mut studio = Studio {
@@ -135,6 +137,13 @@ impl Studio {
             State::Stopping { stopped: station.computer.spawn(async move { node.stop().await }), pause };
     }
 
+    /// Switches the latecomers on, each at its own time within `span`.
+    pub fn invite_latecomers(&mut self, span: Duration) {
+        for station in self.stations.iter_mut().rev().take(self.scenario.latecomers) {
+            station.state = State::Down { until: self.world.now() + span.mul_f64(self.random.f64()) };
+        }
+    }
+
     pub fn client(&mut self, index: usize) -> Option<Client> {
         let State::Up { mount, .. } = &self.stations[index].state else { return None };
         let lines = self.lines.clone();
@@ -183,6 +192,15 @@ impl Studio {
         let State::Up { node, .. } = &station.state else { return None };
         let node = node.clone();
         station.computer.is_running().then(|| station.computer.spawn(async move { node.status().await }))
+    }
+
+    /// Has some node that is up ask the council, once. The outcome is whether it was granted.
+    pub fn petition(&mut self, petition: Petition) -> Option<Outcome<bool>> {
+        let station = &self.stations[self.random.choice(self.up())?];
+        let State::Up { node, .. } = &station.state else { return None };
+        let view = node.view().clone();
+        let ask = async move { view.petition(&petition).await.is_ok() };
+        station.computer.is_running().then(|| station.computer.spawn(ask))
     }
 
     pub fn tick(&mut self) {

@@ -41,6 +41,14 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         }
     }
 
+    /// Frees most of the space that the workload takes.
+    pub async fn discard_keepsakes(&self) -> Result<(), Fault> {
+        for mark in self.inventory().await? {
+            self.record(Call::Discard { mark }, self.mount.unlink(&path(mark))).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn audit_keepsakes(&self) -> Result<(), Fault> {
         for mark in self.inventory().await? {
             self.fetch(mark).await?;

@@ -111,9 +111,9 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         drop(self.record(Call::Audit, audit).await);
     }
 
-    /// Shows that this node can still save.
-    pub async fn save_once_more(&self) {
-        drop(self.keep(self.fresh_mark(self.plan.file_bytes_max)).await);
+    /// Whether this node can still save.
+    pub async fn save_once_more(&self) -> bool {
+        self.keep(self.fresh_mark(self.plan.file_bytes_max)).await.is_ok()
     }
 
     fn below(&self, bound: u64) -> u64 {
