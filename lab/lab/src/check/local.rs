@@ -91,7 +91,7 @@ impl Local {
     fn drill(&self, cluster: &Cluster, dir: &Path) -> Result<()> {
         let mounts = cluster.mounts();
         let start = |step: &str, node: usize| {
-            let mut command = Command::new(env::current_exe()?);
+            let mut command = Command::new("/proc/self/exe");
             command.args(["check", step, &format!("--node={node}"), &format!("--nodes={}", self.nodes)]);
             command.arg(&mounts[node]).arg("--out").arg(dir.join(format!("node{node}.jsonl")));
             Ok(Recorder(command.args(self.load.arguments()).stdin(Stdio::piped()).spawn()?))
