@@ -14,6 +14,8 @@ use crate::studio::{State, Studio};
 const STAGE_LIMIT: Duration = Duration::from_secs(120);
 /// What a lone fault may cost a call on another node.
 const STALL_MAX: Duration = Duration::from_secs(5);
+/// Deleted files keep their space this long for a node that is away, in case it has them open.
+const OPEN_FILES_KEPT: Duration = Duration::from_secs(600);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
 /// Long enough for the last fragment of the last save to have been stored.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -108,11 +110,13 @@ fn make_room(studio: &mut Studio) -> Result<(), String> {
     let resumed = computer.spawn(async move {
         client.discard_keepsakes().await.ok()?;
         while !client.save_once_more().await {
-            host.sleep(STATUS_PERIOD).await;
+            host.sleep(10 * STATUS_PERIOD).await;
         }
         Some(())
     });
-    studio.tick_until(STAGE_LIMIT, |_| resumed.is_ready());
+    let is_one_gone = studio.up().len() < studio.stations.len();
+    let limit = if is_one_gone { STAGE_LIMIT + OPEN_FILES_KEPT } else { STAGE_LIMIT };
+    studio.tick_until(limit, |_| resumed.is_ready());
     resumed.take().flatten().ok_or("writing did not resume after space was freed".into())
 }
 
