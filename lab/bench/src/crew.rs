@@ -28,6 +28,8 @@ struct Member {
 }
 
 /// What one client did.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(bound(deserialize = "'de: 'static"))]
 pub struct Outcome {
     pub dir: PathBuf,
     pub log: Log,

@@ -1,7 +1,7 @@
 //! File contents made from a seed: incompressible, and checked at any offset with no stored copy.
 
 /// Eight bytes cost one multiplication, so checking is far faster than any mount.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Content {
     seed: u64,
     pub size: u64,

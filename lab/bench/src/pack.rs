@@ -1,13 +1,15 @@
 //! Texture packs: directories of files that are published once and loaded whole, in order.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::client::Client;
 use crate::crew::{Crew, alone};
 use crate::data::Content;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Pack {
     name: String,
     files: Vec<(String, Content)>,
@@ -30,19 +32,28 @@ impl Pack {
 
 /// Writes the packs, dealing their files out to the publishers. To those mounts they are not new.
 pub fn publish(packs: &[Pack], publishers: &[PathBuf]) -> Result<()> {
-    let names: Vec<_> = packs.iter().map(|pack| pack.name.clone()).collect();
-    alone(publishers[0].clone(), move |client| names.iter().try_for_each(|name| client.make_dir(name)))?;
+    make_dirs(packs, &publishers[0])?;
     let mut crew = Crew::default();
     for (turn, dir) in publishers.iter().enumerate() {
-        let files = packs.iter().flat_map(|pack| &pack.files);
-        let share: Vec<_> = files.skip(turn).step_by(publishers.len()).cloned().collect();
-        crew.spawn(dir.clone(), move |client| {
-            let mut bytes = Vec::new();
-            share.iter().all(|(name, content)| {
-                content.fill(&mut bytes);
-                client.task("publish", || client.save(name, &bytes))
-            });
-        });
+        publish_share(&mut crew, packs, dir, turn, publishers.len());
     }
     crew.succeed().map(drop)
+}
+
+pub fn make_dirs(packs: &[Pack], dir: &Path) -> Result<()> {
+    let names: Vec<_> = packs.iter().map(|pack| pack.name.clone()).collect();
+    alone(dir.into(), move |client| names.iter().try_for_each(|name| client.make_dir(name))).map(drop)
+}
+
+/// Starts writing one publisher's files, of those that are dealt out to `publishers`.
+pub fn publish_share(crew: &mut Crew, packs: &[Pack], dir: &Path, turn: usize, publishers: usize) {
+    let share: Vec<_> =
+        packs.iter().flat_map(|pack| &pack.files).skip(turn).step_by(publishers).cloned().collect();
+    crew.spawn(dir.into(), move |client| {
+        let mut bytes = Vec::new();
+        share.iter().all(|(name, content)| {
+            content.fill(&mut bytes);
+            client.task("publish", || client.save(name, &bytes))
+        });
+    });
 }

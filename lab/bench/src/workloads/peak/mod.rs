@@ -3,6 +3,7 @@
 //! Everyone works back to back until time is up; what is in flight then finishes, and is timed.
 //! Afterwards each writer's last saves are read back through another mount.
 
+mod apart;
 mod figures;
 
 use std::ops::Range;
@@ -57,6 +58,8 @@ pub struct Options {
     pub link: Option<u64>,
     #[command(flatten)]
     pub fault: fault::Options,
+    #[command(flatten)]
+    pub apart: apart::Apart,
 }
 
 /// The run's shape. Roles go by a mount's place in the list: one idle, readers, writers, the other idle ones.
@@ -100,6 +103,9 @@ impl Shape {
 type Scenes = Arc<Mutex<[Option<Content>; SCENES_PER_WRITER]>>;
 
 pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
+    if let Some(part) = options.apart.part {
+        return apart::run(options, part, mounts);
+    }
     let shape = Shape::new(options, mounts.len());
     let (victims, fault_at) = (&options.fault.victim, options.fault.fault_at);
     if let Some(stranger) = victims.iter().find(|victim| !mounts.contains(victim)) {
@@ -160,15 +166,19 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
 
 /// Publishes through the mounts that will not read, so that every pack is new to every reader.
 fn prepare(options: &Options, shape: &Shape, scratch: &Scratch) -> Result<Arc<[Pack]>> {
-    eprintln!("publishing {} packs of {} MB", shape.packs, units::megabytes(shape.pack_bytes));
-    let pack = |number| Pack::fresh(format!("pack-{number}"), shape.pack_bytes, options.files_per_pack);
-    let packs: Arc<[Pack]> = (0..shape.packs).map(pack).collect();
+    let packs: Arc<[Pack]> = fresh_packs(options, shape).into();
     let publishers = (0..shape.mounts).filter(|mount| !shape.readers.contains(mount));
     publish(&packs, &Vec::from_iter(publishers.map(|mount| scratch.dir(mount))))?;
     for writer in shape.writers.clone() {
         alone(scratch.dir(writer), move |client| client.make_dir(&format!("artist-{writer}")))?;
     }
     Ok(packs)
+}
+
+fn fresh_packs(options: &Options, shape: &Shape) -> Vec<Pack> {
+    eprintln!("publishing {} packs of {} MB", shape.packs, units::megabytes(shape.pack_bytes));
+    let pack = |number| Pack::fresh(format!("pack-{number}"), shape.pack_bytes, options.files_per_pack);
+    (0..shape.packs).map(pack).collect()
 }
 
 /// Pack 0 first; then the rest, each once, drawn with odds of 1/n for pack n.

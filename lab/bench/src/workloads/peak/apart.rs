@@ -1,0 +1,147 @@
+//! The peak on separate machines: the same command on each, with `--part` and that machine's mount.
+//!
+//! The parts agree on everything through notes in the file system itself, and start together by their
+//! wall clocks. Part 0 plans the run and prints the figures. A part that never reports must be one
+//! that `--victim-part` names.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::PoisonError;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use super::figures::Figures;
+use super::{Options, SCENES_PER_WRITER, Scenes, Shape, fresh_packs, read, scene_name, write};
+use crate::crew::{Crew, Outcome, alone};
+use crate::data::Content;
+use crate::pack::{Pack, make_dirs, publish_share};
+use crate::report::Report;
+use crate::{Error, Result};
+
+const NOTE_POLL: Duration = Duration::from_millis(500);
+const NOTE_WAIT_MAX: Duration = Duration::from_secs(400);
+/// For every part to have read when the run starts.
+const START_DELAY: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "apart")]
+pub struct Apart {
+    /// On separate machines: this machine's number, from 0. Give only its own mount
+    #[arg(long, requires_all = ["parts", "run_name"])]
+    pub part: Option<usize>,
+    /// How many machines take part
+    #[arg(long, default_value_t = 0)]
+    parts: usize,
+    /// A new directory for the run, the same on every machine. It is left behind
+    #[arg(long, default_value = "")]
+    run_name: String,
+    /// A part that may die during the run
+    #[arg(long)]
+    victim_part: Vec<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(bound(deserialize = "'de: 'static"))]
+struct Done {
+    outcome: Option<Outcome>,
+    scenes: [Option<Content>; SCENES_PER_WRITER],
+}
+
+pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report> {
+    let Apart { parts, run_name, victim_part, .. } = &options.apart;
+    let ([mount], true) = (mounts, part < *parts && *parts >= 2 && !victim_part.contains(&0)) else {
+        return Err(Error::Usage("give one mount, a --part below --parts, and no victim in part 0".into()));
+    };
+    let (shape, dir) = (Shape::new(options, *parts), mount.join(run_name));
+    let packs = prepare(options, &shape, part, &dir)?;
+    let start: SystemTime = read_note(&dir, "start")?;
+    sleep(start.duration_since(SystemTime::now()).map_err(|_| Error::Failed("missed the start".into()))?);
+
+    let (mut crew, scenes, end_s) = (Crew::default(), Scenes::default(), f64::from(shape.seconds));
+    if shape.readers.contains(&part) {
+        crew.spawn(dir.clone(), move |client| read(client, &packs, end_s));
+    } else if shape.writers.contains(&part) {
+        let (scenes, size) = (scenes.clone(), shape.save_bytes);
+        crew.spawn(dir.clone(), move |client| write(client, part, &scenes, size, end_s));
+    } else {
+        sleep(Duration::from_secs(shape.seconds.into()));
+    }
+    let outcome = crew.finish(|_| false).pop();
+    let done = Done { outcome, scenes: *scenes.lock().unwrap_or_else(PoisonError::into_inner) };
+    write_note(&dir, &format!("done-{part}"), &done)?;
+    if part > 0 {
+        return Ok(Report { table: format!("part {part} is done"), json: serde_json::Value::Null, ok: true });
+    }
+    gather(options, shape, &dir)
+}
+
+fn prepare(options: &Options, shape: &Shape, part: usize, dir: &Path) -> Result<Vec<Pack>> {
+    if part == 0 {
+        let packs = fresh_packs(options, shape);
+        let make =
+            |path: PathBuf| fs::create_dir(&path).map_err(|error| Error::Call { call: "mkdir", path, error });
+        make(dir.into())?;
+        shape.writers.clone().try_for_each(|writer| make(dir.join(format!("artist-{writer}"))))?;
+        make_dirs(&packs, dir)?;
+        write_note(dir, "packs", &packs)?;
+    }
+    let packs: Vec<Pack> = read_note(dir, "packs")?;
+    let publishers: Vec<_> = (0..shape.mounts).filter(|part| !shape.readers.contains(part)).collect();
+    if let Some(turn) = publishers.iter().position(|&publisher| publisher == part) {
+        let mut crew = Crew::default();
+        publish_share(&mut crew, &packs, dir, turn, publishers.len());
+        crew.succeed()?;
+    }
+    write_note(dir, &format!("ready-{part}"), &())?;
+    if part == 0 {
+        (0..shape.mounts).try_for_each(|part| read_note::<()>(dir, &format!("ready-{part}")))?;
+        write_note(dir, "start", &(SystemTime::now() + START_DELAY))?;
+        eprintln!("starting in {} s", START_DELAY.as_secs());
+    }
+    Ok(packs)
+}
+
+fn gather(options: &Options, shape: Shape, dir: &Path) -> Result<Report> {
+    let (mut outcomes, mut failures) = (Vec::new(), Vec::new());
+    for part in (0..shape.mounts).filter(|part| !options.apart.victim_part.contains(part)) {
+        let Done { outcome, scenes } = read_note(dir, &format!("done-{part}"))?;
+        failures.extend(outcome.iter().flat_map(Outcome::failures).map(|why| format!("part {part}, {why}")));
+        outcomes.extend(outcome);
+        for (scene, content) in scenes.into_iter().enumerate() {
+            let check =
+                |content| alone(dir.into(), move |client| client.load(&scene_name(part, scene), content));
+            failures.extend(
+                content.and_then(|content| check(content).err()).map(|why| format!("reading back, {why}")),
+            );
+        }
+    }
+    let fault_at_s = options.fault.fault_at.map(|at| at.as_secs_f64());
+    Ok(Report::new("peak", &Figures::new(shape, &outcomes, &[], fault_at_s), &failures))
+}
+
+fn write_note(dir: &Path, name: &str, note: &impl Serialize) -> Result<()> {
+    let (name, draft, text) = (name.to_owned(), format!("{name}.tmp"), serde_json::json!(note).to_string());
+    alone(dir.into(), move |client| {
+        client.save(&draft, text.as_bytes()).and_then(|()| client.rename(&draft, &name))
+    })
+    .map(drop)
+}
+
+/// The text is kept for good, because the names of calls in a log borrow from it.
+fn read_note<T: Deserialize<'static>>(dir: &Path, name: &str) -> Result<T> {
+    let (path, began) = (dir.join(name), Instant::now());
+    loop {
+        match fs::read_to_string(&path) {
+            Ok(text) => {
+                return serde_json::from_str(text.leak())
+                    .map_err(|error| Error::Failed(format!("{name}: {error}")));
+            }
+            Err(error) if began.elapsed() > NOTE_WAIT_MAX => {
+                return Err(Error::Call { call: "read", path, error });
+            }
+            Err(_) => sleep(NOTE_POLL),
+        }
+    }
+}
