@@ -1,5 +1,6 @@
 //! One user of one mount. It times every call into a log that can be read while a call hangs.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -35,11 +36,17 @@ pub struct Failure {
     pub message: String,
 }
 
+/// Seconds, by kind of call.
+pub type CallTimes = BTreeMap<&'static str, f64>;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'static"))]
 pub struct Log {
     /// Tasks that succeeded.
     pub tasks: Vec<Span>,
+    /// For each of them, where its time went.
+    pub task_calls: Vec<CallTimes>,
+    current_calls: CallTimes,
     pub failures: Vec<Failure>,
     /// Checked bytes, by the second in which they arrived.
     pub read_by_second: Vec<u64>,
@@ -93,6 +100,7 @@ impl Client {
         span.took_s = self.now_s() - span.began_s;
         let mut log = self.lock();
         log.pending_call = None;
+        *log.current_calls.entry(what).or_default() += span.took_s;
         if span.took_s > log.longest_call.took_s {
             log.longest_call = span;
         }
@@ -101,11 +109,17 @@ impl Client {
 
     /// Times a task, or logs its failure. Returns whether it succeeded.
     pub fn task(&self, what: &'static str, task: impl FnOnce() -> Result<()>) -> bool {
+        self.lock().current_calls.clear();
         let began_s = self.now_s();
         let result = task();
         let at_s = self.now_s();
         match &result {
-            Ok(()) => self.lock().tasks.push(Span { what, began_s, took_s: at_s - began_s }),
+            Ok(()) => {
+                let mut log = self.lock();
+                let calls = std::mem::take(&mut log.current_calls);
+                log.tasks.push(Span { what, began_s, took_s: at_s - began_s });
+                log.task_calls.push(calls);
+            }
             Err(error) => {
                 let wrong_data = matches!(error, Error::WrongData { .. });
                 self.lock().failures.push(Failure { at_s, wrong_data, message: error.to_string() });

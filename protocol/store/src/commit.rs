@@ -110,7 +110,9 @@ impl Store {
             let (writes, answers) = self.plan(batch, std::mem::take(&mut erasures));
             let (file, disk) = (self.0.file.clone(), host.machine().disk());
             let perform = move || (writes.perform(&*file), disk.space(), writes);
+            let began = host.now();
             let (outcome, disk_space, writes) = host.blocking(Lane::FragmentWrite, perform).await;
+            host.meters().observe("store_batch_time", host.now() - began);
 
             erasures = self.settle(writes, outcome.is_ok());
             if let Ok(disk_space) = disk_space {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::Serialize;
 
 use super::{LOAD, SAVE, Shape};
-use crate::client::Span;
+use crate::client::{CallTimes, Span};
 use crate::crew::Outcome;
 use crate::stats::Latency;
 use crate::units::{megabytes, wire_time};
@@ -20,6 +20,9 @@ const FAILOVER_S: usize = 5;
 pub struct Figures {
     shape: Shape,
     save: Latency,
+    /// Where the time of a save goes, on average.
+    save_calls_s: CallTimes,
+    slowest_hundredth_calls_s: CallTimes,
     pack_load: Latency,
     save_p99_to_wire: Option<f64>,
     pack_load_p99_to_wire: Option<f64>,
@@ -102,6 +105,8 @@ impl Figures {
         let calls = spared.iter().map(|outcome| outcome.log.longest_call);
         Figures {
             save,
+            save_calls_s: mean_calls(spared, 0.0),
+            slowest_hundredth_calls_s: mean_calls(spared, save.p99_s),
             pack_load,
             save_p99_to_wire: wire(shape.save_bytes).map(|wire| save.p99_s / (wire * SAVE_OVERHEAD)),
             pack_load_p99_to_wire: wire(shape.pack_bytes).map(|wire| pack_load.p99_s / wire),
@@ -128,6 +133,17 @@ impl Victim {
             hang: outcome.hang(),
         }
     }
+}
+
+/// Of the saves that took at least `least_s`.
+fn mean_calls(outcomes: &[Outcome], least_s: f64) -> CallTimes {
+    let tasks = outcomes.iter().flat_map(|outcome| outcome.log.tasks.iter().zip(&outcome.log.task_calls));
+    let saves: Vec<_> = tasks.filter(|(task, _)| task.what == SAVE && task.took_s >= least_s).collect();
+    let mut means = CallTimes::new();
+    for (call, seconds) in saves.iter().flat_map(|(_, calls)| *calls) {
+        *means.entry(call).or_default() += seconds / saves.len() as f64;
+    }
+    means
 }
 
 fn timeline(shape: &Shape, outcomes: &[Outcome]) -> Vec<Second> {
@@ -185,6 +201,13 @@ impl fmt::Display for Figures {
             if let Some(rate) = fault.settled_mb_s {
                 writeln!(f, "from {FAILOVER_S} s after the fault at {} s: {rate:.1} MB/s", fault.at_s)?;
             }
+        }
+        for (which, calls) in
+            [("a save", &self.save_calls_s), ("the slowest 1% of saves", &self.slowest_hundredth_calls_s)]
+        {
+            let calls: Vec<_> =
+                calls.iter().map(|(call, seconds)| format!("{call} {:.1}", seconds * 1e3)).collect();
+            writeln!(f, "mean ms in {which}: {}", calls.join(", "))?;
         }
         let (total, read, saved) = (self.total_mb_s, self.read_mb_s, self.saved_mb_s);
         writeln!(f, "new bytes: {total:.1} MB/s ({read:.1} read, {saved:.1} saved)")?;
