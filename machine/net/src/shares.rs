@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use larkfs_host::Class;
 
 /// What a byte costs its class: the inverse of the class's weight.
-fn price(class: Class) -> u64 {
+fn price(class: Class, saves_wait: bool) -> u64 {
     match class {
-        Class::Control | Class::Save => 1,
+        Class::Spare if saves_wait => 24,
+        Class::Control | Class::Save | Class::Spare => 1,
         Class::Read => 6,
         Class::Prefetch => 8,
         Class::Background => 32,
@@ -44,7 +45,8 @@ impl Shares {
     }
 
     pub(crate) fn charge(&mut self, class: Class, bytes: usize) {
-        self.spent[class as usize] += bytes as u64 * price(class);
+        let saves_wait = !self.lines[Class::Save as usize].is_empty();
+        self.spent[class as usize] += bytes as u64 * price(class, saves_wait);
     }
 }
 

@@ -74,9 +74,9 @@ fn noise(len: usize) -> Bytes {
 fn messages_of_every_size_and_class_arrive_whole_and_in_order() {
     let keys = Keys::generate();
     let (a, b) = (Node::new(&keys), Node::new(&keys));
-    let mut sent: [Vec<_>; 5] = Default::default();
+    let mut sent: [Vec<_>; Class::ALL.len()] = Default::default();
     for _ in 0..600 {
-        let class = Class::ALL[fastrand::usize(..5)];
+        let class = Class::ALL[fastrand::usize(..Class::ALL.len())];
         let size = || noise(fastrand::usize(..1 << fastrand::u32(..19)));
         let head = [&[class as u8][..], &size()].concat();
         let body: Rope = (0..fastrand::usize(..4)).map(|_| size()).collect();

@@ -30,7 +30,7 @@ impl Cache {
         let backlog = |class| self.host().machine().backlog_bytes(class);
         let reads = (backlog(Class::Read) + backlog(Class::Prefetch))
             .div_ceil(chunk.bytes().max(CHUNK_BYTES_MIN)) as u32;
-        reads + if backlog(Class::Save) > 0 { SAVING_LOAD } else { 0 }
+        reads + if backlog(Class::Save) + backlog(Class::Spare) > 0 { SAVING_LOAD } else { 0 }
     }
 
     pub(crate) fn offer_for(&self, flight: &Flight) -> Offer {

@@ -14,14 +14,16 @@ pub enum Class {
     /// Metadata, Raft, and every message that has no body. It never queues behind bulk bytes.
     Control,
     Save,
+    /// The one fragment that a save need not wait for. It follows saves, and is then as urgent as they.
+    Spare,
     Read,
     Prefetch,
     Background,
 }
 
 impl Class {
-    pub const ALL: [Class; 5] =
-        [Class::Control, Class::Save, Class::Read, Class::Prefetch, Class::Background];
+    pub const ALL: [Class; 6] =
+        [Class::Control, Class::Save, Class::Spare, Class::Read, Class::Prefetch, Class::Background];
 }
 
 /// An encoded head, with bulk bytes beside it.

@@ -21,7 +21,7 @@ use larkfs_store::Purpose;
 use crate::ids::Ids;
 pub use crate::ids::{LowestPending, Saved};
 use crate::peers::Peers;
-use crate::place::Unplaced;
+use crate::place::{OwnGroups, Unplaced};
 pub use crate::place::{disk_bytes_for, full_width};
 pub use crate::space::UserSpace;
 
@@ -51,6 +51,7 @@ struct Shared {
     view: View,
     ids: Rc<Ids>,
     peers: RefCell<Peers>,
+    own_groups: OwnGroups,
     long: Budget,
     short: Budget,
     copies: Budget,
@@ -65,6 +66,7 @@ impl Log {
             view: view.clone(),
             ids: Ids::start(view),
             peers: RefCell::default(),
+            own_groups: OwnGroups::default(),
             long: Budget::new(LONG_BYTES_IN_FLIGHT_MAX),
             short: Budget::new(SHORT_BYTES_IN_FLIGHT_MAX),
             copies: Budget::new(COPIED_BYTES_IN_FLIGHT_MAX),

@@ -5,6 +5,7 @@
 //! widest stripe wins, and of those the cheapest. Chance is mixed in, so that writers do not all agree.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{GroupId, Instant, KIB, Layout, NodeId, PARITY_FRAGMENTS};
@@ -30,8 +31,10 @@ const CROWDED_FILL: f64 = 0.8;
 const FULL_NEWS_AGE_MAX: Duration = Duration::from_millis(200);
 const CROWDED_NEWS_AGE_MAX: Duration = Duration::from_secs(2);
 const CHANCE: f64 = 0.3;
-/// A fragment kept by its writer takes no time on the wire.
-const OWN_DISK_DISCOUNT: f64 = 0.4;
+/// A fragment kept by its writer takes no time on the wire, so it keeps one until it is this much fuller
+/// than the mean, on the scale of [`Chooser::excess`].
+const OWN_EXCESS_MAX: f64 = 0.5;
+const OWN_GROUPS_DRAWN: usize = 3;
 
 pub struct Placement {
     pub group: GroupId,
@@ -61,19 +64,21 @@ enum Fitness {
 struct Offer {
     /// Of the worst member in it.
     fitness: Fitness,
+    all_remote: bool,
     cost: f64,
     placement: Placement,
 }
 
 impl Offer {
-    fn rank(&self) -> (Fitness, std::cmp::Reverse<usize>, f64) {
-        (self.fitness, std::cmp::Reverse(self.placement.nodes.len()), self.cost)
+    fn rank(&self) -> (Fitness, std::cmp::Reverse<usize>, bool, f64) {
+        (self.fitness, std::cmp::Reverse(self.placement.nodes.len()), self.all_remote, self.cost)
     }
 }
 
 struct Chooser<'a> {
     view: &'a View,
     map: &'a ClusterMap,
+    own_groups: &'a [GroupId],
     peers: &'a Peers,
     now: Instant,
     purpose: Purpose,
@@ -110,11 +115,13 @@ impl Log {
         let (placement, full) = {
             let mut peers = self.0.peers.borrow_mut();
             peers.of(view.me()).note_space(now, view.report().space);
+            let own_groups = self.0.own_groups.of(view.me(), &map);
             let fragments_wanted = width + PARITY_FRAGMENTS;
             let full = RefCell::default();
             let chooser = Chooser {
                 view,
                 map: &map,
+                own_groups: &own_groups,
                 peers: &peers,
                 now,
                 purpose,
@@ -148,17 +155,40 @@ impl Log {
     }
 }
 
-fn draw_groups<'a>(view: &View, map: &'a ClusterMap) -> impl Iterator<Item = (GroupId, &'a Group)> + use<'a> {
-    let count = map.groups.len();
-    let drawn =
-        view.host().random(|random| rand::seq::index::sample(random, count, count.min(GROUPS_TRIED_MAX)));
-    drawn.into_iter().map(|index| (GroupId(index as u32), &map.groups[index]))
+/// The groups that this node is in, as of a version of the map.
+#[derive(Default)]
+pub struct OwnGroups(RefCell<(u64, Rc<[GroupId]>)>);
+
+impl OwnGroups {
+    fn of(&self, me: NodeId, map: &ClusterMap) -> Rc<[GroupId]> {
+        let mut known = self.0.borrow_mut();
+        if known.0 != map.version {
+            let own =
+                (0..).zip(&map.groups).filter(|(_, group)| group.slots.iter().any(|slot| slot.node == me));
+            *known = (map.version, own.map(|(index, _)| GroupId(index)).collect());
+        }
+        known.1.clone()
+    }
 }
 
 impl Chooser<'_> {
+    /// A few of the writer's own groups, and then any.
+    fn draw_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        let draw = |count: usize, wanted: usize| {
+            self.view
+                .host()
+                .random(|random| rand::seq::index::sample(random, count, count.min(wanted)))
+                .into_iter()
+        };
+        let own_wanted = if self.prefers_own_disk() { OWN_GROUPS_DRAWN } else { 0 };
+        let own = draw(self.own_groups.len(), own_wanted).map(|index| self.own_groups[index]);
+        let any = draw(self.map.groups.len(), GROUPS_TRIED_MAX).map(|index| GroupId(index as u32));
+        own.chain(any).filter_map(|id| Some((id, self.map.group(id)?)))
+    }
+
     fn choose(&self) -> Result<Placement, Unplaced> {
         let (mut best, mut why_not, mut whole_offers) = (None::<Offer>, Unplaced::NoGroups, 0);
-        for (id, group) in draw_groups(self.view, self.map) {
+        for (id, group) in self.draw_groups() {
             match self.offer(id, group) {
                 Ok(offer) => {
                     let is_whole = offer.placement.nodes.len() == self.fragments_wanted;
@@ -196,14 +226,20 @@ impl Chooser<'_> {
         ranked.truncate(count(Fitness::Good).max(fewest).min(self.fragments_wanted));
 
         let slots = ranked.iter().fold(0, |slots, &(_, _, slot)| slots | 1 << slot);
-        // The ring ends at the worst member, which so gets parity: reads seldom need that.
+        // The ring ends with parity, which reads seldom need. That goes to a member that is unfit, or else to
+        // the writer, whose link is the busiest, or else to the worst.
         let &(fitness, _, worst_slot) = ranked.last().ok_or(Unplaced::TooManyDown)?;
-        let first = ((worst_slot + 1) % Layout::SLOTS_MAX) as u8;
+        let own_slot =
+            ranked.iter().map(|member| member.2).find(|&slot| group.slots[slot].node == self.view.me());
+        let last =
+            own_slot.filter(|_| fitness == Fitness::Good && ranked.len() > NARROWEST).unwrap_or(worst_slot);
+        let first = ((last + 1) % Layout::SLOTS_MAX) as u8;
         let layout = Layout::new(slots, first).ok_or(Unplaced::TooManyDown)?;
         let nodes = layout.slots().map(|slot| group.slots[slot].node).collect();
         let placement =
             Placement { group: id, group_version: group.version, layout, purpose: self.purpose, nodes };
-        Ok(Offer { fitness, cost: ranked.iter().map(|member| member.1).sum(), placement })
+        let all_remote = own_slot.is_none() || !self.prefers_own_disk();
+        Ok(Offer { fitness, all_remote, cost: ranked.iter().map(|member| member.1).sum(), placement })
     }
 
     fn fitness(&self, node: NodeId) -> Fitness {
@@ -225,14 +261,23 @@ impl Chooser<'_> {
         }
     }
 
-    fn cost(&self, node: NodeId) -> f64 {
-        let peer = self.peers.get(node);
-        // A difference in fill counts for more the nearer the disks are to empty or to full.
+    /// How much fuller than the mean a node is. A difference counts for more the nearer the disks are to
+    /// empty or to full.
+    fn excess(&self, node: NodeId) -> f64 {
         let scale = self.mean_fill.min((0.98 - self.mean_fill) / 4.0).max(0.002);
-        let excess =
-            peer.fill(self.now).map_or(0.0, |fill| ((fill - self.mean_fill) / scale).clamp(-2.0, 4.0));
-        let discount = if node == self.view.me() { OWN_DISK_DISCOUNT } else { 0.0 };
+        self.peers
+            .get(node)
+            .fill(self.now)
+            .map_or(0.0, |fill| ((fill - self.mean_fill) / scale).clamp(-2.0, 4.0))
+    }
+
+    fn prefers_own_disk(&self) -> bool {
+        self.excess(self.view.me()) < OWN_EXCESS_MAX
+    }
+
+    fn cost(&self, node: NodeId) -> f64 {
+        let discount = if node == self.view.me() && self.prefers_own_disk() { OWN_EXCESS_MAX } else { 0.0 };
         let chance = self.view.host().random(|random| random.random_range(0.0..CHANCE));
-        excess + peer.lateness(self.now) / 2.0 + chance - discount
+        self.excess(node) + self.peers.get(node).lateness(self.now) / 2.0 + chance - discount
     }
 }

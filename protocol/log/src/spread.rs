@@ -1,11 +1,14 @@
 //! One attempt at a stripe: sending its fragments, and waiting for all but one.
+//!
+//! The writer's link is what a save waits for, so one parity is sent after the others, as a spare. If they
+//! are all stored promptly the save is done without it. If one lags, the spare comes no later than it would have.
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
-use larkfs_base::{Instant, KIB, NodeId, Rope, Segment};
+use larkfs_base::{Instant, KIB, MIB, NodeId, Rope, Segment};
 use larkfs_host::{Class, Lane};
 use larkfs_store::{Put, PutError, Suspect};
 use larkfs_stripe::{Blocks, Fragment};
@@ -15,6 +18,10 @@ use crate::place::Placement;
 
 /// Shorter segments are encoded in less time than it takes to wake another thread.
 const ENCODE_IN_PLACE_BYTES_MAX: usize = 128 * KIB;
+/// A shorter fragment takes less time on the wire than one store may lag behind another.
+const SPARE_BYTES_MIN: usize = 128 * KIB;
+/// A steady stream has no pause in which to send its spares, and so soon sends them with the rest.
+const SPARE_BACKLOG_BYTES_MAX: usize = 4 * MIB;
 const PUT_TIME_MAX: Duration = Duration::from_secs(120);
 /// Once half of a stripe is stored, the rest is given this long, and several times what that half took.
 const PATIENCE_MIN: Duration = Duration::from_secs(1);
@@ -40,8 +47,12 @@ impl Log {
         }
         let fragments = self.encode(segment, data.clone()).await;
         let began = host.now();
-        let mut puts: Puts =
-            fragments.into_iter().map(|blocks| self.put(&placement, blocks, class)).collect();
+        let spare = self.spare(segment, &placement, class);
+        let class_of = |index| if Some(index) == spare { Class::Spare } else { class };
+        let mut puts: Puts = (0..)
+            .zip(fragments)
+            .map(|(index, blocks)| self.put(&placement, blocks, class_of(index)))
+            .collect();
 
         let mut unstored: Vec<usize> = (0..placement.nodes.len()).collect();
         let (mut failed, mut typical, mut deadline) = (0, None, began + PUT_TIME_MAX);
@@ -57,7 +68,9 @@ impl Log {
                         (typical, deadline) =
                             if is_own { (None, deadline) } else { (Some(took), host.now() + patience) };
                     }
-                    self.note_time(placement.nodes[index], began, typical.unwrap_or(took));
+                    if Some(index) != spare {
+                        self.note_time(placement.nodes[index], began, typical.unwrap_or(took));
+                    }
                 }
                 Ok(Some((_, false))) => failed += 1,
                 Ok(None) | Err(_) => {
@@ -69,8 +82,18 @@ impl Log {
         }
         let &[last] = unstored.as_slice() else { return false };
         let fragment = Fragment { segment, index: last as u8 };
-        host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, began, typical));
+        let timing = (Some(last) != spare).then(|| (began, typical.unwrap_or(host.now() - began)));
+        host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, timing));
         true
+    }
+
+    /// The fragment to send last, if any: the last parity that has to cross the wire.
+    fn spare(&self, segment: Segment, placement: &Placement, class: Class) -> Option<usize> {
+        let (view, bytes) = (&self.0.view, Fragment { segment, index: 0 }.bytes());
+        let backlog = view.host().machine().backlog_bytes(Class::Spare);
+        let is_worthwhile =
+            class == Class::Save && bytes >= SPARE_BYTES_MIN && backlog + bytes <= SPARE_BACKLOG_BYTES_MAX;
+        placement.nodes.iter().rposition(|&node| node != view.me()).filter(|_| is_worthwhile)
     }
 
     async fn encode(&self, segment: Segment, data: Rope) -> Vec<Blocks> {
@@ -111,24 +134,24 @@ impl Log {
     }
 
     /// Sees the last fragment home, within bounds. Failing that, its node is told to rebuild it.
+    /// `timing` is when its put began and what the others took, unless it was meant to be last.
     async fn follow_up(
         self,
         fragment: Fragment,
         node: NodeId,
         mut put: Puts,
-        began: Instant,
-        typical: Option<Duration>,
+        timing: Option<(Instant, Duration)>,
     ) {
         let (view, host) = (&self.0.view, self.0.view.host());
-        let typical = typical.unwrap_or(host.now() - began);
+        let note_time = || timing.map_or((), |(began, typical)| self.note_time(node, began, typical));
         if let Some(_room) = self.0.stragglers.try_take(fragment.bytes()) {
             self.0.peers.borrow_mut().of(node).stragglers += 1;
             let outcome = host.timeout(STRAGGLER_TIME_MAX, put.next()).await;
             self.0.peers.borrow_mut().of(node).stragglers -= 1;
             match outcome {
-                Ok(Some((_, true))) => return self.note_time(node, began, typical),
+                Ok(Some((_, true))) => return note_time(),
                 Ok(_) => {}
-                Err(_) => self.note_time(node, began, typical),
+                Err(_) => note_time(),
             }
         }
         host.meters().add("log_fragments_left_to_repair", 1);
