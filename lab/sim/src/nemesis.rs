@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::NodeId;
-use larkfs_check::OutageKind;
+use larkfs_check::{Call, Line, OutageKind};
 use larkfs_map::Petition;
 use larkfs_world::{Computer, DiskFaults, DiskImage};
 
@@ -13,6 +13,9 @@ use crate::studio::{State, Studio};
 /// On both sides of a lease's term, and of the time that it takes to end one.
 const SPANS_MILLIS: [u64; 6] = [100, 700, 1500, 2500, 4000, 7000];
 const LONE_FAULT_SPAN: Duration = Duration::from_secs(8);
+const AIM_TIME_MAX: Duration = Duration::from_millis(300);
+/// About how long a save takes when all is well.
+const CHANGE_TIME: Duration = Duration::from_millis(6);
 const UNDRAIN_TRIES: usize = 10;
 
 type Undo = Box<dyn FnOnce(&mut Studio)>;
@@ -75,6 +78,12 @@ impl Nemesis {
         let mut order: Vec<usize> = (0..studio.stations.len()).collect();
         order.retain(|&index| !matches!(studio.stations[index].state, State::Down { until: Duration::MAX }));
         studio.random.shuffle(&mut order);
+        if let Some(caller) = studio.scenario.aimed.then(|| await_change(studio)).flatten()
+            && let Some(place) = order.iter().position(|&index| index == caller)
+            && studio.random.bool()
+        {
+            order.swap(0, place);
+        }
         let index = if harm.destroys() { *self.victim.get_or_insert(order[0]) } else { order[0] };
         if !order.contains(&index) {
             return;
@@ -83,7 +92,7 @@ impl Nemesis {
         let span = if studio.scenario.lone_fault {
             LONE_FAULT_SPAN
         } else {
-            span.mul_f64(0.75 + studio.random.f64() / 2.0)
+            span.mul_f64(0.75 + studio.random.f64() / 2.0) * studio.scenario.stretch
         };
         tracing::info!(?harm, index, ?span, ?order, "FAULT");
         studio.count(&format!("fault_{harm:?}"), 1);
@@ -202,6 +211,26 @@ impl Nemesis {
 
 /// What the names of the store's files start with.
 const FRAGMENT_FILES: &str = "frag";
+
+/// Runs until some node is a little way into a save or a change of names, and returns that node.
+fn await_change(studio: &mut Studio) -> Option<usize> {
+    let (lines, mut caller) = (studio.lines.clone(), None);
+    let mut seen = lines.borrow().len();
+    let is_change = |call: &Call| {
+        use Call::*;
+        matches!(call, Save { .. } | Keep { .. } | Swap { .. } | Publish { .. } | Move { .. } | Remove { .. })
+    };
+    let _or_strike_anyway = studio.world.run_until(AIM_TIME_MAX, || {
+        let lines = lines.borrow();
+        caller = lines[std::mem::replace(&mut seen, lines.len())..].iter().find_map(|line| match line {
+            Line::Began { node, call, .. } if is_change(call) => Some(*node),
+            _ => None,
+        });
+        caller.is_some()
+    });
+    studio.world.run_for(CHANGE_TIME.mul_f64(studio.random.f64()));
+    caller
+}
 
 fn lose_power(studio: &mut Studio, index: usize, pause: Duration) {
     studio.stations[index].computer.lose_power();

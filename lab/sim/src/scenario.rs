@@ -81,6 +81,10 @@ pub struct Scenario {
     pub latecomers: usize,
     /// Whether an operator drains nodes amid the faults, and then thinks better of it.
     pub drains: bool,
+    /// Whether each fault waits for a change to be under way, instead of striking at any time.
+    pub aimed: bool,
+    /// Multiplies how long faults last, so that some outlast the cleaner's patience.
+    pub stretch: u32,
 }
 
 fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
@@ -138,11 +142,19 @@ impl Scenario {
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,
             drains: false,
+            aimed: false,
+            stretch: 1,
         };
         if !lone_fault && !cramped {
             scenario.latecomers = one_of(random, &[0, 0, 0, 0, 0, 0, 1, 3]);
             scenario.plan.nodes += scenario.latecomers;
             scenario.drains = random.u8(..8) == 0;
+        }
+        scenario.aimed = random.bool();
+        if !lone_fault && random.u8(..8) == 0 {
+            scenario.stretch = 4;
+            scenario.gap *= 2;
+            scenario.duration *= 2;
         }
         scenario
     }

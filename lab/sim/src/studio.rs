@@ -15,7 +15,9 @@ use crate::Scenario;
 use crate::kernel::GreedyKernel;
 use crate::mount::SimulatedMount;
 
-pub(crate) const TICK: Duration = Duration::from_millis(50);
+/// A crash may have happened this long before it is noticed.
+const NOTICE_TIME_MAX: Duration = Duration::from_millis(400);
+const TICK: Duration = Duration::from_millis(50);
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) type Client = Worker<SimulatedMount, Box<dyn Fn(Line)>>;
@@ -117,7 +119,7 @@ impl Studio {
             station.computer.kill();
         }
         station.state = State::Down { until: now.saturating_add(pause) };
-        station.down_since.get_or_insert(now.saturating_sub(TICK));
+        station.down_since.get_or_insert(now.saturating_sub(NOTICE_TIME_MAX));
     }
 
     pub fn close_outages(&mut self) {
