@@ -17,8 +17,10 @@ use larkfs_stripe::Fragment;
 
 /// Above this, a segment would cost more than 20 bytes copied for each byte won.
 const NEED_MAX: f64 = 0.955;
-/// With room to spare, nothing above this is touched. A mirror is below it where stripes are wide.
+/// With room to spare, only segments below this are touched,
 const EASY_NEED_MAX: f64 = 0.45;
+/// and those that would be below this even if all their bytes were live: mirrors and narrow stripes.
+const WASTEFUL_SHAPE_NEED_MAX: f64 = 0.85;
 const EASY_AGE_MIN: Duration = Duration::from_secs(20);
 const VICTIMS_KEPT_MAX: usize = 512;
 const VICTIMS_PER_JOB_MAX: usize = 128;
@@ -56,7 +58,8 @@ impl Victim {
     }
 
     pub fn is_easy(&self, now: Timestamp) -> bool {
-        self.need <= EASY_NEED_MAX && self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
+        let need_if_all_live = self.need * f64::from(self.usage.segment.len) / f64::from(self.usage.live_bytes);
+(self.need <= EASY_NEED_MAX || need_if_all_live <= WASTEFUL_SHAPE_NEED_MAX) && self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
     }
 }
 

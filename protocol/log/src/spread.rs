@@ -10,7 +10,7 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use larkfs_base::{Instant, KIB, MIB, NodeId, Rope, Segment};
 use larkfs_host::{Class, Lane};
-use larkfs_store::{Put, PutError, Suspect};
+use larkfs_store::{Delete, Put, PutError, Suspect};
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Log;
@@ -75,12 +75,17 @@ impl Log {
                 Ok(Some((_, false))) => failed += 1,
                 Ok(None) | Err(_) => {
                     let mut peers = self.0.peers.borrow_mut();
-                    unstored.iter().for_each(|&index| peers.of(placement.nodes[index]).shun(host.now()));
-                    return false;
+                    unstored.iter().for_each(|&index| peers.of(placement.nodes[index]).shun(host.now())); break;
                 }
             }
         }
-        let &[last] = unstored.as_slice() else { return false };
+        let &[last] = unstored.as_slice() else {
+// Nobody was told of this segment, so its writer may clear it up. The sweep gets what this misses.
+for (fragment, &node) in Fragment::all_of(segment).zip(&placement.nodes) {
+self.0.view.rpc().cast(node, &Delete(vec![fragment]));
+}
+return false;
+};
         let fragment = Fragment { segment, index: last as u8 };
         let timing = (Some(last) != spare).then(|| (began, typical.unwrap_or(host.now() - began)));
         host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, timing));

@@ -86,7 +86,8 @@ impl Request for List {
     type Reply = Result<Vec<Fragment>, StaleGroup>;
 }
 
-/// Sent only on a manager's committed word that nothing points to these segments, or ever will.
+/// Sent only on a manager's committed word that nothing points to these segments, or ever will; or by a
+/// writer that has given up a segment before telling anybody of it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Delete(pub Vec<Fragment>);
 

@@ -14,8 +14,10 @@ use larkfs_map::Space;
 use crate::index::Index;
 use crate::{Purpose, Store};
 
-const USER_PERMILLE: u64 = 965;
-const UPKEEP_PERMILLE: u64 = 990;
+const METADATA_PERMILLE: u64 = 10;
+const RESERVE_PERMILLE: u64 = 25;
+/// The cleaner must be able to store a fragment before it can free any. A tiny disk keeps less.
+const RESERVE_BYTES_MIN: u64 = 9 * MIB as u64;
 /// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
 const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;
 const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
@@ -24,7 +26,8 @@ const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(5);
 impl Purpose {
     /// How much of a capacity such writes may fill, parity included.
     pub fn limit_bytes(self, capacity_bytes: u64) -> u64 {
-        capacity_bytes / 1000 * if self == Purpose::User { USER_PERMILLE } else { UPKEEP_PERMILLE }
+        let reserve = (capacity_bytes / 1000 * RESERVE_PERMILLE).max(RESERVE_BYTES_MIN.min(capacity_bytes / 8));
+capacity_bytes - capacity_bytes / 1000 * METADATA_PERMILLE - if self == Purpose::User { reserve } else { 0 }
     }
 }
 

@@ -106,7 +106,7 @@ fn users_stop_short_of_the_reserve_and_the_file_stays_within_the_capacity_under_
         assert_eq!(fill(&view, 0..1000, Purpose::User).await, PutError::Full);
         let for_users = store.space().used_bytes;
         assert_eq!(fill(&view, 1000..2000, Purpose::Upkeep).await, PutError::Full);
-        assert!(for_users > CAPACITY * 95 / 100 && store.space().used_bytes > for_users);
+        assert!(for_users > CAPACITY * 85 / 100 && store.space().used_bytes > for_users);
 
         // Larger and larger fragments never fit the gaps that the smaller ones leave.
         for counter in 2000..2400 {

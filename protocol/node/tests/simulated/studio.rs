@@ -19,12 +19,19 @@ pub fn seconds(seconds: f64) -> Duration {
 pub struct Studio {
     pub world: World,
     pub computers: Vec<Computer>,
+    /// Of each node that starts from now on.
+    pub capacity_bytes: u64,
     nodes: Vec<Rc<RefCell<Option<Node>>>>,
 }
 
 impl Studio {
     pub fn empty(seed: u64) -> Studio {
-        Studio { world: World::new(seed), computers: Vec::new(), nodes: Vec::new() }
+        Studio {
+            world: World::new(seed),
+            computers: Vec::new(),
+            capacity_bytes: 256 * MIB as u64,
+            nodes: Vec::new(),
+        }
     }
 
     pub fn up(seed: u64, count: usize) -> Studio {
@@ -58,7 +65,7 @@ impl Studio {
         if !computer.is_running() {
             computer.restart();
         }
-        let mut settings = Settings::new(entry, format!("ws{index}"), 256 * MIB as u64);
+        let mut settings = Settings::new(entry, format!("ws{index}"), self.capacity_bytes);
         settings.lost_after = LOST_AFTER;
         let rpc = computer.rpc();
         computer.spawn(async move {

@@ -82,7 +82,7 @@ fn disks_of_different_sizes_fill_evenly_until_there_is_no_space_and_saves_resume
     assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
     assert!(rig.nodes[0].log.space().is_full);
     let capacity: u64 = rig.nodes[1..].iter().map(|node| node.store.space().capacity_bytes).sum();
-    assert!(saved * 10 / 8 > capacity * 90 / 100, "{saved} of {capacity}");
+    assert!(saved * 10 / 8 > capacity * 80 / 100, "{saved} of {capacity}");
 
     for node in &rig.nodes {
         let store = node.store.clone();
