@@ -66,9 +66,9 @@ impl Cleaner {
                 true => f64::from(view.cluster_garbage().best_score) / SCORE_UNITS * NEAR_THE_BEST,
                 false => 0.0,
             };
-            let eligible = |victim: &Victim| pressure > Pressure::Easy || victim.is_easy(now);
+
             while jobs.len() < pressure.jobs_per_shard_max()
-                && let Some(job) = self.next_job(&survey, &busy, pressure, bar, eligible)
+                && let Some(job) = self.next_job(&survey, &busy, pressure, bar)
             {
                 busy.extend(job.iter().map(|victim| victim.usage.segment.id));
                 jobs.push(self.run_job(&manager, job, pressure));
@@ -98,15 +98,14 @@ impl Cleaner {
         busy: &BTreeSet<SegmentId>,
         pressure: Pressure,
         bar: f64,
-        eligible: impl Fn(&Victim) -> bool,
     ) -> Option<Vec<Victim>> {
         let now = self.0.view.host().wall_clock();
         if pressure == Pressure::Easy {
-            return survey.job(busy, eligible);
+            return survey.easy_job(busy, now);
         }
         // A good victim that cannot pay alone, such as a scrap, takes worse ones along.
         let good_ones = survey.job(busy, |victim| victim.score(now) >= bar);
-        good_ones.or_else(|| survey.job(busy, eligible).filter(|job| job[0].score(now) >= bar))
+        good_ones.or_else(|| survey.job(busy, |_| true).filter(|job| job[0].score(now) >= bar))
     }
 
     /// Returns the victims, once they may be chosen again.

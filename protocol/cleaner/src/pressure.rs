@@ -5,7 +5,7 @@
 
 use larkfs_host::Class;
 use larkfs_map::View;
-use larkfs_store::Purpose;
+
 use serde::{Deserialize, Serialize};
 
 /// Room for users, in thousandths of the capacity.
@@ -27,10 +27,11 @@ pub enum Pressure {
 impl Pressure {
     pub fn now(view: &View) -> Pressure {
         let space = view.cluster_space();
-        let room = Purpose::User.limit_bytes(space.capacity_bytes).saturating_sub(space.used_bytes);
+        let room = space.usable_bytes.saturating_sub(space.used_bytes);
         let slack = SEGMENTS_OF_SLACK_BYTES.min(space.capacity_bytes / 8);
         let is_below = |permille| room < space.capacity_bytes / 1000 * permille + slack;
-        if is_below(DIRE_BELOW_PERMILLE) {
+        // A stripe can leave out a sixth of its group, so writers may be stuck though the mean has room.
+        if is_below(DIRE_BELOW_PERMILLE) || space.crowded_bytes > space.capacity_bytes / 6 {
             Pressure::Dire
         } else if is_below(SHORT_BELOW_PERMILLE) {
             Pressure::Short

@@ -57,9 +57,13 @@ impl Victim {
         (1.0 - self.need) / self.need.max(0.01) * (self.age_seconds(now) + 1.0)
     }
 
-    pub fn is_easy(&self, now: Timestamp) -> bool {
-        let need_if_all_live = self.need * f64::from(self.usage.segment.len) / f64::from(self.usage.live_bytes);
-(self.need <= EASY_NEED_MAX || need_if_all_live <= WASTEFUL_SHAPE_NEED_MAX) && self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
+    fn is_settled(&self, now: Timestamp) -> bool {
+        self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
+    }
+
+    fn has_wasteful_shape(&self) -> bool {
+        self.need * f64::from(self.usage.segment.len) / f64::from(self.usage.live_bytes)
+            <= WASTEFUL_SHAPE_NEED_MAX
     }
 }
 
@@ -112,6 +116,14 @@ impl Survey {
         let pays =
             !job.is_empty() && (disk_bytes_for(live_bytes, self.full_width) as f64) < taken as f64 * 0.97;
         pays.then_some(job)
+    }
+
+    /// A job that is worth doing even with room to spare. Old scraps take young ones along, for a wider stripe.
+    pub fn easy_job(&self, busy: &BTreeSet<SegmentId>, now: Timestamp) -> Option<Vec<Victim>> {
+        let has_old_scraps = self.victims.iter().any(|it| it.has_wasteful_shape() && it.is_settled(now));
+        self.job(busy, |it| {
+            has_old_scraps && it.has_wasteful_shape() || it.need <= EASY_NEED_MAX && it.is_settled(now)
+        })
     }
 
     pub fn forget(&mut self, done: &[SegmentId]) {

@@ -41,6 +41,7 @@ pub struct Health {
 /// What the nodes' reports say of the work that the map has given them.
 pub struct Progress {
     fragments_missing: u64,
+    nodes_without_room: usize,
     pub are_shards_managed: bool,
     /// Every shard has a manager, and the voters that the map names.
     pub are_shards_settled: bool,
@@ -64,6 +65,7 @@ impl Progress {
         }
         let mut progress = Progress {
             fragments_missing: 0,
+            nodes_without_room: 0,
             are_shards_managed: true,
             are_shards_settled: true,
             are_managers_in_place: true,
@@ -73,6 +75,7 @@ impl Progress {
         for (node, member) in map.members.iter().filter(|&(&node, _)| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
+            progress.nodes_without_room += usize::from(report.repair_lacks_room);
             progress.are_managers_in_place &= map_version >= member.lease_epoch
                 && report.shards_managed == due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
@@ -92,6 +95,13 @@ impl Health {
         if progress.fragments_missing > 0 {
             let missing = progress.fragments_missing;
             health.raise(Verdict::Degraded, format!("{missing} fragments are being rebuilt from parity"));
+        }
+        if progress.nodes_without_room > 0 {
+            let nodes = progress.nodes_without_room;
+            health.raise(
+                Verdict::Full,
+                format!("{nodes} nodes have no room to rebuild in: delete files or add nodes"),
+            );
         }
         if !progress.are_shards_settled || !progress.are_managers_in_place {
             health.raise(Verdict::Settling, "manager duties are moving");

@@ -50,11 +50,7 @@ impl Seat {
             reports.retain(|node, _| {
                 map.members.get(node).is_some_and(|member| member.standing != Standing::Lost)
             });
-            let sum = |part: fn(Space) -> u64| {
-                reports.values().fold(0, |sum: u64, filed| sum.saturating_add(part(filed.report.space)))
-            };
-            let space =
-                Space { capacity_bytes: sum(|s| s.capacity_bytes), used_bytes: sum(|s| s.used_bytes) };
+            let space = reports.values().map(|filed| filed.report.space).sum();
             self.space.set((now, space));
             // The shards of a node that is down are reported by their new managers.
             let of_those_up = reports.iter().filter(|&(&node, _)| map.is_up(node));

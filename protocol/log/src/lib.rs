@@ -81,7 +81,8 @@ impl Log {
         self.save_for(Purpose::User, shard, data, class).await
     }
 
-    /// The same for the cleaner, which may use the disks' reserve, and does not wait for room.
+    /// The same for the cleaner, but it returns only once *all* fragments are on disk. It may use the
+    /// disks' reserve, and does not wait for room.
     pub async fn save_copy(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
         self.save_for(Purpose::Upkeep, shard, data, class).await
     }

@@ -218,8 +218,10 @@ impl Chooser<'_> {
         if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < least.max(NARROWEST) {
             return Err(Unplaced::Full);
         }
-        // Only the narrowest stripe may include a member that is down: it is saved without it.
-        if count(Fitness::Slow) < NARROWEST - 1 || ranked.len() < NARROWEST {
+        // Only a user's narrowest stripe may include a member that is down: it is saved without it.
+        if count(Fitness::Slow) < NARROWEST - usize::from(self.purpose == Purpose::User)
+            || ranked.len() < NARROWEST
+        {
             return Err(Unplaced::TooManyDown);
         }
         let fewest = count(Fitness::Slow).min(least).max(NARROWEST);

@@ -32,7 +32,7 @@ impl Log {
         let as_data =
             |disk_bytes: u64| (disk_bytes as f64 / per_segment as f64 * SEGMENT_BYTES_MAX as f64) as u64;
         let disks = view.cluster_space();
-        let limit = Purpose::User.limit_bytes(disks.capacity_bytes);
+        let limit = disks.usable_bytes;
         let live = disks.used_bytes.saturating_sub(view.cluster_garbage().bytes);
         UserSpace {
             total_bytes: as_data(limit),

@@ -10,7 +10,7 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use larkfs_base::{Instant, KIB, MIB, NodeId, Rope, Segment};
 use larkfs_host::{Class, Lane};
-use larkfs_store::{Delete, Put, PutError, Suspect};
+use larkfs_store::{Delete, Purpose, Put, PutError, Suspect};
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Log;
@@ -56,7 +56,9 @@ impl Log {
 
         let mut unstored: Vec<usize> = (0..placement.nodes.len()).collect();
         let (mut failed, mut typical, mut deadline) = (0, None, began + PUT_TIME_MAX);
-        while unstored.len() > 1 && failed < 2 {
+        // A copy replaces a segment that has all its parity, so it must have all of its own.
+        let may_lack = usize::from(placement.purpose == Purpose::User);
+        while unstored.len() > may_lack && failed <= may_lack {
             match host.until(deadline, puts.next()).await {
                 Ok(Some((index, true))) => {
                     unstored.retain(|&other| other != index);
@@ -75,20 +77,23 @@ impl Log {
                 Ok(Some((_, false))) => failed += 1,
                 Ok(None) | Err(_) => {
                     let mut peers = self.0.peers.borrow_mut();
-                    unstored.iter().for_each(|&index| peers.of(placement.nodes[index]).shun(host.now())); break;
+                    unstored.iter().for_each(|&index| peers.of(placement.nodes[index]).shun(host.now()));
+                    break;
                 }
             }
         }
-        let &[last] = unstored.as_slice() else {
-// Nobody was told of this segment, so its writer may clear it up. The sweep gets what this misses.
-for (fragment, &node) in Fragment::all_of(segment).zip(&placement.nodes) {
-self.0.view.rpc().cast(node, &Delete(vec![fragment]));
-}
-return false;
-};
-        let fragment = Fragment { segment, index: last as u8 };
-        let timing = (Some(last) != spare).then(|| (began, typical.unwrap_or(host.now() - began)));
-        host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, timing));
+        if unstored.len() > may_lack {
+            // Nobody was told of this segment, so its writer may clear it up. The sweep gets what this misses.
+            for (fragment, &node) in Fragment::all_of(segment).zip(&placement.nodes) {
+                self.0.view.rpc().cast(node, &Delete(vec![fragment]));
+            }
+            return false;
+        }
+        if let Some(&last) = unstored.first() {
+            let fragment = Fragment { segment, index: last as u8 };
+            let timing = (Some(last) != spare).then(|| (began, typical.unwrap_or(host.now() - began)));
+            host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, timing));
+        }
         true
     }
 

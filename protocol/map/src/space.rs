@@ -10,6 +10,8 @@ pub struct Report {
     pub garbage: Garbage,
     /// Fragments that belong in this node's slots and are known to be missing or damaged.
     pub fragments_missing: u64,
+    /// Set while some of them wait for room on its disk.
+    pub repair_lacks_room: bool,
     /// Shards that this node manages.
     pub shards_managed: u32,
     /// Those of them whose voters are not yet the ones that the map names.
@@ -20,7 +22,22 @@ pub struct Report {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
     pub capacity_bytes: u64,
+    /// The part of the capacity that users may fill. The rest is kept for cleaning, repair and metadata.
+    pub usable_bytes: u64,
     pub used_bytes: u64,
+    /// The capacity of those nodes that have next to no room left for users.
+    pub crowded_bytes: u64,
+}
+
+impl std::iter::Sum for Space {
+    fn sum<I: Iterator<Item = Space>>(parts: I) -> Space {
+        parts.fold(Space::default(), |all, part| Space {
+            capacity_bytes: all.capacity_bytes.saturating_add(part.capacity_bytes),
+            usable_bytes: all.usable_bytes.saturating_add(part.usable_bytes),
+            used_bytes: all.used_bytes.saturating_add(part.used_bytes),
+            crowded_bytes: all.crowded_bytes.saturating_add(part.crowded_bytes),
+        })
+    }
 }
 
 /// Disk space that the cleaner could win back: in one manager's shards, or in all.

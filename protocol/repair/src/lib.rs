@@ -16,7 +16,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_host::Budget;
+use larkfs_host::{Budget, Task};
 use larkfs_map::View;
 use larkfs_store::Store;
 
@@ -37,6 +37,7 @@ struct Shared {
     /// Held while one is restored at a busy node, and through the rest that follows.
     gentle_turn: Budget,
     missing: Cell<u64>,
+    lack_of_room: Cell<Option<Task>>,
 }
 
 /// Counts fragments as missing in the node's report, for as long as it lives.
@@ -53,6 +54,7 @@ impl Repair {
             restoring: Budget::new(mend::RESTORING_BYTES_MAX),
             gentle_turn: Budget::new(1),
             missing: Cell::new(0),
+            lack_of_room: Cell::new(None),
         }));
         let host = view.host();
         host.spawn(repair.clone().keep_slots());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use larkfs_base::MIB;
 use larkfs_host::Class;
+use larkfs_store::Purpose;
 use larkfs_stripe::Fragment;
 
 use crate::{FetchError, Repair, fetch};
@@ -17,6 +18,7 @@ pub const RESTORES_AT_ONCE: usize = 8;
 const REST_FACTOR: u32 = 15;
 const REST_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+const LACK_OF_ROOM_MEMORY: Duration = Duration::from_secs(5);
 const RETRIES_KEPT_MAX: usize = 65_536;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +39,10 @@ impl Repair {
         let room = self.0.restoring.take(fragment.bytes()).await;
         if !store.owns(fragment) || store.is_sound(fragment).await {
             return true;
+        }
+        if !store.has_room(fragment, Purpose::Upkeep) {
+            self.note_lack_of_room();
+            return false;
         }
         store.pay_for_upkeep(fragment.segment.len as usize).await;
         let began = host.now();
@@ -60,6 +66,17 @@ impl Repair {
             });
         }
         is_restored
+    }
+
+    /// It stays in the node's report until the retries stop meeting it.
+    fn note_lack_of_room(&self) {
+        let view = self.0.view.clone();
+        view.update_report(|report| report.repair_lacks_room = true);
+        let forget = self.0.view.host().spawn_scoped(async move {
+            view.host().sleep(LACK_OF_ROOM_MEMORY).await;
+            view.update_report(|report| report.repair_lacks_room = false);
+        });
+        self.0.lack_of_room.set(Some(forget));
     }
 
     pub(crate) async fn mend_suspects(self) {

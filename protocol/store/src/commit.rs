@@ -74,13 +74,19 @@ impl Writes {
 }
 
 impl Store {
+    pub fn has_room(&self, fragment: Fragment, purpose: Purpose) -> bool {
+        let space = self.space();
+        space.used_bytes + self.0.queue.bytes.get() + format::footprint(fragment.blocks())
+            <= purpose.limit_bytes(space)
+    }
+
     /// The put takes its place in the queue at the first poll.
     pub(crate) async fn put(&self, fragment: Fragment, body: Rope, purpose: Purpose) -> Result<(), PutError> {
         if !fragment.is_valid() || body.len() != Blocks::body_bytes(fragment.blocks() as usize) {
             return Err(PutError::Invalid);
         }
         let queued = self.0.queue.bytes.get() + format::footprint(fragment.blocks());
-        if self.0.index.borrow().used_bytes() + queued > self.0.room.limit_bytes(purpose) {
+        if !self.has_room(fragment, purpose) {
             return Err(PutError::Full);
         }
         if queued > QUEUE_BYTES_MAX {

@@ -24,11 +24,17 @@ const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
 const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Purpose {
-    /// How much of a capacity such writes may fill, parity included.
-    pub fn limit_bytes(self, capacity_bytes: u64) -> u64 {
-        let reserve = (capacity_bytes / 1000 * RESERVE_PERMILLE).max(RESERVE_BYTES_MIN.min(capacity_bytes / 8));
-capacity_bytes - capacity_bytes / 1000 * METADATA_PERMILLE - if self == Purpose::User { reserve } else { 0 }
+    /// How much of `space` such writes may fill.
+    pub fn limit_bytes(self, space: Space) -> u64 {
+        match self {
+            Purpose::User => space.usable_bytes,
+            Purpose::Upkeep => without_metadata(space.capacity_bytes),
+        }
     }
+}
+
+fn without_metadata(capacity_bytes: u64) -> u64 {
+    capacity_bytes - capacity_bytes / 1000 * METADATA_PERMILLE
 }
 
 pub struct Room {
@@ -43,19 +49,22 @@ impl Room {
     }
 
     pub fn space(&self, index: &Index) -> Space {
+        let capacity_bytes = self.configured_bytes.min(self.disk_allows_bytes.get());
+        let reserve =
+            (capacity_bytes / 1000 * RESERVE_PERMILLE).max(RESERVE_BYTES_MIN.min(capacity_bytes / 8));
+        let (usable_bytes, used_bytes) = (without_metadata(capacity_bytes) - reserve, index.used_bytes());
+        let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
         Space {
-            capacity_bytes: self.capacity_bytes().max(index.used_bytes()),
-            used_bytes: index.used_bytes(),
+            capacity_bytes,
+            usable_bytes,
+            used_bytes,
+            crowded_bytes: if is_crowded { capacity_bytes } else { 0 },
         }
-    }
-
-    pub fn limit_bytes(&self, purpose: Purpose) -> u64 {
-        purpose.limit_bytes(self.capacity_bytes())
     }
 
     /// Freed space beyond this goes back to the workstation.
     pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
-        let unused = self.limit_bytes(Purpose::Upkeep).saturating_sub(index.used_bytes());
+        let unused = Purpose::Upkeep.limit_bytes(self.space(index)).saturating_sub(index.used_bytes());
         unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
     }
 
@@ -63,10 +72,6 @@ impl Room {
         let ours = index.used_bytes() + index.warm_bytes();
         let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
         self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));
-    }
-
-    fn capacity_bytes(&self) -> u64 {
-        self.configured_bytes.min(self.disk_allows_bytes.get())
     }
 }
 

@@ -8,7 +8,7 @@ use larkfs_base::{Bytes, Incarnation, Instant, LeaseId, NodeId, ReplicaId, Segme
 use larkfs_host::Class;
 use larkfs_log::{Log, SaveError};
 use larkfs_map::{
-    ClusterMap, Council, Group, HeldLease, LeaseState, Member, Petition, Ruling, Slot, Space, Standing, View,
+    ClusterMap, Council, Group, HeldLease, LeaseState, Member, Petition, Ruling, Slot, Standing, View,
 };
 use larkfs_repair::{Repair, fetch};
 use larkfs_store::{Store, slot_of};
@@ -133,10 +133,7 @@ impl Rig {
     }
 
     pub fn try_save(&self, len: usize) -> Result<Segment, SaveError> {
-        let spaces = self.nodes[1..].iter().map(|node| node.store.space());
-        let (capacity_bytes, used_bytes) =
-            spaces.fold((0, 0), |sum, it| (sum.0 + it.capacity_bytes, sum.1 + it.used_bytes));
-        self.nodes[0].view.set_cluster_space(Space { capacity_bytes, used_bytes });
+        self.nodes[0].view.set_cluster_space(self.nodes[1..].iter().map(|node| node.store.space()).sum());
         let log = self.nodes[0].log.clone();
         let save = async move {
             log.save(ShardId(0), contents(len).into(), Class::Save).await.map(|it| it.segment())

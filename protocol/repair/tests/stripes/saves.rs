@@ -106,3 +106,21 @@ fn a_writer_holds_the_fence_back_only_for_segments_that_it_may_still_commit() {
         assert!(lowest(ShardId(1)).await > id);
     });
 }
+
+#[test]
+fn a_cleaners_copy_is_not_saved_until_it_has_all_its_parity() {
+    for slots in [3, 10] {
+        let mut rig = Rig::roomy(slots, 0);
+        rig.nodes[2].computer.disk().set_faults(DiskFaults { sync_errors: 1.0, ..DiskFaults::default() });
+        let log = rig.nodes[0].log.clone();
+        let copy = async move { log.save_copy(ShardId(0), contents(MIB).into(), Class::Read).await.unwrap() };
+        let copy = rig.nodes[0].computer.spawn(copy);
+        rig.run_for(seconds(5));
+        if slots == 3 {
+            assert!(!copy.is_ready());
+            rig.nodes[2].computer.disk().set_faults(DiskFaults::default());
+            rig.run_for(seconds(1));
+        }
+        rig.assert_whole(&[copy.take().unwrap().segment()]);
+    }
+}

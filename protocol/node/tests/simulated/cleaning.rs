@@ -1,0 +1,265 @@
+//! Space comes back by itself, and neither readers nor writers are any the worse for it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use larkfs_base::{Bytes, Ino, KIB, MIB};
+use larkfs_client::{Access, Client, Error, Handle, Lookup, Place};
+
+use crate::studio::{Studio, seconds};
+
+const BLOCK_BYTES: usize = 64 * KIB;
+
+fn small_studio(seed: u64, count: usize, capacity_bytes: usize) -> Studio {
+    let mut studio = Studio::empty(seed);
+    studio.capacity_bytes = capacity_bytes as u64;
+    (0..count).for_each(|_| drop(studio.add()));
+    studio.wait_until_ok(0, seconds(60.0));
+    studio
+}
+
+fn used_bytes(studio: &Studio) -> usize {
+    studio.running().map(|node| node.view().report().space.used_bytes as usize).sum()
+}
+
+fn on<T: 'static>(studio: &Studio, index: usize, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+    let client = studio.node(index).client();
+    let outcome = studio.computers[index].spawn(async move { work(client).await });
+    assert!(studio.run_until(seconds(600.0), || outcome.is_ready()));
+    outcome.take().unwrap()
+}
+
+async fn open(client: &Client, name: &str, access: Access) -> Handle {
+    let Lookup::Found(found) = client.lookup(Ino::ROOT, name.as_bytes()).await.unwrap() else { panic!() };
+    client.open(found.stat.attr.ino, access).await.unwrap()
+}
+
+fn unlink(studio: &Studio, index: usize, name: &'static str) {
+    on(studio, index, async move |client| client.unlink(Ino::ROOT, name.as_bytes()).await.unwrap());
+}
+
+fn block(number: usize, version: u32) -> Bytes {
+    (number as u64 | u64::from(version) << 32).to_le_bytes().repeat(BLOCK_BYTES / 8).into()
+}
+
+/// A file of blocks, each of which says which it is and how often it has been written.
+#[derive(Clone)]
+struct Blocks(Rc<RefCell<Vec<u32>>>);
+
+impl Blocks {
+    fn create(studio: &Studio, bytes: usize) -> Blocks {
+        studio.save(0, "blocks", 0);
+        let blocks = Blocks(Rc::new(RefCell::new(vec![0; bytes / BLOCK_BYTES])));
+        let (all, count) = (blocks.clone(), bytes / BLOCK_BYTES);
+        on(studio, 0, async move |client| all.write(&client, 0..count).await);
+        blocks
+    }
+
+    async fn write(&self, client: &Client, numbers: impl Iterator<Item = usize>) {
+        let file = open(client, "blocks", Access::Write).await;
+        for (count, number) in numbers.enumerate() {
+            self.0.borrow_mut()[number] += 1;
+            let bytes = block(number, self.0.borrow()[number]);
+            client.write(file, Place::At((number * BLOCK_BYTES) as u64), bytes).await.unwrap();
+            if count % 16 == 15 {
+                client.fsync(file).await.unwrap();
+            }
+        }
+        client.fsync(file).await.unwrap();
+        client.release(file);
+    }
+
+    async fn overwrite_at_random(self, client: Client, times_over: usize) {
+        let count = self.0.borrow().len();
+        let draw = |turn: usize| (turn.wrapping_mul(turn).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % count;
+        self.write(&client, (0..count * times_over).map(draw)).await;
+    }
+
+    async fn check(&self, client: &Client, file: Handle) {
+        let versions = self.0.borrow().clone();
+        for (number, version) in versions.into_iter().enumerate() {
+            let read = client.read(file, (number * BLOCK_BYTES) as u64, BLOCK_BYTES).await.unwrap();
+            assert!(read.to_bytes() == block(number, version), "block {number}");
+        }
+    }
+
+    fn check_on(&self, studio: &Studio, index: usize) {
+        let blocks = self.clone();
+        on(studio, index, async move |client| {
+            let file = open(&client, "blocks", Access::Read).await;
+            blocks.check(&client, file).await;
+            client.release(file);
+        });
+    }
+}
+
+#[test]
+fn a_deleted_file_is_freed_without_copying_once_nobody_has_it_open() {
+    let studio = Studio::up(1, 6);
+    let blocks = Blocks::create(&studio, 12 * MIB);
+    let file = on(&studio, 3, async |client| open(&client, "blocks", Access::Read).await);
+    unlink(&studio, 1, "blocks");
+    studio.run_for(seconds(120.0));
+    on(&studio, 3, async move |client| {
+        blocks.check(&client, file).await;
+        client.release(file);
+    });
+    studio.run_for(seconds(5.0));
+    assert_eq!((used_bytes(&studio), studio.count("log_copied_bytes")), (0, 0));
+}
+
+#[test]
+fn a_node_that_was_away_frees_what_died_meanwhile() {
+    let studio = Studio::up(2, 6);
+    studio.save(0, "scene", 8 * MIB);
+    studio.save(0, "other", 8 * MIB);
+    let holder = (1..6).max_by_key(|&index| studio.node(index).view().report().space.used_bytes).unwrap();
+    studio.lose_power(holder);
+    studio.run_for(seconds(5.0));
+    on(&studio, 0, async |client| {
+        for name in ["scene", "other"] {
+            client.release(open(&client, name, Access::Truncate).await);
+        }
+    });
+    studio.run_for(seconds(5.0));
+    studio.restart(holder);
+    assert!(studio.node(holder).view().report().space.used_bytes > 0);
+    studio.run_for(seconds(20.0));
+    assert_eq!(used_bytes(&studio), 0);
+}
+
+/// Has node 5 save a segment, and stops the world just before it would commit it.
+fn save_without_committing(studio: &Studio) -> Handle {
+    studio.save(0, "scene", 0);
+    let file = on(studio, 5, async |client| {
+        let file = open(&client, "scene", Access::Write).await;
+        client.write(file, Place::At(0), vec![7; 8 * MIB].into()).await.unwrap();
+        file
+    });
+    assert!(studio.run_until(seconds(1.0), || studio.count("log_saved_bytes") > 0));
+    file
+}
+
+#[test]
+fn a_dead_writers_orphans_are_freed() {
+    let studio = Studio::up(3, 6);
+    save_without_committing(&studio);
+    studio.lose_power(5);
+    assert!(used_bytes(&studio) > 8 * MIB);
+    studio.run_for(seconds(30.0));
+    assert_eq!(used_bytes(&studio), 0);
+}
+
+#[test]
+fn a_paused_writer_whose_segment_was_swept_meets_the_fence_and_saves_again() {
+    let studio = Studio::up(4, 6);
+    let file = save_without_committing(&studio);
+    studio.computers[5].pause();
+    studio.run_for(seconds(30.0));
+    assert!(studio.count("cleaner_fragments_swept") > 0);
+    studio.computers[5].resume();
+    on(&studio, 5, async move |client| client.fsync(file).await.unwrap());
+    let read = on(&studio, 1, async |client| {
+        client.read(open(&client, "scene", Access::Read).await, 0, 9 * MIB).await
+    });
+    assert!(read.unwrap().to_bytes() == vec![7; 8 * MIB]);
+}
+
+#[test]
+fn mirrored_scraps_are_repacked_into_a_wide_stripe() {
+    let studio = Studio::up(5, 13);
+    let names: Vec<String> = (0..64).map(|count| format!("layer-{count}")).collect();
+    names.iter().for_each(|name| studio.save(0, name, 32 * KIB));
+    assert!(used_bytes(&studio) > 6 * MIB);
+    studio.run_for(seconds(60.0));
+    assert!(used_bytes(&studio) < 2 * MIB * 135 / 100, "{}", used_bytes(&studio));
+    names.iter().for_each(|name| studio.assert_holds(7, name, 32 * KIB));
+}
+
+#[test]
+fn a_reader_paused_for_minutes_with_an_old_extent_map_reads_right_after_compaction() {
+    let studio = Studio::up(6, 6);
+    let blocks = Blocks::create(&studio, 12 * MIB);
+    let sparse = blocks.clone();
+    on(&studio, 0, async move |client| sparse.write(&client, (0..192).filter(|number| number % 4 > 0)).await);
+    let open_and_map = async |client: Client| {
+        let file = open(&client, "blocks", Access::Read).await;
+        client.read(file, 5 * MIB as u64, 1).await.unwrap();
+        file
+    };
+    let files = [4, 5].map(|index| (index, on(&studio, index, open_and_map)));
+    studio.computers[5].pause();
+    studio.run_for(seconds(180.0));
+    assert!(studio.count("cleaner_segments_compacted") >= 12);
+    studio.computers[5].resume();
+    for (index, file) in files {
+        let blocks = blocks.clone();
+        on(&studio, index, async move |client| blocks.check(&client, file).await);
+    }
+}
+
+#[test]
+fn overwrites_go_on_at_85_percent_full_while_nodes_crash_and_nothing_is_lost_or_leaked() {
+    for seed in 0..3 {
+        let studio = small_studio(seed, 7, 24 * MIB);
+        let blocks =
+            Blocks::create(&studio, studio.node(0).client().statfs().total_bytes as usize * 85 / 100);
+        let writing =
+            studio.computers[0].spawn(blocks.clone().overwrite_at_random(studio.node(0).client(), 2));
+        for turn in 0..40 {
+            if studio.run_until(seconds(3.0), || writing.is_ready()) {
+                break;
+            }
+            studio.lose_power(1 + turn % 6);
+            studio.run_for(seconds(0.5));
+            studio.restart(1 + turn % 6);
+            studio.node(1 + turn % 6);
+        }
+        assert!(studio.run_until(seconds(600.0), || writing.is_ready()));
+        assert!(studio.count("cleaner_segments_compacted") > 0);
+        blocks.check_on(&studio, 3);
+
+        on(&studio, 0, async |client| client.release(open(&client, "blocks", Access::Truncate).await));
+        studio.run_for(seconds(30.0));
+        assert_eq!(used_bytes(&studio), 0);
+    }
+}
+
+#[test]
+fn a_full_cluster_refuses_writes_harms_nothing_and_takes_them_again_after_a_delete() {
+    let studio = small_studio(7, 7, 32 * MIB);
+    studio.save(1, "keepsake", 4 * MIB);
+    studio.save(0, "blocks", 0);
+    let offered = studio.node(0).client().statfs().total_bytes as usize - 4 * MIB;
+    let (written, error) = on(&studio, 0, async |client| {
+        let file = open(&client, "blocks", Access::Write).await;
+        for count in 0.. {
+            let written = client.write(file, Place::At((count * MIB) as u64), vec![1; MIB].into()).await;
+            if let Err(error) = written.and(client.fsync(file).await) {
+                client.release(file);
+                return (count * MIB, error);
+            }
+        }
+        unreachable!()
+    });
+    assert_eq!(error, Error::NoSpace);
+    assert!(written > offered * 95 / 100, "{written} of {offered}");
+    studio.assert_holds(2, "keepsake", 4 * MIB);
+    unlink(&studio, 3, "blocks");
+    studio.run_for(seconds(8.0));
+    studio.save(0, "afterwards", 4 * MIB);
+}
+
+#[test]
+fn new_nodes_take_their_share_of_old_data() {
+    let mut studio = small_studio(8, 6, 32 * MIB);
+    let blocks = Blocks::create(&studio, 80 * MIB);
+    (0..12).for_each(|_| drop(studio.add()));
+    studio.run_for(seconds(120.0));
+    studio.wait_until_ok(0, seconds(300.0));
+    let used: Vec<usize> =
+        studio.running().map(|node| node.view().report().space.used_bytes as usize).collect();
+    let mean = used_bytes(&studio) / 18;
+    assert!(used.iter().all(|&used| (mean / 3..mean * 2).contains(&used)), "{used:?}");
+    blocks.check_on(&studio, 17);
+}
