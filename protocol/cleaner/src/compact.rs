@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use larkfs_base::{Instant, NodeId, SegmentId, Span};
+use larkfs_base::{Instant, NodeId, SEGMENT_BYTES_MAX, SegmentId, Span};
 use larkfs_log::full_width;
 use larkfs_manager::Manager;
 use larkfs_map::{Garbage, Standing};
@@ -18,7 +18,7 @@ use rand::seq::IteratorRandom;
 
 use crate::Cleaner;
 use crate::copy::{COPY_TIME_MAX, Copy, CopyError};
-use crate::pressure::Pressure;
+use crate::pressure::{Pressure, copying_room_bytes};
 use crate::survey::{Survey, Victim, disk_bytes};
 
 /// How near the cluster's best score a victim must come.
@@ -32,7 +32,7 @@ const EASY_POLL: Duration = Duration::from_secs(1);
 /// The pause between surveys grows with the table, so that they take a small share of a core.
 const SURVEY_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
-const PAUSE_AFTER_NO_GAIN: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_NO_GAIN: Duration = Duration::from_secs(5);
 /// With room to spare, a shard rests this many times as long as a job took.
 const EASY_REST_FACTOR: u32 = 10;
 const EASY_REST_MAX: Duration = Duration::from_secs(20);
@@ -67,7 +67,10 @@ impl Cleaner {
                 false => 0.0,
             };
 
-            while jobs.len() < pressure.jobs_per_shard_max()
+            // Copies take room before they free any, so those under way must fit in what there is.
+            let room = copying_room_bytes(view);
+            survey.job_bytes = (room / 4).min(SEGMENT_BYTES_MAX);
+            while jobs.len() < pressure.jobs_per_shard_max().min((room / survey.job_bytes.max(1)).max(1))
                 && let Some(job) = self.next_job(&survey, &busy, pressure, bar)
             {
                 busy.extend(job.iter().map(|victim| victim.usage.segment.id));

@@ -6,6 +6,7 @@
 use larkfs_host::Class;
 use larkfs_map::View;
 
+use larkfs_store::Purpose;
 use serde::{Deserialize, Serialize};
 
 /// Room for users, in thousandths of the capacity.
@@ -51,4 +52,10 @@ impl Pressure {
             Pressure::Dire => 24,
         }
     }
+}
+
+/// The data that one shard's jobs may have under way: a part of all that is free, reserve included.
+pub fn copying_room_bytes(view: &View) -> usize {
+    let space = view.cluster_space();
+    (Purpose::Upkeep.limit_bytes(space).saturating_sub(space.used_bytes) / 4) as usize
 }

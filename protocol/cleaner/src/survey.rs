@@ -38,6 +38,8 @@ pub struct Survey {
     /// Best first.
     victims: Vec<Victim>,
     full_width: usize,
+    /// A job has more live bytes than this only if it cannot pay otherwise.
+    pub job_bytes: usize,
     pub garbage_bytes: u64,
     pub segments: usize,
 }
@@ -71,7 +73,7 @@ impl Survey {
     /// Reads the whole segment table, in steps that keep no client waiting.
     pub async fn take(host: &Host, manager: &Manager, full_width: usize) -> Survey {
         let cost_per_byte = disk_bytes_for(SEGMENT_BYTES_MAX, full_width) as f64 / SEGMENT_BYTES_MAX as f64;
-        let mut survey = Survey { full_width, ..Survey::default() };
+        let mut survey = Survey { full_width, job_bytes: SEGMENT_BYTES_MAX, ..Survey::default() };
         let (mut from, now) = (SegmentId::default(), host.wall_clock());
         loop {
             let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP));
@@ -105,16 +107,17 @@ impl Survey {
     /// takes less room than they do.
     pub fn job(&self, busy: &BTreeSet<SegmentId>, eligible: impl Fn(&Victim) -> bool) -> Option<Vec<Victim>> {
         let free = |victim: &&Victim| eligible(victim) && !busy.contains(&victim.usage.segment.id);
-        let (mut job, mut live_bytes, mut taken) = (Vec::new(), 0, 0);
+        let (mut job, mut live_bytes, mut taken, mut pays) = (Vec::new(), 0, 0, false);
         for victim in self.victims.iter().filter(free) {
             let with_it = live_bytes + victim.usage.live_bytes as usize;
-            if with_it <= SEGMENT_BYTES_MAX && job.len() < VICTIMS_PER_JOB_MAX {
+            if with_it <= if pays { self.job_bytes } else { SEGMENT_BYTES_MAX }
+                && job.len() < VICTIMS_PER_JOB_MAX
+            {
                 (live_bytes, taken) = (with_it, taken + disk_bytes(victim.usage.segment));
                 job.push(*victim);
+                pays = (disk_bytes_for(live_bytes, self.full_width) as f64) < taken as f64 * 0.97;
             }
         }
-        let pays =
-            !job.is_empty() && (disk_bytes_for(live_bytes, self.full_width) as f64) < taken as f64 * 0.97;
         pays.then_some(job)
     }
 
@@ -145,7 +148,12 @@ mod tests {
             let segment = Segment { id, shard, group, layout: layout.unwrap(), len: len as u32 };
             Victim { usage: Usage { segment, live_bytes: live as u32, admitted }, need: 0.5 }
         };
-        Survey { victims: (0..).zip(segments).map(victim).collect(), full_width: 8, ..Survey::default() }
+        Survey {
+            victims: (0..).zip(segments).map(victim).collect(),
+            full_width: 8,
+            job_bytes: SEGMENT_BYTES_MAX,
+            ..Survey::default()
+        }
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, ShardId};
+use larkfs_base::{KIB, MIB, Rope, SEGMENT_BYTES_MAX, ShardId};
 use larkfs_host::{Budget, Class};
 use larkfs_map::View;
 use larkfs_store::Purpose;
@@ -56,8 +56,7 @@ struct Shared {
     short: Budget,
     copies: Budget,
     stragglers: Budget,
-    /// When users' saves first and last found no room, if none has found any since.
-    full: Cell<Option<(Instant, Instant)>>,
+    shortage: Cell<Option<space::Shortage>>,
 }
 
 impl Log {
@@ -71,7 +70,7 @@ impl Log {
             short: Budget::new(SHORT_BYTES_IN_FLIGHT_MAX),
             copies: Budget::new(COPIED_BYTES_IN_FLIGHT_MAX),
             stragglers: Budget::new(STRAGGLER_BYTES_MAX),
-            full: Cell::new(None),
+            shortage: Cell::new(None),
         }))
     }
 
@@ -132,7 +131,7 @@ impl Log {
         let meters = self.0.view.host().meters();
         match purpose {
             Purpose::User => {
-                self.0.full.set(None);
+                self.0.shortage.set(None);
                 meters.add("log_saved_bytes", bytes as u64);
                 meters.observe("log_save_time", took);
             }

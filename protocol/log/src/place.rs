@@ -85,6 +85,7 @@ struct Chooser<'a> {
     fragments_wanted: usize,
     fragment_bytes: u64,
     mean_fill: f64,
+    may_narrow: bool,
     /// The members that were passed over for want of room.
     full: RefCell<Vec<NodeId>>,
 }
@@ -112,6 +113,8 @@ impl Log {
         let (view, map) = (&self.0.view, self.0.view.map());
         let (width, fragment_bytes) = cut(bytes, full_width(&map));
         let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
+        // Narrow stripes take more space. The cleaner may use them, since it is what relieves the fullest disks.
+        let may_narrow = mean_fill < CROWDED_FILL || purpose == Purpose::Upkeep || self.is_hindered_by_few();
         let (placement, full) = {
             let mut peers = self.0.peers.borrow_mut();
             peers.of(view.me()).note_space(now, view.report().space);
@@ -128,6 +131,7 @@ impl Log {
                 fragments_wanted,
                 fragment_bytes,
                 mean_fill,
+                may_narrow,
                 full,
             };
             (chooser.choose(), chooser.full.take())
@@ -211,10 +215,9 @@ impl Chooser<'_> {
         ranked.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         let count = |worst: Fitness| ranked.iter().filter(|member| member.0 <= worst).count();
 
-        // Narrow stripes take more space, so a nearly full cluster must not resort to them.
         let unhindered =
             self.fragments_wanted.min(count(Fitness::Slow) + ranked.len() - count(Fitness::Down));
-        let least = if self.mean_fill > CROWDED_FILL { unhindered } else { unhindered * 3 / 4 };
+        let least = if self.may_narrow { unhindered * 3 / 4 } else { unhindered };
         if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < least.max(NARROWEST) {
             return Err(Unplaced::Full);
         }

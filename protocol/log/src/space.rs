@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
-use larkfs_base::SEGMENT_BYTES_MAX;
+use larkfs_base::{Instant, SEGMENT_BYTES_MAX};
 use larkfs_store::Purpose;
 
 use crate::{Log, SaveError, disk_bytes_for, full_width};
 
-/// Files that have just been deleted are free within this time.
-const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(5);
+const PATIENCE_FOR_WIDTH: Duration = Duration::from_secs(1);
+/// Within this time, files that have just been deleted are free, and a new manager has reported its garbage.
+const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(6);
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
@@ -23,6 +24,21 @@ pub struct UserSpace {
     pub free_bytes: u64,
     /// If set, writes and creates should fail at once. It clears by itself.
     pub is_full: bool,
+}
+
+/// A run of users' saves that found no room, with none between them that did.
+#[derive(Clone, Copy)]
+pub(crate) struct Shortage {
+    first: Instant,
+    last: Instant,
+    /// When the cluster last seemed able to make room.
+    hopeful: Instant,
+}
+
+impl Shortage {
+    fn is_final(self) -> bool {
+        self.last - self.hopeful >= PATIENCE_WITH_DELETES || self.last - self.first >= PATIENCE_WITH_CLEANER
+    }
 }
 
 impl Log {
@@ -37,7 +53,7 @@ impl Log {
         UserSpace {
             total_bytes: as_data(limit),
             free_bytes: as_data(limit.saturating_sub(live)),
-            is_full: self.full_for().is_some_and(|span| span >= self.patience()),
+            is_full: self.shortage().is_some_and(Shortage::is_final),
         }
     }
 
@@ -46,21 +62,30 @@ impl Log {
         if purpose == Purpose::Upkeep {
             return Err(SaveError::NoSpace);
         }
-        let now = self.0.view.host().now();
-        let since = self.full_for().and(self.0.full.get()).map_or(now, |(since, _)| since);
-        self.0.full.set(Some((since, now)));
-        self.0.view.host().meters().add("log_waits_for_space", 1);
-        if now - since < self.patience() { Ok(()) } else { Err(SaveError::NoSpace) }
+        let (view, now) = (&self.0.view, self.0.view.host().now());
+        let mut shortage = self.shortage().unwrap_or(Shortage { first: now, last: now, hopeful: now });
+        shortage.last = now;
+        if view.cluster_garbage().bytes > view.cluster_space().capacity_bytes / 200
+            || self.has_room_elsewhere()
+        {
+            shortage.hopeful = now;
+        }
+        self.0.shortage.set(Some(shortage));
+        view.host().meters().add("log_waits_for_space", 1);
+        if shortage.is_final() { Err(SaveError::NoSpace) } else { Ok(()) }
     }
 
-    fn patience(&self) -> Duration {
-        let view = &self.0.view;
-        let can_clean = view.cluster_garbage().bytes > view.cluster_space().capacity_bytes / 200;
-        if can_clean { PATIENCE_WITH_CLEANER } else { PATIENCE_WITH_DELETES }
+    /// Whether saves have been waiting because of a few full disks, while others have room to spare.
+    pub(crate) fn is_hindered_by_few(&self) -> bool {
+        self.shortage().is_some_and(|it| it.last - it.first > PATIENCE_FOR_WIDTH) && self.has_room_elsewhere()
     }
 
-    fn full_for(&self) -> Option<Duration> {
-        let (since, last) = self.0.full.get()?;
-        (self.0.view.host().now() - last < VERDICT_LIFETIME).then(|| last - since)
+    fn has_room_elsewhere(&self) -> bool {
+        let disks = self.0.view.cluster_space();
+        disks.usable_bytes.saturating_sub(disks.used_bytes) > disks.capacity_bytes / 25
+    }
+
+    fn shortage(&self) -> Option<Shortage> {
+        self.0.shortage.get().filter(|it| self.0.view.host().now() - it.last < VERDICT_LIFETIME)
     }
 }
