@@ -7,6 +7,7 @@ use larkfs_meta::{
     Answer, Attr, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal, Token,
 };
 
+use crate::files::Open;
 use crate::tokens::{Page, Tokens};
 use crate::{Client, Error, Lookup, Named, Result, Stat};
 
@@ -51,7 +52,14 @@ impl Client {
     }
 
     pub async fn getattr(&self, ino: Ino) -> Result<Stat> {
-        let Some(file) = self.file(ino) else { return Ok(self.stat(self.inode(ino, None).await?.attr)) };
+        if !self.is_open(ino) {
+            let attr = self.inode(ino, None).await?.attr;
+            // It may have been opened and written meanwhile.
+            if !self.has_writes(ino) {
+                return Ok(self.stat(attr));
+            }
+        }
+        let Open { file, .. } = &self.count_open(ino);
         let _no_commit = file.hold_commits().await;
         let mut stat = self.stat(self.inode(ino, None).await?.attr);
         file.buffer.borrow().count_into(&mut stat.attr);

@@ -205,6 +205,20 @@ fn an_append_made_during_a_read_is_not_shown_where_it_will_not_land() {
 }
 
 #[test]
+fn attributes_asked_for_before_a_file_was_opened_count_a_write_made_meanwhile() {
+    let (_world, ws) = cluster(20, 5);
+    let ino = ws[0].save(ROOT, "scene", Bytes::new());
+    let stat = ws[1].run(async move |fs| {
+        let mut asking = Box::pin(fs.getattr(ino));
+        assert!(futures::poll!(&mut asking).is_pending());
+        let handle = fs.open(ino, Access::Write).await.unwrap();
+        fs.write(handle, Place::At(0), "new".into()).await.unwrap();
+        asking.await.unwrap()
+    });
+    assert!(stat.attr.size == 3 || stat.keep_until.is_none());
+}
+
+#[test]
 fn a_file_unlinked_elsewhere_stays_readable_until_it_is_closed() {
     let (world, ws) = cluster(9, 5);
     let ino = ws[0].save(ROOT, "texture", noise(9, MIB));
