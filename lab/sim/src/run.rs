@@ -16,6 +16,8 @@ const STAGE_LIMIT: Duration = Duration::from_secs(120);
 const STALL_MAX: Duration = Duration::from_secs(5);
 /// Deleted files keep their space this long for a node that is away, in case it has them open.
 const OPEN_FILES_KEPT: Duration = Duration::from_secs(600);
+/// Users are promised this share of the disks.
+const FULL: f64 = 0.92;
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
 /// Long enough for the last fragment of the last save to have been stored.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -78,11 +80,14 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     wait_for_rest(studio, "healing")?;
     nemesis.end_drain(studio);
     audit(studio, true)?;
-    // Full disks have no room for the share of a node that is gone for good.
-    if studio.scenario.cramped && studio.up().len() < studio.stations.len() {
+    if let Err(unhealthy) = wait_for_health(studio, "healing") {
+        // Full disks have no room for the share of a node that is gone for good.
+        if studio.up().len() == studio.stations.len() || studio.fullness() < FULL {
+            return Err(format!("{unhealthy}, {:.0}% full", studio.fullness() * 100.0));
+        }
         make_room(studio)?;
+        wait_for_health(studio, "freeing space")?;
     }
-    wait_for_health(studio, "healing")?;
 
     // "Ok" means that any two nodes may go. Damage that no read or scrub has met yet is not counted.
     let is_damage_hidden =

@@ -189,6 +189,15 @@ impl Studio {
         })
     }
 
+    /// Of the disks of the nodes that are up.
+    pub fn fullness(&self) -> f64 {
+        let used = self.stations.iter().map(|station| match &station.state {
+            State::Up { node, .. } => node.view().report().space.used_bytes,
+            _ => 0,
+        });
+        used.sum::<u64>() as f64 / (self.scenario.capacity_bytes * self.up().len() as u64) as f64
+    }
+
     pub fn ask_status(&mut self) -> Option<Outcome<Status>> {
         let station = &self.stations[self.random.choice(self.up())?];
         let State::Up { node, .. } = &station.state else { return None };
