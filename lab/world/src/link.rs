@@ -11,8 +11,8 @@ use crate::computer::Hardware;
 use crate::world::Core;
 
 const CHUNK_BYTES: usize = 64 << 10;
-/// One chunk in this many goes to the last class that waits, so that it does not starve.
-const TURNS_PER_FAVOUR: u64 = 16;
+/// What a byte costs each class. Those that wait share the link in inverse proportion, as on a real machine.
+const PRICES: [u64; Class::ALL.len()] = [0, 1, 6, 8, 32];
 
 #[derive(Default)]
 pub(crate) struct Link {
@@ -23,7 +23,9 @@ pub(crate) struct Link {
     queues: [VecDeque<(Parcel, usize)>; Class::ALL.len()],
     backlogs: [usize; Class::ALL.len()],
     sending: bool,
-    turns: u64,
+    spent: [u64; Class::ALL.len()],
+    /// What the class that went last had spent. One that was idle joins here.
+    level: u64,
     receiving_until: Duration,
 }
 
@@ -52,11 +54,9 @@ impl Link {
     }
 
     fn next_chunk(&mut self) -> Option<Chunk> {
-        self.turns += 1;
         loop {
-            let mut waiting = (0..Class::ALL.len()).filter(|&class| !self.queues[class].is_empty());
-            let favour = self.turns.is_multiple_of(TURNS_PER_FAVOUR);
-            let class = if favour { waiting.next_back() } else { waiting.next() }?;
+            let waiting = (0..Class::ALL.len()).filter(|&class| !self.queues[class].is_empty());
+            let class = waiting.min_by_key(|&class| self.spent[class].max(self.level))?;
             let (parcel, left) = self.queues[class].pop_front()?;
             if !parcel.is_wanted() {
                 self.backlogs[class] -= left;
@@ -65,6 +65,8 @@ impl Link {
             let mut chunk =
                 Chunk { to: parcel.to, class: parcel.class, bytes: left.min(CHUNK_BYTES), ends: None };
             self.backlogs[class] -= chunk.bytes;
+            self.level = self.level.max(self.spent[class]);
+            self.spent[class] = self.level + chunk.bytes as u64 * PRICES[class];
             match left - chunk.bytes {
                 0 => chunk.ends = Some(parcel.message),
                 left => self.queues[class].push_front((parcel, left)),
