@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkfs_base::NodeId;
+use larkfs_base::{NodeId, SegmentId};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ pub enum Terms {
 }
 
 /// How good a source a reader expects to be.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Offer {
     /// The serial of the flight that brings it the chunk.
     pub flight: u64,
@@ -40,6 +40,8 @@ pub struct Offer {
     pub load: u32,
     /// How long it expects to keep the chunk.
     pub stay: Duration,
+    /// Other nodes, with the loads that it last found them under.
+    pub busy_peers: Vec<(NodeId, u32)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,16 +67,40 @@ impl Request for Fetch {
     type Reply = Answer;
 }
 
-/// To a peer that a holder has named. It answers from memory, or when the named flight lands, and
-/// never asks further. That flight reached the holder before the caller's did, so waits form no circle.
+/// To a peer that a holder has named. It answers from memory, or when its own flight lands, and never
+/// asks further. The peer reached that holder before the caller did, so waits form no circle.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Share {
     pub chunk: Chunk,
-    pub flight: u64,
+    /// The only flight to wait for, or `None` from a follower, for whom any will do.
+    pub flight: Option<u64>,
 }
 
 impl Request for Share {
     const METHOD: Method = Method(Service::Cache, 1);
-    /// Whether the body is the chunk.
-    type Reply = bool;
+    /// The peer's load, if the body is the chunk.
+    type Reply = Option<u32>;
+}
+
+/// To the first of a segment's holders that is up, from a node that is about to read much of it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Join {
+    pub segment: SegmentId,
+    /// What a chunk and the whole segment take on the reader's link.
+    pub chunk_time: Duration,
+    pub segment_time: Duration,
+    pub may_lead: bool,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Place {
+    pub leader: NodeId,
+    /// Until the leader should have its first chunk.
+    pub wait: Duration,
+}
+
+impl Request for Join {
+    const METHOD: Method = Method(Service::Cache, 2);
+    /// `None` for the first in a line.
+    type Reply = Option<Place>;
 }

@@ -96,16 +96,6 @@ impl Flight {
         self.progress.replace(progress);
         self.changed.notify();
     }
-
-    pub async fn outcome(&self) -> Result<Blocks, Failure> {
-        self.changed
-            .wait_for(|| match &*self.progress.borrow() {
-                Progress::Coming | Progress::Declined | Progress::Late => None,
-                Progress::Landed(blocks) => Some(Ok(blocks.clone())),
-                Progress::Failed(failure) => Some(Err(*failure)),
-            })
-            .await
-    }
 }
 
 impl Drop for Flight {
@@ -189,12 +179,27 @@ impl Gathering {
 impl Cache {
     /// Takes what is in memory, joins the flights that exist, and begins flights for the rest.
     pub(crate) fn gather(&self, chunk: &Chunk, urgency: Urgency) -> Gathering {
-        let mut parts = Vec::new();
-        let begin = |blocks: Range<u32>| {
-            let flight = self.0.flights.begin(chunk.with_blocks(blocks.clone()), urgency);
-            self.launch(&flight);
-            Part::Awaited(flight, blocks)
+        let join = |flight: &Flight| {
+            self.0.window.hurry(flight, urgency);
+            true
         };
+        let begin = |blocks| {
+            let flight = self.0.flights.begin(chunk.with_blocks(blocks), urgency);
+            self.launch(&flight);
+            Some(flight)
+        };
+        self.gather_with(chunk, join, begin).expect("nothing is refused")
+    }
+
+    /// `None` if `join` refuses a flight, or `begin` will not fill a gap.
+    fn gather_with(
+        &self,
+        chunk: &Chunk,
+        join: impl Fn(&Flight) -> bool,
+        begin: impl Fn(Range<u32>) -> Option<Rc<Flight>>,
+    ) -> Option<Gathering> {
+        let mut parts = Vec::new();
+        let begin = |blocks: Range<u32>| Some(Part::Awaited(begin(blocks.clone())?, blocks));
         let found = self.0.memory.borrow().find(chunk);
         for found in found {
             let mut gap = match found {
@@ -207,17 +212,16 @@ impl Cache {
             for flight in self.0.flights.overlapping(&chunk.with_blocks(gap.clone())) {
                 let shared = gap.start.max(flight.chunk.blocks.start)..gap.end.min(flight.chunk.blocks.end);
                 if gap.start < shared.start {
-                    parts.push(begin(gap.start..shared.start));
+                    parts.push(begin(gap.start..shared.start)?);
                 }
                 gap.start = shared.end;
-                self.0.window.hurry(&flight, urgency);
-                parts.push(Part::Awaited(flight, shared));
+                parts.push(join(&flight).then_some(Part::Awaited(flight, shared))?);
             }
             if !gap.is_empty() {
-                parts.push(begin(gap));
+                parts.push(begin(gap)?);
             }
         }
-        Gathering(parts)
+        Some(Gathering(parts))
     }
 
     /// Gets `chunk` itself, however long that takes, and never by way of parity.
@@ -229,6 +233,22 @@ impl Cache {
                 Progress::Failed(failure) => return Err(failure),
                 Progress::Declined => self.insist(&gathering[0]),
                 Progress::Coming | Progress::Late => Gathering::any_change(&gathering).await,
+            }
+        }
+    }
+
+    /// Waits for `chunk` if all of it is in memory or in flights that `may_wait_for` accepts.
+    pub(crate) async fn copy_of(
+        &self,
+        chunk: &Chunk,
+        may_wait_for: impl Fn(&Flight) -> bool,
+    ) -> Option<Blocks> {
+        let gathering = [self.gather_with(chunk, may_wait_for, |_| None)?];
+        loop {
+            match gathering[0].progress() {
+                Progress::Landed(blocks) => return Some(blocks),
+                Progress::Failed(_) => return None,
+                _ => Gathering::any_change(&gathering).await,
             }
         }
     }

@@ -11,6 +11,8 @@ mod chunk;
 mod degraded;
 mod fetch;
 mod flight;
+mod follow;
+mod hearsay;
 mod memory;
 mod pace;
 mod prefetch;
@@ -31,6 +33,8 @@ use larkfs_stripe::Blocks;
 
 use crate::chunk::{CHUNK_BYTES_MAX, chunks_of};
 use crate::flight::{Flights, Progress, Urgency};
+use crate::follow::Lines;
+use crate::hearsay::Hearsay;
 use crate::memory::Memory;
 use crate::pace::Pace;
 use crate::prefetch::Prefetcher;
@@ -65,6 +69,8 @@ struct Shared {
     pace: RefCell<Pace>,
     prefetcher: RefCell<Prefetcher>,
     referrals: RefCell<Referrals>,
+    lines: RefCell<Lines>,
+    hearsay: RefCell<Hearsay>,
 }
 
 impl Cache {
@@ -79,6 +85,8 @@ impl Cache {
             pace: RefCell::new(pace),
             prefetcher: RefCell::default(),
             referrals: RefCell::default(),
+            lines: RefCell::default(),
+            hearsay: RefCell::default(),
         }));
         view.host().meters().set("cache_limit_bytes", limit_bytes as u64);
         cache.serve();

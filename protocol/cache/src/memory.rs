@@ -109,11 +109,6 @@ impl Memory {
             >= chunk.blocks.end
     }
 
-    pub fn get(&self, chunk: &Chunk) -> Option<Blocks> {
-        let have = |found| if let Found::Have(blocks) = found { Some(blocks) } else { None };
-        self.find(chunk).into_iter().map(have).reduce(|all, next| Some(all?.joined(next?)))?
-    }
-
     /// Notes that `bytes` of the chunk's fragment were wanted.
     pub fn touch(&mut self, chunk: &Chunk, bytes: &Range<usize>) {
         for (_, entry) in self.entries.range_mut(chunk.surroundings()) {

@@ -17,7 +17,7 @@ const CHUNK_TIME_MAX: Duration = Duration::from_millis(1);
 const WINDOW_BYTES_MAX: usize = 8 * MIB;
 /// A rate is measured over at least this long and this much, so that one burst does not pass for it.
 const SAMPLE_TIME_MIN: Duration = Duration::from_millis(10);
-const SAMPLE_BYTES_MIN: usize = MIB;
+const SAMPLE_WINDOWS_MIN: usize = 4;
 /// On a slow link, it is measured over this long instead.
 const SAMPLE_TIME_MAX: Duration = Duration::from_millis(100);
 /// Counted only while the link is in use.
@@ -33,6 +33,7 @@ const COSTLY_HEDGE_FACTOR: u32 = 2;
 pub struct Pace {
     /// The best seen in this era and in the one before, so that an old best is forgotten.
     eras: [Era; 2],
+    best_bytes_per_second: f64,
     sample_began: Instant,
     sample_bytes: usize,
     last_landing: Instant,
@@ -55,6 +56,7 @@ impl Default for Pace {
     fn default() -> Pace {
         Pace {
             eras: [Era::NEW; 2],
+            best_bytes_per_second: 0.0,
             sample_began: Instant::default(),
             sample_bytes: 0,
             last_landing: Instant::default(),
@@ -77,12 +79,13 @@ impl Pace {
         self.last_landing = now;
         self.sample_bytes += bytes;
         let sample_time = now - self.sample_began;
-        if sample_time >= SAMPLE_TIME_MIN && self.sample_bytes >= SAMPLE_BYTES_MIN
+        if sample_time >= SAMPLE_TIME_MIN && self.sample_bytes >= SAMPLE_WINDOWS_MIN * self.window_bytes()
             || sample_time >= SAMPLE_TIME_MAX
         {
             let era = &mut self.eras[0];
             era.bytes_per_second =
                 era.bytes_per_second.max(self.sample_bytes as f64 / sample_time.as_secs_f64());
+            self.best_bytes_per_second = self.best_bytes_per_second.max(era.bytes_per_second);
             era.sampled += sample_time;
             if era.sampled >= ERA_TIME {
                 self.eras = [Era::NEW, *era];
@@ -104,7 +107,7 @@ impl Pace {
 
     /// A power of two, and the same for all nodes with like links, so that they can share chunks.
     pub fn chunk_bytes(&self) -> usize {
-        let bytes = (self.bytes_per_second() * CHUNK_TIME_MAX.as_secs_f64() * 0.75) as usize;
+        let bytes = (self.best_bytes_per_second * CHUNK_TIME_MAX.as_secs_f64() * 0.75) as usize;
         1 << bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX).ilog2()
     }
 

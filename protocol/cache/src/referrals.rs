@@ -18,6 +18,8 @@ use crate::chunk::{Address, Chunk, covers};
 const SENDS_MAX: u32 = 4;
 /// Each earlier send counts against a source as this many chunk times, to spread the work.
 const SEND_PENALTY: u32 = 4;
+/// Less against the holder, which knows its own load exactly.
+const OWN_SEND_PENALTY: u32 = 1;
 /// With this many chunks waiting for its link, a holder asks readers to use parity if they can.
 const DECLINE_LOAD_MIN: u32 = 4;
 const SOURCES_PER_CELL_MAX: usize = 64;
@@ -85,13 +87,17 @@ impl Referrals {
         }
         crowd.last_asked = now;
 
-        let own_penalty = if is_small { 0 } else { crowd.own_sends.min(SENDS_MAX) * SEND_PENALTY };
+        let own_penalty = if is_small { 0 } else { crowd.own_sends.min(SENDS_MAX) * OWN_SEND_PENALTY };
         let own_wait = chunk_time * (1 + own_load.min(LOAD_MAX) + own_penalty);
+        let wait = |source: &Source| {
+            let rumour = offer.busy_peers.iter().find(|(peer, _)| *peer == source.referral.peer);
+            source.wait(now, chunk_time) + chunk_time * rumour.map_or(0, |&(_, load)| load.min(LOAD_MAX))
+        };
         let candidates =
             crowd.sources.iter_mut().rev().filter(|source| covers(&source.blocks, &chunk.blocks));
         let best = candidates
-            .min_by_key(|source| source.wait(now, chunk_time))
-            .filter(|source| crowd.own_sends >= SENDS_MAX || source.wait(now, chunk_time) < own_wait);
+            .min_by_key(|source| wait(source))
+            .filter(|source| crowd.own_sends >= SENDS_MAX || wait(source) < own_wait);
         let (verdict, arrival) = match best {
             Some(source) => {
                 source.free_at = source.free_at.max(now) + source.chunk_time;

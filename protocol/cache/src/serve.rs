@@ -8,8 +8,8 @@ use larkfs_host::rpc::Caller;
 use larkfs_stripe::{BLOCK_BYTES, Blocks};
 
 use crate::Cache;
-use crate::calls::{Answer, Fetch, Offer, Share, Terms};
-use crate::chunk::{CHUNK_BYTES_MIN, Chunk, covers};
+use crate::calls::{Answer, Fetch, Join, Offer, Share, Terms};
+use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
 use crate::fetch::PEER_TIME_MAX;
 use crate::flight::{Failure, Flight, Urgency};
 use crate::referrals::Verdict;
@@ -23,6 +23,14 @@ impl Cache {
         rpc.serve_with_body(move |caller, request, _| cache.clone().answer_as_holder(caller, request));
         let cache = self.clone();
         rpc.serve_with_body(move |_, request, _| cache.clone().answer_as_peer(request));
+        let cache = self.clone();
+        rpc.serve(move |caller, join: Join| {
+            std::future::ready(cache.0.lines.borrow_mut().join(caller.node, join, cache.host().now()))
+        });
+    }
+
+    pub(crate) fn is_saving(&self) -> bool {
+        [Class::Save, Class::Spare].iter().any(|&class| self.host().machine().backlog_bytes(class) > 0)
     }
 
     /// How long this node's link is spoken for, in the time that `chunk` takes.
@@ -30,7 +38,7 @@ impl Cache {
         let backlog = |class| self.host().machine().backlog_bytes(class);
         let reads = (backlog(Class::Read) + backlog(Class::Prefetch))
             .div_ceil(chunk.bytes().max(CHUNK_BYTES_MIN)) as u32;
-        reads + if backlog(Class::Save) + backlog(Class::Spare) > 0 { SAVING_LOAD } else { 0 }
+        reads + if self.is_saving() { SAVING_LOAD } else { 0 }
     }
 
     pub(crate) fn offer_for(&self, flight: &Flight) -> Offer {
@@ -40,6 +48,7 @@ impl Cache {
             chunk_time: self.0.pace.borrow().time_for(flight.chunk.bytes()),
             load: self.link_load(&flight.chunk) + (self.0.window.late_bytes() / CHUNK_BYTES_MIN) as u32,
             stay: self.0.memory.borrow().stay().map_or(Duration::MAX, |stay| stay * 3 / 4),
+            busy_peers: self.0.hearsay.borrow().busy_peers(self.host().now()),
         }
     }
 
@@ -79,31 +88,14 @@ impl Cache {
         }
     }
 
-    async fn answer_as_peer(self, Share { chunk, flight }: Share) -> (bool, Rope) {
-        match self.copy_of(&chunk, flight).await {
-            Some(blocks) => (true, self.body_of(blocks)),
-            None => (false, Rope::new()),
+    async fn answer_as_peer(self, Share { chunk, flight: named }: Share) -> (Option<u32>, Rope) {
+        let copy = self.copy_of(&chunk, |flight| named.is_none_or(|serial| flight.serial == serial));
+        if chunk.is_valid()
+            && let Ok(Some(blocks)) = self.host().timeout(PEER_TIME_MAX, copy).await
+        {
+            return (Some(self.link_load(&chunk)), self.body_of(blocks));
         }
-    }
-
-    async fn copy_of(&self, chunk: &Chunk, serial: u64) -> Option<Blocks> {
-        if !chunk.is_valid() {
-            return None;
-        }
-        if let Some(blocks) = self.0.memory.borrow().get(chunk) {
-            return Some(blocks);
-        }
-        let mut flights = self.0.flights.overlapping(chunk).into_iter();
-        let flight =
-            flights.find(|flight| flight.serial == serial && covers(&flight.chunk.blocks, &chunk.blocks))?;
-        Some(
-            self.host()
-                .timeout(PEER_TIME_MAX, flight.outcome())
-                .await
-                .ok()?
-                .ok()?
-                .slice(chunk.blocks.clone()),
-        )
+        (None, Rope::new())
     }
 
     fn body_of(&self, blocks: Blocks) -> Rope {

@@ -104,11 +104,11 @@ fn flipped_bits_on_two_disks_are_never_seen() {
 
 /// The first fields of a cache's request, to which a node with bad memory says "here it is".
 #[derive(Serialize, Deserialize)]
-struct Share(Fragment, std::ops::Range<u32>, u64);
+struct Share(Fragment, std::ops::Range<u32>, Option<u64>);
 
 impl Request for Share {
     const METHOD: Method = Method(Service::Cache, 1);
-    type Reply = bool;
+    type Reply = Option<u32>;
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_peer_that_sends_the_right_blocks_of_the_wrong_fragment_is_not_believed() {
     liar.read(&file, 0..LEN).unwrap();
     liar.view.rpc().serve_with_body(move |_, Share(_, blocks, _), _: Rope| {
         let store = wrong_store.clone();
-        async move { (true, store.read(wrong, blocks).await.unwrap().into_body()) }
+        async move { (Some(0), store.read(wrong, blocks).await.unwrap().into_body()) }
     });
     studio.load(READER..READER + 3, &[file]);
     assert!(studio.total("cache_damaged_fetches") > 0);

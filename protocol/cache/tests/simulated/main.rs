@@ -2,5 +2,6 @@
 
 mod crowds;
 mod faults;
+mod peak;
 mod reading;
 mod studio;
