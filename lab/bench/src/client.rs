@@ -168,7 +168,7 @@ impl Client {
         self.call("close", &path, || close(file))
     }
 
-    fn count_read(&self, bytes: u64) {
+    pub fn count_read(&self, bytes: u64) {
         let (second, seconds) = (self.now_s() as usize, &mut self.lock().read_by_second);
         seconds.resize(seconds.len().max(second + 1), 0);
         seconds[second] += bytes;

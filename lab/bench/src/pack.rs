@@ -25,6 +25,10 @@ impl Pack {
         Pack { files: (0..files).map(file).collect(), name }
     }
 
+    pub fn files(&self) -> &[(String, Content)] {
+        &self.files
+    }
+
     pub fn load(&self, client: &Client) -> Result<()> {
         self.files.iter().try_for_each(|(name, content)| client.load(name, *content))
     }

@@ -8,6 +8,7 @@ pub mod peak;
 pub mod republish;
 pub mod space;
 pub mod stream;
+pub mod tiles;
 pub mod tree;
 
 use std::path::PathBuf;
@@ -23,6 +24,8 @@ pub enum Workload {
     Fresh(On<fresh::Options>),
     /// Many cold readers of one pack, against one reader alone
     Hot(On<hot::Options>),
+    /// Small reads at random places in textures of uneven popularity
+    Tiles(On<tiles::Options>),
     /// One client's rate of writing with fsync, and another's of reading cold
     Stream(On<stream::Options>),
     /// Frame caches and scenes, written and deleted on a nearly full larkfs cluster
@@ -46,6 +49,7 @@ impl Workload {
         match self {
             Workload::Peak(on) => peak::run(&on.options, &on.mounts),
             Workload::Fresh(on) => fresh::run(&on.options, &on.mounts),
+            Workload::Tiles(on) => tiles::run(&on.options, &on.mounts),
             Workload::Hot(on) => hot::run(&on.options, &on.mounts),
             Workload::Churn(on) => space::churn::run(&on.options, &on.mounts),
             Workload::Overwrite(on) => space::overwrite::run(&on.options, &on.mounts),
