@@ -12,7 +12,7 @@ use crate::world::Core;
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// What a byte costs each class. Those that wait share the link in inverse proportion, as on a real machine.
-const PRICES: [u64; Class::ALL.len()] = [0, 1, 6, 8, 32];
+const PRICES: [u64; Class::ALL.len()] = [0, 1, 2, 6, 8, 32];
 
 #[derive(Default)]
 pub(crate) struct Link {
