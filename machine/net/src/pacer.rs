@@ -11,9 +11,9 @@ use std::time::Duration;
 /// How often a full queue is looked at again.
 pub(crate) const PAUSE: Duration = Duration::from_millis(1);
 
-const TARGET_BYTES_MIN: usize = 64 << 10;
+const TARGET_BYTES_MIN: usize = 24 << 10;
 const TARGET_BYTES_MAX: usize = 4 << 20;
-const QUANTUM_BYTES_MIN: usize = 24 << 10;
+const QUANTUM_BYTES_MIN: usize = 16 << 10;
 const QUANTUM_BYTES_MAX: usize = 252 << 10;
 
 pub(crate) struct Pacer {

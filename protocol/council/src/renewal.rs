@@ -31,6 +31,8 @@ pub struct Renewal {
     /// Starts a round at once.
     prompt: Signal,
     chair_heard: Cell<Option<Instant>>,
+    /// The last round that another node has answered.
+    timed: Cell<Instant>,
 }
 
 impl Renewal {
@@ -39,6 +41,7 @@ impl Renewal {
             holder: Holder::new(restarted).into(),
             prompt: Signal::default(),
             chair_heard: Cell::new(None),
+            timed: Cell::default(),
         }
     }
 
@@ -144,6 +147,11 @@ impl Local {
         let (renewal, now) = (&self.renewal, self.host().now());
         self.atlas.absorb(&answer.deltas);
         self.atlas.hear_of(answer.map_version, seat);
+        // The first answer to a round says most about our own link, and least about the seat's.
+        if seat != self.view.me() && answer.sent > renewal.timed.get() && answer.sent <= now {
+            renewal.timed.set(answer.sent);
+            self.replicas.note_round_trip(now - answer.sent);
+        }
         if answer.is_chair {
             renewal.chair_heard.set(Some(now));
             self.contacts.set_chair(seat);

@@ -12,6 +12,7 @@ use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Signal};
 
 use crate::group::{Progress, Replica};
+use crate::lag::Lags;
 use crate::snapshot::Snapshots;
 use crate::storage::{Step, Store};
 use crate::wire::{Body, Letter, Mail};
@@ -73,6 +74,7 @@ pub struct Node {
     pub replicas: RefCell<BTreeMap<RaftGroup, Rc<RefCell<Replica>>>>,
     pub wanted: RefCell<BTreeMap<RaftGroup, Rc<[ReplicaId]>>>,
     pub snapshots: Snapshots,
+    pub lags: Lags,
     /// Of the entries that all logs keep in memory.
     pub log_bytes: Cell<usize>,
     pub handing_over: Cell<bool>,
@@ -105,6 +107,7 @@ impl Node {
             replicas: RefCell::default(),
             wanted: RefCell::default(),
             snapshots: Snapshots::default(),
+            lags: Lags::default(),
             log_bytes: Cell::new(0),
             handing_over: Cell::new(false),
             liveness: RefCell::default(),
@@ -244,7 +247,7 @@ impl Node {
     }
 
     fn post(&self) {
-        let stamp = self.store.stamps.own();
+        let (stamp, lag) = (self.store.stamps.own(), self.lags.own());
         for (to, letters) in self.outbox.take() {
             let mut letters = letters.into_iter().peekable();
             while letters.peek().is_some() && !self.store.tables.has_failed() {
@@ -252,7 +255,7 @@ impl Node {
                 let fitting = std::iter::from_fn(|| {
                     letters.next_if(|_| bytes < MAIL_BYTES).inspect(|(_, letter)| bytes += letter.weight())
                 });
-                self.rpc.cast(to.node, &Mail { from: self.me, to, stamp, letters: fitting.collect() });
+                self.rpc.cast(to.node, &Mail { from: self.me, to, stamp, lag, letters: fitting.collect() });
             }
         }
     }

@@ -10,6 +10,7 @@
 mod batch;
 mod driver;
 mod group;
+mod lag;
 mod leader;
 mod members;
 mod replicas;

@@ -39,6 +39,7 @@ impl Replicas {
                 // A member that we do not know yet still needs its answer.
                 receiver.rpc.set_address(mail.from.node, caller.address);
                 receiver.store.stamps.observe(mail.from, mail.stamp);
+                receiver.lags.note_peer(mail.from.node, mail.lag);
                 for (group, letter) in mail.letters {
                     receiver.agenda.push(group, Input::Letter(mail.from, letter));
                 }
@@ -96,6 +97,11 @@ impl Replicas {
     /// Somebody could not reach the leader. It is checked on, and replaced only if it is silent.
     pub fn complain(&self, group: RaftGroup) {
         self.0.agenda.push(group, Input::Complaint);
+    }
+
+    /// Tells it how long a round trip to a well-placed peer has just taken. Call it a few times a second.
+    pub fn note_round_trip(&self, took: Duration) {
+        self.0.lags.note_round_trip(took);
     }
 
     pub fn held(&self) -> Vec<RaftGroup> {

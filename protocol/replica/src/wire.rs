@@ -2,6 +2,8 @@
 //!
 //! The library trusts its input and panics on nonsense, so nothing reaches it unchecked.
 
+use std::time::Duration;
+
 use larkfs_base::{ReplicaId, codec};
 use larkfs_host::rpc::{Method, Request, Service};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
@@ -17,6 +19,8 @@ pub struct Mail {
     pub from: ReplicaId,
     pub to: ReplicaId,
     pub stamp: Stamp,
+    /// How long the sender's round trips take of late.
+    pub lag: Duration,
     pub letters: Vec<(RaftGroup, Letter)>,
 }
 

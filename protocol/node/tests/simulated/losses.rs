@@ -112,3 +112,22 @@ fn a_disk_that_is_emptied_again_and_again_never_holds_two_places_in_a_set() {
         studio.assert_holds(3, "scene", MIB);
     }
 }
+
+#[test]
+fn a_manager_behind_a_slow_link_passes_its_busy_shard_on() {
+    const DELAY_S: f64 = 0.05;
+    let studio = Studio::up(11, 6);
+    let root = larkfs_base::Ino::ROOT.shard();
+    let manager = studio.index_of(studio.map(0).shard(root).unwrap().replicas[0].node);
+    let writer = (manager + 1) % 6;
+    studio.save(writer, "before", 100);
+    assert_eq!(studio.count("replica_abdications_for_lag"), 0);
+    studio.computers[manager].set_link_delay(seconds(DELAY_S));
+    for scene in 0..4 {
+        studio.run_for(seconds(1.0));
+        studio.save(writer, &format!("scene {scene}"), 100);
+    }
+    let took = studio.stopwatch();
+    studio.save(writer, "after", 100);
+    assert!(took() < seconds(DELAY_S), "{:?}", took());
+}

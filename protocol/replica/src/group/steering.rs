@@ -96,6 +96,10 @@ impl Replica {
     /// Takes the next step if it can. Returns whether there is more to do.
     pub(super) fn steer(&mut self, now: Instant) -> bool {
         self.describe_voters();
+        if self.is_lagging() {
+            self.node.host().meters().add("replica_abdications_for_lag", 1);
+            self.abdicate();
+        }
         let next_index = self.last().index + 1;
         let Some(leading) = &mut self.leading else { return false };
         if leading.steering.is_transferring() {
@@ -126,6 +130,12 @@ impl Replica {
             _ => {}
         }
         true
+    }
+
+    fn is_lagging(&self) -> bool {
+        let Some(leading) = &self.leading else { return false };
+        self.node.lags.is_outpaced_by_most(leading.followers.keys().map(|follower| follower.node))
+            && self.is_willing()
     }
 
     fn is_fresh(&self, replica: ReplicaId, now: Instant) -> bool {

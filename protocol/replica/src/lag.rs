@@ -1,0 +1,48 @@
+//! Keeping leaderships off a node whose link is slow or swamped.
+//!
+//! A slow follower delays nobody, but every change to a group crosses its leader's link four times.
+//! Each node times a round trip that it makes anyway, and tells its peers. A leader that lags far behind
+//! most of its followers abdicates. The test is relative, so a cluster that is slow all over stays put.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use larkfs_base::NodeId;
+
+/// A node's lag is the median of this many round trips, so that a hiccup moves nothing.
+const SAMPLES: usize = 5;
+/// The queue of an ordinary link that is reading flat out is shorter than this.
+const LAG_TOLERATED: Duration = Duration::from_millis(16);
+const LAG_RATIO_TOLERATED: u32 = 2;
+
+#[derive(Default)]
+pub struct Lags {
+    samples: RefCell<VecDeque<Duration>>,
+    peers: RefCell<BTreeMap<NodeId, Duration>>,
+}
+
+impl Lags {
+    pub fn note_round_trip(&self, took: Duration) {
+        let mut samples = self.samples.borrow_mut();
+        samples.truncate(SAMPLES - 1);
+        samples.push_front(took);
+    }
+
+    pub fn note_peer(&self, peer: NodeId, lag: Duration) {
+        self.peers.borrow_mut().insert(peer, lag);
+    }
+
+    pub fn own(&self) -> Duration {
+        let mut sorted = [Duration::ZERO; SAMPLES];
+        sorted.iter_mut().zip(&*self.samples.borrow()).for_each(|(slot, took)| *slot = *took);
+        sorted.sort();
+        sorted[SAMPLES / 2]
+    }
+
+    pub fn is_outpaced_by_most(&self, followers: impl ExactSizeIterator<Item = NodeId>) -> bool {
+        let (own, count, peers) = (self.own(), followers.len(), self.peers.borrow());
+        let outpaces = |peer: &NodeId| peers.get(peer).is_some_and(|&lag| lag < own / LAG_RATIO_TOLERATED);
+        own > LAG_TOLERATED && followers.filter(outpaces).count() * 2 > count
+    }
+}
