@@ -98,6 +98,30 @@ def a_file_that_is_replaced_all_the_time_always_opens(a, b, c, d, *_):
 
 
 @scenario
+def a_lock_file_that_comes_and_goes_always_opens(*dirs):
+    def churn(dir):
+        for _ in range(300):
+            opened(dir / "lock", "ab").close()
+            (dir / "lock").unlink(missing_ok=True)
+
+    together(churn, dirs)
+
+
+@root_scenario
+def losing_a_race_to_create_gives_no_right_to_the_winners_file(*dirs):
+    def race(dir, uid):
+        def create():
+            for name in map(str, range(200)):
+                with contextlib.suppress(PermissionError):
+                    equal(os.fstat(os.open(dir / name, os.O_CREAT | os.O_WRONLY, 0o644)).st_uid, uid)
+
+        as_user(uid, create)
+
+    dirs[0].chmod(0o777)
+    together(race, dirs, range(1000, 1005))
+
+
+@scenario
 def exclusive_creation_has_one_winner(*dirs):
     def race(dir, me):
         for name in map(str, range(100)):
@@ -134,6 +158,25 @@ def rename_without_replacing_has_one_winner(*dirs):
     together(race, dirs, "abcde")
     equal(len(os.listdir(dirs[0] / "to")), 30)
     equal(sum(len(os.listdir(dirs[0] / me)) for me in "abcde"), 30 * (len(dirs) - 1))
+
+
+@scenario
+def the_same_rename_from_all_nodes_has_one_winner(*dirs):
+    for stage in ("queued", "running"):
+        (dirs[0] / stage).mkdir()
+    for job in range(200):
+        (Path.touch, Path.mkdir)[job % 2](dirs[0] / "queued" / str(job))
+    wins = multiprocessing.Array("i", 200)
+
+    def claim(dir):
+        for job in sorted(os.listdir(dir / "queued")):
+            with contextlib.suppress(FileNotFoundError):
+                (dir / "queued" / job).rename(dir / "running" / job)
+                with wins.get_lock():
+                    wins[int(job)] += 1
+
+    together(claim, dirs)
+    equal([job for job, count in enumerate(wins) if count != 1], [])
 
 
 @scenario

@@ -1,6 +1,7 @@
 //! Each request becomes a task that calls the client. Its reply is written once the baton is let go.
 
 mod attrs;
+mod create;
 mod files;
 mod listing;
 mod locks;
@@ -25,6 +26,7 @@ use rustix::io::Errno;
 use crate::errno::Result;
 use crate::grants::Grants;
 use crate::guard::Guard;
+use crate::moves::Moves;
 use crate::pages::Pages;
 use crate::patience::Patience;
 use crate::wire::abi::{InterruptIn, ReadIn, feature, op};
@@ -33,6 +35,7 @@ use crate::wire::{Device, Reply, Request, abi};
 pub(crate) struct Server {
     pub grants: Grants,
     pub pages: Pages,
+    moves: RefCell<Moves>,
     host: Host,
     me: NodeId,
     client: Client,
@@ -62,6 +65,7 @@ impl Server {
                 features & feature::HAS_EXPIRE_ONLY != 0,
             ),
             pages: Pages::new(host, view, guard),
+            moves: RefCell::default(),
             host: host.clone(),
             me: view.me(),
             client: client.clone(),
@@ -74,6 +78,9 @@ impl Server {
 
     pub fn receive(self: &Rc<Self>, mut request: Request) {
         self.grants.heard_from(request.header.pid);
+        if !matches!(request.header.opcode, op::LOOKUP | op::GETATTR | op::GETXATTR | op::READLINK) {
+            self.moves.borrow_mut().walk_ended(request.header.pid);
+        }
         let server = self.clone();
         match request.header.opcode {
             op::FORGET | op::BATCH_FORGET => {}

@@ -11,6 +11,7 @@ mod errno;
 mod grants;
 mod guard;
 mod mount;
+mod moves;
 mod pages;
 mod patience;
 mod readers;

@@ -21,15 +21,10 @@ const COPY_BYTES_MAX: usize = 8 * WRITE_BYTES_MAX;
 impl Server {
     pub(super) async fn open(&self, mut request: Request) -> Result<Reply> {
         let OpenIn { flags, open_flags } = request.record()?;
-        let access = match flags as i32 {
-            flags if flags & libc::O_TRUNC != 0 => Access::Truncate,
-            flags if flags & libc::O_ACCMODE == libc::O_RDONLY => Access::Read,
-            _ => Access::Write,
-        };
         if open_flags & abi::OPEN_KILL_SUIDGID != 0 {
             self.drop_privileges(request.ino()).await?;
         }
-        let handle = self.client.open(request.ino(), access).await?;
+        let handle = self.client.open(request.ino(), access_of(flags)).await?;
         Ok(Reply::of(&self.opened(request.ino(), handle)))
     }
 
@@ -133,5 +128,13 @@ impl Server {
         self.client.release(Handle(fh));
         self.pages.closed(request.ino());
         Ok(Reply::default())
+    }
+}
+
+pub(super) fn access_of(open_flags: u32) -> Access {
+    match open_flags as i32 {
+        flags if flags & libc::O_TRUNC != 0 => Access::Truncate,
+        flags if flags & libc::O_ACCMODE == libc::O_RDONLY => Access::Read,
+        _ => Access::Write,
     }
 }

@@ -1,21 +1,31 @@
 //! Requests that find, make, move and remove names.
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Error, Kind, NewInode, Refusal};
+use larkfs_client::{Kind, Lookup, Named, NewInode};
 use rustix::io::Errno;
 
 use super::Server;
 use super::records::{kind_of, permissions_of};
 use crate::errno::Result;
-use crate::wire::abi::{CreateIn, LinkIn, MkdirIn, MknodIn, Rename2In, RenameIn, op};
+use crate::moves::Place;
+use crate::wire::abi::{LinkIn, MkdirIn, MknodIn, Rename2In, RenameIn, op};
 use crate::wire::{Reply, Request};
 
 impl Server {
     pub(super) async fn lookup(&self, mut request: Request) -> Result<Reply> {
-        let name = request.name()?;
+        let (name, thread, began) = (request.name()?, request.header.pid, self.host.now());
         let found = self.client.lookup(request.ino(), &name).await?;
+        match found {
+            Lookup::Absent { .. } => self.moves.borrow_mut().walk_ended(thread),
+            Lookup::Found(Named { stat, .. }) => {
+                let place = Place::new(request.ino(), &name);
+                if self.moves.borrow_mut().must_refuse(thread, place, &stat.attr, began) {
+                    return Err(Errno::STALE.into());
+                }
+            }
+        }
         let mut reply = Reply::default();
-        self.push_lookup(&mut reply, request.ino(), &name, found, Some(request.header.pid));
+        self.push_lookup(&mut reply, request.ino(), &name, found, Some(thread));
         Ok(reply)
     }
 
@@ -37,19 +47,6 @@ impl Server {
         };
         let made = self.client.make(request.ino(), &name, inode).await?;
         Ok(Reply::of(&self.entry(&made.stat.attr)))
-    }
-
-    pub(super) async fn create(&self, mut request: Request) -> Result<Reply> {
-        let CreateIn { flags, mode, umask, .. } = request.record()?;
-        let (name, inode) = (request.name()?, new_inode(&request, Kind::File, mode, umask));
-        let (made, handle) = match self.client.create(request.ino(), &name, inode).await {
-            // Another node was first. The kernel walks the path again, and checks that file's permissions.
-            Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL as u32 == 0 => Err(Errno::STALE)?,
-            created => created?,
-        };
-        let mut reply = Reply::of(&self.entry(&made.stat.attr));
-        reply.push(&self.opened(made.stat.attr.ino, handle));
-        Ok(reply)
     }
 
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
@@ -77,12 +74,14 @@ impl Server {
         }
         let (name, new_name) = (request.name()?, request.name()?);
         self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
+        self.moves.borrow_mut().renamed(from, to, self.host.now());
         self.grants.renamed(request.ino(), &name, new_dir, new_name).await;
         Ok(Reply::default())
     }
 }
 
-fn new_inode(request: &Request, kind: Kind, mode: u32, umask: u32) -> NewInode {
+pub(super) fn new_inode(request: &Request, kind: Kind, mode: u32, umask: u32) -> NewInode {
     let (uid, gid) = (request.header.uid, request.header.gid);
     NewInode {
         kind,

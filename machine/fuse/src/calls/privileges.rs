@@ -10,7 +10,7 @@ const SETUID: u16 = libc::S_ISUID as u16;
 const SETGID: u16 = libc::S_ISGID as u16;
 const GROUP_MAY_RUN: u16 = libc::S_IXGRP as u16;
 
-fn privileges(attr: &Attr) -> u16 {
+pub(super) fn privileges(attr: &Attr) -> u16 {
     match attr.kind {
         Kind::Directory => 0,
         _ if attr.mode & GROUP_MAY_RUN != 0 => attr.mode & (SETUID | SETGID),

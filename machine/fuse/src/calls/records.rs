@@ -10,6 +10,7 @@ use larkfs_client::{Attr, Kind, Lookup, Stat};
 
 use super::Server;
 use crate::grants::TIMEOUT;
+use crate::moves::Place;
 use crate::wire::Reply;
 use crate::wire::abi::{self, AttrOut, EntryOut};
 
@@ -61,6 +62,7 @@ impl Server {
                 (EntryOut::default(), self.grants.grant_name(dir, name, keep_until, None))
             }
             Lookup::Found(named) => {
+                self.moves.borrow_mut().given(Place::new(dir, name), named.stat.attr.ino, self.host.now());
                 let mut entry = self.entry(&named.stat.attr);
                 let grant = self.grants.grant_attrs(named.stat.attr.ino, named.stat.keep_until);
                 entry.attr_valid_nsec = timeout(grant, reply, offset_of!(EntryOut, attr_valid_nsec));
