@@ -25,6 +25,9 @@ pub struct Sim {
     /// Use only these faults, instead of each seed's own
     #[arg(long, value_delimiter = ',', value_parser = parse_harm)]
     faults: Vec<Harm>,
+    /// Mangle messages, and check only that no node panics
+    #[arg(long)]
+    fuzz: bool,
     /// Stop once this many seeds have failed
     #[arg(long, default_value_t = 20)]
     failures: usize,
@@ -38,7 +41,7 @@ fn parse_harm(name: &str) -> Result<Harm, String> {
 impl Sim {
     pub fn run(&self) -> Result<()> {
         let scenarios = (self.seed..=u64::MAX).take(self.runs).map(|seed| {
-            let drawn = Scenario::draw(seed);
+            let drawn = Scenario { fuzzed: self.fuzz, ..Scenario::draw(seed) };
             if self.faults.is_empty() { drawn } else { drawn.with_harms(&self.faults) }
         });
         let threads = self.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);

@@ -5,6 +5,7 @@
 //! clients saw against the promises. The same seed on the same code replays exactly.
 
 mod batch;
+mod fuzz;
 mod kernel;
 mod mount;
 mod nemesis;

@@ -34,6 +34,9 @@ pub struct Verdict {
 }
 
 pub fn run(scenario: &Scenario) -> Verdict {
+    if scenario.fuzzed {
+        return crate::fuzz::run(scenario);
+    }
     let mut studio = Studio::new(scenario);
     let stuck = stages(&mut studio).err();
     (0..studio.stations.len()).for_each(|index| studio.collect_meters(index));
@@ -67,15 +70,18 @@ fn may_fill(scenario: &Scenario) -> bool {
     scenario.cramped || scenario.harms.contains(&crate::Harm::FullDisk)
 }
 
-fn stages(studio: &mut Studio) -> Result<(), String> {
+pub(crate) fn form(studio: &mut Studio) -> Result<(), String> {
     wait_for_rest(studio, "forming")?;
     wait_for_health(studio, "forming")?;
     let client = studio.client(0).ok_or("the founder is down")?;
     let prepared = studio.stations[0].computer.run_within(STAGE_LIMIT, async move { client.prepare().await });
     prepared
         .ok_or("the first files were never made")?
-        .map_err(|fault| format!("making the first files: {fault}"))?;
+        .map_err(|fault| format!("making the first files: {fault}"))
+}
 
+fn stages(studio: &mut Studio) -> Result<(), String> {
+    form(studio)?;
     let mut nemesis = Nemesis::default();
     strike_under_load(studio, &mut nemesis);
     tracing::info!("HEALED");
@@ -133,7 +139,7 @@ fn make_room(studio: &mut Studio) -> Result<(), String> {
     resumed.take().flatten().ok_or("writing did not resume after space was freed".into())
 }
 
-fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
+pub(crate) fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
     studio.is_working.set(true);
     (0..studio.stations.len()).for_each(|index| studio.start_workers(index));
     let (start, gap) = (studio.world.now(), studio.scenario.gap);

@@ -85,6 +85,8 @@ pub struct Scenario {
     pub aimed: bool,
     /// Multiplies how long faults last, so that some outlast the cleaner's patience.
     pub stretch: u32,
+    /// Set to mangle messages. Then nothing is promised, except that no node panics.
+    pub fuzzed: bool,
 }
 
 fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
@@ -139,6 +141,7 @@ impl Scenario {
             cramped,
             cache_bytes: one_of(random, &[1, 16]) * MIB,
             data_fragments_max: one_of(random, &[2, 8, 8]),
+            fuzzed: false,
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,
             drains: false,

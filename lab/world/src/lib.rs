@@ -24,11 +24,13 @@ mod disk;
 mod file;
 mod link;
 mod logs;
+mod mangle;
 mod network;
 mod process;
 mod world;
 
 pub use computer::{Computer, Outcome};
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use mangle::mangle;
 pub use network::Weather;
 pub use world::World;

@@ -10,6 +10,7 @@ use larkfs_host::{Class, Message};
 
 use crate::computer::{Hardware, address_of, index_of};
 use crate::link::Chunk;
+use crate::mangle::Tamperer;
 use crate::process::Input;
 use crate::world::Core;
 use crate::{Computer, World};
@@ -55,6 +56,7 @@ pub(crate) struct Network {
     isolated: BTreeSet<usize>,
     streams: BTreeMap<Path, Stream>,
     breaks: u64,
+    pub(crate) tamperer: Option<Tamperer>,
 }
 
 /// One direction of a connection.
@@ -68,6 +70,11 @@ struct Stream {
 }
 
 impl Network {
+    pub(crate) fn tamper_with(&self, from: SocketAddr, to: usize, mut message: Message) -> Message {
+        self.tamperer.iter().for_each(|tamper| tamper(from, to, &mut message));
+        message
+    }
+
     fn is_cut(&self, path: Path) -> bool {
         self.cut.contains(&path) || self.isolated.contains(&path.0) || self.isolated.contains(&path.1)
     }

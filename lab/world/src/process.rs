@@ -58,9 +58,13 @@ impl Hardware {
             return;
         }
         logs::set_speaker(core.now(), Some(self.index));
+        let deliver = |from, message| {
+            let message = core.network.borrow().tamper_with(from, self.index, message);
+            process.rpc.deliver(from, message)
+        };
         match input {
-            Input::Message(from, message) => process.rpc.deliver(from, message),
-            Input::Datagram(from, head) => process.rpc.deliver(from, Message { head, ..Message::default() }),
+            Input::Message(from, message) => deliver(from, message),
+            Input::Datagram(from, head) => deliver(from, Message { head, ..Message::default() }),
             Input::ConnectionLost(peer) => process.rpc.connection_lost(peer),
             Input::Job(job) => job(),
         }

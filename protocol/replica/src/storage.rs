@@ -7,6 +7,8 @@
 mod checkpoint;
 mod database;
 mod frames;
+#[cfg(test)]
+mod fuzz;
 mod log;
 mod pages;
 mod recovery;
@@ -113,7 +115,7 @@ impl Storage {
         drop(unclaimed);
         // After a failed sync, what was just read may have come from the kernel's cache alone.
         store.checkpoint().await?;
-        store.stamps.set_own(Stamp(next_frame.saturating_sub(1)));
+        store.stamps.set_own(Stamp(next_frame - 1));
         Ok(Storage(store))
     }
 

@@ -56,3 +56,21 @@ impl Acl {
         self.rules.len() > self.shown.len()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mangled_acl_is_refused_or_keeps_the_mode_that_it_is_given() {
+        let rules = [OWNER, 2, OWNING_GROUP, MASK, OTHERS].map(|tag| [tag, 0, 5, 0, 9, 9, 9, 9]);
+        let (sound, random) =
+            ([&HEADER[..], rules.as_flattened()].concat(), &mut fastrand::Rng::with_seed(1));
+        let accepted = (0..100_000).filter_map(|_| Acl::parse(&larkfs_world::mangle(random, &sound)).ok());
+        let round_trip = |mut acl: Acl| {
+            acl.set_mode(0o641);
+            assert_eq!(Acl::parse(&acl.to_bytes()).unwrap().over_mode(0o4000), 0o4641);
+        };
+        assert!(accepted.map(round_trip).count() > 10_000);
+    }
+}

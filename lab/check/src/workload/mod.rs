@@ -15,6 +15,7 @@ use crate::{Access, Call, Fault, Line, Mount, Nanos, Reply};
 const REATTACH_PAUSE: Duration = Duration::from_millis(100);
 /// Reads are of whole cells, and this is under the most that FUSE passes on in one piece.
 const READ_BYTES: usize = 20_000 * CELL_BYTES as usize;
+const FILE_BYTES_MAX: usize = 256 << 20;
 /// Small enough to be stored in an inode.
 const TINY_CELLS: u64 = 150;
 
@@ -180,7 +181,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     async fn read_to_end(&self, file: &M::File, offset: u64) -> Result<Vec<u8>, Fault> {
         let mut bytes = self.mount.read(file, offset, READ_BYTES).await?;
         let mut last = bytes.len();
-        while last == READ_BYTES {
+        // A size that is wildly wrong must not take all memory before it is reported.
+        while last == READ_BYTES && bytes.len() < FILE_BYTES_MAX {
             let more = self.mount.read(file, offset + bytes.len() as u64, READ_BYTES).await?;
             last = more.len();
             bytes.extend(more);

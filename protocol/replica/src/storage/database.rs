@@ -21,9 +21,9 @@ use crate::{Batch, RaftGroup, Stamp};
 
 const CACHE_BYTES: usize = 8 * MIB;
 
-const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
-const HEADS: TableDefinition<u32, &[u8]> = TableDefinition::new("heads");
-const ENTRIES: TableDefinition<(u32, u64), &[u8]> = TableDefinition::new("entries");
+pub const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
+pub const HEADS: TableDefinition<u32, &[u8]> = TableDefinition::new("heads");
+pub const ENTRIES: TableDefinition<(u32, u64), &[u8]> = TableDefinition::new("entries");
 const COUNCIL_KEY: u32 = u32::MAX;
 
 /// Named by its [`TableId`], in decimal.

@@ -58,6 +58,9 @@ pub fn encode(number: u64, payload: &[u8]) -> Vec<u8> {
 
 /// The payloads of the frames from number `first` on. They begin in the first of `files`.
 pub fn read(files: [&[u8]; 2], first: u64) -> Result<Vec<Vec<u8>>, Malformed> {
+    if !(1..1 << 62).contains(&first) {
+        return Err(Malformed("frame number"));
+    }
     let files = files.map(|file| file.as_chunks::<SECTOR_BYTES>().0.get(1..).unwrap_or_default());
     let mut payloads = Vec::new();
     let mut next = first;
@@ -68,7 +71,7 @@ pub fn read(files: [&[u8]; 2], first: u64) -> Result<Vec<Vec<u8>>, Malformed> {
                 Ok(Some(payload)) => {
                     sectors = &sectors[payload.len().div_ceil(PAYLOAD_BYTES)..];
                     payloads.push(payload);
-                    next = next.checked_add(1).ok_or(Malformed("frame number"))?;
+                    next += 1;
                     garbled_end = false;
                 }
                 Ok(None) => break,

@@ -1,4 +1,4 @@
-//! Random faults and moves under load. `LARKFS_SEEDS=from..to` runs other seeds.
+//! Random faults and moves under load.
 //!
 //! Every leader keeps extending a hash chain from its tip, and records the links that commit. Two
 //! different links at one place, or one that a later leader lacks, is a lost or forked log.
@@ -11,7 +11,7 @@ use larkfs_base::{ShardId, codec};
 use larkfs_replica::{Batch, Leader, OpenError, RaftGroup, Read};
 use larkfs_world::{Computer, DiskFaults, Weather};
 
-use crate::cluster::{Cluster, everything, ms};
+use crate::cluster::{Cluster, everything, for_seeds, ms};
 
 const NODES: usize = 7;
 const GROUPS: [RaftGroup; 3] =
@@ -194,15 +194,7 @@ fn run(seed: u64) -> u64 {
 
 #[test]
 fn no_faults_or_moves_lose_or_fork_a_log_and_every_group_settles_afterwards() {
-    let seeds = std::env::var("LARKFS_SEEDS").unwrap_or("0..100".into());
-    let (from, to) = seeds.split_once("..").unwrap();
-    let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
-    let failed: Vec<_> = seeds
-        .filter(|&seed| {
-            std::panic::catch_unwind(|| run(seed)).inspect_err(|_| println!("in seed {seed}")).is_err()
-        })
-        .collect();
-    assert_eq!(failed, [0u64; 0], "these seeds failed");
+    for_seeds(100, run);
 }
 
 #[test]

@@ -25,6 +25,17 @@ pub fn everything(state: &dyn Read) -> Vec<(Bytes, Bytes)> {
     state.scan(&[], &[0xff; 4], usize::MAX)
 }
 
+/// `0..default`, unless `LARKFS_SEEDS=from..to` asks for others. Names those that fail.
+pub fn for_seeds<T>(default: u64, run: fn(u64) -> T) {
+    let seeds = std::env::var("LARKFS_SEEDS").unwrap_or(format!("0..{default}"));
+    let (from, to) = seeds.split_once("..").unwrap();
+    let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
+    let fails = |&seed: &u64| {
+        std::panic::catch_unwind(|| run(seed)).inspect_err(|_| println!("in seed {seed}")).is_err()
+    };
+    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0u64; 0], "these seeds failed");
+}
+
 type OnLeadership = dyn Fn(&Computer, Leader);
 type Leaders = BTreeMap<(RaftGroup, u64), (usize, Leader)>;
 
@@ -33,6 +44,8 @@ pub struct Cluster {
     pub computers: Vec<Computer>,
     pub ids: Vec<ReplicaId>,
     pub on_leadership: Rc<OnLeadership>,
+    /// Unset where messages are tampered with.
+    pub expects_one_leader: bool,
     replicas: Vec<Option<Replicas>>,
     founders: BTreeMap<RaftGroup, Vec<ReplicaId>>,
     wanted: BTreeMap<RaftGroup, Vec<usize>>,
@@ -57,6 +70,7 @@ impl Cluster {
                 .map(|n| ReplicaId { node: NodeId(n), incarnation: Incarnation(0) })
                 .collect(),
             on_leadership: Rc::new(|_, _| {}),
+            expects_one_leader: true,
             replicas: vec![None; size],
             founders: BTreeMap::new(),
             wanted: BTreeMap::new(),
@@ -99,9 +113,15 @@ impl Cluster {
         let (down, leaders, on_leadership) =
             (self.down.clone(), self.leaders.clone(), self.on_leadership.clone());
         replicas.set_liveness(move |replica| !down.borrow().contains(&replica));
+        let expects_one = self.expects_one_leader;
         replicas.on_leadership(move |leader| {
             let rival = leaders.borrow_mut().insert((leader.group(), leader.term()), (node, leader.clone()));
-            assert!(rival.is_none(), "two leaders in term {} of {}", leader.term(), leader.group());
+            assert!(
+                rival.is_none() || !expects_one,
+                "two leaders in term {} of {}",
+                leader.term(),
+                leader.group()
+            );
             on_leadership(&computer, leader);
         });
         self.replicas[node] = Some(replicas);

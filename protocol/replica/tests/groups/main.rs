@@ -4,4 +4,5 @@ mod chaos;
 mod cluster;
 mod disks;
 mod elections;
+mod lies;
 mod moves;
