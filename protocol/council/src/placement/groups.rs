@@ -46,7 +46,8 @@ fn capacity(member: &Member) -> u64 {
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: bool) -> Vec<Edit> {
     let nodes = working_count(map);
     let width = width(map, nodes);
-    let count = (nodes * SLOTS_PER_NODE).div_ceil(width).max(map.groups.len());
+    let widest = map.groups.iter().map(|group| group.slots.len()).fold(width, usize::max);
+    let count = (nodes * SLOTS_PER_NODE).div_ceil(widest).max(map.groups.len());
     let mut groups = map.groups.clone();
     let taken = groups.iter().flat_map(|group| &group.slots).map(|slot| slot.node);
     let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
