@@ -161,6 +161,11 @@ impl Health {
             slots().filter(|slot| is_lost(slot.node)).count() + orphaned_shards.count(),
             "duties of lost nodes have found no other node: add one",
         );
+        count(
+            Verdict::Settling,
+            map.members.values().filter(|member| member.standing == Standing::Joining).count(),
+            "nodes are joining",
+        );
         count(Verdict::Degraded, moving(false), "slots of stripe groups are being rebuilt from parity");
         count(Verdict::Settling, moving(true), "slots of stripe groups are being copied to other nodes");
         health

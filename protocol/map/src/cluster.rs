@@ -41,6 +41,8 @@ pub struct Member {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
+    /// Admitted, but given no duties until it has reported that its store is open.
+    Joining,
     /// Takes its share of duties. While it is away, they wait for it.
     Serving,
     /// An operator wants its duties moved to others.

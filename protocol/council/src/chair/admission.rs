@@ -18,14 +18,7 @@ const LABEL_CHARS_MAX: usize = 64;
 
 impl Chair {
     pub(super) async fn admit(self: Rc<Self>, address: SocketAddr, request: Enrol) -> Option<Admission> {
-        let (admission, members_before, members_after) = {
-            let mut draft = self.draft.borrow_mut();
-            let before = draft.map().members.len();
-            (decide(&mut draft, address, &request), before, draft.map().members.len())
-        };
-        if members_after > members_before {
-            self.plans.borrow_mut().note_join(self.local.host().now());
-        }
+        let admission = decide(&mut self.draft.borrow_mut(), address, &request);
         // The last lease's epoch is only a hint for the next try, and needs no quorum.
         if !matches!(admission, Admission::Replace(_)) {
             self.commit().await?;
@@ -104,15 +97,17 @@ fn begin_lease(
         draft.edit_member(ousted, |member| member.lease_state = LeaseState::Ending);
     }
     let label = |text: &String| text.chars().take(LABEL_CHARS_MAX).collect();
-    let is_draining =
-        draft.map().members.get(&node).is_some_and(|member| member.standing == Standing::Draining);
+    let standing = match draft.map().members.get(&node).map(|member| member.standing) {
+        None | Some(Standing::Lost) => Standing::Joining,
+        Some(standing) => standing,
+    };
     let member = Member {
         name: label(&request.name),
         address,
         zone: request.zone.as_ref().map(label),
         capacity_bytes: request.capacity_bytes,
         incarnation,
-        standing: if is_draining { Standing::Draining } else { Standing::Serving },
+        standing,
         lease_epoch: draft.next_version(),
         lease_state: LeaseState::Live,
     };

@@ -45,8 +45,8 @@ fn fill(draft: &mut Draft, id: GroupId, version: u64, node: NodeId) -> Result<()
 fn drain(draft: &mut Draft, node: NodeId, draining: bool) -> Result<(), String> {
     let map = draft.map();
     let member = map.members.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
-    if member.standing == Standing::Lost {
-        return Err(format!("{node} has been given up on, and its duties move to others anyway"));
+    if matches!(member.standing, Standing::Joining | Standing::Lost) {
+        return Err(format!("{node} is not serving, and is given no duties anyway"));
     }
     let others =
         map.members.iter().filter(|&(&other, member)| other != node && member.standing == Standing::Serving);

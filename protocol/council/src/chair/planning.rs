@@ -13,6 +13,7 @@ use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Standing};
 use super::Chair;
 use super::petitions::give_up_on;
 use crate::Health;
+use crate::calls::Filed;
 use crate::health::Progress;
 use crate::ledger::{Draft, Succession};
 use crate::placement::{Absences, Scope, groups, seats, shards};
@@ -20,7 +21,7 @@ use crate::placement::{Absences, Scope, groups, seats, shards};
 const ROUND_PAUSE_MIN: Duration = Duration::from_millis(100);
 const ROUND_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
 /// Nodes come in crowds, and a crowd placed at once moves far less than its nodes would one by one.
-const CALM_TIME_MIN: Duration = Duration::from_millis(400);
+const CALM_TIME_MIN: Duration = Duration::from_millis(300);
 const CALM_TIME_PER_MEMBER: Duration = Duration::from_millis(4);
 const CROWD_TIME_MAX: Duration = Duration::from_secs(30);
 const FOUNDING_CROWD_TIME_MAX: Duration = Duration::from_secs(2);
@@ -28,7 +29,7 @@ const FOUNDING_CROWD_TIME_MAX: Duration = Duration::from_secs(2);
 const URGENT_AFTER: Duration = Duration::from_secs(5);
 /// A seat is cheap to move, so it is not kept for as long as a node's data is.
 const UNSEATED_AFTER: Duration = Duration::from_secs(30);
-/// Above this share of the disks, it matters which nodes hold the old groups.
+/// Above this share of any disk, it matters which nodes hold the old groups.
 const HOLDS_DATA_FROM_PERCENT: u64 = 2;
 const HEALTH_KEPT_TIME: Duration = Duration::from_millis(100);
 
@@ -52,7 +53,7 @@ impl Plans {
         }
     }
 
-    pub fn note_join(&mut self, now: Instant) {
+    fn note_join(&mut self, now: Instant) {
         self.crowd.get_or_insert((now, now)).1 = now;
     }
 
@@ -103,6 +104,10 @@ impl Chair {
         let progress = self.progress();
         let (draft, plans) = (&mut *self.draft.borrow_mut(), &mut *self.plans.borrow_mut());
         plans.note_absences(draft.map(), now);
+        let is_anyone_joining = welcome(draft, &self.local.seat.reports());
+        if is_anyone_joining {
+            plans.note_join(now);
+        }
         // Just after a power cut, a node that is away is most likely still booting.
         let lost_after = self.local.settings.lost_after;
         let is_cold = self.local.restarted_at.is_some_and(|started| now - started < lost_after);
@@ -127,8 +132,13 @@ impl Chair {
         if !shard_edits.is_empty() {
             plans.shards_edited = draft.next_version();
         }
-        let space = self.local.seat.cluster_space(draft.map(), now).unwrap_or_default();
-        let holds_data = space.used_bytes > space.capacity_bytes / 100 * HOLDS_DATA_FROM_PERCENT;
+        let holds_data = self
+            .local
+            .seat
+            .reports()
+            .values()
+            .map(|filed| filed.report.space)
+            .any(|space| space.used_bytes > space.capacity_bytes / 100 * HOLDS_DATA_FROM_PERCENT);
         let group_edits = groups::plan(draft.map(), &absences, scope(true), holds_data);
         shard_edits.into_iter().chain(group_edits).for_each(|edit| draft.edit(edit));
 
@@ -155,6 +165,20 @@ impl Chair {
             kept.get_or_insert_with(|| (now, map.version, Health::of(&map, &self.progress())));
         (*version, health.clone())
     }
+}
+
+/// Puts to work the new nodes that have opened their stores. Returns whether any were joining.
+fn welcome(draft: &mut Draft, reports: &BTreeMap<NodeId, Filed>) -> bool {
+    let map = draft.map();
+    let joining =
+        map.members.iter().filter(|&(&node, member)| member.standing == Standing::Joining && map.is_up(node));
+    let joining: Vec<NodeId> = joining.map(|(&node, _)| node).collect();
+    for &node in &joining {
+        if reports.get(&node).is_some_and(|filed| filed.report.space.capacity_bytes > 0) {
+            draft.edit_member(node, |member| member.standing = Standing::Serving);
+        }
+    }
+    !joining.is_empty()
 }
 
 fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {

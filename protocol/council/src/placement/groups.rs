@@ -41,8 +41,8 @@ fn capacity(member: &Member) -> u64 {
     member.capacity_bytes
 }
 
-/// Where the cluster `holds_data`, new nodes take their share of the old groups before any group is added.
-/// Otherwise they get the new groups, and little has to move.
+/// Where the cluster `holds_data`, new nodes take their share of the old slots before any slot is added.
+/// Otherwise they get the new slots, and little has to move.
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: bool) -> Vec<Edit> {
     let nodes = working_count(map);
     let width = width(map, nodes);
@@ -53,15 +53,13 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
 
     groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
-    let may_grow = scope >= Scope::Grow && spread.open_count() >= NODES_MIN;
-    if may_grow {
-        groups.iter_mut().for_each(|group| widen(&mut spread, group, width));
-    }
-    if scope >= Scope::Balance && (holds_data || groups.len() == count) {
+    let is_grown = groups.len() == count && groups.iter().all(|group| group.slots.len() >= width);
+    if scope >= Scope::Balance && (holds_data || is_grown) {
         groups.iter_mut().for_each(|group| balance(map, &mut spread, group));
     }
     let is_moving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous.is_some());
-    if may_grow && !(holds_data && is_moving) {
+    if scope >= Scope::Grow && spread.open_count() >= NODES_MIN && !(holds_data && is_moving) {
+        groups.iter_mut().for_each(|group| widen(&mut spread, group, width));
         for _ in groups.len()..count.min(groups.len() + ADDED_GROUPS_MAX) {
             let mut group = Group { version: 0, slots: Vec::new() };
             widen(&mut spread, &mut group, width);
