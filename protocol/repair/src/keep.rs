@@ -2,7 +2,8 @@
 //!
 //! A slot is audited when it is given to this node, and the council is then told that it is filled. All are
 //! audited whenever the node has a new lease, because writers stop telling a node that is down what it has
-//! missed; and now and then regardless.
+//! missed; and now and then regardless. A group that is founded under this node's eyes has missed
+//! nothing. Audits that fill no slot take turns, or a cluster that starts would open every connection at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use crate::audit::Finding;
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
+pub(crate) const AUDITS_AT_ONCE: usize = 2;
 const ROUTINE_AUDIT_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
 /// The work on one slot starts over whenever this changes.
@@ -38,7 +40,9 @@ impl Repair {
                 select(view.map_changed().notified(), view.lease_changed().notified()).await;
                 continue;
             }
-            if seen.replace(now_seen).is_some_and(|(_, lease)| lease != now_seen.1) {
+            let was_watching =
+                seen.replace(now_seen).is_some_and(|(_, lease)| lease.is_some() && lease == now_seen.1);
+            if !was_watching {
                 keepers.clear();
             }
             let mut old = std::mem::take(&mut keepers);
@@ -49,22 +53,31 @@ impl Repair {
                 // A slot that has just been filled keeps its keeper.
                 let goes_on =
                     |was: Charge| was == charge || was.slot == slot && charge.filling_under.is_none();
+                let is_whole = was_watching && charge.filling_under.is_none() && group.version == 1;
                 let keeper = old.remove(&id).filter(|&(was, _)| goes_on(was)).map(|(_, keeper)| keeper);
-                let keeper = keeper.unwrap_or_else(|| host.spawn_scoped(self.clone().keep(id, slot)));
+                let keeper =
+                    keeper.unwrap_or_else(|| host.spawn_scoped(self.clone().keep(id, slot, is_whole)));
                 keepers.insert(id, (charge, keeper));
             }
         }
     }
 
-    async fn keep(self, id: GroupId, slot: usize) {
+    async fn keep(self, id: GroupId, slot: usize, is_whole: bool) {
         let (view, host) = (&self.0.view, self.0.view.host());
+        if is_whole {
+            host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
+        }
         // Until it has been audited, a slot counts as one missing fragment.
         let missing = self.missing(1);
         loop {
             let mut pause = RETRY_PAUSE_MIN;
             loop {
+                let is_filling =
+                    view.map().group(id).is_some_and(|group| group.slots[slot].previous.is_some());
+                let turn = if is_filling { None } else { Some(self.0.audits.take(1).await) };
                 let Some(group) = view.map().group(id).cloned() else { return };
                 let finding = self.audit(id, &group, slot, &missing).await;
+                drop(turn);
                 tracing::debug!(%id, slot, ?finding, "audited a slot");
                 if finding != Finding::Unfinished {
                     self.announce_filled(id, &group, slot).await;

@@ -36,6 +36,7 @@ struct Shared {
     restoring: Budget,
     /// Held while one is restored at a busy node, and through the rest that follows.
     gentle_turn: Budget,
+    audits: Budget,
     missing: Cell<u64>,
     lack_of_room: Cell<Option<Task>>,
 }
@@ -53,6 +54,7 @@ impl Repair {
             store: store.clone(),
             restoring: Budget::new(mend::RESTORING_BYTES_MAX),
             gentle_turn: Budget::new(1),
+            audits: Budget::new(keep::AUDITS_AT_ONCE),
             missing: Cell::new(0),
             lack_of_room: Cell::new(None),
         }));
