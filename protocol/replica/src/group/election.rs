@@ -19,6 +19,8 @@ use crate::wire::{AreYouLeading, Body, Letter};
 
 /// Between one voter's standing and the next's.
 const STAGGER: Duration = Duration::from_millis(50);
+/// Founders hear of a new group some hundreds of milliseconds apart, and nobody is waiting for it yet.
+const FOUNDING_STAGGER: Duration = Duration::from_millis(700);
 const TRIAL_RETRY_MIN: Duration = Duration::from_millis(200);
 const TRIAL_RETRY_MAX: Duration = Duration::from_millis(1000);
 /// For a real vote, which takes two syncs. It doubles with each that fails, for slow disks.
@@ -92,10 +94,12 @@ impl Election {
 impl Replica {
     pub(super) fn is_willing(&self) -> bool {
         let now = self.now();
+        // A slow disk harms no group that is not in use, and elections would only slow more disks.
+        let is_leading_idly = self.leading.as_ref().is_some_and(|leading| now >= leading.in_use_until);
         !self.node.handing_over.get()
             && now >= self.election.unwilling_until
             && self.election.take_over_by.is_none_or(|deadline| now < deadline)
-            && !self.node.store.wal.is_slow(now)
+            && (is_leading_idly || !self.node.store.wal.is_slow(now))
     }
 
     pub(super) fn abdicate(&mut self) {
@@ -208,7 +212,8 @@ impl Replica {
         } else {
             voters.len()
         };
-        STAGGER * ahead as u32
+        let stagger = if self.raft.term <= 1 { FOUNDING_STAGGER } else { STAGGER };
+        stagger * ahead as u32
     }
 
     pub(super) fn follow(&mut self) -> Option<Instant> {

@@ -21,6 +21,7 @@ use crate::{Leader, snapshot};
 pub const BEAT: Duration = Duration::from_millis(100);
 /// A follower that has missed this many is no longer counted on, and is tried this much less often.
 const SILENT_BEATS: u32 = 12;
+const IN_USE_AFTER_PROPOSAL: Duration = Duration::from_secs(5);
 const SNAPSHOT_GAP: Duration = Duration::from_millis(200);
 /// After a snapshot, the entries since are kept for this long more.
 const SNAPSHOT_CATCH_UP: Duration = Duration::from_secs(10);
@@ -32,6 +33,7 @@ pub struct Leading {
     pub leader: Option<Leader>,
     pub followers: BTreeMap<ReplicaId, Follower>,
     pub steering: Steering,
+    pub in_use_until: Instant,
     next_beat: Option<Instant>,
     /// The commit index at the last beat.
     beat_commit: u64,
@@ -72,6 +74,7 @@ impl Replica {
             leader: None,
             followers: others,
             steering: Steering::new(self.last().index),
+            in_use_until: now,
             next_beat: None,
             beat_commit: 0,
             keep_entries_until: now,
@@ -186,6 +189,7 @@ impl Replica {
             } else {
                 let batches = leader.take_unlogged(self.last().index + 1);
                 self.node.host().meters().add("replica_proposals", batches.len() as u64);
+                self.leading.as_mut()?.in_use_until = now + IN_USE_AFTER_PROPOSAL;
                 self.append(batches.into_iter().map(Payload::Batch));
             }
         }
