@@ -4,4 +4,5 @@ mod cleaning;
 mod joining;
 mod leases;
 mod losses;
+mod scale;
 mod studio;

@@ -1,0 +1,42 @@
+//! The target size.
+
+use larkfs_base::MIB;
+
+use crate::studio::{Studio, seconds};
+
+const NODES: usize = 1000;
+
+#[test]
+fn a_thousand_nodes_join_outlive_their_chair_and_start_again_after_a_power_cut() {
+    let mut studio = Studio::empty(1);
+    // In waves, so that the first duties are placed before most nodes have come.
+    for _ in 0..NODES / 50 {
+        (0..50).for_each(|_| drop(studio.add()));
+        studio.run_for(seconds(0.8));
+    }
+    let taken = studio.wait_until_ok(NODES - 1, seconds(30.0));
+    println!("ok {taken:?} after the last join, at map version {}", studio.map(0).version);
+    assert_eq!(studio.map(0).shards.len(), 4 * NODES);
+    let most_managed = studio.running().map(|node| node.view().report().shards_managed).max();
+    assert!(most_managed <= Some(8), "{most_managed:?}");
+    studio.save(400, "pack", MIB);
+    (500..900).for_each(|reader| studio.assert_holds(reader, "pack", MIB));
+
+    let manager = studio.index_of(studio.map(0).shards[0].replicas[0].node);
+    let chair = studio.index_of(studio.status(1).council_leader.unwrap());
+    for (victim, name) in [(manager, "first"), (chair, "second")] {
+        let (taken, lease) = (studio.stopwatch(), studio.node(victim).view().lease().unwrap().id);
+        studio.lose_power(victim);
+        studio.save(999, name, MIB);
+        let witness = studio.node(998).view().clone();
+        assert!(studio.run_until(seconds(5.0), || witness.map().has_ended(lease)));
+        assert!(taken() < seconds(3.0), "{name}: {:?}", taken());
+    }
+    assert_eq!(studio.count("council_leases_lost"), 0);
+
+    (0..NODES).for_each(|index| studio.lose_power(index));
+    (0..NODES).rev().for_each(|index| studio.restart(index));
+    let taken = studio.wait_until_ok(7, seconds(60.0));
+    println!("ok {taken:?} after the power came back");
+    studio.assert_holds(3, "second", MIB);
+}
