@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use larkfs_base::{Instant, NodeId, SEGMENT_BYTES_MAX, SegmentId, Span};
+use larkfs_base::{Instant, NodeId, SEGMENT_BYTES_MAX, Segment, SegmentId, Span};
 use larkfs_log::full_width;
 use larkfs_manager::Manager;
 use larkfs_map::{Garbage, Standing};
@@ -114,7 +114,11 @@ impl Cleaner {
     /// Returns the victims, once they may be chosen again.
     async fn run_job(&self, manager: &Manager, job: Vec<Victim>, pressure: Pressure) -> Vec<SegmentId> {
         let (view, host) = (&self.0.view, self.0.view.host());
-        let copy = Copy { shard: manager.shard(), spans: live_spans(manager, &job), pressure };
+        let copy = Copy {
+            shard: manager.shard(),
+            spans: live_spans(manager, job.iter().map(|it| it.usage.segment)),
+            pressure,
+        };
         let (began, mut outcome) = (host.now(), Err(CopyError::Busy));
         for _ in 0..WORKERS_TRIED_MAX {
             if outcome == Err(CopyError::Busy) && !copy.spans.is_empty() {
@@ -154,9 +158,9 @@ impl Cleaner {
 }
 
 /// What is live in the victims now, in the order of its files, so that they read well afterwards.
-fn live_spans(manager: &Manager, job: &[Victim]) -> Vec<Span> {
+pub fn live_spans(manager: &Manager, victims: impl IntoIterator<Item = Segment>) -> Vec<Span> {
     let mut pieces = Vec::new();
-    for whole in job.iter().map(|victim| Span::whole(victim.usage.segment)) {
+    for whole in victims.into_iter().map(Span::whole) {
         if pieces.len() < SPANS_PER_JOB_MAX {
             let live = manager.applied(|state| state.pieces(whole));
             pieces.extend(

@@ -79,7 +79,7 @@ impl Cleaner {
         );
     }
 
-    async fn copy(&self, Copy { shard, spans, pressure }: Copy) -> Option<Segment> {
+    pub(crate) async fn copy(&self, Copy { shard, spans, pressure }: Copy) -> Option<Segment> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
         let is_valid =
             |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();

@@ -13,6 +13,7 @@ mod copy;
 mod fence;
 mod pressure;
 mod reap;
+mod relieve;
 mod survey;
 mod sweep;
 
@@ -25,6 +26,7 @@ use larkfs_host::Budget;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
 use larkfs_map::{Garbage, View};
+use larkfs_repair::Repair;
 use larkfs_store::Store;
 
 #[derive(Clone)]
@@ -41,7 +43,7 @@ struct Shared {
 }
 
 impl Cleaner {
-    pub fn start(view: &View, store: &Store, log: &Log, managers: &Managers) {
+    pub fn start(view: &View, store: &Store, repair: &Repair, log: &Log, managers: &Managers) {
         let cleaner = Cleaner(Rc::new(Shared {
             view: view.clone(),
             store: store.clone(),
@@ -52,6 +54,8 @@ impl Cleaner {
         }));
         cleaner.serve_copies();
         cleaner.serve_fates();
+        cleaner.serve_live_spans();
+        view.host().spawn(cleaner.clone().relieve(repair.clone()));
         view.host().spawn(cleaner.clone().sweep());
         view.host().spawn(cleaner.follow_managers());
     }

@@ -47,7 +47,7 @@ impl Peer {
     }
 
     pub fn has_room(&self, purpose: Purpose, bytes: u64) -> bool {
-        self.space.is_none_or(|(_, it)| it.used_bytes.saturating_add(bytes) <= purpose.limit_bytes(it))
+        self.space.is_none_or(|(_, it)| it.used_bytes.saturating_add(bytes) <= purpose.aim_bytes(it))
     }
 
     /// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.

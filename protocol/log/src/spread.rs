@@ -76,6 +76,7 @@ impl Log {
                 }
                 Ok(Some((_, false))) => failed += 1,
                 Ok(None) | Err(_) => {
+                    host.meters().add("log_stripes_timed_out", 1);
                     let mut peers = self.0.peers.borrow_mut();
                     unstored.iter().for_each(|&index| peers.of(placement.nodes[index]).shun(host.now()));
                     break;
@@ -136,7 +137,10 @@ impl Log {
             match reply.outcome {
                 Ok(()) => {}
                 Err(PutError::Stale(_)) => view.map_wanted().notify(),
-                Err(PutError::Full) => peer.note_full(purpose),
+                Err(PutError::Full) => {
+                    view.host().meters().add("log_puts_refused_as_full", 1);
+                    peer.note_full(purpose);
+                }
                 Err(PutError::Disk | PutError::Invalid) => peer.shun(now),
             }
             (index, reply.outcome.is_ok())

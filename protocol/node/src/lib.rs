@@ -71,9 +71,9 @@ impl Node {
         let managers = Managers::start(&view, &membership.replicas());
         let store = Store::open(&view, capacity_bytes).await?;
         store.limit_upkeep(config.background_rate);
-        Repair::start(&view, &store, config.scrub_period);
+        let repair = Repair::start(&view, &store, config.scrub_period);
         let log = Log::start(&view);
-        Cleaner::start(&view, &store, &log, &managers);
+        Cleaner::start(&view, &store, &repair, &log, &managers);
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
         let operator = Operator::start(&view, &client, &cache, &store, &managers);

@@ -12,13 +12,15 @@ mod neighbours;
 mod scrub;
 mod strays;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_host::{Budget, Task};
+use larkfs_host::{Budget, Signal, Task};
 use larkfs_map::View;
 use larkfs_store::Store;
+use larkfs_stripe::Fragment;
 
 pub use crate::fetch::{FetchError, fetch};
 
@@ -38,6 +40,9 @@ struct Shared {
     gentle_turn: Budget,
     audits: Budget,
     missing: Cell<u64>,
+    without_room: RefCell<BTreeSet<Fragment>>,
+    room_lacked: Signal,
+    /// Takes the lack of room out of the node's report, unless it is replaced first.
     lack_of_room: Cell<Option<Task>>,
 }
 
@@ -48,7 +53,7 @@ struct Missing {
 }
 
 impl Repair {
-    pub fn start(view: &View, store: &Store, scrub_period: Duration) {
+    pub fn start(view: &View, store: &Store, scrub_period: Duration) -> Repair {
         let repair = Repair(Rc::new(Shared {
             view: view.clone(),
             store: store.clone(),
@@ -56,6 +61,8 @@ impl Repair {
             gentle_turn: Budget::new(1),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
             missing: Cell::new(0),
+            without_room: RefCell::default(),
+            room_lacked: Signal::default(),
             lack_of_room: Cell::new(None),
         }));
         let host = view.host();
@@ -63,7 +70,13 @@ impl Repair {
         host.spawn(repair.clone().mend_suspects());
         host.spawn(repair.clone().check_on_neighbours());
         host.spawn(repair.clone().shed_strays());
-        host.spawn(repair.scrub(scrub_period));
+        host.spawn(repair.clone().scrub(scrub_period));
+        repair
+    }
+
+    /// Waits for a fragment that could not be restored because this node's disk is too full.
+    pub async fn next_without_room(&self) -> Fragment {
+        self.0.room_lacked.wait_for(|| self.0.without_room.borrow_mut().pop_first()).await
     }
 
     fn missing(&self, count: u64) -> Missing {

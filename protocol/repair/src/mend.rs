@@ -19,6 +19,7 @@ const REST_FACTOR: u32 = 15;
 const REST_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const LACK_OF_ROOM_MEMORY: Duration = Duration::from_secs(5);
+const WITHOUT_ROOM_MAX: usize = 256;
 const RETRIES_KEPT_MAX: usize = 65_536;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,8 +41,14 @@ impl Repair {
         if !store.owns(fragment) || store.is_sound(fragment).await {
             return true;
         }
-        if !store.has_room(fragment, Purpose::Upkeep) {
-            self.note_lack_of_room();
+        // Most of the reserve is left to the cleaner, without which no more room would ever be made.
+        let is_replacement = store.has(fragment);
+        if !store.has_room(fragment, if is_replacement { Purpose::Upkeep } else { Purpose::User }) {
+            // One block tells whether the segment still exists.
+            if matches!(fetch(view, fragment, 0..1, Class::Background).await, Err(FetchError::TooLittle)) {
+                return true;
+            }
+            self.note_lack_of_room(fragment);
             return false;
         }
         store.pay_for_upkeep(fragment.segment.len as usize).await;
@@ -69,7 +76,11 @@ impl Repair {
     }
 
     /// It stays in the node's report until the retries stop meeting it.
-    fn note_lack_of_room(&self) {
+    fn note_lack_of_room(&self, fragment: Fragment) {
+        if self.0.without_room.borrow().len() < WITHOUT_ROOM_MAX {
+            self.0.without_room.borrow_mut().insert(fragment);
+            self.0.room_lacked.notify();
+        }
         let view = self.0.view.clone();
         view.update_report(|report| report.repair_lacks_room = true);
         let forget = self.0.view.host().spawn_scoped(async move {

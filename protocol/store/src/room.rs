@@ -17,7 +17,7 @@ use crate::{Purpose, Store};
 const METADATA_PERMILLE: u64 = 10;
 const RESERVE_PERMILLE: u64 = 25;
 /// The cleaner must be able to store a fragment before it can free any. A tiny disk keeps less.
-const RESERVE_BYTES_MIN: u64 = 9 * MIB as u64;
+const RESERVE_BYTES_MIN: u64 = 12 * MIB as u64;
 /// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
 const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;
 const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
@@ -27,10 +27,23 @@ impl Purpose {
     /// How much of `space` such writes may fill.
     pub fn limit_bytes(self, space: Space) -> u64 {
         match self {
-            Purpose::User => space.usable_bytes,
+            Purpose::User => space.usable_bytes + reserve_bytes(space) / 3,
             Purpose::Upkeep => without_metadata(space.capacity_bytes),
         }
     }
+
+    /// The fill at which a writer stops choosing a store. It is short of the limit because a writer's news is
+    /// old, and a put that is refused wastes the rest of its stripe.
+    pub fn aim_bytes(self, space: Space) -> u64 {
+        match self {
+            Purpose::User => space.usable_bytes,
+            Purpose::Upkeep => self.limit_bytes(space) - reserve_bytes(space) / 4,
+        }
+    }
+}
+
+fn reserve_bytes(space: Space) -> u64 {
+    without_metadata(space.capacity_bytes).saturating_sub(space.usable_bytes)
 }
 
 fn without_metadata(capacity_bytes: u64) -> u64 {

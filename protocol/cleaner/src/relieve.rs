@@ -1,0 +1,65 @@
+//! Restoring a segment's parity when the disk that lacks a fragment of it has no room.
+//!
+//! The node rewrites the whole segment, as a compaction of one victim. The copy goes to disks that do have
+//! room, and once the original is dead there is nothing left to repair.
+
+use std::time::Duration;
+
+use larkfs_base::{Segment, Span};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_meta::Redirect;
+use larkfs_repair::Repair;
+use serde::{Deserialize, Serialize};
+
+use crate::Cleaner;
+use crate::compact::live_spans;
+use crate::copy::{COPY_TIME_MAX, Copy};
+use crate::pressure::Pressure;
+
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct AskLiveSpans {
+    segment: Segment,
+    complaint: bool,
+}
+
+impl Request for AskLiveSpans {
+    const METHOD: Method = Method(Service::Cleaner, 3);
+    type Reply = Result<Vec<Span>, Redirect>;
+}
+
+impl Cleaner {
+    pub(crate) fn serve_live_spans(&self) {
+        self.0.managers.serve(
+            |ask: &AskLiveSpans| (ask.segment.shard, ask.complaint),
+            async |manager, ask| {
+                let usage = manager.applied(|state| state.usage(ask.segment.id));
+                Ok(live_spans(&manager, usage.map(|usage| usage.segment)))
+            },
+        );
+    }
+
+    pub(crate) async fn relieve(self, repair: Repair) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        loop {
+            let segment = repair.next_without_room().await.segment;
+            // It wins no space, so it must not eat into the reserve of a cluster that is full throughout.
+            if view.cluster_space().used_bytes >= view.cluster_space().usable_bytes {
+                continue;
+            }
+            let _place = self.0.copying.take(1).await;
+            match host.timeout(COPY_TIME_MAX, self.rewrite(segment)).await {
+                Ok(Some(_)) => host.meters().add("cleaner_segments_rewritten", 1),
+                _ => host.sleep(PAUSE_AFTER_FAILURE).await,
+            }
+        }
+    }
+
+    async fn rewrite(&self, segment: Segment) -> Option<Segment> {
+        let shard = segment.shard;
+        let ask = |complaint| AskLiveSpans { segment, complaint };
+        let spans = self.0.managers.router().call(shard, ask).await.ok()?;
+        self.copy(Copy { shard, spans, pressure: Pressure::Short }).await
+    }
+}
