@@ -9,7 +9,7 @@ use std::{fmt, fs, thread};
 
 use serde::Serialize;
 
-use super::Meters;
+use super::Gauge;
 use crate::client::Client;
 use crate::crew::{Crew, alone};
 use crate::data::Content;
@@ -37,7 +37,8 @@ struct Figures {
 
 pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     let scratch = Scratch::create(mounts, 0)?;
-    let empty = Meters::read(mounts)?;
+    let mut gauge = Gauge::start(mounts)?;
+    let empty = gauge.read()?;
     let df = rustix::fs::statvfs(&mounts[0]).map_err(|error| Error::Failed(format!("df: {error}")))?;
     let saved: Arc<Mutex<Vec<(usize, String, Content)>>> = Arc::default();
     let mut crew = Crew::default();
@@ -74,15 +75,14 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     }
     crew.succeed()?;
 
-    let (full, began) = (Meters::read(mounts)?, Instant::now());
+    let (full, began) = (gauge.read()?, Instant::now());
     alone(scratch.dir(0), |client| {
         client.call("delete", &client.dir, || {
             fs::read_dir(&client.dir)?.try_for_each(|it| fs::remove_file(it?.path()))
         })
     })?;
     let mut failures = Vec::new();
-    while Meters::read(mounts)?.used_bytes
-        > empty.used_bytes + full.used_bytes.saturating_sub(empty.used_bytes) / 50
+    while gauge.read()?.used_bytes > empty.used_bytes + full.used_bytes.saturating_sub(empty.used_bytes) / 50
     {
         if began.elapsed() > SPACE_WAIT_MAX {
             failures.push("the space has not come back".into());

@@ -3,19 +3,22 @@
 
 pub mod churn;
 pub mod fill;
+mod meters;
 pub mod overwrite;
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use std::{env, fmt, thread};
+use std::{fmt, thread};
 
 use serde::Serialize;
 
+use self::meters::{Gauge, Meters};
 use crate::client::Client;
 use crate::crew::{Crew, Outcome};
+use crate::report::Report;
+use crate::scratch::Scratch;
 use crate::stats::Latency;
 use crate::{Error, Result, units};
 
@@ -35,47 +38,6 @@ pub struct Steady {
     /// How many of the mounts write, counted from the last. By default, half
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub writers: Option<u16>,
-}
-
-/// The meters of all the nodes that answer, added up.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-struct Meters {
-    nodes: u64,
-    capacity_bytes: u64,
-    used_bytes: u64,
-    saved_bytes: u64,
-    copied_bytes: u64,
-}
-
-impl Meters {
-    fn read(mounts: &[PathBuf]) -> Result<Meters> {
-        let program = env::current_exe().map(|lab| lab.with_file_name("larkfs")).unwrap_or("larkfs".into());
-        let mut sum = Meters::default();
-        for mount in mounts {
-            let output = Command::new(&program).arg("meters").arg(mount).output();
-            let json =
-                output.ok().and_then(|it| serde_json::from_slice::<serde_json::Value>(&it.stdout).ok());
-            let Some(json) = json else { continue };
-            let meter =
-                |name: &str| json["counters"][name].as_u64().or(json["gauges"][name].as_u64()).unwrap_or(0);
-            sum.nodes += 1;
-            sum.capacity_bytes += meter("store_capacity_bytes");
-            sum.used_bytes += meter("store_used_bytes");
-            sum.saved_bytes += meter("log_saved_bytes");
-            sum.copied_bytes += meter("log_copied_bytes");
-        }
-        match sum.capacity_bytes {
-            0 => Err(Error::Usage(format!("`{} meters` shows no space on these mounts", program.display()))),
-            _ => Ok(sum),
-        }
-    }
-
-    /// The bytes of files that would make the cluster 100% full.
-    fn data_capacity_bytes(&self) -> f64 {
-        // One node is left spare, and stripes are at most 8+2.
-        let width = self.nodes.saturating_sub(3).clamp(1, 8) as f64;
-        self.capacity_bytes as f64 * width / (width + 2.0)
-    }
 }
 
 /// A writer that holds a share of the live data, and goes on replacing it.
@@ -134,10 +96,11 @@ fn run_steady<T: Tenant>(
     steady: &Steady,
     mounts: &[PathBuf],
     tenant: impl Fn(u64) -> T,
-) -> Result<crate::report::Report> {
+) -> Result<Report> {
     const POLL: Duration = Duration::from_millis(50);
-    let scratch = crate::scratch::Scratch::create(mounts, mounts.len().saturating_sub(1))?;
-    let capacity = Meters::read(mounts)?.data_capacity_bytes();
+    let scratch = Scratch::create(mounts, mounts.len().saturating_sub(1))?;
+    let mut gauge = Gauge::start(mounts)?;
+    let capacity = gauge.read()?.data_capacity_bytes();
     let writers = steady.writers.map_or(mounts.len() / 2, usize::from).min(mounts.len());
     let (mut crew, progress) = (Crew::default(), Arc::new(Progress::default()));
     for mount in mounts.len() - writers..mounts.len() {
@@ -177,12 +140,12 @@ fn run_steady<T: Tenant>(
     let new_bytes = || progress.new_bytes.load(Ordering::Relaxed);
     wait_until(&|| progress.moved_in.load(Ordering::Relaxed) == writers as u64);
     eprintln!("{:.0}% full after {:.0} s", steady.fill * 100.0, now_s());
-    let mut marks = vec![((now_s(), Meters::read(mounts)?), 0)];
+    let mut marks = vec![((now_s(), gauge.read()?), 0)];
     let began_s = now_s();
     for share in [1.0 / 3.0, 2.0 / 3.0, 1.0] {
         let is_late = || steady.seconds.is_some_and(|limit| now_s() - began_s >= limit.as_secs_f64() * share);
         wait_until(&|| new_bytes() as f64 >= capacity * steady.turnovers * share || is_late());
-        marks.push(((now_s(), Meters::read(mounts)?), new_bytes()));
+        marks.push(((now_s(), gauge.read()?), new_bytes()));
         eprintln!("{:.0}% written after {:.0} s", share * 100.0, now_s());
     }
     progress.stopped.fetch_add(1, Ordering::Relaxed);
@@ -201,7 +164,7 @@ fn run_steady<T: Tenant>(
         saves: Latency::of(tasks.filter(|task| task.what == SAVE).map(|task| task.took_s)),
     };
     let failures: Vec<String> = outcomes.iter().flat_map(Outcome::failures).collect();
-    Ok(crate::report::Report::new(name, &figures, &failures))
+    Ok(Report::new(name, &figures, &failures))
 }
 
 /// Times `work` as a save. The client has logged any failure, so only the fact is passed on.
