@@ -6,52 +6,48 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_base::{GroupId, Instant, NodeId};
+use larkfs_base::{GroupId, NodeId};
 use larkfs_host::Class;
 use larkfs_store::{LIST_PAGE_FRAGMENTS, Lacking, Purpose, Put, slot_of};
 use larkfs_stripe::Fragment;
 
-use crate::{CALL_TIME_MAX, Repair};
+use crate::{CALL_TIME_MAX, Missing, Repair};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Readers learn of a move within a lease renewal or two.
 const GRACE: Duration = Duration::from_secs(1);
-/// Most of what an owner lacks was deleted while this node was away. The cleaner gets this long to say so.
-const HAND_IN_DELAY: Duration = Duration::from_secs(15);
 
 impl Repair {
     pub(crate) async fn shed_strays(self) {
         let (view, host) = (&self.0.view, self.0.view.host());
         // The slots of each group that was last found to have no strays here.
         let mut tidy = BTreeMap::new();
-        let mut untidy_since: Option<Instant> = None;
+        let missing = self.missing(0);
         loop {
             let changed = view.map_changed().notified();
             host.sleep(GRACE).await;
-            let may_hand_in = untidy_since.is_some_and(|since| host.now() - since > HAND_IN_DELAY);
             let mut is_all_tidy = true;
             for id in self.0.store.groups() {
                 let group = view.map().group(id).cloned();
                 if tidy.get(&id) == Some(&group) {
                     continue;
                 }
-                match self.shed_group(id, may_hand_in).await {
+                match self.shed_group(id, &missing).await {
                     true => drop(tidy.insert(id, group)),
                     false => is_all_tidy = false,
                 }
             }
             if is_all_tidy {
-                untidy_since = None;
+                missing.set(0);
                 changed.await;
             } else {
-                untidy_since.get_or_insert(host.now());
                 host.sleep(RETRY_PAUSE).await;
             }
         }
     }
 
     /// Returns whether no strays are left.
-    async fn shed_group(&self, id: GroupId, may_hand_in: bool) -> bool {
+    async fn shed_group(&self, id: GroupId, missing: &Missing) -> bool {
         let (view, store) = (&self.0.view, &self.0.store);
         let (mut after, mut is_tidy) = (None, true);
         loop {
@@ -66,12 +62,12 @@ impl Repair {
                 }
             }
             for (owner, strays) in by_owner {
-                is_tidy &= view.is_responsive(owner) && self.shed(id, owner, strays, may_hand_in).await;
+                is_tidy &= view.is_responsive(owner) && self.shed(id, owner, strays, missing).await;
             }
         }
     }
 
-    async fn shed(&self, id: GroupId, owner: NodeId, mut strays: Vec<Fragment>, may_hand_in: bool) -> bool {
+    async fn shed(&self, id: GroupId, owner: NodeId, mut strays: Vec<Fragment>, missing: &Missing) -> bool {
         let (view, store) = (&self.0.view, &self.0.store);
         let version = || view.map().group(id).map_or(0, |group| group.version);
         let (group_version, map_version) = (version(), view.map().version);
@@ -86,7 +82,10 @@ impl Repair {
         view.host().meters().add("repair_strays_dropped", strays.len() as u64);
         store.delete(strays).await;
 
-        for &fragment in lacking.iter().filter(|_| may_hand_in) {
+        if !lacking.is_empty() {
+            missing.set(lacking.len() as u64);
+        }
+        for &fragment in &lacking {
             store.pay_for_upkeep(fragment.bytes()).await;
             if let Ok(blocks) = store.read_for_upkeep(fragment, 0..fragment.blocks()).await {
                 let put = Put { fragment, group_version, purpose: Purpose::Upkeep };

@@ -94,6 +94,7 @@ impl Store {
         }
         self.0.queue.bytes.set(queued);
         self.submit(Change::Put(fragment, body)).await?;
+        tracing::trace!(segment = %fragment.segment.id, fragment.index, ?fragment.segment.group, "stored");
         self.0.subscribers.borrow().iter().for_each(|subscriber| subscriber(fragment));
         Ok(())
     }

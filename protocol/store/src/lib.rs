@@ -128,6 +128,9 @@ impl Store {
 
     /// Returns once the fragments are durably gone, or the disk has failed to say so.
     pub async fn delete(&self, fragments: Vec<Fragment>) {
+        for fragment in &fragments {
+            tracing::trace!(segment = %fragment.segment.id, fragment.index, "deleting");
+        }
         let claims: Vec<_> =
             fragments.iter().filter_map(|&it| self.0.index.borrow_mut().remove(it)).collect();
         if !claims.is_empty() {

@@ -87,7 +87,9 @@ fn a_lost_node_hands_in_the_only_copy_after_its_slot_was_called_filled() {
     (1..=2).for_each(|lost| rig.move_slot(lost, lost + 3));
     rig.run_for(seconds(5));
     rig.switch_on(1);
-    rig.run_for(seconds(60));
+    rig.run_for(seconds(2));
+    assert!(rig.sound_fragments(segment) > 0, "readers give up on a segment that nobody has for long");
+    rig.run_for(seconds(20));
     rig.assert_whole(&[segment]);
     assert_eq!(rig.nodes[1].store.space().used_bytes, 0);
 }
