@@ -95,6 +95,7 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
             return Err(format!("{unhealthy}, {:.0}% full", studio.fullness() * 100.0));
         }
         make_room(studio)?;
+        studio.tick_until(OPEN_FILES_KEPT, |studio| studio.fullness() < FULL / 2.0);
         wait_for_health(studio, "freeing space")?;
     }
 
