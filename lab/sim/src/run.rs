@@ -18,8 +18,6 @@ const STALL_MAX: Duration = Duration::from_secs(5);
 const OPEN_FILES_KEPT: Duration = Duration::from_secs(600);
 /// Users are promised this share of the disks.
 const FULL: f64 = 0.92;
-/// If a writer dies before its last fragment is stored, nobody knows of that for up to this long.
-const LAST_FRAGMENT_NEWS_TIME: Duration = Duration::from_secs(11);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
 /// Long enough for the last fragment of the last save to have been stored.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -86,7 +84,6 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     strike_under_load(studio, &mut nemesis);
     tracing::info!("HEALED");
     wait_for_rest(studio, "healing")?;
-    let healed = studio.world.now();
     nemesis.end_drain(studio);
     audit(studio, true)?;
     if let Err(unhealthy) = wait_for_health(studio, "healing") {
@@ -103,11 +100,6 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     let is_damage_hidden =
         nemesis.has_destroyed() && studio.stations.iter().any(|station| station.has_bad_disk);
     if studio.up().len() >= 5 && !is_damage_hidden && studio.random.bool() {
-        if studio.has_seen_a_crash() {
-            studio
-                .tick_until((healed + LAST_FRAGMENT_NEWS_TIME).saturating_sub(studio.world.now()), |_| false);
-            wait_for_health(studio, "healing")?;
-        }
         studio.tick_until(SETTLING_TIME, |_| false);
         let mut up = studio.up();
         studio.random.shuffle(&mut up);

@@ -42,7 +42,6 @@ pub(crate) struct Station {
     /// The process's host, for reading its meters after it has gone.
     host: Host,
     down_since: Option<Duration>,
-    has_crashed: bool,
 }
 
 pub(crate) enum State {
@@ -63,14 +62,7 @@ impl Studio {
             computer.set_link_rate(scenario.link_bits_per_second);
             let is_late = computer.index() + scenario.latecomers >= scenario.plan.nodes;
             let state = State::Down { until: if is_late { Duration::MAX } else { Duration::ZERO } };
-            Station {
-                host: computer.host(),
-                computer,
-                state,
-                has_bad_disk: false,
-                down_since: None,
-                has_crashed: false,
-            }
+            Station { host: computer.host(), computer, state, has_bad_disk: false, down_since: None }
         };
         let mut studio = Studio {
             scenario: scenario.clone(),
@@ -127,12 +119,7 @@ impl Studio {
             station.computer.kill();
         }
         station.state = State::Down { until: now.saturating_add(pause) };
-        station.has_crashed = true;
         station.down_since.get_or_insert(now.saturating_sub(NOTICE_TIME_MAX));
-    }
-
-    pub fn has_seen_a_crash(&self) -> bool {
-        self.stations.iter().any(|station| station.has_crashed)
     }
 
     pub fn close_outages(&mut self) {
