@@ -139,3 +139,31 @@ fn at_24_nodes_large_files_cost_little_extra_and_no_node_has_twice_its_share() {
         }
     });
 }
+
+#[test]
+fn a_hundred_nodes_serve_through_a_death_and_after_a_cold_start() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    // A small host runs the same test on as many nodes as it has room for.
+    let nodes = (cores * 6).clamp(12, 100);
+    with_cluster(nodes, |cluster| {
+        let mounts = cluster.mounts();
+        let scene = |reader: usize, writer: usize| mounts[reader].join(format!("{writer}/scene"));
+        let save = |writer| fs::write(scene(writer, writer), contents(writer, 400_000)).unwrap();
+        let check =
+            |reader, writer| assert!(fs::read(scene(reader, writer)).unwrap() == contents(writer, 400_000));
+        for (writer, mount) in mounts.iter().enumerate() {
+            fs::create_dir(mount.join(writer.to_string())).unwrap();
+            save(writer);
+        }
+        (0..nodes).for_each(|reader| check(reader, 0));
+
+        cluster.node(0).unwrap().kill(Scope::WithGuard).unwrap();
+        (1..nodes).for_each(save);
+        (1..nodes).for_each(|reader| check(reader, reader - 1));
+
+        cluster.nodes().iter().for_each(|node| node.kill(Scope::WithGuard).unwrap());
+        cluster.start_all().unwrap();
+        cluster.wait_ready().unwrap();
+        (0..nodes).for_each(|reader| check(reader, nodes - 1 - reader));
+    });
+}

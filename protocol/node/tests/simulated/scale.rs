@@ -20,7 +20,11 @@ fn a_thousand_nodes_join_outlive_their_chair_and_start_again_after_a_power_cut()
     let most_managed = studio.running().map(|node| node.view().report().shards_managed).max();
     assert!(most_managed <= Some(8), "{most_managed:?}");
     studio.save(400, "pack", MIB);
+    let queries = studio.count("manager_queries");
     (500..900).for_each(|reader| studio.assert_holds(reader, "pack", MIB));
+    let queries = studio.count("manager_queries") - queries;
+    println!("{queries} queries for 400 readers");
+    assert!(queries <= 400 * 4);
 
     let manager = studio.index_of(studio.map(0).shards[0].replicas[0].node);
     let chair = studio.index_of(studio.status(1).council_leader.unwrap());
