@@ -4,6 +4,7 @@ pub mod creates;
 pub mod frames;
 pub mod fresh;
 pub mod hot;
+pub mod names;
 pub mod peak;
 pub mod republish;
 pub mod space;
@@ -36,6 +37,8 @@ pub enum Workload {
     Fill(On<space::fill::Options>),
     /// Durable creates of small files a second, by one client and by more
     Creates(On<creates::Options>),
+    /// Millions of empty files, created from all mounts and looked up cold
+    Names(On<names::Options>),
     /// A tree of tiny files, walked and searched, cold and again
     Tree(On<tree::Options>),
     /// Every client writes frames into its own directory, and then all into one
@@ -56,6 +59,7 @@ impl Workload {
             Workload::Fill(on) => space::fill::run(&on.options, &on.mounts),
             Workload::Stream(on) => stream::run(&on.options, &on.mounts),
             Workload::Creates(on) => creates::run(&on.options, &on.mounts),
+            Workload::Names(on) => names::run(&on.options, &on.mounts),
             Workload::Tree(on) => tree::run(&on.options, &on.mounts),
             Workload::Frames(on) => frames::run(&on.options, &on.mounts),
             Workload::Republish(on) => republish::run(&on.options, &on.mounts),
