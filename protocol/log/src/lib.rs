@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{KIB, MIB, Rope, SEGMENT_BYTES_MAX, ShardId};
+use larkfs_base::{KIB, MIB, NodeId, Rope, SEGMENT_BYTES_MAX, ShardId};
 use larkfs_host::{Budget, Class};
 use larkfs_map::View;
 use larkfs_store::Purpose;
@@ -84,6 +84,11 @@ impl Log {
     /// disks' reserve, and does not wait for room.
     pub async fn save_copy(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
         self.save_for(Purpose::Upkeep, shard, data, class).await
+    }
+
+    /// Those that this node's saves are going round because they have lately been slow.
+    pub fn slow_peers(&self) -> Vec<NodeId> {
+        self.0.peers.borrow().later_than(place::LATENESS_MAX, self.0.view.host().now())
     }
 
     async fn save_for(

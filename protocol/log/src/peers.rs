@@ -35,6 +35,10 @@ impl Peers {
         self.0.get(&node).copied().unwrap_or_default()
     }
 
+    pub fn later_than(&self, lateness: f64, now: Instant) -> Vec<NodeId> {
+        self.0.iter().filter(|(_, peer)| peer.lateness(now) > lateness).map(|(&node, _)| node).collect()
+    }
+
     pub fn of(&mut self, node: NodeId) -> &mut Peer {
         self.0.entry(node).or_default()
     }

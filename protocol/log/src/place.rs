@@ -24,7 +24,7 @@ const GROUPS_COMPARED: usize = 4;
 const GROUPS_TRIED_MAX: usize = 48;
 const NARROWEST: usize = 1 + PARITY_FRAGMENTS;
 /// In doublings of the typical time of a put.
-const LATENESS_MAX: f64 = 1.5;
+pub const LATENESS_MAX: f64 = 1.5;
 const STRAGGLERS_MAX: u32 = 8;
 /// Above this mean fill, no stripe is narrowed for want of room, and fills are kept fresh by asking.
 const CROWDED_FILL: f64 = 0.8;

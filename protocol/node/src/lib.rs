@@ -76,7 +76,7 @@ impl Node {
         Cleaner::start(&view, &store, &repair, &log, &managers);
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
-        let operator = Operator::start(&view, &client, &cache, &store, &managers);
+        let operator = Operator::start(&view, &client, &cache, &log, &store, &managers);
         Ok(Node(Rc::new(Parts { membership, view, log, client, operator })))
     }
 

@@ -17,6 +17,7 @@ use larkfs_base::NodeId;
 use larkfs_cache::Cache;
 use larkfs_client::Client;
 use larkfs_host::rpc::Request;
+use larkfs_log::Log;
 use larkfs_manager::Managers;
 use larkfs_map::{Petition, PetitionError, View};
 use larkfs_meta::Refusal;
@@ -46,6 +47,7 @@ pub struct Operator {
     view: View,
     client: Client,
     cache: Cache,
+    log: Log,
     store: Store,
     managers: Managers,
 }
@@ -55,6 +57,7 @@ impl Operator {
         view: &View,
         client: &Client,
         cache: &Cache,
+        log: &Log,
         store: &Store,
         managers: &Managers,
     ) -> Operator {
@@ -62,6 +65,7 @@ impl Operator {
             view: view.clone(),
             client: client.clone(),
             cache: cache.clone(),
+            log: log.clone(),
             store: store.clone(),
             managers: managers.clone(),
         };

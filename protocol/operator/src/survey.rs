@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CALL_TIME_MAX, Operator};
 
+/// One writer's word is not enough: the trouble may be its own.
+const COMPLAINTS_FOR_SLOW: u32 = 2;
 const BUSY_FILES_PER_NODE_MAX: usize = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ pub struct NodeSummary {
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     Up,
-    /// It keeps its lease, but did not answer the survey in time.
+    /// It keeps its lease, but did not answer the survey in time, or writers are going round it.
     Slow,
     Draining,
     Down,
@@ -75,6 +77,7 @@ pub struct Vitals {
     /// Waits in `fsync` and `close`, as in [`larkfs_host::Histogram::buckets`].
     pub save_buckets: Vec<u64>,
     pub busy_files: Vec<BusyFile>,
+    pub slow_peers: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -101,6 +104,7 @@ impl Operator {
             self.view.map().members.keys().map(|&node| (node, AskVitals { with_files })).collect();
         let mut vitals: BTreeMap<_, _> = self.ask_each(questions, CALL_TIME_MAX).await.into_iter().collect();
 
+        let complaints = tally(vitals.values().flat_map(|vitals| &vitals.slow_peers).copied());
         let map = self.view.map();
         let replicas = tally(map.shards.iter().flat_map(|shard| &shard.replicas).map(|replica| replica.node));
         let slots = map.groups.iter().flat_map(|group| &group.slots);
@@ -111,7 +115,7 @@ impl Operator {
                 (Standing::Lost, _) => NodeState::Lost,
                 (_, LeaseState::Ending | LeaseState::Ended) => NodeState::Down,
                 (Standing::Draining, _) => NodeState::Draining,
-                _ if vitals.is_none() => NodeState::Slow,
+                _ if vitals.is_none() || complaints.get(&id) >= Some(&COMPLAINTS_FOR_SLOW) => NodeState::Slow,
                 _ => NodeState::Up,
             };
             NodeSummary {
@@ -167,6 +171,7 @@ impl Operator {
                 .get("client_flush")
                 .map(|saves| saves.buckets.to_vec())
                 .unwrap_or_default(),
+            slow_peers: self.log.slow_peers(),
             busy_files: busiest.into_iter().map(describe).collect(),
         }
     }
