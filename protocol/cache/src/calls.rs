@@ -62,6 +62,11 @@ pub struct Referral {
     pub flight: u64,
 }
 
+impl Referral {
+    /// In place of a flight, for a peer that keeps what the holder spilled.
+    pub const KEPT: u64 = u64::MAX;
+}
+
 impl Request for Fetch {
     const METHOD: Method = Method(Service::Cache, 0);
     type Reply = Answer;
@@ -103,4 +108,14 @@ impl Request for Join {
     const METHOD: Method = Method(Service::Cache, 2);
     /// `None` for the first in a line.
     type Reply = Option<Place>;
+}
+
+/// From a holder, to a peer that may have idle memory. With no body, it only asks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Keep(pub Chunk);
+
+impl Request for Keep {
+    const METHOD: Method = Method(Service::Cache, 3);
+    /// Whether it has room.
+    type Reply = bool;
 }

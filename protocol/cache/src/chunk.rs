@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use larkfs_base::{KIB, SegmentId, Span};
-use larkfs_stripe::{BLOCK_BYTES, Fragment, Piece, locate};
+use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment, Piece, locate};
 use serde::{Deserialize, Serialize};
 
 /// Chunks are cut on a grid of some power of two in this range, which [`Pace`](crate::pace::Pace) chooses.
@@ -28,6 +28,10 @@ pub struct Address {
 }
 
 impl Chunk {
+    pub fn of(blocks: &Blocks) -> Chunk {
+        Chunk { fragment: blocks.fragment(), blocks: blocks.range() }
+    }
+
     /// Check this of whatever came from a peer.
     pub fn is_valid(&self) -> bool {
         self.fragment.is_valid()

@@ -276,9 +276,9 @@ impl Cache {
     /// Takes in a verified chunk, wherever it came from, and ends the flights that it makes needless.
     pub(crate) fn land(&self, blocks: &Blocks) {
         let mut memory = self.0.memory.borrow_mut();
-        memory.insert(blocks, self.host().now());
+        memory.insert(blocks, self.host().now()).into_iter().for_each(|dropped| self.spill(dropped));
         self.host().meters().set("cache_used_bytes", memory.used_bytes() as u64);
-        let chunk = Chunk { fragment: blocks.fragment(), blocks: blocks.range() };
+        let chunk = Chunk::of(blocks);
         for flight in self.0.flights.overlapping(&chunk) {
             if covers(&chunk.blocks, &flight.chunk.blocks) {
                 flight.advance(Progress::Landed(blocks.clone()));

@@ -19,6 +19,7 @@ mod prefetch;
 mod read_ahead;
 mod referrals;
 mod serve;
+mod spill;
 mod window;
 
 use std::cell::RefCell;
@@ -40,6 +41,7 @@ use crate::pace::Pace;
 use crate::prefetch::Prefetcher;
 pub use crate::read_ahead::ReadAhead;
 use crate::referrals::Referrals;
+use crate::spill::Spills;
 use crate::window::Window;
 
 /// A read this small is a tile or a small file, and need not wait for bulk reads.
@@ -70,6 +72,7 @@ struct Shared {
     prefetcher: RefCell<Prefetcher>,
     referrals: RefCell<Referrals>,
     lines: RefCell<Lines>,
+    spills: Spills,
     hearsay: RefCell<Hearsay>,
 }
 
@@ -86,11 +89,13 @@ impl Cache {
             prefetcher: RefCell::default(),
             referrals: RefCell::default(),
             lines: RefCell::default(),
+            spills: Spills::default(),
             hearsay: RefCell::default(),
         }));
         view.host().meters().set("cache_limit_bytes", limit_bytes as u64);
         cache.serve();
         view.host().spawn(cache.clone().dispatch_for_ever());
+        view.host().spawn(cache.clone().spill_for_ever());
         cache
     }
 
@@ -115,7 +120,7 @@ impl Cache {
                 };
                 self.host().meters().add(meter, bytes.len() as u64);
                 if class != Class::Background {
-                    self.0.memory.borrow_mut().touch(&chunk, &bytes);
+                    self.0.memory.borrow_mut().touch(&chunk, &bytes, self.host().now());
                 }
                 Ok(blocks.bytes(bytes))
             }

@@ -19,6 +19,8 @@ const PROBATION_SHARE: usize = 3;
 /// Charged for each entry beside its bytes: its keys, its checksums and its ghost.
 const ENTRY_OVERHEAD_BYTES: usize = 640;
 const USES_MAX: u8 = 3;
+/// What has not been used for this long is taking up idle memory.
+const IDLE_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Memory {
@@ -36,7 +38,7 @@ pub struct Memory {
 
 struct Entry {
     blocks: Blocks,
-    arrived: Instant,
+    last_used: Instant,
     uses: u8,
     /// How far into the fragment it has been read.
     read_to: usize,
@@ -110,20 +112,32 @@ impl Memory {
     }
 
     /// Notes that `bytes` of the chunk's fragment were wanted.
-    pub fn touch(&mut self, chunk: &Chunk, bytes: &Range<usize>) {
+    pub fn touch(&mut self, chunk: &Chunk, bytes: &Range<usize>, now: Instant) {
         for (_, entry) in self.entries.range_mut(chunk.surroundings()) {
             if entry.blocks.range().end > chunk.blocks.start {
                 if bytes.start < entry.read_to {
-                    entry.uses = USES_MAX.min(entry.uses + 1);
+                    (entry.uses, entry.last_used) = (USES_MAX.min(entry.uses + 1), now);
                 }
                 entry.read_to = bytes.end;
             }
         }
     }
 
-    /// Keeps those of a chunk's blocks that it lacks.
-    pub fn insert(&mut self, blocks: &Blocks, now: Instant) {
-        let chunk = Chunk { fragment: blocks.fragment(), blocks: blocks.range() };
+    /// Whether `bytes` more would push out nothing that has lately been used.
+    pub fn has_idle_room(&self, bytes: usize, now: Instant) -> bool {
+        let queue = if self.is_probation_long() { &self.probation } else { &self.protected };
+        let next_out = queue.order.front().and_then(|(address, _)| self.entries.get(address));
+        self.used_bytes() + bytes + ENTRY_OVERHEAD_BYTES <= self.limit_bytes
+            || next_out.is_some_and(|entry| now - entry.last_used > IDLE_TIME)
+    }
+
+    fn is_probation_long(&self) -> bool {
+        self.probation.bytes > self.limit_bytes / PROBATION_SHARE
+    }
+
+    /// Keeps those of a chunk's blocks that it lacks. Returns what it had to drop though it was not idle.
+    pub fn insert(&mut self, blocks: &Blocks, now: Instant) -> Vec<Blocks> {
+        let chunk = Chunk::of(blocks);
         for found in self.find(&chunk) {
             let Found::Gap(gap) = found else { continue };
             // A slice keeps the whole buffer alive.
@@ -132,25 +146,27 @@ impl Memory {
             let queue = if has_returned { &mut self.protected } else { &mut self.probation };
             queue.push(address, bytes);
             self.entries
-                .insert(address, Entry { blocks: blocks.slice(gap), arrived: now, uses: 0, read_to: 0 });
+                .insert(address, Entry { blocks: blocks.slice(gap), last_used: now, uses: 0, read_to: 0 });
         }
+        let mut dropped = Vec::new();
         while self.used_bytes() > self.limit_bytes {
-            match self.probation.bytes > self.limit_bytes / PROBATION_SHARE {
-                true => self.end_probation(now),
-                false => self.review_protection(),
-            }
+            let entry =
+                if self.is_probation_long() { self.end_probation(now) } else { self.review_protection() };
+            dropped
+                .extend(entry.filter(|entry| now - entry.last_used <= IDLE_TIME).map(|entry| entry.blocks));
         }
+        dropped
     }
 
-    fn end_probation(&mut self, now: Instant) {
-        let Some((address, bytes)) = self.probation.pop() else { return };
-        let Some(entry) = self.entries.get_mut(&address) else { return };
-        self.probation_time = Some(now - entry.arrived);
+    fn end_probation(&mut self, now: Instant) -> Option<Entry> {
+        let (address, bytes) = self.probation.pop()?;
+        let entry = self.entries.get_mut(&address)?;
         if entry.uses > 0 {
             entry.uses -= 1;
-            return self.protected.push(address, bytes);
+            self.protected.push(address, bytes);
+            return None;
         }
-        self.entries.remove(&address);
+        self.probation_time = Some(now - entry.last_used);
         self.ghosts.push(address, bytes);
         self.is_ghost.insert(address);
         while self.ghosts.bytes > self.limit_bytes
@@ -158,16 +174,17 @@ impl Memory {
         {
             self.is_ghost.remove(&forgotten);
         }
+        self.entries.remove(&address)
     }
 
-    fn review_protection(&mut self) {
-        let Some((address, bytes)) = self.protected.pop() else { return };
-        match self.entries.get_mut(&address) {
-            Some(entry) if entry.uses > 0 => {
-                entry.uses -= 1;
-                self.protected.push(address, bytes);
-            }
-            _ => drop(self.entries.remove(&address)),
+    fn review_protection(&mut self) -> Option<Entry> {
+        let (address, bytes) = self.protected.pop()?;
+        let entry = self.entries.get_mut(&address)?;
+        if entry.uses > 0 {
+            entry.uses -= 1;
+            self.protected.push(address, bytes);
+            return None;
         }
+        self.entries.remove(&address)
     }
 }

@@ -36,7 +36,7 @@ pub struct Pace {
     best_bytes_per_second: f64,
     sample_began: Instant,
     sample_bytes: usize,
-    last_landing: Instant,
+    last_landing: Option<Instant>,
     /// Near the median, which a few slow nodes do not move.
     latency: Duration,
 }
@@ -59,7 +59,7 @@ impl Default for Pace {
             best_bytes_per_second: 0.0,
             sample_began: Instant::default(),
             sample_bytes: 0,
-            last_landing: Instant::default(),
+            last_landing: None,
             latency: LATENCY_AT_FIRST,
         }
     }
@@ -72,11 +72,11 @@ impl Pace {
                 .max(PATIENCE_MIN / PATIENCE_PER_LATENCY);
         self.eras[0].round_trip = self.eras[0].round_trip.min(now - began);
 
-        if began - self.last_landing > SAMPLE_TIME_MIN {
+        if self.last_landing.is_none_or(|last| began - last > SAMPLE_TIME_MIN) {
             // The link has been idle, which says nothing of its rate.
             (self.sample_began, self.sample_bytes) = (began, 0);
         }
-        self.last_landing = now;
+        self.last_landing = Some(now);
         self.sample_bytes += bytes;
         let sample_time = now - self.sample_began;
         if sample_time >= SAMPLE_TIME_MIN && self.sample_bytes >= SAMPLE_WINDOWS_MIN * self.window_bytes()
@@ -92,6 +92,10 @@ impl Pace {
             }
             (self.sample_began, self.sample_bytes) = (now, 0);
         }
+    }
+
+    pub fn is_fetching(&self, now: Instant) -> bool {
+        self.last_landing.is_some_and(|last| now - last < ERA_TIME)
     }
 
     fn bytes_per_second(&self) -> f64 {

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use larkfs_base::Rope;
+use larkfs_base::{NodeId, Rope};
 use larkfs_host::Class;
 use larkfs_host::rpc::Caller;
 use larkfs_stripe::{BLOCK_BYTES, Blocks};
 
 use crate::Cache;
-use crate::calls::{Answer, Fetch, Join, Offer, Share, Terms};
+use crate::calls::{Answer, Fetch, Join, Offer, Referral, Share, Terms};
 use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
 use crate::fetch::PEER_TIME_MAX;
 use crate::flight::{Failure, Flight, Urgency};
@@ -16,6 +16,8 @@ use crate::referrals::Verdict;
 
 /// A node with a save on its link claims this load, so that nearly any other source is preferred.
 const SAVING_LOAD: u32 = 32;
+/// A holder would rather read its disk than refer to a host with this much more load than its own.
+const HOST_LOAD_MAX: u32 = 16;
 
 impl Cache {
     pub(crate) fn serve(&self) {
@@ -23,6 +25,10 @@ impl Cache {
         rpc.serve_with_body(move |caller, request, _| cache.clone().answer_as_holder(caller, request));
         let cache = self.clone();
         rpc.serve_with_body(move |_, request, _| cache.clone().answer_as_peer(request));
+        let cache = self.clone();
+        rpc.serve_with_body(move |caller, request, body| {
+            std::future::ready((cache.answer_as_host(caller.node, request, &body), Rope::new()))
+        });
         let cache = self.clone();
         rpc.serve(move |caller, join: Join| {
             std::future::ready(cache.0.lines.borrow_mut().join(caller.node, join, cache.host().now()))
@@ -57,30 +63,21 @@ impl Cache {
         if !chunk.is_valid() || !self.0.store.has(chunk.fragment) {
             return absent();
         }
-        match terms {
-            Terms::Insist { failed } => self.0.referrals.borrow_mut().forget(&chunk, failed),
-            Terms::Open { offer, may_be_declined } => {
-                let (load, now, mut referrals) =
-                    (self.link_load(&chunk), self.host().now(), self.0.referrals.borrow_mut());
-                match referrals.assign(&chunk, caller.node, offer, load, may_be_declined, now) {
-                    Verdict::Serve => {}
-                    Verdict::Refer(referral) => {
-                        self.host().meters().add("cache_referrals", 1);
-                        return (Answer::Refer(referral), Rope::new());
-                    }
-                    Verdict::Decline => {
-                        self.host().meters().add("cache_declined_fetches", 1);
-                        return (Answer::Declined, Rope::new());
-                    }
-                }
+        match self.decide(caller.node, &chunk, terms) {
+            Verdict::Serve => {}
+            Verdict::Refer(referral) => {
+                self.host().meters().add("cache_referrals", 1);
+                return (Answer::Refer(referral), Rope::new());
+            }
+            Verdict::Decline => {
+                self.host().meters().add("cache_declined_fetches", 1);
+                return (Answer::Declined, Rope::new());
             }
         }
         let urgency = if caller.class == Class::Background { Urgency::Background } else { Urgency::Bulk };
         match self.gather_whole(&chunk, urgency).await {
             Ok(blocks) => {
-                let bytes =
-                    chunk.blocks.start as usize * BLOCK_BYTES..chunk.blocks.end as usize * BLOCK_BYTES;
-                self.0.memory.borrow_mut().touch(&chunk, &bytes);
+                self.note_served(&chunk);
                 (Answer::Bytes, self.body_of(blocks))
             }
             Err(Failure::Absent) => absent(),
@@ -88,11 +85,55 @@ impl Cache {
         }
     }
 
+    fn decide(&self, reader: NodeId, chunk: &Chunk, terms: Terms) -> Verdict {
+        let mut referrals = self.0.referrals.borrow_mut();
+        let (offer, may_be_declined) = match terms {
+            Terms::Open { offer, may_be_declined } => (offer, may_be_declined),
+            Terms::Insist { failed } => {
+                referrals.forget(chunk, failed);
+                self.0.spills.forget(chunk, failed);
+                return Verdict::Serve;
+            }
+        };
+        let load = self.link_load(chunk);
+        let is_busy = |host| {
+            offer.busy_peers.iter().any(|&(peer, its_load)| peer == host && its_load > load + HOST_LOAD_MAX)
+        };
+        let host = self
+            .0
+            .spills
+            .host_of(chunk)
+            .filter(|&host| host != reader && !is_busy(host) && !self.0.memory.borrow().has(chunk));
+        match (
+            referrals.assign(
+                chunk,
+                reader,
+                offer,
+                load,
+                may_be_declined && host.is_none(),
+                self.host().now(),
+            ),
+            host,
+        ) {
+            (Verdict::Serve, Some(peer)) => Verdict::Refer(Referral { peer, flight: Referral::KEPT }),
+            (verdict, _) => verdict,
+        }
+    }
+
+    /// Serving a chunk for which this node is the last stop before a disk is a use of it.
+    fn note_served(&self, chunk: &Chunk) {
+        let bytes = chunk.blocks.start as usize * BLOCK_BYTES..chunk.blocks.end as usize * BLOCK_BYTES;
+        self.0.memory.borrow_mut().touch(chunk, &bytes, self.host().now());
+    }
+
     async fn answer_as_peer(self, Share { chunk, flight: named }: Share) -> (Option<u32>, Rope) {
         let copy = self.copy_of(&chunk, |flight| named.is_none_or(|serial| flight.serial == serial));
         if chunk.is_valid()
             && let Ok(Some(blocks)) = self.host().timeout(PEER_TIME_MAX, copy).await
         {
+            if named == Some(Referral::KEPT) {
+                self.note_served(&chunk);
+            }
             return (Some(self.link_load(&chunk)), self.body_of(blocks));
         }
         (None, Rope::new())

@@ -126,3 +126,27 @@ fn a_span_beyond_its_segment_is_an_error() {
     let read = studio.nodes[READER].cache.read(span, Class::Read).now_or_never();
     assert!(matches!(read, Some(Err(ReadError::Gone))));
 }
+
+/// The share of a second pass over 24 MiB that came from disk.
+fn disk_share_of_rereading(studio: &Studio) -> f64 {
+    let files = [(); 6].map(|()| studio.publish(4 * MIB));
+    studio.set_links(1000);
+    studio.load(READER..READER + 1, &files);
+    let first_pass = studio.total("cache_disk_bytes");
+    studio.world.run_for(Duration::from_secs(20));
+    studio.load(READER..READER + 1, &files);
+    (studio.total("cache_disk_bytes") - first_pass) as f64 / first_pass as f64
+}
+
+#[test]
+fn a_working_set_of_three_caches_is_read_again_from_the_holders_memory() {
+    let share = disk_share_of_rereading(&studio(8 * MIB));
+    assert!(share <= 0.1, "{share}");
+}
+
+#[test]
+fn holders_with_no_memory_borrow_that_of_idle_peers() {
+    let studio = Studio::new(1, 10, 7, |index| if index < READER { 0 } else { 8 * MIB });
+    let share = disk_share_of_rereading(&studio);
+    assert!(share <= 0.1, "{share}");
+}
