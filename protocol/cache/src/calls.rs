@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkfs_base::{NodeId, SegmentId};
+use larkfs_base::NodeId;
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -59,12 +59,8 @@ pub enum Answer {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Referral {
     pub peer: NodeId,
-    pub flight: u64,
-}
-
-impl Referral {
-    /// In place of a flight, for a peer that keeps what the holder spilled.
-    pub const KEPT: u64 = u64::MAX;
+    /// The peer's flight for the chunk, or `None` for a host of what the holder spilled.
+    pub flight: Option<u64>,
 }
 
 impl Request for Fetch {
@@ -72,12 +68,11 @@ impl Request for Fetch {
     type Reply = Answer;
 }
 
-/// To a peer that a holder has named. It answers from memory, or when its own flight lands, and never
-/// asks further. The peer reached that holder before the caller did, so waits form no circle.
+/// To a peer that a holder has named. It answers from memory, or when the named flight lands, and
+/// never asks further. That flight reached the holder before the caller's did, so waits form no circle.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Share {
     pub chunk: Chunk,
-    /// The only flight to wait for, or `None` from a follower, for whom any will do.
     pub flight: Option<u64>,
 }
 
@@ -87,35 +82,12 @@ impl Request for Share {
     type Reply = Option<u32>;
 }
 
-/// To the first of a segment's holders that is up, from a node that is about to read much of it.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Join {
-    pub segment: SegmentId,
-    /// What a chunk and the whole segment take on the reader's link.
-    pub chunk_time: Duration,
-    pub segment_time: Duration,
-    pub may_lead: bool,
-}
-
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Place {
-    pub leader: NodeId,
-    /// Until the leader should have its first chunk.
-    pub wait: Duration,
-}
-
-impl Request for Join {
-    const METHOD: Method = Method(Service::Cache, 2);
-    /// `None` for the first in a line.
-    type Reply = Option<Place>;
-}
-
 /// From a holder, to a peer that may have idle memory. With no body, it only asks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Keep(pub Chunk);
 
 impl Request for Keep {
-    const METHOD: Method = Method(Service::Cache, 3);
+    const METHOD: Method = Method(Service::Cache, 2);
     /// Whether it has room.
     type Reply = bool;
 }

@@ -6,19 +6,21 @@ use std::time::Duration;
 
 use larkfs_base::{NodeId, Rope};
 use larkfs_host::TimedOut;
+use larkfs_host::rpc::{CallError, Request};
 use larkfs_map::Slot;
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Cache;
-use crate::calls::{Answer, Fetch, Share, Terms};
+use crate::calls::{Answer, Fetch, Referral, Share, Terms};
 use crate::chunk::Chunk;
 use crate::flight::{Failure, Flight, Progress, Urgency};
-use crate::follow::Leader;
 use crate::window::Seat;
 
 /// A silent node fails a call much sooner, and parity stands in for a slow one sooner still.
 pub const HOLDER_TIME_MAX: Duration = Duration::from_secs(10);
 pub const PEER_TIME_MAX: Duration = Duration::from_secs(2);
+/// What is told of a peer that did not answer in time.
+const STUCK_LOAD: u32 = 32;
 
 impl Cache {
     pub(crate) fn slot_of(&self, fragment: Fragment) -> Option<Slot> {
@@ -53,23 +55,17 @@ impl Cache {
         let began = self.host().now();
         let is_cheap_to_rebuild = self.is_cheap_to_rebuild(&flight.chunk);
         flight.may_be_declined.update(|may| may && is_cheap_to_rebuild);
-        let leader = self.0.lines.borrow().leader_for(&flight.chunk).filter(|_| seat.is_some());
         let mut trip = pin!(async {
             match &seat {
-                Some(seat) => self.fetch(&flight, seat, leader).await,
+                Some(seat) => self.fetch(&flight, seat).await,
                 None => self.load(&flight).await.map(Some),
             }
         });
         let patience = self.0.pace.borrow().patience(is_cheap_to_rebuild);
-        let outcome = match self
-            .host()
-            .until(leader.map_or(began, |leader| leader.starts.max(began)) + patience, &mut trip)
-            .await
-        {
+        let outcome = match self.host().timeout(patience, &mut trip).await {
             Ok(outcome) => outcome,
             Err(TimedOut) => {
                 self.host().meters().add("cache_late_fetches", 1);
-                self.0.lines.borrow_mut().set_leader(flight.chunk.fragment.segment.id, None);
                 flight.advance(Progress::Late);
                 seat.iter().for_each(Seat::vacate);
                 trip.await
@@ -106,30 +102,14 @@ impl Cache {
         }
     }
 
-    /// `None` if the holder declines, or the chunk has come some other way. While a slot moves, the fragment may be with either of its nodes.
-    async fn fetch(
-        &self,
-        flight: &Flight,
-        seat: &Seat,
-        leader: Option<Leader>,
-    ) -> Result<Option<Blocks>, Failure> {
-        if let Some(leader) = leader {
-            let wait = leader.starts - self.host().now();
-            if let Some(blocks) = self.borrow_from(leader.node, None, flight, wait).await {
-                self.host().meters().add("cache_followed_bytes", flight.chunk.bytes() as u64);
-                return Ok(Some(blocks));
-            }
-            self.0.lines.borrow_mut().set_leader(flight.chunk.fragment.segment.id, None);
-            if flight.is_over() {
-                return Ok(None);
-            }
-        }
-        let failed_peer = leader.map(|leader| leader.node);
+    /// `None` if the holder declines, or the chunk has come some other way. While a slot moves, the
+    /// fragment may be with either of its nodes.
+    async fn fetch(&self, flight: &Flight, seat: &Seat) -> Result<Option<Blocks>, Failure> {
         let map_version = self.0.view.map().version;
         let mut failure = Failure::Absent;
         for holder in holders(self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?) {
             let outcome = match self.0.view.is_responsive(holder) {
-                true => self.fetch_from(holder, flight, seat, failed_peer, map_version).await,
+                true => self.fetch_from(holder, flight, seat, map_version).await,
                 false => Err(Failure::Unreachable),
             };
             match outcome {
@@ -146,33 +126,21 @@ impl Cache {
         holder: NodeId,
         flight: &Flight,
         seat: &Seat,
-        failed_peer: Option<NodeId>,
         map_version: u64,
     ) -> Result<Option<Blocks>, Failure> {
         let ask = async |terms| {
             seat.blame(Some(holder));
-            let (rpc, request) = (self.0.view.rpc(), Fetch { chunk: flight.chunk.clone(), terms });
-            let call = rpc.call_with_body(
-                holder,
-                flight.urgency.get().class(),
-                &request,
-                Rope::new(),
-                HOLDER_TIME_MAX,
-            );
-            call.await.map_err(|_| Failure::Unreachable)
+            let request = Fetch { chunk: flight.chunk.clone(), terms };
+            self.call(holder, &request, flight.urgency.get(), HOLDER_TIME_MAX)
+                .await
+                .or(Err(Failure::Unreachable))
         };
         let may_be_declined = flight.may_be_declined.get();
-        let terms = match failed_peer {
-            Some(failed) => Terms::Insist { failed },
-            None => Terms::Open { offer: self.offer_for(flight), may_be_declined },
-        };
-        let mut reply = ask(terms).await?;
+        let mut reply = ask(Terms::Open { offer: self.offer_for(flight), may_be_declined }).await?;
         if let Answer::Refer(referral) = reply.0 {
             // A peer may only be waiting for another in its turn.
             seat.blame(None);
-            if let Some(blocks) =
-                self.borrow_from(referral.peer, Some(referral.flight), flight, Duration::ZERO).await
-            {
+            if let Some(blocks) = self.follow(referral, flight).await {
                 return Ok(Some(blocks));
             }
             if flight.is_over() {
@@ -195,29 +163,31 @@ impl Cache {
         }
     }
 
-    /// Asks a peer for its copy, which should be on its way to that peer within `wait`.
-    async fn borrow_from(
-        &self,
-        peer: NodeId,
-        peers_flight: Option<u64>,
-        flight: &Flight,
-        wait: Duration,
-    ) -> Option<Blocks> {
+    async fn follow(&self, referral: Referral, flight: &Flight) -> Option<Blocks> {
+        let (peer, chunk) = (referral.peer, &flight.chunk);
         if !self.0.view.is_responsive(peer) {
             return None;
         }
-        let (rpc, request) = (self.0.view.rpc(), Share { chunk: flight.chunk.clone(), flight: peers_flight });
         // Parity gets its chance first: all who wait behind a stuck peer would go to the holder at once.
-        let limit = PEER_TIME_MAX.min(wait + self.0.pace.borrow().patience(false) * 3 / 2);
-        let Ok((Some(load), body)) =
-            rpc.call_with_body(peer, flight.urgency.get().class(), &request, Rope::new(), limit).await
-        else {
-            return None;
-        };
-        let chunk_time = self.0.pace.borrow().time_for(flight.chunk.bytes());
+        let limit = PEER_TIME_MAX.min(self.0.pace.borrow().patience(false) * 3 / 2);
+        let request = Share { chunk: chunk.clone(), flight: referral.flight };
+        let reply = self.call(peer, &request, flight.urgency.get(), limit).await;
+        let load = reply.as_ref().map_or(Some(STUCK_LOAD), |(load, _)| *load)?;
+        let chunk_time = self.0.pace.borrow().time_for(chunk.bytes());
         self.0.hearsay.borrow_mut().note(peer, load, chunk_time, self.host().now());
-        self.host().meters().add("cache_peer_bytes", flight.chunk.bytes() as u64);
-        self.verify(&flight.chunk, &body, peer)
+        let blocks = self.verify(chunk, &reply.ok()?.1, peer)?;
+        self.host().meters().add("cache_peer_bytes", chunk.bytes() as u64);
+        Some(blocks)
+    }
+
+    async fn call<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        urgency: Urgency,
+        limit: Duration,
+    ) -> Result<(R::Reply, Rope), CallError> {
+        self.0.view.rpc().call_with_body(to, urgency.class(), request, Rope::new(), limit).await
     }
 
     /// The one way in for bytes from another node.

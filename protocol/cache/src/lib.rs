@@ -11,7 +11,6 @@ mod chunk;
 mod degraded;
 mod fetch;
 mod flight;
-mod follow;
 mod hearsay;
 mod memory;
 mod pace;
@@ -34,7 +33,6 @@ use larkfs_stripe::Blocks;
 
 use crate::chunk::{CHUNK_BYTES_MAX, chunks_of};
 use crate::flight::{Flights, Progress, Urgency};
-use crate::follow::Lines;
 use crate::hearsay::Hearsay;
 use crate::memory::Memory;
 use crate::pace::Pace;
@@ -71,7 +69,6 @@ struct Shared {
     pace: RefCell<Pace>,
     prefetcher: RefCell<Prefetcher>,
     referrals: RefCell<Referrals>,
-    lines: RefCell<Lines>,
     spills: Spills,
     hearsay: RefCell<Hearsay>,
 }
@@ -88,7 +85,6 @@ impl Cache {
             pace: RefCell::new(pace),
             prefetcher: RefCell::default(),
             referrals: RefCell::default(),
-            lines: RefCell::default(),
             spills: Spills::default(),
             hearsay: RefCell::default(),
         }));

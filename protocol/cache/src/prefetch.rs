@@ -73,17 +73,11 @@ impl Cache {
     pub fn prefetch(&self, spans: &[Span]) {
         let expires = self.host().now() + WISH_TIME_MAX;
         let grid_bytes = self.0.pace.borrow().chunk_bytes();
-        let mut wishes_left = WISHES_MAX;
-        for &span in spans.iter().filter(|span| span.is_within_segment()) {
-            let is_missing = |chunk: &Chunk| chunk.is_valid() && !self.0.memory.borrow().has(chunk);
-            let mut wished_bytes = 0;
-            for chunk in
-                chunks_of(span, grid_bytes).map(|(chunk, _)| chunk).filter(is_missing).take(wishes_left)
-            {
-                (wished_bytes, wishes_left) = (wished_bytes + chunk.bytes(), wishes_left - 1);
+        let spans = spans.iter().filter(|span| span.is_within_segment());
+        for (chunk, _) in spans.flat_map(|&span| chunks_of(span, grid_bytes)).take(WISHES_MAX) {
+            if chunk.is_valid() && !self.0.memory.borrow().has(&chunk) {
                 self.0.prefetcher.borrow_mut().wishes.add(chunk, expires);
             }
-            self.join_line(span.segment, wished_bytes);
         }
         self.grant_wishes();
     }

@@ -18,8 +18,6 @@ use crate::chunk::{Address, Chunk, covers};
 const SENDS_MAX: u32 = 4;
 /// Each earlier send counts against a source as this many chunk times, to spread the work.
 const SEND_PENALTY: u32 = 4;
-/// Less against the holder, which knows its own load exactly.
-const OWN_SEND_PENALTY: u32 = 1;
 /// With this many chunks waiting for its link, a holder asks readers to use parity if they can.
 const DECLINE_LOAD_MIN: u32 = 4;
 const SOURCES_PER_CELL_MAX: usize = 64;
@@ -87,8 +85,7 @@ impl Referrals {
         }
         crowd.last_asked = now;
 
-        let own_penalty = if is_small { 0 } else { crowd.own_sends.min(SENDS_MAX) * OWN_SEND_PENALTY };
-        let own_wait = chunk_time * (1 + own_load.min(LOAD_MAX) + own_penalty);
+        let own_wait = chunk_time * (1 + own_load.min(LOAD_MAX));
         let wait = |source: &Source| {
             let rumour = offer.busy_peers.iter().find(|(peer, _)| *peer == source.referral.peer);
             source.wait(now, chunk_time) + chunk_time * rumour.map_or(0, |&(_, load)| load.min(LOAD_MAX))
@@ -116,7 +113,7 @@ impl Referrals {
             crowd.sources.remove(worst.unwrap_or(0));
         }
         crowd.sources.push(Source {
-            referral: Referral { peer: reader, flight: offer.flight },
+            referral: Referral { peer: reader, flight: Some(offer.flight) },
             blocks: chunk.blocks.clone(),
             chunk_time,
             free_at: arrival.max(now + chunk_time * offer.load.min(LOAD_MAX)),

@@ -8,7 +8,7 @@ use larkfs_host::rpc::Caller;
 use larkfs_stripe::{BLOCK_BYTES, Blocks};
 
 use crate::Cache;
-use crate::calls::{Answer, Fetch, Join, Offer, Referral, Share, Terms};
+use crate::calls::{Answer, Fetch, Offer, Referral, Share, Terms};
 use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
 use crate::fetch::PEER_TIME_MAX;
 use crate::flight::{Failure, Flight, Urgency};
@@ -28,10 +28,6 @@ impl Cache {
         let cache = self.clone();
         rpc.serve_with_body(move |caller, request, body| {
             std::future::ready((cache.answer_as_host(caller.node, request, &body), Rope::new()))
-        });
-        let cache = self.clone();
-        rpc.serve(move |caller, join: Join| {
-            std::future::ready(cache.0.lines.borrow_mut().join(caller.node, join, cache.host().now()))
         });
     }
 
@@ -115,7 +111,7 @@ impl Cache {
             ),
             host,
         ) {
-            (Verdict::Serve, Some(peer)) => Verdict::Refer(Referral { peer, flight: Referral::KEPT }),
+            (Verdict::Serve, Some(peer)) => Verdict::Refer(Referral { peer, flight: None }),
             (verdict, _) => verdict,
         }
     }
@@ -127,11 +123,11 @@ impl Cache {
     }
 
     async fn answer_as_peer(self, Share { chunk, flight: named }: Share) -> (Option<u32>, Rope) {
-        let copy = self.copy_of(&chunk, |flight| named.is_none_or(|serial| flight.serial == serial));
+        let copy = self.copy_of(&chunk, |flight| named == Some(flight.serial));
         if chunk.is_valid()
             && let Ok(Some(blocks)) = self.host().timeout(PEER_TIME_MAX, copy).await
         {
-            if named == Some(Referral::KEPT) {
+            if named.is_none() {
                 self.note_served(&chunk);
             }
             return (Some(self.link_load(&chunk)), self.body_of(blocks));

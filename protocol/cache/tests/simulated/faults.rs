@@ -120,7 +120,8 @@ fn a_peer_that_sends_the_right_blocks_of_the_wrong_fragment_is_not_believed() {
         let store = wrong_store.clone();
         async move { (Some(0), store.read(wrong, blocks).await.unwrap().into_body()) }
     });
-    studio.load(READER..READER + 3, &[file]);
+    // Enough readers that holders stop serving them all themselves.
+    studio.load(0..READER + 3, &[file]);
     assert!(studio.total("cache_damaged_fetches") > 0);
 }
 
