@@ -50,7 +50,7 @@ impl Patience {
 fn can_be_repeated(opcode: u32) -> bool {
     use op::*;
     !matches!(opcode, CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR | RENAME | RENAME2 | FLUSH)
-        && !matches!(opcode, SETXATTR | REMOVEXATTR)
+        && !matches!(opcode, SETXATTR | REMOVEXATTR | WRITE)
 }
 
 fn is_being_killed(thread: u32) -> bool {
