@@ -75,3 +75,21 @@ Answering every `INTERRUPT` with EINTR would fail a `mkdir` because a child exit
 retry would meet EEXIST. But the kernel reports only a caller's first signal, so ignoring it would make the
 caller unkillable. `patience.rs` ends lock waits at once, other repeatable calls after 10 s, and looks in
 `/proc` for callers that are being killed.
+
+## Two races that belong to the kernel
+Both come from the kernel looking a name up and acting on it under a lock that other machines do not share.
+
+- **Two winners of one `rename`.** The history checker found it. If another node makes the same move between the
+  kernel's two lookups, both names lead to one inode, and the kernel returns success without asking. Five nodes claiming
+  200 jobs this way gave 35 of them more than one winner; with `moves.rs`, none. It relies on the kernel's single
+  retry after `ESTALE`, so a caller that loses the same race twice within one call is still told that it won.
+- **`O_CREAT` losing to another node.** I first answered `ESTALE`, thinking a second loss too rare to matter. With five
+  nodes creating and removing one lock file, four of them failed within 300 rounds. `calls/create.rs` now opens the winner's
+  file where the caller's right to it is plain. `ESTALE` is left for the rest: another user's file under an ACL, a
+  supplementary group or a sticky directory.
+
+## The tests can fail
+Three bugs were planted in one build, and each failed the scenarios that are meant for it: a gate that never waits
+(both stale-name scenarios), a guard that ignores a lapse (both stopped-node mapping scenarios), and a late reply that keeps its
+timeouts. Stopping a node at a random moment is unlikely to catch the last, so its scenario stops the node
+again and again until a thread is seen in the middle of a reply.

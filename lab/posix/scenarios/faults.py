@@ -98,6 +98,43 @@ def a_node_that_is_stopped_in_mid_reply_shows_no_stale_size(a, b, *_):
     finish(*watchers)
 
 
+@root_scenario
+def a_reply_that_is_written_after_the_lease_has_ended_is_not_kept(a, b, *_):
+    # Only a reply with a timeout sets a timer, so that is where to stop the node.
+    timer_settime = {"x86_64": "223"}.get(os.uname().machine, "110")
+    names = [str(number) for number in range(300)]
+    (a / "f").touch()
+    for name in names:
+        os.link(a / "f", a / name)
+    saved, done = multiprocessing.RawValue("i", 0), Event()
+
+    def watch():
+        while not done.is_set():
+            for name in sorted(names * 2):
+                floor = saved.value
+                assert (b / name).stat().st_size >= floor
+            time.sleep(0.05)
+
+    def stop_in_mid_reply():
+        os.kill(node, signal.SIGSTOP)
+        time.sleep(0.002)
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if any(file.read_text().split()[0] == timer_settime for file in Path(f"/proc/{node}/task").glob("*/syscall")):
+                return True
+        os.kill(node, signal.SIGCONT)
+
+    node, watcher = fault("none", 1), start(watch)
+    try:
+        for turn in range(1, 5):
+            eventually(lambda: not watcher.is_alive() or stop_in_mid_reply())
+            with down(1, by="pause"):
+                os.truncate(a / "f", turn)
+                saved.value = turn
+    finally:
+        done.set()
+    finish(watcher)
+
+
 @scenario
 def a_program_that_waits_for_an_unreachable_cluster_can_be_killed_or_interrupted(a, *_):
     ready, cut = Event(), Event()
