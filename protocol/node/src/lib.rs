@@ -68,6 +68,7 @@ impl Node {
         let capacity_bytes = config.settings.capacity_bytes;
         let membership = larkfs_council::start(rpc, config.settings).await?;
         let view = membership.view();
+        membership.replicas().scrub_every(config.scrub_period);
         let managers = Managers::start(&view, &membership.replicas());
         let store = Store::open(&view, capacity_bytes).await?;
         store.limit_upkeep(config.background_rate);

@@ -59,6 +59,13 @@ impl Replicas {
         Replicas(node)
     }
 
+    /// Reads all the metadata on this disk at least once a `period`. Damage halts the node, whose next
+    /// start fetches it all anew.
+    pub fn scrub_every(&self, period: Duration) {
+        let node = self.0.clone();
+        self.0.host().spawn(async move { node.store.keep_scrubbing(period).await });
+    }
+
     pub fn stamps(&self) -> Stamps {
         self.0.store.stamps.clone()
     }

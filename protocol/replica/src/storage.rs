@@ -12,6 +12,7 @@ mod fuzz;
 mod log;
 mod pages;
 mod recovery;
+mod scrub;
 mod table;
 mod wal;
 
@@ -48,9 +49,11 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
+/// Damage gets a store erased. What passes its checksums and makes no sense is more likely a fault
+/// of the software, which every node would share, so it only stops the node from starting.
 impl From<Malformed> for OpenError {
     fn from(error: Malformed) -> OpenError {
-        OpenError::Damaged(error.to_string())
+        io::Error::other(format!("{error}; was it written by a different build?")).into()
     }
 }
 
@@ -59,8 +62,10 @@ impl From<redb::Error> for OpenError {
         use io::ErrorKind::{InvalidData, UnexpectedEof};
         match error {
             redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => error.into(),
-            redb::Error::PreviousIo => io::Error::other(error.to_string()).into(),
-            error => OpenError::Damaged(error.to_string()),
+            redb::Error::Io(_) | redb::Error::Corrupted(_) | redb::Error::TableDoesNotExist(_) => {
+                OpenError::Damaged(error.to_string())
+            }
+            error => io::Error::other(error.to_string()).into(),
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use larkfs_base::{MIB, ReplicaId, ShardId, codec};
 use larkfs_host::disk::File;
@@ -31,7 +30,7 @@ pub type SavedTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
 
 pub struct Database {
     inner: redb::Database,
-    closed: Arc<AtomicBool>,
+    pub pages: Pages,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,12 +77,12 @@ fn definition(name: &str) -> TableDefinition<'_, &'static [u8], &'static [u8]> {
 impl Database {
     /// Makes a new database in an empty file. `thorough` reads and verifies every page in use.
     pub fn open(file: Arc<dyn File>, thorough: bool) -> Result<Database, redb::Error> {
-        let closed = Arc::new(AtomicBool::new(false));
+        let pages = Pages::new(file);
         let inner = redb::Builder::new()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(thorough)
-            .create_with_backend(Pages { file, closed: closed.clone() })?;
-        Ok(Database { inner, closed })
+            .create_with_backend(pages.clone())?;
+        Ok(Database { inner, pages })
     }
 
     pub fn load(&self) -> Result<Loaded, OpenError> {
@@ -162,7 +161,7 @@ type EncodedLog = (RaftGroup, Vec<u8>, Vec<Vec<u8>>);
 
 impl Drop for Database {
     fn drop(&mut self) {
-        self.closed.store(true, Ordering::Relaxed);
+        self.pages.close();
     }
 }
 

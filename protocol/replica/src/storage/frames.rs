@@ -35,7 +35,7 @@ pub fn check_header(file: &[u8]) -> Result<(), OpenError> {
         Some(sector) if is_sealed(sector) && sector[4..16] == *MAGIC => {
             Err(OpenError::NewerFormat(u32::from_le_bytes(field(sector, 16))))
         }
-        _ => Err(Malformed("log header").into()),
+        _ => Err(OpenError::Damaged("the log has no header".into())),
     }
 }
 

@@ -7,8 +7,8 @@
 //! that keeps its checksum in its own sector.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use larkfs_host::disk::File;
 use redb::{BackendError, StorageBackend};
@@ -19,10 +19,15 @@ const PAGE_BYTES: u64 = 4096;
 const RUN_PAGES: u64 = PAGE_BYTES / 4;
 const HEADER_BYTES: usize = 508;
 
-pub struct Pages {
-    pub file: Arc<dyn File>,
-    /// A node that is stopping must not write from a destructor, as redb would.
-    pub closed: Arc<AtomicBool>,
+#[derive(Clone)]
+pub struct Pages(Arc<Shared>);
+
+struct Shared {
+    file: Arc<dyn File>,
+    closed: AtomicBool,
+    /// A bit for each page that this process has read or written, and that so must match its
+    /// checksum. It is held during writes, so that a scrub never sees half of one.
+    known: Mutex<Vec<u64>>,
 }
 
 impl std::fmt::Debug for Pages {
@@ -62,13 +67,65 @@ fn checksums(pages: &[u8]) -> Vec<u8> {
     pages.chunks(PAGE_BYTES as usize).flat_map(|page| checksum(page).to_le_bytes()).collect()
 }
 
+fn mark(known: &mut Vec<u64>, offset: u64, len: usize) {
+    for page in (offset / PAGE_BYTES..).take(len / PAGE_BYTES as usize) {
+        known.resize(known.len().max(page as usize / 64 + 1), 0);
+        known[page as usize / 64] |= 1 << (page % 64);
+    }
+}
+
 fn damage(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
 }
 
 impl Pages {
+    pub fn new(file: Arc<dyn File>) -> Pages {
+        Pages(Arc::new(Shared { file, closed: false.into(), known: Mutex::default() }))
+    }
+
+    /// A node that is stopping must not write from a destructor, as redb would.
+    pub fn close(&self) {
+        self.0.closed.store(true, Ordering::Relaxed);
+    }
+
+    /// Reads again, past redb's cache, the known pages in the `group`th sixty-four of them. Returns
+    /// false if there is no such group.
+    pub fn verify(&self, group: usize) -> io::Result<bool> {
+        let known = self.known();
+        let Some(&bits) = known.get(group) else { return Ok(false) };
+        if group == 0 {
+            self.read_header()?;
+        }
+        let mut page = [0; PAGE_BYTES as usize];
+        for bit in (0..64).filter(|bit| bits >> bit & 1 == 1) {
+            self.read_pages((group as u64 * 64 + bit) * PAGE_BYTES, &mut page)?;
+        }
+        Ok(true)
+    }
+
+    fn known(&self) -> MutexGuard<'_, Vec<u64>> {
+        self.0.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn read_pages(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        for stretch in stretches(offset, out.len())? {
+            let pages = &mut out[stretch.within];
+            let mut stored = vec![0; pages.len() / PAGE_BYTES as usize * 4];
+            self.file()?.read_at(stretch.at, pages)?;
+            self.file()?.read_at(stretch.checksums_at, &mut stored)?;
+            if stored != checksums(pages) {
+                return Err(damage("a page of the database fails its checksum"));
+            }
+        }
+        Ok(())
+    }
+
     fn file(&self) -> io::Result<&dyn File> {
-        if self.closed.load(Ordering::Relaxed) { Err(io::Error::other("closed")) } else { Ok(&*self.file) }
+        if self.0.closed.load(Ordering::Relaxed) {
+            Err(io::Error::other("closed"))
+        } else {
+            Ok(&*self.0.file)
+        }
     }
 
     fn read_header(&self) -> io::Result<[u8; HEADER_BYTES + 4]> {
@@ -90,7 +147,11 @@ impl StorageBackend for Pages {
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        let pages = len.div_ceil(PAGE_BYTES);
+        let (pages, mut known) = (len.div_ceil(PAGE_BYTES), self.known());
+        known.truncate(pages.div_ceil(64) as usize);
+        if let Some(bits) = known.get_mut(pages as usize / 64) {
+            *bits &= (1 << (pages % 64)) - 1;
+        }
         Ok(self.file()?.set_size((pages + pages.div_ceil(RUN_PAGES)) * PAGE_BYTES)?)
     }
 
@@ -99,19 +160,16 @@ impl StorageBackend for Pages {
             out.copy_from_slice(&self.read_header()?[..out.len()]);
             return Ok(());
         }
-        for stretch in stretches(offset, out.len())? {
-            let pages = &mut out[stretch.within];
-            let mut stored = vec![0; pages.len() / PAGE_BYTES as usize * 4];
-            self.file()?.read_at(stretch.at, pages)?;
-            self.file()?.read_at(stretch.checksums_at, &mut stored)?;
-            if stored != checksums(pages) {
-                return Err(damage("a page of the database fails its checksum").into());
-            }
+        self.read_pages(offset, out)?;
+        // A reader must not wait for a write. A page that is missed here is only not scrubbed while cached.
+        if let Ok(mut known) = self.0.known.try_lock() {
+            mark(&mut known, offset, out.len());
         }
         Ok(())
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        let mut known = self.known();
         if offset == 0 && data.len() <= HEADER_BYTES {
             let mut sector = [0; HEADER_BYTES + 4];
             let (header, sum) = sector.split_at_mut(HEADER_BYTES);
@@ -125,6 +183,7 @@ impl StorageBackend for Pages {
             self.file()?.write_at(stretch.at, &[pages])?;
             self.file()?.write_at(stretch.checksums_at, &[&checksums(pages)])?;
         }
+        mark(&mut known, offset, data.len());
         Ok(())
     }
 

@@ -54,7 +54,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
 
     let Cut { second_file, frame } = checkpoint.summary.cut;
     let in_order = [&contents[usize::from(second_file)][..], &contents[usize::from(!second_file)][..]];
-    let payloads = frames::read(in_order, frame)?;
+    let payloads = frames::read(in_order, frame).map_err(|damage| OpenError::Damaged(damage.to_string()))?;
     let mut records = Vec::new();
     for mut rest in payloads.iter().map(Vec::as_slice) {
         while !rest.is_empty() {

@@ -175,6 +175,11 @@ impl State {
         Picture { recent, frozen, saved: self.saved() }
     }
 
+    /// Of what the database has, without the writes since.
+    pub(crate) fn saved_picture(&self) -> Picture {
+        Picture { recent: Batch::default(), frozen: Arc::default(), saved: self.saved() }
+    }
+
     pub(crate) fn with_pairs<T: Default>(&self, range: KeyRange, take: impl FnOnce(Pairs) -> T) -> T {
         let (recent, frozen) = (self.0.recent.borrow(), self.0.frozen.borrow());
         self.or_halt(with_pairs([&recent, &frozen], self.saved().as_deref(), range, take))

@@ -136,3 +136,22 @@ fn a_quiet_node_with_many_groups_takes_little_disk() {
     }
     assert!(cluster.computers[0].disk().used_bytes() < 2 << 20);
 }
+
+#[test]
+fn a_scrub_finds_damage_that_nobody_reads_and_none_after_a_torn_checkpoint() {
+    let mut cluster = Cluster::with_shard(3, 3);
+    for changes in [50, 150, 250] {
+        cluster.computers[2].disk().lose_power_after(changes);
+        fill(&cluster, 3, changes as u8);
+        cluster.computers[2].disk().lose_power_after(u32::MAX);
+        cluster.computers[2].lose_power();
+        cluster.restart(2);
+    }
+    cluster.on(2, |replicas| replicas.scrub_every(ms(1000)));
+    fill(&cluster, 8, 0);
+    cluster.wait(ms(60_000), || cluster.count(2, "replica_scrubs") >= 3);
+
+    (0..20).for_each(|_| drop(cluster.computers[2].disk().flip_bit(|name| name == "raft.db")));
+    cluster.wait(ms(60_000), || cluster.computers[2].halted().is_some());
+    assert!(matches!(cluster.open(2), Some(Err(OpenError::Damaged(_)))));
+}
