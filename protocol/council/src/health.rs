@@ -72,12 +72,12 @@ impl Progress {
             is_planned,
         };
         let (mut managed, mut settled) = (0, 0);
-        for (node, member) in map.members.iter().filter(|&(&node, _)| map.is_up(node)) {
+        for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
             progress.nodes_without_room += usize::from(report.repair_lacks_room);
-            progress.are_managers_in_place &= map_version >= member.lease_epoch
-                && report.shards_managed == due.get(node).copied().unwrap_or(0);
+            progress.are_managers_in_place &=
+                map_version >= newest_lease && report.shards_managed == due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
                 managed += report.shards_managed as usize;
                 settled += report.shards_managed.saturating_sub(report.shards_moving) as usize;

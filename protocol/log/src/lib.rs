@@ -16,7 +16,7 @@ use std::time::Duration;
 use larkfs_base::{KIB, MIB, NodeId, Rope, SEGMENT_BYTES_MAX, ShardId};
 use larkfs_host::{Budget, Class};
 use larkfs_map::View;
-use larkfs_store::Purpose;
+use larkfs_store::{Purpose, Reminders};
 
 use crate::ids::Ids;
 pub use crate::ids::{LowestPending, Saved};
@@ -56,6 +56,7 @@ struct Shared {
     short: Budget,
     copies: Budget,
     stragglers: Budget,
+    reminders: Reminders,
     shortage: Cell<Option<space::Shortage>>,
 }
 
@@ -70,6 +71,7 @@ impl Log {
             short: Budget::new(SHORT_BYTES_IN_FLIGHT_MAX),
             copies: Budget::new(COPIED_BYTES_IN_FLIGHT_MAX),
             stragglers: Budget::new(STRAGGLER_BYTES_MAX),
+            reminders: Reminders::start(view),
             shortage: Cell::new(None),
         }))
     }

@@ -10,7 +10,8 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use larkfs_base::{Instant, KIB, MIB, NodeId, Rope, Segment};
 use larkfs_host::{Class, Lane};
-use larkfs_store::{Delete, Purpose, Put, PutError, Suspect};
+use larkfs_map::Missing;
+use larkfs_store::{Delete, Doubt, Purpose, Put, PutError};
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Log;
@@ -26,6 +27,8 @@ const PUT_TIME_MAX: Duration = Duration::from_secs(120);
 /// Once half of a stripe is stored, the rest is given this long, and several times what that half took.
 const PATIENCE_MIN: Duration = Duration::from_secs(1);
 const PATIENCE_FACTOR: u32 = 4;
+/// From then on it counts against the cluster's health.
+const STRAGGLER_OVERDUE_AFTER: Duration = Duration::from_secs(2);
 const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// Each gives its fragment's index, and whether it was stored.
@@ -160,7 +163,11 @@ impl Log {
         let note_time = || timing.map_or((), |(began, typical)| self.note_time(node, began, typical));
         if let Some(_room) = self.0.stragglers.try_take(fragment.bytes()) {
             self.0.peers.borrow_mut().of(node).stragglers += 1;
-            let outcome = host.timeout(STRAGGLER_TIME_MAX, put.next()).await;
+            let mut outcome = host.timeout(STRAGGLER_OVERDUE_AFTER, put.next()).await;
+            if outcome.is_err() {
+                let _overdue = Missing::new(view, 1);
+                outcome = host.timeout(STRAGGLER_TIME_MAX, put.next()).await;
+            }
             self.0.peers.borrow_mut().of(node).stragglers -= 1;
             match outcome {
                 Ok(Some((_, true))) => return note_time(),
@@ -169,9 +176,7 @@ impl Log {
             }
         }
         host.meters().add("log_fragments_left_to_repair", 1);
-        if view.is_responsive(node) {
-            view.rpc().cast(node, &Suspect(fragment));
-        }
+        self.0.reminders.add(fragment, Doubt::Real);
     }
 
     fn note_time(&self, node: NodeId, began: Instant, typical: Duration) {

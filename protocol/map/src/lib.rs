@@ -3,11 +3,13 @@
 //! The council writes these; every other part only reads them, and asks for changes by [`Petition`].
 
 mod cluster;
+mod missing;
 mod petition;
 mod space;
 mod view;
 
 pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Shard, Slot, Standing};
+pub use missing::Missing;
 pub use petition::{Petition, PetitionError, Ruling};
 pub use space::{Garbage, Report, Space};
 pub use view::{HeldLease, View};

@@ -8,7 +8,7 @@ pub struct Report {
     pub space: Space,
     /// In the shards that this node manages.
     pub garbage: Garbage,
-    /// Fragments that belong in this node's slots and are known to be missing or damaged.
+    /// Fragments that this node knows or fears to be missing or damaged: see [`Missing`](crate::Missing).
     pub fragments_missing: u64,
     /// Set while some of them wait for room on its disk.
     pub repair_lacks_room: bool,

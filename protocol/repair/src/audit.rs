@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use larkfs_base::{GroupId, NodeId, PARITY_FRAGMENTS, Segment, SegmentId};
-use larkfs_map::Group;
-use larkfs_store::{LIST_PAGE_FRAGMENTS, List};
+use larkfs_map::{Group, Missing, Slot};
+use larkfs_store::{Doubt, LIST_PAGE_FRAGMENTS, List};
 use larkfs_stripe::Fragment;
 
 use crate::mend::{RESTORES_AT_ONCE, Urgency};
-use crate::{CALL_TIME_MAX, Missing, Repair};
+use crate::neighbours::next_two;
+use crate::{CALL_TIME_MAX, Repair};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Finding {
@@ -46,6 +47,7 @@ impl Repair {
                     (seen + unheard.len() >= needed).then_some((fragment, urgency))
                 })
                 .collect();
+            self.remind_neighbours(group, slot, &window, &unheard);
             missing.set(1 + left + wanted.len() as u64);
             for pass in [Urgency::Pressing, Urgency::Routine] {
                 let mut attempts = stream::iter(wanted.iter().filter(|&&(_, urgency)| urgency == pass))
@@ -53,7 +55,7 @@ impl Repair {
                     .buffer_unordered(RESTORES_AT_ONCE);
                 while let Some(is_settled) = attempts.next().await {
                     left += u64::from(!is_settled);
-                    missing.set(missing.count.get() - u64::from(is_settled));
+                    missing.set(missing.get() - u64::from(is_settled));
                 }
             }
             after = window.end;
@@ -62,7 +64,7 @@ impl Repair {
             }
         }
 
-        let is_dark = |slot: &&larkfs_map::Slot| {
+        let is_dark = |slot: &&Slot| {
             unheard.contains(&slot.node) || slot.previous.is_some_and(|node| unheard.contains(&node))
         };
         // With more slots dark than there are parities, whole segments may have gone unseen.
@@ -72,6 +74,19 @@ impl Repair {
             Finding::LikelyWhole
         } else {
             Finding::Whole
+        }
+    }
+
+    /// This node may have been about to check on them when it went down.
+    fn remind_neighbours(&self, group: &Group, slot: usize, window: &Window, unheard: &BTreeSet<NodeId>) {
+        for (&segment, &seen) in &window.segments {
+            let ours = Fragment::in_slot(segment, slot).filter(|&ours| self.0.store.has(ours));
+            for theirs in ours.into_iter().flat_map(next_two).filter(|theirs| seen >> theirs.index & 1 == 0) {
+                let owner = theirs.slot().and_then(|slot| group.slots.get(slot));
+                if owner.is_some_and(|it| it.previous.is_none() && !unheard.contains(&it.node)) {
+                    self.0.reminders.add(theirs, Doubt::Real);
+                }
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::select;
 use larkfs_base::GroupId;
 use larkfs_host::Task;
-use larkfs_map::{Group, Petition};
+use larkfs_map::{Group, Missing, Petition};
 
 use crate::Repair;
 use crate::audit::Finding;
@@ -68,7 +68,7 @@ impl Repair {
             host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
         }
         // Until it has been audited, a slot counts as one missing fragment.
-        let missing = self.missing(1);
+        let missing = Missing::new(&self.0.view, 1);
         loop {
             let mut pause = RETRY_PAUSE_MIN;
             loop {

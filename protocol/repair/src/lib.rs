@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use larkfs_host::{Budget, Signal, Task};
 use larkfs_map::View;
-use larkfs_store::Store;
+use larkfs_store::{Reminders, Store};
 use larkfs_stripe::Fragment;
 
 pub use crate::fetch::{FetchError, fetch};
@@ -39,17 +39,11 @@ struct Shared {
     /// Held while one is restored at a busy node, and through the rest that follows.
     gentle_turn: Budget,
     audits: Budget,
-    missing: Cell<u64>,
+    reminders: Reminders,
     without_room: RefCell<BTreeSet<Fragment>>,
     room_lacked: Signal,
     /// Takes the lack of room out of the node's report, unless it is replaced first.
     lack_of_room: Cell<Option<Task>>,
-}
-
-/// Counts fragments as missing in the node's report, for as long as it lives.
-struct Missing {
-    repair: Repair,
-    count: Cell<u64>,
 }
 
 impl Repair {
@@ -60,7 +54,7 @@ impl Repair {
             restoring: Budget::new(mend::RESTORING_BYTES_MAX),
             gentle_turn: Budget::new(1),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
-            missing: Cell::new(0),
+            reminders: Reminders::start(view),
             without_room: RefCell::default(),
             room_lacked: Signal::default(),
             lack_of_room: Cell::new(None),
@@ -77,26 +71,5 @@ impl Repair {
     /// Waits for a fragment that could not be restored because this node's disk is too full.
     pub async fn next_without_room(&self) -> Fragment {
         self.0.room_lacked.wait_for(|| self.0.without_room.borrow_mut().pop_first()).await
-    }
-
-    fn missing(&self, count: u64) -> Missing {
-        let missing = Missing { repair: self.clone(), count: Cell::new(0) };
-        missing.set(count);
-        missing
-    }
-}
-
-impl Missing {
-    fn set(&self, count: u64) {
-        let shared = &self.repair.0;
-        shared.missing.update(|total| total - self.count.replace(count) + count);
-        shared.view.update_report(|report| report.fragments_missing = shared.missing.get());
-        shared.view.host().meters().set("repair_fragments_missing", shared.missing.get());
-    }
-}
-
-impl Drop for Missing {
-    fn drop(&mut self) {
-        self.set(0);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use larkfs_base::MIB;
 use larkfs_host::Class;
+use larkfs_map::Missing;
 use larkfs_store::Purpose;
 use larkfs_stripe::Fragment;
 
@@ -41,9 +42,10 @@ impl Repair {
         if !store.owns(fragment) || store.is_sound(fragment).await {
             return true;
         }
-        // Most of the reserve is left to the cleaner, without which no more room would ever be made.
+        // Most of the reserve is left to the cleaner, which needs it to make more room, if it has work.
         let is_replacement = store.has(fragment);
-        if !store.has_room(fragment, if is_replacement { Purpose::Upkeep } else { Purpose::User }) {
+        let may_use_reserve = is_replacement || view.cluster_garbage().bytes == 0;
+        if !store.has_room(fragment, if may_use_reserve { Purpose::Upkeep } else { Purpose::User }) {
             // One block tells whether the segment still exists.
             if matches!(fetch(view, fragment, 0..1, Class::Background).await, Err(FetchError::TooLittle)) {
                 return true;
@@ -92,7 +94,7 @@ impl Repair {
 
     pub(crate) async fn mend_suspects(self) {
         let (store, host) = (&self.0.store, self.0.view.host());
-        let missing = self.missing(0);
+        let missing = Missing::new(&self.0.view, 0);
         let mut suspects = BTreeSet::new();
         loop {
             if suspects.is_empty() {
@@ -111,7 +113,7 @@ impl Repair {
                 if !is_settled && suspects.len() < RETRIES_KEPT_MAX {
                     suspects.insert(fragment);
                 } else {
-                    missing.set(missing.count.get() - 1);
+                    missing.set(missing.get() - 1);
                 }
             }
             if suspects.is_empty() {

@@ -1,78 +1,62 @@
 //! Noticing a last fragment that never came, even if its writer has died.
 //!
-//! A little after a node stores a fragment, it asks the owners of the stripe's next two whether they have
-//! theirs. Two, because one of those who would ask may have been the writer. This costs nothing while
-//! nothing is written, however much is stored.
+//! A little after a node stores a fragment, or as soon as its writer's lease ends, it asks the owners of the
+//! stripe's next two whether they have theirs. Two, because one of those who would ask may have been the
+//! writer. This costs nothing while nothing is written, however much is stored.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use larkfs_base::NodeId;
 use larkfs_host::Signal;
-use larkfs_store::{Lacking, Suspect, slot_of};
+use larkfs_store::Doubt;
 use larkfs_stripe::Fragment;
 
-use crate::{CALL_TIME_MAX, Repair};
+use crate::Repair;
 
 /// Long enough for a last fragment to arrive by itself, as nearly all do.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 const UNCHECKED_MAX: usize = 65_536;
 
-#[derive(Default)]
-struct Unchecked {
-    /// Each is a neighbour's fragment, and ours of the same segment.
-    pairs: RefCell<BTreeSet<(Fragment, u8)>>,
-    grew: Signal,
-}
-
-impl Unchecked {
-    fn add(&self, theirs: Fragment, ours: u8) {
-        if self.pairs.borrow().len() < UNCHECKED_MAX {
-            self.pairs.borrow_mut().insert((theirs, ours));
-            self.grew.notify();
-        }
-    }
-}
-
 impl Repair {
     pub(crate) async fn check_on_neighbours(self) {
-        let (view, store) = (&self.0.view, &self.0.store);
-        let unchecked = Rc::new(Unchecked::default());
-        let arrivals = unchecked.clone();
-        store.on_stored(move |ours| {
-            let count = ours.segment.layout.fragments() as u8;
-            for step in [1, 2] {
-                arrivals.add(Fragment { index: (ours.index + step) % count, ..ours }, ours.index);
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let arrived: Rc<(RefCell<BTreeSet<Fragment>>, Signal)> = Rc::default();
+        let arrivals = arrived.clone();
+        self.0.store.on_stored(move |fragment| {
+            if arrivals.0.borrow().len() < UNCHECKED_MAX {
+                arrivals.0.borrow_mut().insert(fragment);
+                arrivals.1.notify();
             }
         });
+        let (newer, grew) = &*arrived;
         loop {
-            unchecked.grew.wait_until(|| !unchecked.pairs.borrow().is_empty()).await;
-            let pairs = unchecked.pairs.take();
-            view.host().sleep(SETTLING_TIME).await;
-
-            let mut by_owner: BTreeMap<NodeId, Vec<(Fragment, u8)>> = BTreeMap::new();
-            for (theirs, index) in
-                pairs.into_iter().filter(|&(it, index)| store.has(Fragment { index, ..it }))
-            {
-                // A node that is down audits its slots when it returns.
-                if let Some(slot) = slot_of(&view.map(), theirs).filter(|it| view.map().is_up(it.node)) {
-                    by_owner.entry(slot.node).or_default().push((theirs, index));
+            grew.wait_until(|| !newer.borrow().is_empty()).await;
+            let (mut older, due) = (newer.take(), host.now() + SETTLING_TIME);
+            let has_writer = |&ours: &Fragment| {
+                let has_died = view.map().has_ended(ours.segment.id.writer);
+                if has_died {
+                    self.check_beside(ours, Doubt::Real);
                 }
+                !has_died
+            };
+            while host.until(due, view.map_changed().notified()).await.is_ok() {
+                older.retain(has_writer);
+                newer.borrow_mut().retain(has_writer);
             }
-            join_all(by_owner.into_iter().map(async |(owner, pairs)| {
-                let fragments = pairs.iter().map(|&(theirs, _)| theirs).collect();
-                let ask = Lacking { map_version: view.map().version, fragments };
-                match view.rpc().call(owner, &ask, CALL_TIME_MAX).await {
-                    Ok(Ok(lacking)) => {
-                        lacking.into_iter().for_each(|it| view.rpc().cast(owner, &Suspect(it)))
-                    }
-                    _ => pairs.into_iter().for_each(|(theirs, ours)| unchecked.add(theirs, ours)),
-                }
-            }))
-            .await;
+            older.into_iter().for_each(|ours| self.check_beside(ours, Doubt::Routine));
         }
     }
+
+    fn check_beside(&self, ours: Fragment, doubt: Doubt) {
+        if self.0.store.has(ours) {
+            next_two(ours).for_each(|theirs| self.0.reminders.add(theirs, doubt));
+        }
+    }
+}
+
+pub fn next_two(ours: Fragment) -> impl Iterator<Item = Fragment> {
+    let count = ours.segment.layout.fragments() as u8;
+    [1, 2].into_iter().map(move |step| Fragment { index: (ours.index + step) % count, ..ours })
 }

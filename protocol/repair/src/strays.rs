@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use larkfs_base::{GroupId, NodeId};
 use larkfs_host::Class;
+use larkfs_map::Missing;
 use larkfs_store::{LIST_PAGE_FRAGMENTS, Lacking, Purpose, Put, slot_of};
 use larkfs_stripe::Fragment;
 
-use crate::{CALL_TIME_MAX, Missing, Repair};
+use crate::{CALL_TIME_MAX, Repair};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Readers learn of a move within a lease renewal or two.
@@ -22,7 +23,7 @@ impl Repair {
         let (view, host) = (&self.0.view, self.0.view.host());
         // The slots of each group that was last found to have no strays here.
         let mut tidy = BTreeMap::new();
-        let missing = self.missing(0);
+        let missing = Missing::new(&self.0.view, 0);
         loop {
             let changed = view.map_changed().notified();
             host.sleep(GRACE).await;
@@ -71,7 +72,7 @@ impl Repair {
         let (view, store) = (&self.0.view, &self.0.store);
         let version = || view.map().group(id).map_or(0, |group| group.version);
         let (group_version, map_version) = (version(), view.map().version);
-        let ask = Lacking { map_version, fragments: strays.clone() };
+        let ask = Lacking { map_version, fragments: strays.clone(), mend: false };
         let Ok(Ok(mut lacking)) = view.rpc().call(owner, &ask, CALL_TIME_MAX).await else { return false };
         // If the slot has moved again, the owner may by now have let go of its copy on our word.
         if version() != group_version {

@@ -111,6 +111,8 @@ impl Request for Suspect {
 pub struct Lacking {
     pub map_version: u64,
     pub fragments: Vec<Fragment>,
+    /// Has the store take them for [`Suspect`] too.
+    pub mend: bool,
 }
 
 impl Request for Lacking {

@@ -10,6 +10,7 @@ mod free;
 mod index;
 mod pace;
 mod recover;
+mod remind;
 mod room;
 mod serve;
 
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use larkfs_base::{GroupId, SegmentId};
 use larkfs_host::disk::File;
 use larkfs_host::{Lane, Signal};
-use larkfs_map::{Space, View};
+use larkfs_map::{Missing, Space, View};
 use larkfs_stripe::{Blocks, Fragment};
 
 pub use crate::calls::{
@@ -34,6 +35,7 @@ pub use crate::format::footprint;
 use crate::index::Index;
 pub use crate::recover::OpenError;
 
+pub use crate::remind::{Doubt, Reminders};
 pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.
@@ -51,6 +53,7 @@ struct Shared {
     room: room::Room,
     suspects: RefCell<BTreeSet<Fragment>>,
     suspected: Signal,
+    suspects_counted: Missing,
     subscribers: RefCell<Vec<Subscriber>>,
     pace: pace::Pace,
 }
@@ -70,6 +73,7 @@ impl Store {
             room: room::Room::new(capacity_bytes),
             suspects: RefCell::default(),
             suspected: Signal::default(),
+            suspects_counted: Missing::new(view, 0),
             subscribers: RefCell::default(),
             pace: pace::Pace::default(),
         }));
@@ -163,6 +167,7 @@ impl Store {
         let mut suspects = self.0.suspects.borrow_mut();
         if suspects.len() < SUSPECTS_MAX && fragment.is_valid() {
             suspects.insert(fragment);
+            self.0.suspects_counted.set(suspects.len() as u64);
             self.0.suspected.notify();
         }
     }
@@ -170,6 +175,7 @@ impl Store {
     /// Waits until some fragments have been reported, and takes them off the list.
     pub async fn take_suspects(&self) -> BTreeSet<Fragment> {
         self.0.suspected.wait_until(|| !self.0.suspects.borrow().is_empty()).await;
+        self.0.suspects_counted.set(0);
         self.0.suspects.take()
     }
 

@@ -86,10 +86,13 @@ impl Store {
 
     async fn lacking(
         self,
-        Lacking { map_version, mut fragments }: Lacking,
+        Lacking { map_version, mut fragments, mend }: Lacking,
     ) -> Result<Vec<Fragment>, StaleGroup> {
         self.catch_up(|map| map.version >= map_version).await?;
         fragments.retain(|&fragment| !(self.has(fragment) && self.owns(fragment)));
+        if mend {
+            fragments.iter().for_each(|&fragment| self.suspect(fragment));
+        }
         Ok(fragments)
     }
 

@@ -55,7 +55,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
     let is_grown = groups.len() == count && groups.iter().all(|group| group.slots.len() >= width);
     if scope >= Scope::Balance && (holds_data || is_grown) {
-        groups.iter_mut().for_each(|group| balance(map, &mut spread, group));
+        groups.iter_mut().for_each(|group| balance(map, absences, &mut spread, group));
     }
     let is_moving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous.is_some());
     if scope >= Scope::Grow && spread.open_count() >= NODES_MIN && !(holds_data && is_moving) {
@@ -72,20 +72,36 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
 }
 
 fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
+    relieve(absences, spread, group);
     let missing = missing_count(map, group);
     if missing == 0 {
         return;
     }
     for place in 0..group.slots.len() {
         if standing(map, group.slots[place].node) == Standing::Lost {
-            hand_on(map, spread, group, place);
+            hand_on(map, absences, spread, group, place);
         }
     }
     let is_being_rebuilt = group.slots.iter().any(|slot| slot.previous.is_some_and(|from| !map.is_up(from)));
     let absent =
         group.slots.iter().position(|slot| slot.previous.is_none() && absences.noticed.contains(&slot.node));
     if let Some(place) = absent.filter(|_| missing == PARITY_FRAGMENTS && !is_being_rebuilt) {
-        hand_on(map, spread, group, place);
+        hand_on(map, absences, spread, group, place);
+    }
+}
+
+/// Takes a slot from an heir that has no room to fill it, if another node has.
+fn relieve(absences: &Absences, spread: &mut Spread, group: &mut Group) {
+    for place in 0..group.slots.len() {
+        let slot = group.slots[place];
+        if slot.previous.is_some()
+            && absences.overfull.contains(&slot.node)
+            && let Some(node) =
+                spread.take(&holders(group), &[&previous_holders(group)[..], &absences.full].concat())
+        {
+            spread.remove(slot.node);
+            group.slots[place].node = node;
+        }
     }
 }
 
@@ -97,18 +113,18 @@ fn widen(spread: &mut Spread, group: &mut Group, width: usize) {
     }
 }
 
-fn balance(map: &ClusterMap, spread: &mut Spread, group: &mut Group) {
+fn balance(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
     if group.slots.iter().any(|slot| slot.previous.is_some() || !map.is_up(slot.node)) {
         return;
     }
     if let Some(place) = group.slots.iter().position(|slot| standing(map, slot.node) == Standing::Draining) {
-        hand_on(map, spread, group, place);
-    } else if let Some((place, node)) = spread.improve(&holders(group), 0) {
+        hand_on(map, absences, spread, group, place);
+    } else if let Some((place, node)) = spread.improve(&holders(group), &absences.full, 0) {
         group.slots[place] = Slot { node, previous: Some(group.slots[place].node) };
     }
 }
 
-fn hand_on(map: &ClusterMap, spread: &mut Spread, group: &mut Group, place: usize) {
+fn hand_on(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group, place: usize) {
     let slot = group.slots[place];
     // An heir that is lost before it was filled leaves the slot to the node that still has most of it.
     if let Some(node) =
@@ -121,7 +137,9 @@ fn hand_on(map: &ClusterMap, spread: &mut Spread, group: &mut Group, place: usiz
     }
     let mut others = holders(group);
     others.remove(place);
-    if let Some(node) = spread.take(&others, &[previous_holders(group), vec![slot.node]].concat()) {
+    let barred = [previous_holders(group), vec![slot.node]].concat();
+    let with_room = spread.take(&others, &[&barred[..], &absences.full].concat());
+    if let Some(node) = with_room.or_else(|| spread.take(&others, &barred)) {
         spread.remove(slot.node);
         group.slots[place] = Slot { node, previous: slot.previous.or(Some(slot.node)) };
     }

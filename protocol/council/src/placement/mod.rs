@@ -18,7 +18,7 @@ use larkfs_map::{ClusterMap, Standing};
 /// The narrowest stripe, and the smallest Raft group that survives a loss.
 pub const NODES_MIN: usize = PARITY_FRAGMENTS + 1;
 
-/// Nodes that are down, but not yet [`Standing::Lost`].
+/// Nodes that are down but not yet [`Standing::Lost`], or cannot be counted on otherwise.
 #[derive(Debug, Default)]
 pub struct Absences {
     /// For longer than a restart takes. They are replaced where one more loss would stop work.
@@ -27,6 +27,10 @@ pub struct Absences {
     pub prolonged: BTreeSet<NodeId>,
     /// Every shard has a manager all the same.
     pub are_survived: bool,
+    /// Nodes that are up, but whose disks could not take another slot.
+    pub full: Vec<NodeId>,
+    /// Those of them that cannot even fill the slots that they have been given.
+    pub overfull: BTreeSet<NodeId>,
 }
 
 /// How much a plan may do. Each includes those before it.

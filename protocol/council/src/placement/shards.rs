@@ -124,7 +124,7 @@ fn balance(map: &ClusterMap, spread: &mut Spread, set: &mut Vec<NodeId>) {
     for _ in majority_of(set.len())..set.len() {
         if let Some(&draining) = set.iter().find(|&&node| standing(map, node) == Standing::Draining) {
             replace(spread, set, draining, true);
-        } else if let Some((place, heir)) = spread.improve(set, SLACK_PERCENT) {
+        } else if let Some((place, heir)) = spread.improve(set, &[], SLACK_PERCENT) {
             set[place] = heir;
         } else {
             break;

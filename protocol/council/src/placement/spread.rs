@@ -84,7 +84,12 @@ impl Spread {
 
     /// Moves one place of `set` to a better node, if that evens levels by over `slack_percent` of a share or
     /// spreads its zones. Returns the place and its new node.
-    pub fn improve(&mut self, set: &[NodeId], slack_percent: u64) -> Option<(usize, NodeId)> {
+    pub fn improve(
+        &mut self,
+        set: &[NodeId],
+        barred: &[NodeId],
+        slack_percent: u64,
+    ) -> Option<(usize, NodeId)> {
         let slack = self.fair_level * slack_percent / 100;
         let lowest = self.line.first()?.0;
         let zones = self.zones_of(set);
@@ -101,7 +106,7 @@ impl Spread {
             tried_zones.push(donor.zone);
             let others: Vec<_> =
                 zones.iter().enumerate().filter(|&(at, _)| at != place).map(|(_, &z)| z).collect();
-            let heir = self.best(&others, |node| set.contains(&node))?;
+            let heir = self.best(&others, |node| set.contains(&node) || barred.contains(&node))?;
             let Bearer { level, step, zone, .. } = self.bearers[&heir];
             let is_lighter = level + step + slack < donor.level;
             let is_better = match self::crowding(&others, zone).cmp(&crowding) {
