@@ -100,7 +100,9 @@ impl Cleaner {
             return None;
         }
 
-        let saved = self.0.log.save_copy(shard, data, pressure.class()).await.ok()?;
+        let saved = self.0.log.save_copy(shard, data, pressure.class()).await;
+        let saved =
+            saved.inspect_err(|error| tracing::debug!(%error, bytes, "could not save a copy")).ok()?;
         let whole = Span::whole(saved.segment());
         let moves: Vec<Move> =
             copied.iter().map(|&(from, at)| Move { from, to: whole.slice(at, from.len) }).collect();

@@ -72,6 +72,8 @@ impl Progress {
             is_planned,
         };
         let (mut managed, mut settled) = (0, 0);
+        // A node that has not yet seen a lease end or begin may have fragments to check on.
+        let newest_lease = map.members.values().map(|member| member.lease_epoch).max().unwrap_or(0);
         for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);

@@ -109,7 +109,7 @@ impl Log {
             Purpose::User => &self.0.long,
         };
         let _turn = line.take(data.len()).await;
-        let mut failures = 0;
+        let (mut failures, mut first_without_room) = (0, None);
         loop {
             let lease = view.lease_changed().wait_for(|| view.lease()).await.id;
             match self.place(data.len(), purpose) {
@@ -125,7 +125,9 @@ impl Log {
                     return Err(SaveError::TooFewNodes);
                 }
                 Err(Unplaced::NoGroups | Unplaced::TooManyDown) => view.map_wanted().notify(),
-                Err(Unplaced::Full) => self.note_full(purpose)?,
+                Err(Unplaced::Full) => {
+                    self.note_full(purpose, *first_without_room.get_or_insert(host.now()))?
+                }
             }
             if failures > 0 {
                 host.sleep(host.jitter((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX))).await;

@@ -58,7 +58,7 @@ impl Log {
     }
 
     /// Notes that a save found no room, and fails unless it should wait for some.
-    pub(crate) fn note_full(&self, purpose: Purpose) -> Result<(), SaveError> {
+    pub(crate) fn note_full(&self, purpose: Purpose, waiting_since: Instant) -> Result<(), SaveError> {
         if purpose == Purpose::Upkeep {
             return Err(SaveError::NoSpace);
         }
@@ -72,7 +72,12 @@ impl Log {
         }
         self.0.shortage.set(Some(shortage));
         view.host().meters().add("log_waits_for_space", 1);
-        if shortage.is_final() { Err(SaveError::NoSpace) } else { Ok(()) }
+        // Shorter saves that do find room must not keep a long one waiting for ever.
+        if shortage.is_final() || now - waiting_since >= PATIENCE_WITH_CLEANER {
+            Err(SaveError::NoSpace)
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether saves have been waiting because of a few full disks, while others have room to spare.

@@ -50,6 +50,7 @@ impl Repair {
             if matches!(fetch(view, fragment, 0..1, Class::Background).await, Err(FetchError::TooLittle)) {
                 return true;
             }
+            tracing::debug!(segment = %fragment.segment.id, bytes = fragment.bytes(), space = ?store.space(), "no room to restore");
             self.note_lack_of_room(fragment);
             return false;
         }

@@ -14,7 +14,6 @@ use super::Chair;
 use super::petitions::give_up_on;
 use crate::Health;
 use crate::calls::Filed;
-use crate::calls::Filed;
 use crate::health::Progress;
 use crate::ledger::{Draft, Succession};
 use crate::placement::{Absences, Scope, groups, seats, shards};

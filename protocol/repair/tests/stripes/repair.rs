@@ -114,9 +114,9 @@ fn a_last_fragment_is_rebuilt_though_its_writer_died() {
     rig.run_for(seconds(1));
     rig.world.cut(&rig.nodes[0].computer, &rig.nodes[7].computer);
     let segment = rig.save(MIB);
-    rig.switch_off(0);
     assert_eq!(rig.sound_fragments(segment), 9);
-    rig.run_for(seconds(15));
+    rig.switch_off(0);
+    rig.run_for(seconds(1));
     assert_eq!(rig.sound_fragments(segment), 10);
 }
 
