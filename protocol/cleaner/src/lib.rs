@@ -56,7 +56,7 @@ impl Cleaner {
         cleaner.serve_fates();
         cleaner.serve_live_spans();
         view.host().spawn(cleaner.clone().relieve(repair.clone()));
-        view.host().spawn(cleaner.clone().sweep());
+        view.host().spawn(cleaner.clone().sweep(repair.clone()));
         view.host().spawn(cleaner.follow_managers());
     }
 

@@ -48,7 +48,7 @@ impl Cleaner {
     }
 
     /// Returns the segments that a holder who is up may still have.
-    async fn delete_everywhere(&self, dead: &[Segment]) -> BTreeSet<SegmentId> {
+    pub(crate) async fn delete_everywhere(&self, dead: &[Segment]) -> BTreeSet<SegmentId> {
         let view = &self.0.view;
         let mut by_holder: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
         let mut undeleted = BTreeSet::new();

@@ -14,6 +14,7 @@ use futures::future::{join, select};
 use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
+use larkfs_repair::Repair;
 use larkfs_shard::Fate;
 use larkfs_store::LIST_PAGE_FRAGMENTS;
 use larkfs_stripe::Fragment;
@@ -55,10 +56,12 @@ impl Unvetted {
 }
 
 impl Cleaner {
-    pub(crate) async fn sweep(self) {
+    pub(crate) async fn sweep(self, repair: Repair) {
         let unvetted = Rc::new(Unvetted::default());
         let arrivals = unvetted.clone();
         self.0.store.on_stored(move |fragment| arrivals.add(fragment));
+        let strays = unvetted.clone();
+        repair.on_unclaimed(move |fragment| strays.add(fragment));
         join(self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted)).await;
     }
 
@@ -125,6 +128,8 @@ impl Cleaner {
             }
         }
         host.meters().add("cleaner_fragments_swept", dead.len() as u64);
-        self.0.store.delete(dead).await;
+        // All at once, or repair would rebuild each holder's part from the others' as fast as it is swept.
+        let segments: Vec<_> = dead.iter().map(|fragment| fragment.segment).collect();
+        join(self.0.store.delete(dead), self.delete_everywhere(&segments)).await;
     }
 }

@@ -9,15 +9,15 @@ mod fetch;
 mod keep;
 mod mend;
 mod neighbours;
+mod room;
 mod scrub;
 mod strays;
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_host::{Budget, Signal, Task};
+use larkfs_host::Budget;
 use larkfs_map::View;
 use larkfs_store::{Reminders, Store};
 use larkfs_stripe::Fragment;
@@ -40,10 +40,8 @@ struct Shared {
     gentle_turn: Budget,
     audits: Budget,
     reminders: Reminders,
-    without_room: RefCell<BTreeSet<Fragment>>,
-    room_lacked: Signal,
-    /// Takes the lack of room out of the node's report, unless it is replaced first.
-    lack_of_room: Cell<Option<Task>>,
+    shortage: room::Shortage,
+    unclaimed: RefCell<Box<dyn Fn(Fragment)>>,
 }
 
 impl Repair {
@@ -55,9 +53,8 @@ impl Repair {
             gentle_turn: Budget::new(1),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
             reminders: Reminders::start(view),
-            without_room: RefCell::default(),
-            room_lacked: Signal::default(),
-            lack_of_room: Cell::new(None),
+            shortage: room::Shortage::default(),
+            unclaimed: RefCell::new(Box::new(|_| ())),
         }));
         let host = view.host();
         host.spawn(repair.clone().keep_slots());
@@ -68,8 +65,9 @@ impl Repair {
         repair
     }
 
-    /// Waits for a fragment that could not be restored because this node's disk is too full.
-    pub async fn next_without_room(&self) -> Fragment {
-        self.0.room_lacked.wait_for(|| self.0.without_room.borrow_mut().pop_first()).await
+    /// Calls `subscriber` for each fragment whose slot has moved, and that its new owner lacks. Managers tell
+    /// only owners of a segment's death, so that may be why.
+    pub fn on_unclaimed(&self, subscriber: impl Fn(Fragment) + 'static) {
+        *self.0.unclaimed.borrow_mut() = Box::new(subscriber);
     }
 }

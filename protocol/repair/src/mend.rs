@@ -7,7 +7,6 @@ use futures::{StreamExt, stream};
 use larkfs_base::MIB;
 use larkfs_host::Class;
 use larkfs_map::Missing;
-use larkfs_store::Purpose;
 use larkfs_stripe::Fragment;
 
 use crate::{FetchError, Repair, fetch};
@@ -19,8 +18,6 @@ pub const RESTORES_AT_ONCE: usize = 8;
 const REST_FACTOR: u32 = 15;
 const REST_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
-const LACK_OF_ROOM_MEMORY: Duration = Duration::from_secs(5);
-const WITHOUT_ROOM_MAX: usize = 256;
 const RETRIES_KEPT_MAX: usize = 65_536;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,17 +39,14 @@ impl Repair {
         if !store.owns(fragment) || store.is_sound(fragment).await {
             return true;
         }
-        // Most of the reserve is left to the cleaner, which needs it to make more room, if it has work.
-        let is_replacement = store.has(fragment);
-        let may_use_reserve = is_replacement || view.cluster_garbage().bytes == 0;
-        if !store.has_room(fragment, if may_use_reserve { Purpose::Upkeep } else { Purpose::User }) {
+        if !self.has_room_for(fragment) {
             // One block tells whether the segment still exists.
-            if matches!(fetch(view, fragment, 0..1, Class::Background).await, Err(FetchError::TooLittle)) {
-                return true;
+            let is_gone =
+                matches!(fetch(view, fragment, 0..1, Class::Background).await, Err(FetchError::TooLittle));
+            if !is_gone {
+                self.note_lack_of_room(fragment);
             }
-            tracing::debug!(segment = %fragment.segment.id, bytes = fragment.bytes(), space = ?store.space(), "no room to restore");
-            self.note_lack_of_room(fragment);
-            return false;
+            return is_gone;
         }
         store.pay_for_upkeep(fragment.segment.len as usize).await;
         let began = host.now();
@@ -76,21 +70,6 @@ impl Repair {
             });
         }
         is_restored
-    }
-
-    /// It stays in the node's report until the retries stop meeting it.
-    fn note_lack_of_room(&self, fragment: Fragment) {
-        if self.0.without_room.borrow().len() < WITHOUT_ROOM_MAX {
-            self.0.without_room.borrow_mut().insert(fragment);
-            self.0.room_lacked.notify();
-        }
-        let view = self.0.view.clone();
-        view.update_report(|report| report.repair_lacks_room = true);
-        let forget = self.0.view.host().spawn_scoped(async move {
-            view.host().sleep(LACK_OF_ROOM_MEMORY).await;
-            view.update_report(|report| report.repair_lacks_room = false);
-        });
-        self.0.lack_of_room.set(Some(forget));
     }
 
     pub(crate) async fn mend_suspects(self) {

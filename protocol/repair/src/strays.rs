@@ -86,6 +86,7 @@ impl Repair {
         if !lacking.is_empty() {
             missing.set(lacking.len() as u64);
         }
+        lacking.iter().for_each(|&fragment| self.0.unclaimed.borrow()(fragment));
         for &fragment in &lacking {
             store.pay_for_upkeep(fragment.bytes()).await;
             if let Ok(blocks) = store.read_for_upkeep(fragment, 0..fragment.blocks()).await {

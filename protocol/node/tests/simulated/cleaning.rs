@@ -6,7 +6,7 @@ use std::rc::Rc;
 use larkfs_base::{Bytes, Ino, KIB, MIB};
 use larkfs_client::{Access, Client, Error, Handle, Lookup, Place};
 
-use crate::studio::{Studio, seconds};
+use crate::studio::{LOST_AFTER, Studio, seconds};
 
 const BLOCK_BYTES: usize = 64 * KIB;
 
@@ -262,4 +262,24 @@ fn new_nodes_take_their_share_of_old_data() {
     let mean = used_bytes(&studio) / 18;
     assert!(used.iter().all(|&used| (mean / 3..mean * 2).contains(&used)), "{used:?}");
     blocks.check_on(&studio, 17);
+}
+
+#[test]
+fn repair_does_not_keep_reviving_a_dead_mirror_that_a_lost_node_brings_back() {
+    let studio = Studio::up(9, 6);
+    let names: Vec<String> = (0..12).map(|count| format!("layer-{count}")).collect();
+    names.iter().for_each(|name| studio.save(0, name, 32 * KIB));
+    studio.run_for(seconds(12.0));
+    let holder = (1..6).max_by_key(|&index| studio.node(index).view().report().space.used_bytes).unwrap();
+    studio.lose_power(holder);
+    on(&studio, 0, async move |client| {
+        for name in names {
+            client.release(open(&client, &name, Access::Truncate).await);
+        }
+    });
+    studio.run_for(LOST_AFTER + seconds(10.0));
+    studio.restart(holder);
+    studio.run_for(seconds(40.0));
+    assert_eq!(used_bytes(&studio), 0);
+    studio.wait_until_ok(0, seconds(30.0));
 }
