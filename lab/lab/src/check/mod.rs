@@ -28,7 +28,8 @@ impl Check {
     }
 }
 
-fn judge(history: &History) -> Result<()> {
+fn judge(history: History) -> Result<()> {
+    let history = &History { through_linux: true, ..history };
     let report = larkfs_check::check(history);
     let unanswered = history.events.iter().filter(|event| event.reply.is_none()).count();
     let failed = history.events.iter().filter(|event| event.is_error()).count();
