@@ -7,7 +7,7 @@ use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment, Piece, locate};
 use serde::{Deserialize, Serialize};
 
 /// Chunks are cut on a grid of some power of two in this range, which [`Pace`](crate::pace::Pace) chooses.
-pub const CHUNK_BYTES_MIN: usize = 32 * KIB;
+pub const CHUNK_BYTES_MIN: usize = 64 * KIB;
 pub const CHUNK_BYTES_MAX: usize = 512 * KIB;
 const CHUNK_BLOCKS_MAX: u32 = (CHUNK_BYTES_MAX / BLOCK_BYTES) as u32;
 

@@ -9,10 +9,10 @@ use crate::chunk::{CHUNK_BYTES_MAX, CHUNK_BYTES_MIN};
 /// The window holds what the link carries in this long, beyond what covers the bare round trip.
 const QUEUE_TIME: Duration = Duration::from_millis(8);
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(50);
-const WINDOW_BYTES_MIN: usize = 256 * KIB;
+const WINDOW_BYTES_MIN: usize = 384 * KIB;
 /// A chunk is passed on only once it is whole, so each level of a referral tree costs its time on
 /// the wire, and a window must hold several. Smaller chunks cost more messages.
-const CHUNK_TIME_MAX: Duration = Duration::from_millis(1);
+const CHUNK_TIME_MAX: Duration = Duration::from_micros(1500);
 
 const WINDOW_BYTES_MAX: usize = 8 * MIB;
 /// A rate is measured over at least this long and this much, so that one burst does not pass for it.
@@ -111,7 +111,7 @@ impl Pace {
 
     /// A power of two, and the same for all nodes with like links, so that they can share chunks.
     pub fn chunk_bytes(&self) -> usize {
-        let bytes = (self.best_bytes_per_second * CHUNK_TIME_MAX.as_secs_f64() * 0.75) as usize;
+        let bytes = (self.best_bytes_per_second * CHUNK_TIME_MAX.as_secs_f64()) as usize;
         1 << bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX).ilog2()
     }
 
