@@ -105,9 +105,6 @@ impl Cache {
     /// `None` if the holder declines, or the chunk has come some other way. While a slot moves, the
     /// fragment may be with either of its nodes.
     async fn fetch(&self, flight: &Flight, seat: &Seat) -> Result<Option<Blocks>, Failure> {
-        if let Some(blocks) = self.ask_home(flight).await {
-            return Ok(Some(blocks));
-        }
         let map_version = self.0.view.map().version;
         let mut failure = Failure::Absent;
         for holder in holders(self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?) {

@@ -12,7 +12,6 @@ mod degraded;
 mod fetch;
 mod flight;
 mod hearsay;
-mod homes;
 mod memory;
 mod pace;
 mod prefetch;
@@ -91,7 +90,6 @@ impl Cache {
         }));
         view.host().meters().set("cache_limit_bytes", limit_bytes as u64);
         cache.serve();
-        cache.serve_as_home();
         view.host().spawn(cache.clone().dispatch_for_ever());
         view.host().spawn(cache.clone().spill_for_ever());
         cache

@@ -112,7 +112,6 @@ impl Cache {
             host,
         ) {
             (Verdict::Serve, Some(peer)) => Verdict::Refer(Referral { peer, flight: None }),
-            (Verdict::Refer(_), _) => Verdict::Serve,
             (verdict, _) => verdict,
         }
     }
@@ -136,7 +135,7 @@ impl Cache {
         (None, Rope::new())
     }
 
-    pub(crate) fn body_of(&self, blocks: Blocks) -> Rope {
+    fn body_of(&self, blocks: Blocks) -> Rope {
         self.host().meters().add("cache_served_bytes", blocks.data().len() as u64);
         blocks.into_body()
     }
