@@ -26,6 +26,12 @@ Two consequences were not obvious at first:
   on every save. Our first rule was "do not cache an answer that overlapped a change". That fails when a delayed copy of the request
   surrenders a token that the client has since been granted again. With a serial on each grant, the late surrender does nothing.
 
+**A wrong guess, found by the simulator (1 seed in 2,500).** We first answered reads from applied state whatever was in flight, reasoning
+that a change which has not been answered is concurrent with any read. That keeps the promise about `fsync`, but lets time run backwards:
+a manager proposes and loses its incoming link, its successor commits the entry and shows it to B, B tells A through another file, and A
+is still shown the old value by the old manager. Now a read waits for the proposals that concern it, which is one Raft round at most, and
+never for a recall (`manager/src/doubt.rs`).
+
 ## Across shards
 The design has every shard prepare, in shard order. Here the coordinator does not prepare: its own steps, the receipt and the
 decision are one entry. It also answers without waiting for the others to hear, because what is prepared cannot be read until it

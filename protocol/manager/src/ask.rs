@@ -36,9 +36,9 @@ impl Manager {
     ) -> Result<Answer<Found>, Redirect> {
         self.host().meters().add("manager_queries", 1);
         match &query {
-            Query::Inode { ino, .. } => self.await_intents(&[Token::Inode(*ino)]).await,
-            Query::Lookup { dir, name } => self.await_name(*dir, name).await,
-            Query::List { dir, .. } => self.await_intents(&[Token::Inode(*dir), Token::Listing(*dir)]).await,
+            Query::Inode { ino, .. } => self.await_certainty(Token::Inode(*ino)).await,
+            Query::Lookup { dir, name } => self.await_certainty(Token::Name(*dir, name.clone())).await,
+            Query::List { dir, .. } => self.await_certainty(Token::Listing(*dir)).await,
             Query::TestLock { ino, lock, wait } => {
                 let is_free = || self.applied(|state| state.conflicting_lock(*ino, lease, lock)).is_none();
                 let _either_way =
@@ -100,7 +100,7 @@ impl Answering<'_> {
 
     /// Adds an inode that was not asked for, if it is at hand and not in doubt.
     pub fn offer_inode(&mut self, ino: Ino, extents_max: usize) -> usize {
-        let at_hand = ino.shard() == self.manager.shard && !self.manager.is_prepared(&Token::Inode(ino));
+        let at_hand = ino.shard() == self.manager.shard && !self.manager.is_in_doubt(&Token::Inode(ino));
         if at_hand { self.inode(ino, 0, extents_max).unwrap_or(0) } else { 0 }
     }
 
@@ -116,7 +116,7 @@ impl Answering<'_> {
 
     /// Adds a name that was not asked for, with its inode, if it is at hand and not in doubt.
     pub fn offer_name(&mut self, dir: Ino, name: &Name) {
-        if dir.shard() == self.manager.shard && !self.manager.is_prepared(&Token::Name(dir, name.clone())) {
+        if dir.shard() == self.manager.shard && !self.manager.is_in_doubt(&Token::Name(dir, name.clone())) {
             let _directory_may_be_gone = self.name_and_inode(dir, name);
         }
     }
@@ -139,7 +139,7 @@ impl Answering<'_> {
 
     fn grant(&mut self, token: Token) {
         let Answering { manager, lease, serial, .. } = *self;
-        if !manager.is_prepared(&token)
+        if !manager.is_in_doubt(&token)
             && manager.tokens.borrow_mut().try_grant(&token, lease, serial.count, manager.host().now())
         {
             self.tokens.push(token);

@@ -130,7 +130,10 @@ impl Manager {
         if let Some(ino) = effects.born {
             self.orphans.note_birth(ino);
         }
+        let number = self.proposals.borrow_mut().begin(&effects.falsified);
         self.leader.propose(batch).await.map_err(|_| Redirect::NotManager { hint: None })?;
+        self.proposals.borrow_mut().end(number, &effects.falsified);
+        self.proposal_applied.notify();
         for &dir in &effects.stamped {
             self.tokens.borrow_mut().note_lag(dir, self.next_serial().count);
             self.times_lag.notify();

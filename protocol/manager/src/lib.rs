@@ -9,6 +9,7 @@
 mod ask;
 mod commit;
 mod coordinator;
+mod doubt;
 mod manager;
 mod managers;
 mod namespace;

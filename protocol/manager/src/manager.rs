@@ -13,6 +13,7 @@ use larkfs_meta::{Router, Serial, Term, Token};
 use larkfs_replica::Leader;
 use larkfs_shard::{Effects, State, Ticket};
 
+use crate::doubt::Proposals;
 use crate::orphans::Orphans;
 use crate::tokens::Tokens;
 
@@ -29,6 +30,8 @@ pub struct Manager {
     pub(crate) unreachable: RefCell<BTreeSet<NodeId>>,
     /// Intents, from when they are proposed until their resolution is applied.
     pub(crate) prepared: RefCell<BTreeMap<Ticket, Effects>>,
+    pub(crate) proposals: RefCell<Proposals>,
+    pub(crate) proposal_applied: Signal,
     /// Transactions that this manager coordinates, and may yet commit.
     pub(crate) undecided: RefCell<BTreeSet<Serial>>,
     pub(crate) orphans: Orphans,
@@ -51,6 +54,8 @@ impl Manager {
             roll_called: Cell::new(false),
             unreachable: RefCell::default(),
             prepared: RefCell::default(),
+            proposals: RefCell::default(),
+            proposal_applied: Signal::default(),
             undecided: RefCell::default(),
             orphans: Orphans::default(),
             unblocked: Signal::default(),

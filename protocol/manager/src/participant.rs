@@ -119,24 +119,4 @@ impl Manager {
             }
         });
     }
-
-    pub(crate) fn is_prepared(&self, token: &Token) -> bool {
-        self.prepared.borrow().values().any(|effects| effects.falsified.contains(token))
-    }
-
-    pub(crate) async fn await_name(&self, dir: Ino, name: &Name) {
-        self.await_intents(&[Token::Inode(dir), Token::Name(dir, name.clone())]).await;
-    }
-
-    /// Waits for the intents that stand over these now, since their changes may have been answered
-    /// already. One that is prepared later belongs to a change that is concurrent with the caller.
-    pub async fn await_intents(&self, tokens: &[Token]) {
-        let standing: Vec<Ticket> = (self.prepared.borrow().iter())
-            .filter(|(_, effects)| tokens.iter().any(|token| effects.falsified.contains(token)))
-            .map(|(&ticket, _)| ticket)
-            .collect();
-        self.unblocked
-            .wait_until(|| !standing.iter().any(|ticket| self.prepared.borrow().contains_key(ticket)))
-            .await;
-    }
 }

@@ -1,6 +1,7 @@
 //! Whole nodes in the simulated world, one situation at a time. The random faults are `larkfs-lab sim`'s.
 
 mod cleaning;
+mod failover;
 mod joining;
 mod leases;
 mod losses;

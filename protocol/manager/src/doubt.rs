@@ -1,0 +1,69 @@
+//! Facts that may no longer be true, though the applied state still shows them.
+//!
+//! An intent's change may have been answered already by its coordinator. A proposal may have been
+//! committed already by a successor that this manager has not heard of, and shown to others. Either
+//! way a reader that was told the old fact would have gone back in time. So it waits for the changes
+//! that are in doubt when it asks; those that come later are concurrent with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use larkfs_base::Ino;
+use larkfs_meta::{Name, Token};
+
+use crate::Manager;
+
+/// What the proposals that have not yet been applied would make false. They are applied in order.
+#[derive(Default)]
+pub(crate) struct Proposals {
+    /// The number of the latest that concerns each token.
+    latest: BTreeMap<Token, u64>,
+    made: u64,
+    applied: u64,
+}
+
+impl Proposals {
+    pub fn begin(&mut self, falsified: &BTreeSet<Token>) -> u64 {
+        self.made += 1;
+        self.latest.extend(falsified.iter().map(|token| (token.clone(), self.made)));
+        self.made
+    }
+
+    pub fn end(&mut self, number: u64, falsified: &BTreeSet<Token>) {
+        self.applied = self.applied.max(number);
+        for token in falsified {
+            if self.latest.get(token) == Some(&number) {
+                self.latest.remove(token);
+            }
+        }
+    }
+}
+
+impl Manager {
+    pub(crate) fn is_in_doubt(&self, token: &Token) -> bool {
+        let proposals = self.proposals.borrow();
+        proposals.latest.get(token).is_some_and(|&number| number > proposals.applied)
+            || self.prepared.borrow().values().any(|effects| effects.falsified.contains(token))
+    }
+
+    /// Before the applied state is read.
+    pub(crate) async fn await_certainty(&self, token: Token) {
+        let latest = self.proposals.borrow().latest.get(&token).copied().unwrap_or(0);
+        self.await_intents(&[Token::Inode(token.ino()), token]).await;
+        self.proposal_applied.wait_until(|| self.proposals.borrow().applied >= latest).await;
+    }
+
+    pub(crate) async fn await_name(&self, dir: Ino, name: &Name) {
+        self.await_intents(&[Token::Inode(dir), Token::Name(dir, name.clone())]).await;
+    }
+
+    /// Before any state is read, the tip too.
+    pub async fn await_intents(&self, tokens: &[Token]) {
+        let standing: Vec<_> = (self.prepared.borrow().iter())
+            .filter(|(_, effects)| tokens.iter().any(|token| effects.falsified.contains(token)))
+            .map(|(&ticket, _)| ticket)
+            .collect();
+        self.unblocked
+            .wait_until(|| !standing.iter().any(|ticket| self.prepared.borrow().contains_key(ticket)))
+            .await;
+    }
+}

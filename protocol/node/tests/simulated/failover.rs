@@ -1,0 +1,37 @@
+//! A manager that has been deposed without knowing it.
+
+use larkfs_base::Ino;
+use larkfs_client::SetAttr;
+
+use crate::studio::{Studio, seconds};
+
+#[test]
+fn a_deposed_manager_does_not_show_what_its_own_last_proposal_has_replaced() {
+    let studio = Studio::up(1, 5);
+    let old = studio.index_of(studio.map(0).shards[0].replicas[0].node);
+    let other = (old + 1) % 5;
+    let mode_seen_by = |index: usize| {
+        let client = studio.node(index).client();
+        studio.computers[index].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().attr.mode })
+    };
+    studio.finish(mode_seen_by(old));
+    studio.save(other, "on the roll", 1);
+    let client = studio.node(old).client();
+    let chmod = move |mode| {
+        let client = client.clone();
+        async move { client.setattr(Ino::ROOT, SetAttr { mode: Some(mode), ..SetAttr::default() }).await }
+    };
+    studio.finish(studio.computers[old].spawn(chmod(0o755))).unwrap();
+
+    // Its proposal gets out, and no answer gets back.
+    (0..5)
+        .filter(|&from| from != old)
+        .for_each(|from| studio.world.cut_one_way(&studio.computers[from], &studio.computers[old]));
+    studio.computers[old].spawn(chmod(0o700));
+    assert_eq!(studio.finish(mode_seen_by(other)), 0o700);
+
+    let seen = mode_seen_by(old);
+    studio.run_for(seconds(1.0));
+    studio.world.heal();
+    assert_eq!(studio.finish(seen), 0o700);
+}
