@@ -2,8 +2,8 @@
 //!
 //! For each source it guesses when that source could next begin to send: once its own copy has come
 //! and its earlier referrals are served. The next reader goes to the soonest. Readers who come all at
-//! once so form a tree that doubles at each step, and readers who come one by one form a chain, in
-//! which each sends only as much as it receives. A wrong guess costs time, nothing more.
+//! once so form a tree, and readers who come one by one form a chain, in which each sends only as
+//! much as it receives. A wrong guess costs time, nothing more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,12 +16,18 @@ use crate::chunk::{Address, Chunk, covers};
 
 /// How often one node is made to send one chunk to one crowd, while there is anybody else.
 const SENDS_MAX: u32 = 4;
-/// Each earlier send counts against a source as this many chunk times, to spread the work.
+/// Each earlier send counts against a source as this many chunk times. When everybody reads, nobody
+/// has more than one copy's worth of link to spare, so trees must be nearly chains.
 const SEND_PENALTY: u32 = 4;
+/// A large cluster is dealt into neighbourhoods of about this many nodes. Readers are mostly referred
+/// within their own, so that each needs connections to dozens of peers and not to hundreds.
+const NEIGHBOURS: usize = 32;
+const STRANGER_PENALTY: u32 = 8;
 /// With this many chunks waiting for its link, a holder asks readers to use parity if they can.
 const DECLINE_LOAD_MIN: u32 = 4;
-const SOURCES_PER_CELL_MAX: usize = 64;
-const CELLS_MAX: usize = 4096;
+const SOURCES_PER_CROWD_MAX: usize = 256;
+const SOURCES_MAX: usize = 32_768;
+const CROWDS_MAX: usize = 4096;
 const STAY_MAX: Duration = Duration::from_secs(10);
 /// Readers of a small chunk are a crowd only while they come this close together. Otherwise the
 /// holder serves them itself, since a referral's round trip costs more than the bytes.
@@ -36,13 +42,26 @@ pub enum Verdict {
     Decline,
 }
 
+/// One reader's request, and the holder's circumstances.
+pub struct Case<'a> {
+    pub chunk: &'a Chunk,
+    pub reader: NodeId,
+    pub offer: &'a Offer,
+    pub may_be_declined: bool,
+    /// Of the holder's link, in chunk times.
+    pub own_load: u32,
+    pub cluster_nodes: usize,
+    pub now: Instant,
+}
+
 #[derive(Default)]
 pub struct Referrals {
     crowds: BTreeMap<Address, Crowd>,
     oldest_first: VecDeque<Address>,
+    sources: usize,
 }
 
-/// The recent readers of one cell.
+/// The recent readers of chunks that start at one block.
 #[derive(Default)]
 struct Crowd {
     /// Newest last.
@@ -60,84 +79,85 @@ struct Source {
     sends: u32,
 }
 
-impl Source {
-    fn wait(&self, now: Instant, chunk_time: Duration) -> Duration {
-        (self.free_at - now) + self.chunk_time.max(chunk_time) * (1 + self.sends * SEND_PENALTY)
+impl Case<'_> {
+    fn chunk_times(&self, count: u32) -> Duration {
+        self.offer.chunk_time.min(CHUNK_TIME_MAX) * count.min(LOAD_MAX)
+    }
+
+    /// How long the reader would wait for `source`, with penalties.
+    fn cost_of(&self, source: &Source) -> Duration {
+        let (peer, neighbourhoods) =
+            (source.referral.peer, self.cluster_nodes.div_ceil(NEIGHBOURS).max(1) as u32);
+        let is_stranger = peer.0 % neighbourhoods != self.reader.0 % neighbourhoods;
+        let rumour = self.offer.busy_peers.iter().find(|(busy, _)| *busy == peer);
+        (source.free_at - self.now)
+            + source.chunk_time.max(self.chunk_times(1)) * (1 + source.sends * SEND_PENALTY)
+            + self.chunk_times(rumour.map_or(0, |&(_, load)| load))
+            + self.chunk_times(if is_stranger { STRANGER_PENALTY } else { 0 })
     }
 }
 
-impl Referrals {
-    /// Decides who serves `chunk` to `reader`. The holder's own link has `own_load`.
-    pub fn assign(
-        &mut self,
-        chunk: &Chunk,
-        reader: NodeId,
-        offer: Offer,
-        own_load: u32,
-        may_decline: bool,
-        now: Instant,
-    ) -> Verdict {
-        let crowd = self.crowd(chunk.start());
-        let (chunk_time, is_small) = (offer.chunk_time.min(CHUNK_TIME_MAX), offer.is_small);
-        crowd.sources.retain(|source| source.expires > now && source.referral.peer != reader);
-        if crowd.sources.is_empty() || is_small && now - crowd.last_asked > SMALL_CROWD_GAP {
-            crowd.own_sends = 0;
+impl Crowd {
+    fn assign(&mut self, case: &Case) -> Verdict {
+        let Case { chunk, reader, offer, now, .. } = *case;
+        self.sources.retain(|source| source.expires > now && source.referral.peer != reader);
+        if self.sources.is_empty() || offer.is_small && now - self.last_asked > SMALL_CROWD_GAP {
+            self.own_sends = 0;
         }
-        crowd.last_asked = now;
+        self.last_asked = now;
 
-        let own_wait = chunk_time * (1 + own_load.min(LOAD_MAX));
-        let wait = |source: &Source| {
-            let rumour = offer.busy_peers.iter().find(|(peer, _)| *peer == source.referral.peer);
-            source.wait(now, chunk_time) + chunk_time * rumour.map_or(0, |&(_, load)| load.min(LOAD_MAX))
-        };
-        let candidates =
-            crowd.sources.iter_mut().rev().filter(|source| covers(&source.blocks, &chunk.blocks));
-        let best = candidates
-            .min_by_key(|source| wait(source))
-            .filter(|source| crowd.own_sends >= SENDS_MAX || wait(source) < own_wait);
+        let own_cost = case.chunk_times(case.own_load.saturating_add(1));
+        let candidates = self.sources.iter_mut().rev().filter(|source| covers(&source.blocks, &chunk.blocks));
+        let best = candidates.min_by_key(|source| case.cost_of(source));
         let (verdict, arrival) = match best {
-            Some(source) => {
+            Some(source) if self.own_sends >= SENDS_MAX || case.cost_of(source) < own_cost => {
                 source.free_at = source.free_at.max(now) + source.chunk_time;
                 source.sends += 1;
                 (Verdict::Refer(source.referral), source.free_at)
             }
-            None if may_decline && own_load >= DECLINE_LOAD_MIN => return Verdict::Decline,
-            None => {
-                crowd.own_sends = crowd.own_sends.saturating_add(1);
-                (Verdict::Serve, now + chunk_time * (1 + own_load.min(LOAD_MAX)))
+            _ if case.may_be_declined && case.own_load >= DECLINE_LOAD_MIN => return Verdict::Decline,
+            _ => {
+                self.own_sends = self.own_sends.saturating_add(1);
+                (Verdict::Serve, now + own_cost)
             }
         };
-        crowd.sources.retain(|source| source.sends < SENDS_MAX);
-        if crowd.sources.len() == SOURCES_PER_CELL_MAX {
-            let worst = (0..SOURCES_PER_CELL_MAX).max_by_key(|&at| crowd.sources[at].wait(now, chunk_time));
-            crowd.sources.remove(worst.unwrap_or(0));
+        self.sources.retain(|source| source.sends < SENDS_MAX);
+        if self.sources.len() == SOURCES_PER_CROWD_MAX {
+            self.sources.remove(0);
         }
-        crowd.sources.push(Source {
+        self.sources.push(Source {
             referral: Referral { peer: reader, flight: Some(offer.flight) },
             blocks: chunk.blocks.clone(),
-            chunk_time,
-            free_at: arrival.max(now + chunk_time * offer.load.min(LOAD_MAX)),
+            chunk_time: case.chunk_times(1),
+            free_at: arrival.max(now + case.chunk_times(offer.load)),
             expires: arrival + offer.stay.min(STAY_MAX),
             sends: 0,
         });
         verdict
     }
+}
+
+impl Referrals {
+    /// Decides who serves the reader, and counts on the reader as a source unless it is declined.
+    pub fn assign(&mut self, case: &Case) -> Verdict {
+        while (self.sources >= SOURCES_MAX || self.crowds.len() > CROWDS_MAX)
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.sources -= self.crowds.remove(&oldest).map_or(0, |crowd| crowd.sources.len());
+        }
+        let crowd = self.crowds.entry(case.chunk.start()).or_insert_with(|| {
+            self.oldest_first.push_back(case.chunk.start());
+            Crowd::default()
+        });
+        self.sources -= crowd.sources.len();
+        let verdict = crowd.assign(case);
+        self.sources += crowd.sources.len();
+        verdict
+    }
 
     pub fn forget(&mut self, chunk: &Chunk, peer: NodeId) {
         if let Some(crowd) = self.crowds.get_mut(&chunk.start()) {
-            crowd.sources.retain(|source| source.referral.peer != peer);
+            self.sources -= crowd.sources.extract_if(.., |source| source.referral.peer == peer).count();
         }
-    }
-
-    fn crowd(&mut self, cell: Address) -> &mut Crowd {
-        if !self.crowds.contains_key(&cell) {
-            if self.oldest_first.len() == CELLS_MAX
-                && let Some(oldest) = self.oldest_first.pop_front()
-            {
-                self.crowds.remove(&oldest);
-            }
-            self.oldest_first.push_back(cell);
-        }
-        self.crowds.entry(cell).or_default()
     }
 }

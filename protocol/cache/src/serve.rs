@@ -12,7 +12,7 @@ use crate::calls::{Answer, Fetch, Offer, Referral, Share, Terms};
 use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
 use crate::fetch::PEER_TIME_MAX;
 use crate::flight::{Failure, Flight, Urgency};
-use crate::referrals::Verdict;
+use crate::referrals::{Case, Verdict};
 
 /// A node with a save on its link claims this load, so that nearly any other source is preferred.
 const SAVING_LOAD: u32 = 32;
@@ -100,17 +100,16 @@ impl Cache {
             .spills
             .host_of(chunk)
             .filter(|&host| host != reader && !is_busy(host) && !self.0.memory.borrow().has(chunk));
-        match (
-            referrals.assign(
-                chunk,
-                reader,
-                offer,
-                load,
-                may_be_declined && host.is_none(),
-                self.host().now(),
-            ),
-            host,
-        ) {
+        let case = Case {
+            chunk,
+            reader,
+            offer: &offer,
+            may_be_declined: may_be_declined && host.is_none(),
+            own_load: load,
+            cluster_nodes: self.0.view.map().members.len(),
+            now: self.host().now(),
+        };
+        match (referrals.assign(&case), host) {
             (Verdict::Serve, Some(peer)) => Verdict::Refer(Referral { peer, flight: None }),
             (verdict, _) => verdict,
         }
