@@ -81,8 +81,11 @@ Both come from the kernel looking a name up and acting on it under a lock that o
 
 - **Two winners of one `rename`.** The history checker found it. If another node makes the same move between the
   kernel's two lookups, both names lead to one inode, and the kernel returns success without asking. Five nodes claiming
-  200 jobs this way gave 35 of them more than one winner; with `moves.rs`, none. It relies on the kernel's single
-  retry after `ESTALE`, so a caller that loses the same race twice within one call is still told that it won.
+  200 jobs this way gave 35 of them more than one winner. My first cure (3a37dc9) failed the second lookup with `ESTALE`, to
+  make the kernel start again. It passed my scenario, and the checker showed it wrong twice over: `link` and `mkdir` hand that
+  error to the program, and for a name that the kernel already has, it only causes one more lookup. Now a thread that
+  `/proc` shows to be in `rename` gets the inode under a new number (`moves.rs`). That needs no error and no retry, and
+  works whichever of the two names it is.
 - **`O_CREAT` losing to another node.** I first answered `ESTALE`, thinking a second loss too rare to matter. With five
   nodes creating and removing one lock file, four of them failed within 300 rounds. `calls/create.rs` now opens the winner's
   file where the caller's right to it is plain. `ESTALE` is left for the rest: another user's file under an ACL, a

@@ -150,7 +150,17 @@ def a_program_that_waits_for_an_unreachable_cluster_can_be_killed_or_interrupted
         signal.signal(signal.SIGINT, lambda *_: os._exit(0))
         (a / "absent").stat()
 
-    writer = start(write)
+    def touch_page():
+        with opened(a / "mapped", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as map:
+            map.madvise(mmap.MADV_RANDOM)
+            is_mapped.set()
+            cut.wait()
+            map[0]
+
+    (a / "mapped").write_bytes(b"1")
+    is_mapped = Event()
+    writer, toucher = start(write), start(touch_page)
+    assert is_mapped.wait(WAIT_SECONDS_MAX)
     assert ready.wait(WAIT_SECONDS_MAX)
     with down(1, 2, 3, 4, by="pause"):
         time.sleep(3)
@@ -158,9 +168,10 @@ def a_program_that_waits_for_an_unreachable_cluster_can_be_killed_or_interrupted
         maker, looker = start((a / "new").mkdir), start(look)
         time.sleep(1)
         writer.kill()
+        toucher.kill()
         maker.terminate()
         os.kill(looker.pid, signal.SIGINT)
-        eventually(lambda: not any(process.is_alive() for process in (writer, maker, looker)))
+        eventually(lambda: not any(process.is_alive() for process in (writer, toucher, maker, looker)))
         equal(looker.exitcode, 0)
     equal((a / "f").read_bytes(), b"kept")
 

@@ -180,6 +180,44 @@ def the_same_rename_from_all_nodes_has_one_winner(*dirs):
 
 
 @scenario
+def a_name_that_all_nodes_move_back_and_forth_is_moved_by_one_at_a_time(*dirs):
+    for kind, make in (("file", Path.touch), ("dir", Path.mkdir)):
+        make(dirs[0] / f"{kind}0")
+        moves = multiprocessing.Array("i", 2)
+
+        def move(dir):
+            for turn in range(300):
+                side = turn % 2
+                with contextlib.suppress(FileNotFoundError):
+                    (dir / f"{kind}{side}").rename(dir / f"{kind}{1 - side}")
+                    with moves.get_lock():
+                        moves[side] += 1
+
+        together(move, dirs * 2)
+        equal(moves[0] - moves[1], (dirs[0] / f"{kind}1").exists())
+
+
+@scenario
+def a_name_that_another_node_has_just_moved_here_is_simply_taken(a, b, *_):
+    (a / "other").touch()
+    for turn, make in enumerate((Path.mkdir, os.mkfifo, lambda path: os.link(b / "other", path))):
+        (a / f"old{turn}").touch()
+        (b / f"old{turn}").stat()
+        (a / f"old{turn}").rename(a / f"new{turn}")
+        with fails("EEXIST"):
+            make(b / f"new{turn}")
+
+
+@scenario
+def a_rename_works_below_a_directory_that_another_node_has_just_moved(a, b, *_):
+    (a / "old" / "sub").mkdir(parents=True)
+    (b / "old" / "x").write_text("x")
+    (a / "old").rename(a / "new")
+    (b / "new" / "x").rename(b / "new" / "sub" / "y")
+    equal([(dir / "new" / "sub" / "y").read_text() for dir in (a, b)], ["x", "x"])
+
+
+@scenario
 def crossing_renames_make_no_loop(a, b, *_):
     def move(dir, source, target):
         for turn in map(str, range(50)):

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 
 use futures::future::{self, Either};
 use larkfs_base::{Ino, NodeId};
@@ -28,8 +29,8 @@ use crate::grants::Grants;
 use crate::guard::Guard;
 use crate::moves::Moves;
 use crate::pages::Pages;
-use crate::patience::Patience;
-use crate::wire::abi::{InterruptIn, ReadIn, feature, op};
+use crate::patience::{Patience, can_be_repeated};
+use crate::wire::abi::{InHeader, InterruptIn, ReadIn, feature, op};
 use crate::wire::{Device, Reply, Request, abi};
 
 pub(crate) struct Server {
@@ -78,24 +79,47 @@ impl Server {
 
     pub fn receive(self: &Rc<Self>, mut request: Request) {
         self.grants.heard_from(request.header.pid);
-        if !matches!(request.header.opcode, op::LOOKUP | op::GETATTR | op::GETXATTR | op::READLINK) {
-            self.moves.borrow_mut().walk_ended(request.header.pid);
-        }
         let server = self.clone();
         match request.header.opcode {
             op::FORGET | op::BATCH_FORGET => {}
             op::INTERRUPT => self.interrupt(request),
-            op::READ => match request.record::<ReadIn>() {
-                Ok(read) if read.read_flags & abi::READ_LOCKOWNER == 0 => {
-                    self.host.spawn(async move { server.fill_pages(&request, read).await })
+            op::READ => self.host.spawn(async move { server.answer_read(request).await }),
+            _ => {
+                let original = self.moves.borrow().original(request.ino());
+                let is_double = std::mem::replace(&mut request.header.nodeid, original.0) != original.0;
+                self.host.spawn(async move { server.answer(request, is_double).await });
+            }
+        }
+    }
+
+    async fn answer(&self, request: Request, is_double: bool) {
+        let header = request.header;
+        let mut call = pin!(self.call(request));
+        let Some(mut result) = self.patiently(header, can_be_repeated(header.opcode), &mut call).await else {
+            // What a killed process has written is still saved, and its locks are still released.
+            if header.opcode == op::FLUSH {
+                let _nobody_to_tell = call.await;
+            }
+            return;
+        };
+        // No recall would find what the kernel keeps of a double.
+        result.iter_mut().filter(|_| is_double).for_each(Reply::zero_timeouts);
+        self.reply(header.unique, result);
+    }
+
+    /// Apart from the rest, so that the commonest request needs only a small task.
+    async fn answer_read(&self, mut request: Request) {
+        let header = request.header;
+        match request.record::<ReadIn>() {
+            Err(errno) => self.reply(header.unique, Err(errno.into())),
+            Ok(read) if read.read_flags & abi::READ_LOCKOWNER == 0 => {
+                self.patiently(header, false, Box::pin(self.fill_pages(&request, read))).await;
+            }
+            Ok(read) => {
+                if let Some(result) = self.patiently(header, true, pin!(self.read(read))).await {
+                    self.reply(header.unique, result);
                 }
-                read => self.host.spawn(async move {
-                    server.answer(request.header, async { server.read(read?).await }).await
-                }),
-            },
-            _ => self
-                .host
-                .spawn(async move { server.answer(request.header, Box::pin(server.call(request))).await }),
+            }
         }
     }
 
@@ -138,27 +162,25 @@ impl Server {
         }
     }
 
-    async fn answer(&self, header: abi::InHeader, call: impl Future<Output = Result<Reply>>) {
-        let mut call = pin!(call);
-        let (result, is_finished) = match futures::poll!(&mut call) {
-            std::task::Poll::Ready(result) => (result, true),
-            std::task::Poll::Pending => {
-                let patience = Rc::new(Patience::default());
-                self.waiting.borrow_mut().insert(header.unique, patience.clone());
-                let outcome =
-                    match future::select(&mut call, pin!(patience.run_out(&self.host, header))).await {
-                        Either::Left((result, _)) => (result, true),
-                        Either::Right(_) => (Err(Errno::INTR.into()), false),
-                    };
-                self.waiting.borrow_mut().remove(&header.unique);
-                outcome
-            }
-        };
-        self.reply(header.unique, result);
-        // What a killed process has written is still saved, and its locks are still released.
-        if !is_finished && header.opcode == op::FLUSH {
-            let _nobody_to_tell = call.await;
+    /// Waits for `call`. If the caller's patience runs out first, answers it with `EINTR`.
+    async fn patiently<T>(
+        &self,
+        header: InHeader,
+        may_fail: bool,
+        mut call: impl Future<Output = T> + Unpin,
+    ) -> Option<T> {
+        if let Poll::Ready(outcome) = futures::poll!(&mut call) {
+            return Some(outcome);
         }
+        let patience = Rc::new(Patience::default());
+        self.waiting.borrow_mut().insert(header.unique, patience.clone());
+        let first = future::select(call, Box::pin(patience.run_out(&self.host, header, may_fail))).await;
+        self.waiting.borrow_mut().remove(&header.unique);
+        if let Either::Left((outcome, _)) = first {
+            return Some(outcome);
+        }
+        self.reply(header.unique, Err(Errno::INTR.into()));
+        None
     }
 
     fn reply(&self, unique: u64, result: Result<Reply>) {

@@ -6,6 +6,7 @@
 //! block inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node.
 
 mod bridge;
+mod caller;
 mod calls;
 mod errno;
 mod grants;

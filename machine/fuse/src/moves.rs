@@ -1,27 +1,44 @@
-//! Telling the kernel that a name it has just looked up has moved.
+//! Making every `rename` reach the manager.
 //!
 //! `rename(a, b)` looks up both names, and succeeds without asking us if they lead to one inode. If
 //! another node makes the same move between the two lookups, both callers would think that they had
-//! won. So a lookup that finds a lone name where the kernel has just been given another fails with
-//! `ESTALE`, which makes the kernel start the whole call again. It does that only once.
+//! won. So when a renaming thread finds an inode that the kernel may have under another name, it is
+//! given a *double*: the same attributes under a new number, which the kernel may not keep.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant};
+use larkfs_base::{Ino, Instant, ShardId};
 use larkfs_client::{Attr, Kind};
 
-/// Longer than the kernel keeps a name, and than it takes to go from one lookup to the next.
-const RECENT: Duration = Duration::from_secs(1);
+/// Longer than one `rename` is likely to take over its lookups, even with a failover.
+const RECENT: Duration = Duration::from_secs(60);
 const ENTRIES_MAX: usize = 8192;
+/// No cluster has this many shards.
+const DOUBLES: ShardId = ShardId(u16::MAX);
 
 #[derive(Default)]
 pub(crate) struct Moves {
-    given: Recent<Ino, (Place, Instant)>,
+    given: Recent<Ino, Given>,
     inodes: Recent<Place, Ino>,
-    /// Threads that may be on their second try, and since when.
-    retrying: Recent<u32, Instant>,
+    originals: Recent<Ino, Ino>,
+    doubles_made: u64,
+}
+
+/// The name under which the kernel was last given an inode.
+#[derive(Clone, Copy)]
+struct Given {
+    place: Place,
+    at: Instant,
+    /// When it was last given under any other.
+    elsewhere_at: Option<Instant>,
+}
+
+impl Given {
+    fn away_from(self, place: Place) -> Option<Instant> {
+        if self.place == place { self.elsewhere_at } else { Some(self.at) }
+    }
 }
 
 /// A name in a directory, hashed.
@@ -37,34 +54,38 @@ impl Place {
 }
 
 impl Moves {
-    pub fn given(&mut self, place: Place, ino: Ino, now: Instant) {
-        self.given.insert(ino, (place, now));
-        self.inodes.insert(place, ino);
+    pub fn given(&mut self, place: Place, attr: &Attr, now: Instant) {
+        // The kernel has one name for a directory, and moves it.
+        let earlier = self.given.get(&attr.ino).filter(|_| attr.kind != Kind::Directory);
+        let elsewhere_at = earlier.and_then(|given| given.away_from(place));
+        self.given.insert(attr.ino, Given { place, at: now, elsewhere_at });
+        self.inodes.insert(place, attr.ino);
     }
 
     /// The kernel knows of its own moves.
-    pub fn renamed(&mut self, from: Place, to: Place, now: Instant) {
-        if let Some(ino) = self.inodes.get(&from) {
-            self.given(to, ino, now);
+    pub fn renamed(&mut self, from: Place, to: Place) {
+        if let Some(ino) = self.inodes.get(&from)
+            && let Some(given) = self.given.get(&ino).filter(|given| given.place == from)
+        {
+            self.given.insert(ino, Given { place: to, ..given });
+            self.inodes.insert(to, ino);
         }
     }
 
-    /// Whether the lookup that `thread` began at `began` must fail, rather than give `attr`.
-    pub fn must_refuse(&mut self, thread: u32, place: Place, attr: &Attr, began: Instant) -> bool {
-        let has_one_name = attr.nlink == 1 || attr.kind == Kind::Directory;
-        let has_moved =
-            self.given.get(&attr.ino).is_some_and(|(old, at)| old != place && began - at < RECENT);
-        let is_retrying = self.retrying.get(&thread).is_some_and(|since| began - since < RECENT);
-        let refuses = has_one_name && has_moved && !is_retrying;
-        if refuses {
-            self.retrying.insert(thread, began);
-        }
-        refuses
+    pub fn has_other_name(&self, place: Place, ino: Ino, now: Instant) -> bool {
+        self.given.get(&ino).and_then(|given| given.away_from(place)).is_some_and(|at| now - at < RECENT)
     }
 
-    /// The thread has met an absent name, or asked for something that no walk asks for.
-    pub fn walk_ended(&mut self, thread: u32) {
-        self.retrying.remove(&thread);
+    pub fn make_double(&mut self, original: Ino) -> Ino {
+        self.doubles_made += 1;
+        let double = Ino::new(DOUBLES, self.doubles_made);
+        self.originals.insert(double, original);
+        double
+    }
+
+    /// The inode that the kernel means by a number.
+    pub fn original(&self, number: Ino) -> Ino {
+        if number.shard() == DOUBLES { self.originals.get(&number).unwrap_or(Ino(0)) } else { number }
     }
 }
 
@@ -87,11 +108,5 @@ impl<K: Ord, V: Copy> Recent<K, V> {
             self.0[1] = std::mem::take(&mut self.0[0]);
         }
         self.0[0].insert(key, value);
-    }
-
-    fn remove(&mut self, key: &K) {
-        for generation in &mut self.0 {
-            generation.remove(key);
-        }
     }
 }

@@ -1,32 +1,47 @@
 //! Requests that find, make, move and remove names.
 
+use std::time::Duration;
+
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Kind, Lookup, Named, NewInode};
+use larkfs_client::{Kind, Lookup, Named, NewInode, Stat};
 use rustix::io::Errno;
 
 use super::Server;
 use super::records::{kind_of, permissions_of};
+use crate::caller;
 use crate::errno::Result;
 use crate::moves::Place;
-use crate::wire::abi::{LinkIn, MkdirIn, MknodIn, Rename2In, RenameIn, op};
+use crate::wire::abi::{EntryOut, LinkIn, MkdirIn, MknodIn, Rename2In, RenameIn, op};
 use crate::wire::{Reply, Request};
+
+const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
 
 impl Server {
     pub(super) async fn lookup(&self, mut request: Request) -> Result<Reply> {
-        let (name, thread, began) = (request.name()?, request.header.pid, self.host.now());
-        let found = self.client.lookup(request.ino(), &name).await?;
-        match found {
-            Lookup::Absent { .. } => self.moves.borrow_mut().walk_ended(thread),
-            Lookup::Found(Named { stat, .. }) => {
-                let place = Place::new(request.ino(), &name);
-                if self.moves.borrow_mut().must_refuse(thread, place, &stat.attr, began) {
-                    return Err(Errno::STALE.into());
+        let (dir, name, thread) = (request.ino(), request.name()?, request.header.pid);
+        let place = Place::new(dir, &name);
+        loop {
+            let found = self.client.lookup(dir, &name).await?;
+            if let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = found
+                && self.moves.borrow().has_other_name(place, attr.ino, self.host.now())
+            {
+                match caller::is_renaming(thread) {
+                    Some(true) => {
+                        let Ino(nodeid) = self.moves.borrow_mut().make_double(attr.ino);
+                        return Ok(Reply::of(&EntryOut { nodeid, ..self.entry(&attr) }));
+                    }
+                    Some(false) => {}
+                    // What was found may be recalled meanwhile.
+                    None => {
+                        self.host.sleep(FALLING_ASLEEP_TIME).await;
+                        continue;
+                    }
                 }
             }
+            let mut reply = Reply::default();
+            self.push_lookup(&mut reply, dir, &name, found, Some(thread));
+            return Ok(reply);
         }
-        let mut reply = Reply::default();
-        self.push_lookup(&mut reply, request.ino(), &name, found, Some(thread));
-        Ok(reply)
     }
 
     pub(super) async fn make(&self, mut request: Request) -> Result<Reply> {
@@ -72,10 +87,11 @@ impl Server {
         if flags & !libc::RENAME_NOREPLACE != 0 {
             return Err(Errno::INVAL.into());
         }
+        let new_dir = self.moves.borrow().original(new_dir);
         let (name, new_name) = (request.name()?, request.name()?);
         self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
-        self.moves.borrow_mut().renamed(from, to, self.host.now());
+        self.moves.borrow_mut().renamed(from, to);
         self.grants.renamed(request.ino(), &name, new_dir, new_name).await;
         Ok(Reply::default())
     }

@@ -62,7 +62,7 @@ impl Server {
                 (EntryOut::default(), self.grants.grant_name(dir, name, keep_until, None))
             }
             Lookup::Found(named) => {
-                self.moves.borrow_mut().given(Place::new(dir, name), named.stat.attr.ino, self.host.now());
+                self.moves.borrow_mut().given(Place::new(dir, name), &named.stat.attr, self.host.now());
                 let mut entry = self.entry(&named.stat.attr);
                 let grant = self.grants.grant_attrs(named.stat.attr.ino, named.stat.keep_until);
                 entry.attr_valid_nsec = timeout(grant, reply, offset_of!(EntryOut, attr_valid_nsec));

@@ -36,7 +36,7 @@ impl Reply {
         self.write_by.get_or_insert(write_by);
     }
 
-    pub(super) fn zero_timeouts(&mut self) {
+    pub fn zero_timeouts(&mut self) {
         for at in self.timeouts.drain(..) {
             self.records[at..at + size_of::<u32>()].fill(0);
         }

@@ -1,0 +1,41 @@
+//! What `/proc` says about the thread that made a request, where the request itself does not.
+
+use std::fs;
+
+const PF_SIGNALED: u64 = 0x400;
+
+#[cfg(target_arch = "x86_64")]
+const RENAMES: &[libc::c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
+#[cfg(not(target_arch = "x86_64"))]
+const RENAMES: &[libc::c_long] = &[38 /* renameat */, libc::SYS_renameat2];
+
+/// `None` until the thread has gone to sleep on its request. False if we may not look.
+pub(crate) fn is_renaming(thread: u32) -> Option<bool> {
+    let call = read(thread, "syscall").unwrap_or_default();
+    match call.split_whitespace().next() {
+        Some("running") => None,
+        number => {
+            Some(number.and_then(|number| number.parse().ok()).is_some_and(|call| RENAMES.contains(&call)))
+        }
+    }
+}
+
+pub(crate) fn is_being_killed(thread: u32) -> bool {
+    let Some(status) = read(thread, "status") else { return false };
+    // Any fatal signal shows as SIGKILL in each thread.
+    let mut pending =
+        status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
+    if pending.any(|mask| {
+        u64::from_str_radix(mask.trim(), 16).is_ok_and(|mask| mask >> (libc::SIGKILL - 1) & 1 == 1)
+    }) {
+        return true;
+    }
+    // Reading `stat` waits for an `exec`, which may be waiting for us. A thread with no memory is past that.
+    let flags = |stat: String| stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse::<u64>().ok();
+    !status.contains("\nVmSize:")
+        && read(thread, "stat").and_then(flags).is_some_and(|flags| flags & PF_SIGNALED != 0)
+}
+
+fn read(thread: u32, file: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(format!("/proc/{thread}/{file}")).ok()?).into_owned())
+}
