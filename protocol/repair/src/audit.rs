@@ -35,27 +35,34 @@ struct Window {
 impl Repair {
     pub(crate) async fn audit(&self, id: GroupId, group: &Group, slot: usize, missing: &Missing) -> Finding {
         let (view, store) = (&self.0.view, &self.0.store);
-        let (mut unheard, mut after, mut left) = (BTreeSet::new(), None, 0);
+        let (mut unheard, mut after, mut still_missing, mut is_unfinished) =
+            (BTreeSet::new(), None, 0, false);
+        let unaudited = self.doubt_of(group, slot);
         loop {
             let window = self.list_window(id, group, after, &mut unheard).await;
-            let wanted: Vec<(Fragment, Urgency)> = (window.segments.iter())
+            self.remind_neighbours(group, slot, &window, &unheard);
+            let wanted: Vec<(Fragment, Urgency, bool)> = (window.segments.iter())
                 .filter_map(|(&segment, &seen)| {
                     let fragment = Fragment::in_slot(segment, slot).filter(|&it| !store.has(it))?;
+                    // The slot's previous owner may still have it, and then no redundancy is lacking.
+                    let is_missing = seen >> fragment.index & 1 == 0;
                     let (seen, needed) = (seen.count_ones() as usize, segment.layout.data_fragments());
-                    // With fewer, it is on its way in or out.
                     let urgency = if seen > needed { Urgency::Routine } else { Urgency::Pressing };
-                    (seen + unheard.len() >= needed).then_some((fragment, urgency))
+                    // With fewer, it is on its way in or out.
+                    (seen + unheard.len() >= needed || !is_missing).then_some((fragment, urgency, is_missing))
                 })
                 .collect();
-            self.remind_neighbours(group, slot, &window, &unheard);
-            missing.set(1 + left + wanted.len() as u64);
+            missing.set(unaudited + still_missing + wanted.iter().filter(|it| it.2).count() as u64);
             for pass in [Urgency::Pressing, Urgency::Routine] {
-                let mut attempts = stream::iter(wanted.iter().filter(|&&(_, urgency)| urgency == pass))
-                    .map(|&(fragment, urgency)| self.restore(fragment, urgency))
+                let mut attempts = stream::iter(wanted.iter().filter(|it| it.1 == pass))
+                    .map(async |&(fragment, urgency, is_missing)| {
+                        (self.restore(fragment, urgency).await, is_missing)
+                    })
                     .buffer_unordered(RESTORES_AT_ONCE);
-                while let Some(is_settled) = attempts.next().await {
-                    left += u64::from(!is_settled);
-                    missing.set(missing.get() - u64::from(is_settled));
+                while let Some((is_settled, is_missing)) = attempts.next().await {
+                    is_unfinished |= !is_settled;
+                    still_missing += u64::from(is_missing && !is_settled);
+                    missing.set(missing.get() - u64::from(is_missing && is_settled));
                 }
             }
             after = window.end;
@@ -68,13 +75,18 @@ impl Repair {
             unheard.contains(&slot.node) || slot.previous.is_some_and(|node| unheard.contains(&node))
         };
         // With more slots dark than there are parities, whole segments may have gone unseen.
-        if left > 0 || group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS {
+        if is_unfinished || group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS {
             Finding::Unfinished
         } else if unheard.iter().any(|&node| view.map().is_up(node)) {
             Finding::LikelyWhole
         } else {
             Finding::Whole
         }
+    }
+
+    /// Until it has been audited, a slot counts as one missing fragment, unless its previous owner is up.
+    pub(crate) fn doubt_of(&self, group: &Group, slot: usize) -> u64 {
+        u64::from(!group.slots[slot].previous.is_some_and(|node| self.0.view.map().is_up(node)))
     }
 
     /// This node may have been about to check on them when it went down.

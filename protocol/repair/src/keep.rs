@@ -67,8 +67,7 @@ impl Repair {
         if is_whole {
             host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
         }
-        // Until it has been audited, a slot counts as one missing fragment.
-        let missing = Missing::new(&self.0.view, 1);
+        let missing = Missing::new(view, view.map().group(id).map_or(0, |group| self.doubt_of(group, slot)));
         loop {
             let mut pause = RETRY_PAUSE_MIN;
             loop {

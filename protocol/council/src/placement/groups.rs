@@ -72,7 +72,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
 }
 
 fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
-    relieve(absences, spread, group);
+    relieve(map, absences, spread, group);
     let missing = missing_count(map, group);
     if missing == 0 {
         return;
@@ -90,17 +90,23 @@ fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut 
     }
 }
 
-/// Takes a slot from an heir that has no room to fill it, if another node has.
-fn relieve(absences: &Absences, spread: &mut Spread, group: &mut Group) {
+/// Takes a slot from an heir that has no room to fill it: for a node that has, or else for the one it came from.
+fn relieve(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
     for place in 0..group.slots.len() {
-        let slot = group.slots[place];
-        if slot.previous.is_some()
-            && absences.overfull.contains(&slot.node)
-            && let Some(node) =
-                spread.take(&holders(group), &[&previous_holders(group)[..], &absences.full].concat())
+        let Slot { node: heir, previous: Some(from) } = group.slots[place] else { continue };
+        if !absences.overfull.contains(&heir) {
+            continue;
+        }
+        if let Some(node) =
+            spread.take(&holders(group), &[&previous_holders(group)[..], &absences.full].concat())
         {
-            spread.remove(slot.node);
+            spread.remove(heir);
             group.slots[place].node = node;
+        } else if map.is_up(from)
+            && standing(map, from) == Standing::Serving
+            && !absences.overfull.contains(&from)
+        {
+            hand_on(map, absences, spread, group, place);
         }
     }
 }
