@@ -15,7 +15,6 @@ fn a_deposed_manager_does_not_show_what_its_own_last_proposal_has_replaced() {
         studio.computers[index].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().attr.mode })
     };
     studio.finish(mode_seen_by(old));
-    studio.save(other, "on the roll", 1);
     let client = studio.node(old).client();
     let chmod = move |mode| {
         let client = client.clone();
@@ -28,10 +27,11 @@ fn a_deposed_manager_does_not_show_what_its_own_last_proposal_has_replaced() {
         .filter(|&from| from != old)
         .for_each(|from| studio.world.cut_one_way(&studio.computers[from], &studio.computers[old]));
     studio.computers[old].spawn(chmod(0o700));
-    assert_eq!(studio.finish(mode_seen_by(other)), 0o700);
+    studio.run_for(seconds(0.05));
 
+    // From here on a successor could show the new mode at any moment, for all that it knows.
     let seen = mode_seen_by(old);
-    studio.run_for(seconds(1.0));
+    assert_eq!(studio.finish(mode_seen_by(other)), 0o700);
     studio.world.heal();
     assert_eq!(studio.finish(seen), 0o700);
 }
