@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use larkfs_base::Bytes;
+use larkfs_base::codec::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
 /// Writes that take effect together. Of several to one key, the last counts.
@@ -17,6 +18,13 @@ impl Batch {
 
     pub fn delete(&mut self, key: Vec<u8>) {
         self.0.insert(key.into(), None);
+    }
+
+    /// Its keys and values are slices of `encoded`, so that applying an entry allocates next to nothing.
+    pub(crate) fn decode(encoded: &Bytes) -> Result<Batch, Malformed> {
+        let writes: Vec<(&[u8], Option<&[u8]>)> = codec::decode(encoded)?;
+        let share = |part| encoded.slice_ref(part);
+        Ok(Batch(writes.into_iter().map(|(key, value)| (share(key), value.map(share))).collect()))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -13,7 +13,7 @@ mod steering;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use larkfs_base::{Instant, KIB, MIB, ReplicaId, codec};
+use larkfs_base::{Instant, KIB, MIB, ReplicaId};
 use raft::{Raft, StateRole};
 
 use self::election::Election;
@@ -297,8 +297,10 @@ impl Replica {
         if let Payload::Batch(bytes) = &entry.payload
             && !bytes.is_empty()
         {
-            let proposed = self.leader().and_then(|leader| leader.take_committed(index));
-            let decoded = proposed.map_or_else(|| codec::decode(bytes), Ok);
+            if let Some(leader) = self.leader() {
+                leader.answer_committed(index);
+            }
+            let decoded = Batch::decode(bytes);
             batch = decoded.map_err(|error| self.node.store.tables.fail("applying an entry", &error)).ok()?;
             state.write(&batch);
         }

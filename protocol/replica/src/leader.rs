@@ -138,9 +138,11 @@ impl Leader {
     }
 
     /// If the committed entry at `index` is a proposal, answers it. The caller must apply it at once.
-    pub(crate) fn take_committed(&self, index: u64) -> Option<Batch> {
+    pub(crate) fn answer_committed(&self, index: u64) {
         let proposals = &mut *self.0.proposals.borrow_mut();
-        let proposal = proposals.pending.pop_front_if(|proposal| proposal.index == index)?;
+        let Some(proposal) = proposals.pending.pop_front_if(|proposal| proposal.index == index) else {
+            return;
+        };
         proposals.logged -= 1;
         for key in proposal.batch.0.keys() {
             if proposals.tip.get(key).is_some_and(|(serial, _)| *serial == proposal.serial) {
@@ -148,7 +150,6 @@ impl Leader {
             }
         }
         let _unheard = proposal.applied.send(());
-        Some(proposal.batch)
     }
 
     pub(crate) fn describe(&self, voters: impl Iterator<Item = ReplicaId>, settled: bool) {

@@ -99,7 +99,7 @@ pub fn serve(node: &Rc<Node>) {
 
 async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply, ChunkReply> {
     admit(node, &chunk)?;
-    let pairs: Batch = codec::decode(&body.to_bytes()).map_err(|_| ChunkReply::Refused)?;
+    let pairs = Batch::decode(&body.to_bytes()).map_err(|_| ChunkReply::Refused)?;
     let Chunk { group, transfer, number, .. } = chunk;
     let table = match node.snapshots.receiving.borrow().get(&group) {
         _ if number == 0 => node.store.tables.create(),

@@ -12,7 +12,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use larkfs_base::Bytes;
-use larkfs_host::{Host, Signal};
+use larkfs_host::{Host, Lane, Signal};
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
@@ -117,10 +117,11 @@ impl Tables {
         (frozen.collect(), self.0.dead.take())
     }
 
-    /// Ends a checkpoint: `view` has what was frozen.
+    /// Ends a checkpoint: `view` has what was frozen. Freeing that takes milliseconds, so it is done elsewhere.
     pub fn thaw(&self, view: View) {
+        let frozen: Vec<_> = self.all().iter().map(|table| table.frozen.take()).collect();
         self.0.view.replace(view);
-        self.all().iter().for_each(|table| drop(table.frozen.take()));
+        self.0.host.machine().run_blocking(Lane::Upkeep, Box::new(|| drop(frozen)));
     }
 
     fn all(&self) -> Vec<Rc<Table>> {
