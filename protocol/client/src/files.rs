@@ -11,7 +11,7 @@ use std::time::Duration;
 use larkfs_base::{Ino, ShardId};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
-use larkfs_meta::{Attr, Kind, Purpose, Query, Refusal, SetAttr, WhichOpen};
+use larkfs_meta::{Attr, Kind, LockOwner, Purpose, Query, Refusal, SetAttr, WhichOpen};
 
 use crate::buffer::Buffer;
 use crate::calls::OnDrop;
@@ -80,7 +80,8 @@ impl Drop for Open {
 pub(crate) struct OpenFile {
     pub open: Open,
     pub writable: bool,
-    pub has_locked: Cell<bool>,
+    /// The last owner to have locked through it.
+    pub locker: Cell<Option<LockOwner>>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
     pub failure: Cell<Option<Error>>,
     pub failure_reported: Cell<bool>,
@@ -133,7 +134,7 @@ impl Client {
         let Some(opened) = self.0.files.borrow_mut().handles.remove(&handle) else { return };
         opened.file().handles.borrow_mut().remove(&handle);
         opened.file().changed.notify();
-        if opened.has_locked.get() {
+        if opened.locker.get().is_some() {
             self.host().spawn(self.clone().unlock_handle(handle, opened));
         }
     }
@@ -169,7 +170,7 @@ impl Client {
         let opened = OpenFile {
             open,
             writable,
-            has_locked: Cell::new(false),
+            locker: Cell::new(None),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
             read_ahead: RefCell::default(),

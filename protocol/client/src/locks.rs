@@ -85,14 +85,24 @@ impl Client {
         }
     }
 
-    /// Giving up the whole file lets a handle start afresh after a lost lock that it has heard of.
+    /// An owner that has heard of its lost lock, and gives up the whole file, may start afresh.
     pub async fn unlock(&self, handle: Handle, owner: LockOwner, range: Range<u64>) -> Result<()> {
         let opened = self.opened(handle)?;
-        let file = opened.file();
         let is_whole = range.start == 0 && range.end >= i64::MAX as u64;
-        if is_whole && opened.failure.get() == Some(Error::LockLost) && opened.failure_reported.get() {
+        let has_heard = opened.failure.get() == Some(Error::LockLost) && opened.failure_reported.get();
+        if is_whole && has_heard && opened.locker.get() == Some(owner) {
             opened.failure.set(None);
         }
+        self.unlock_if_held(opened, owner, range).await
+    }
+
+    pub(crate) async fn unlock_if_held(
+        &self,
+        opened: Rc<OpenFile>,
+        owner: LockOwner,
+        range: Range<u64>,
+    ) -> Result<()> {
+        let file = opened.file();
         if file.locking.in_use() == 0 && !file.locks.borrow().holds(owner, &range) {
             return Ok(());
         }
@@ -127,7 +137,7 @@ impl Client {
         lock: Lock,
     ) {
         let file = opened.file();
-        opened.has_locked.set(true);
+        opened.locker.set(Some(lock.owner));
         let _turn = file.locking.take(1).await;
         let (outcome, new) = match self.take_lock(handle, &opened, &lock).await {
             Ok(new) => (Ok(()), new),

@@ -102,7 +102,7 @@ impl Client {
         let opened = self.opened(handle)?;
         self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
         let bytes = self.read_as(Reader::Direct, &opened, offset, len).await?;
-        if opened.has_locked.get() && opened.failure.get() == Some(Error::LockLost) {
+        if opened.locker.get().is_some() && opened.failure.get() == Some(Error::LockLost) {
             opened.check()?;
         }
         Ok(bytes)

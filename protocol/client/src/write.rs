@@ -81,7 +81,7 @@ impl Client {
         let opened = self.opened(handle)?;
         let saved = if opened.writable { self.fsync(handle).await } else { Ok(()) };
         let unlocked = match owner {
-            Some(owner) => self.unlock(handle, owner, 0..u64::MAX).await,
+            Some(owner) => self.unlock_if_held(opened, owner, 0..u64::MAX).await,
             None => Ok(()),
         };
         saved.and(unlocked)
@@ -366,7 +366,7 @@ impl Client {
         drop(buffer);
         file.discard_writes();
         for opened in file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()) {
-            if opened.writable || opened.has_locked.get() && error == Error::LockLost {
+            if opened.writable || opened.locker.get().is_some() && error == Error::LockLost {
                 opened.failure.set(Some(error));
                 opened.failure_reported.set(false);
             }

@@ -316,6 +316,23 @@ fn after_its_lease_ends_a_node_saves_plain_writes_but_fails_those_under_a_lock()
 }
 
 #[test]
+fn a_child_closing_its_copy_of_a_descriptor_does_not_hide_a_lost_lock_from_its_parent() {
+    let (world, ws) = cluster(21, 5);
+    let handle = ws[4].open(ws[0].save(ROOT, "db", Bytes::new()), Access::Write);
+    ws[4].run(async move |fs| fs.lock(handle, WHOLE, false).await).unwrap();
+    world.isolate(&ws[4].computer);
+    world.run_for(LEASE_ENDS);
+    world.heal();
+    world.run_for(LEASE_ENDS);
+    let child = LockOwner { id: 2, ..OWNER };
+    assert_eq!(ws[4].run(async move |fs| fs.flush(handle, Some(child)).await), Err(Error::LockLost));
+    assert_eq!(
+        ws[4].run(async move |fs| fs.write(handle, Place::End, "x".into()).await),
+        Err(Error::LockLost)
+    );
+}
+
+#[test]
 fn a_node_that_is_cut_off_serves_no_cached_read_and_fills_no_page() {
     let (world, ws) = cluster(14, 5);
     let ino = ws[0].save(ROOT, "texture", "old".into());
