@@ -9,24 +9,27 @@ use crate::studio::{Studio, seconds};
 fn a_deposed_manager_does_not_show_what_its_own_last_proposal_has_replaced() {
     let studio = Studio::up(1, 5);
     let old = studio.index_of(studio.map(0).shards[0].replicas[0].node);
-    let other = (old + 1) % 5;
+    let (writer, other) = ((old + 1) % 5, (old + 2) % 5);
     let mode_seen_by = |index: usize| {
         let client = studio.node(index).client();
         studio.computers[index].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().attr.mode })
     };
-    studio.finish(mode_seen_by(old));
-    let client = studio.node(old).client();
-    let chmod = move |mode| {
-        let client = client.clone();
-        async move { client.setattr(Ino::ROOT, SetAttr { mode: Some(mode), ..SetAttr::default() }).await }
+    let chmod = |mode| {
+        let client = studio.node(writer).client();
+        let set = SetAttr { mode: Some(mode), ..SetAttr::default() };
+        studio.computers[writer].spawn(async move { client.setattr(Ino::ROOT, set).await })
     };
-    studio.finish(studio.computers[old].spawn(chmod(0o755))).unwrap();
+    // The manager's own client is on the roll, and holds no token.
+    studio.finish(mode_seen_by(old));
+    studio.finish(chmod(0o755)).unwrap();
 
     // Its proposal gets out, and no answer gets back.
-    (0..5)
-        .filter(|&from| from != old)
-        .for_each(|from| studio.world.cut_one_way(&studio.computers[from], &studio.computers[old]));
-    studio.computers[old].spawn(chmod(0o700));
+    let changes = studio.count("manager_changes");
+    chmod(0o700);
+    assert!(studio.world.run_until(seconds(1.0), || studio.count("manager_changes") > changes));
+    for from in (0..5).filter(|&from| from != old) {
+        studio.world.cut_one_way(&studio.computers[from], &studio.computers[old]);
+    }
     studio.run_for(seconds(0.05));
 
     // From here on a successor could show the new mode at any moment, for all that it knows.
