@@ -17,7 +17,8 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::Entry;
-use crate::calls::{Greeting, Hello};
+use crate::calls::{Greeting, Hello, Renew};
+use crate::lease::RENEWAL_INTERVAL;
 
 const HELLO_TIME_MAX: Duration = Duration::from_secs(2);
 /// Members asked in one survey beside the seats, in case all of those have been replaced.
@@ -122,6 +123,17 @@ impl Contacts {
             }
         }
         None
+    }
+
+    /// For the disk of a lone founder, which may be an old copy of one that has since been joined by others. If
+    /// they still count on its seat, they come to renew their leases.
+    pub async fn listen_for_members(self: &Rc<Self>) {
+        let contacts = self.clone();
+        self.rpc.serve(move |caller, _: Renew| {
+            contacts.note_address(caller.node, caller.address);
+            std::future::ready(())
+        });
+        self.rpc.host().sleep(RENEWAL_INTERVAL * 2).await;
     }
 
     /// Says hello to a few nodes at once, and believes the newest council that they name.

@@ -34,7 +34,9 @@ const FOUNDER: ReplicaId = ReplicaId { node: NodeId(1), incarnation: Incarnation
 /// for as long as that takes.
 pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinError> {
     let host = rpc.host();
-    let mut identity = match (Identity::read(host).await?, &settings.entry) {
+    let stored = Identity::read(host).await?;
+    let is_restart = stored.is_some();
+    let mut identity = match (stored, &settings.entry) {
         (Some(identity), _) => identity,
         (None, Entry::New) => new_cluster(rpc).await?,
         (None, Entry::Join(addresses)) => {
@@ -48,6 +50,9 @@ pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinErro
     rpc.set_identity(identity.cluster, identity.replica.node);
     let contacts = Contacts::new(rpc, &settings.entry, identity.book.clone());
     contacts.serve(identity.replica.node);
+    if is_restart && contacts.council().seats == [identity.replica] {
+        contacts.listen_for_members().await;
+    }
     if let Some(storage) = open_if_current(rpc, &contacts, &identity).await? {
         return resume(rpc, settings, contacts, identity, storage).await;
     }

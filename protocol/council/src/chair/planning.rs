@@ -12,11 +12,12 @@ use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Report, Space, Standing}
 
 use super::Chair;
 use super::petitions::give_up_on;
-use crate::Health;
 use crate::calls::Filed;
 use crate::health::Progress;
+use crate::lease::TERM;
 use crate::ledger::{Draft, Succession};
 use crate::placement::{Absences, Scope, groups, seats, shards};
+use crate::{Health, Verdict};
 
 const ROUND_PAUSE_MIN: Duration = Duration::from_millis(100);
 const ROUND_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
@@ -31,6 +32,7 @@ const URGENT_AFTER: Duration = Duration::from_secs(5);
 const UNSEATED_AFTER: Duration = Duration::from_secs(30);
 /// Above this share of any disk, it matters which nodes hold the old groups.
 const HOLDS_DATA_FROM_PERCENT: u64 = 2;
+const SILENCE_REPORTED_AFTER: Duration = Duration::from_millis(1200);
 const HEALTH_KEPT_TIME: Duration = Duration::from_millis(100);
 
 pub struct Plans {
@@ -164,8 +166,17 @@ impl Chair {
         let (map, now) = (self.local.view.map(), self.local.host().now());
         let mut kept = self.health.borrow_mut();
         kept.take_if(|(at, version, _)| now - *at >= HEALTH_KEPT_TIME || *version != map.version);
-        let (_, version, health) =
-            kept.get_or_insert_with(|| (now, map.version, Health::of(&map, &self.progress())));
+        let (_, version, health) = kept.get_or_insert_with(|| {
+            let mut health = Health::of(&map, &self.progress());
+            let leases =
+                map.members.keys().filter_map(|&node| map.lease_of(node)).filter(|&lease| map.is_live(lease));
+            let silent =
+                leases.filter(|&lease| self.local.seat.time_left(lease, now) < TERM - SILENCE_REPORTED_AFTER);
+            if let silent @ 1.. = silent.count() {
+                health.raise(Verdict::Degraded, format!("{silent} nodes have stopped renewing their leases"));
+            }
+            (now, map.version, health)
+        });
         (*version, health.clone())
     }
 }

@@ -131,3 +131,36 @@ fn a_manager_behind_a_slow_link_passes_its_busy_shard_on() {
     studio.save(writer, "after", 100);
     assert!(took() < seconds(DELAY_S), "{:?}", took());
 }
+
+#[test]
+fn a_founders_disk_from_when_it_was_alone_does_not_start_a_second_council() {
+    let mut studio = Studio::empty(8);
+    let founded = studio.add();
+    studio.finish(founded).unwrap();
+    let image = studio.computers[0].disk().copy();
+    (0..4).for_each(|_| drop(studio.add()));
+    studio.wait_until_ok(0, seconds(20.0));
+    studio.save(1, "scene", MIB);
+    studio.kill(0);
+    studio.computers[0].disk().restore(&image);
+    studio.restart(0);
+    studio.wait_until_ok(0, seconds(30.0));
+    studio.assert_holds(0, "scene", MIB);
+}
+
+#[test]
+fn a_new_node_that_cannot_write_to_its_disk_is_given_no_duties() {
+    let mut studio = Studio::up(9, 5);
+    let (before, index) = (studio.map(0), studio.add_computer());
+    studio.computers[index].disk().set_capacity(0);
+    for _ in 0..10 {
+        assert!(studio.finish(studio.start(index, studio.through(0))).is_err());
+        studio.kill(index);
+        studio.run_for(seconds(1.0));
+    }
+    assert!(studio.map(0).groups == before.groups && studio.map(0).shards == before.shards);
+    studio.computers[index].disk().set_capacity(1 << 40);
+    studio.restart(index);
+    studio.wait_until_ok(0, seconds(30.0));
+    assert_eq!(studio.map(0).members.len(), 6);
+}

@@ -14,6 +14,7 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
+use crate::RaftGroup;
 use crate::driver::Input;
 use crate::wire::{AreYouLeading, Body, Letter};
 
@@ -95,7 +96,8 @@ impl Replica {
     pub(super) fn is_willing(&self) -> bool {
         let now = self.now();
         // A slow disk harms no group that is not in use, and elections would only slow more disks.
-        let is_leading_idly = self.leading.as_ref().is_some_and(|leading| now >= leading.in_use_until);
+        let is_leading_idly = self.group != RaftGroup::Council
+            && self.leading.as_ref().is_some_and(|leading| now >= leading.in_use_until);
         !self.node.handing_over.get()
             && now >= self.election.unwilling_until
             && self.election.take_over_by.is_none_or(|deadline| now < deadline)
