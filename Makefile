@@ -31,6 +31,7 @@ test-long:
 	@scripts/setup long-tests
 	cargo build --release --workspace
 	cargo test --release -p larkfs-posix -- --ignored --nocapture
+	cargo test --release -p larkfs-model -- --ignored --nocapture
 
 lint: setup
 	cargo fmt --all --check

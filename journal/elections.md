@@ -34,3 +34,5 @@ its ballot, and refuses any snapshot that is not newer than its dismissal.
 I assumed that a leader is never removed, since it hands over first. But a new leader can inherit its own removal from the old one's log. It
 stepped down, its followers went on trusting it, and nothing woke them. Three seeds of the first few hundred showed it; followers now notice.
 After that fix, 4,000 seeds (7 nodes, 3 groups, 80 faults or moves each, pipelined writes) lost and forked nothing, and all settled and fell silent.
+
+A leader that abdicated chose whichever follower answered first, which then had to pass the group on. It now gives a better one two beats.

@@ -34,9 +34,9 @@ path is not used: the replica is rebuilt from the new state, so a new member and
 - The database's header and its checksum were first written as two pieces of one call. The simulated disk failed between them, and a sound
   store was called damaged (one seed in the first few hundred).
 - Fuzzing behind the checksums found an overflow on a frame number.
-- I guessed that 1 MB of state, rewritten 128 times in 1 MB entries while the group moves, would stay under 20 MB of disk, and wrote that into
-  a test. It takes 27 MB after 32 rewrites and 28 MB after 128: two log files of 4 MB, and copy-on-write generations of state and entries in
-  flight. The test now demands only that it does not creep. A quiet node with 64 groups takes under 2 MB.
+- I guessed that 1 MB of state, rewritten in 1 MB entries while the group moves, would stay under 20 MB of disk, and that eight rounds would show
+  its level; I wrote both into a test. It climbs to 28 MiB in 24 rounds and is still there after 240: two log files of 4 MB, and copy-on-write
+  generations of state and entries in flight. The test now demands only that it does not creep. A quiet node with 64 groups takes under 2 MB.
 
 ## Known limits
 - Stamps seen of others are saved with the next frame or checkpoint. An old disk goes unnoticed if everyone who saw its last stamps loses them

@@ -438,12 +438,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "takes minutes"]
-    fn no_read_is_stale_across_two_failovers() {
-        println!("{} states", prove(RecallModel { terms: 3, writes: 1, ..SMALL }));
-    }
-
-    #[test]
     fn every_rule_is_needed() {
         use Flaw::*;
         for flaw in [

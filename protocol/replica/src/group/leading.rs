@@ -50,6 +50,12 @@ pub struct Follower {
     next_snapshot: Instant,
 }
 
+impl Follower {
+    pub fn may_yet_answer(&self) -> bool {
+        self.unanswered < Some(2)
+    }
+}
+
 impl Drop for Leading {
     fn drop(&mut self) {
         self.leader.iter().for_each(Leader::depose);

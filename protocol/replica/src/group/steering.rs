@@ -10,6 +10,7 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Instant, ReplicaId};
 
 use super::Replica;
+use super::leading::Follower;
 use crate::members::{Change, Members, raft_id};
 use crate::storage::Payload;
 use crate::wire::Letter;
@@ -203,7 +204,12 @@ impl Replica {
                 && self.has_caught_up(voter, now)
         };
         let has_settled_in = must_go || now - leading.since >= TENURE_MIN;
-        better.find(is_ready).filter(|_| has_settled_in).map_or(Plan::Wait, Plan::Do)
+        // The first to answer is not the best, and would only have to pass the group on again.
+        let may_yet_answer = |voter: &ReplicaId| {
+            !self.is_fresh(*voter, now) && leading.followers.get(voter).is_some_and(Follower::may_yet_answer)
+        };
+        let best = better.find(|voter| is_ready(voter) || may_yet_answer(voter));
+        best.filter(|voter| has_settled_in && is_ready(voter)).map_or(Plan::Wait, Plan::Do)
     }
 
     /// Waits for all that is in the log to be applied, so that no proposal there ends in doubt.

@@ -105,7 +105,8 @@ fn steady_churn_does_not_make_the_disk_creep() {
         }
         cluster.computers.iter().map(|computer| computer.disk().used_bytes()).max().unwrap()
     };
-    let (early, late) = (churn(8), churn(24));
+    // The files keep their high-water mark, which takes some twenty rounds to reach.
+    let (early, late) = (churn(32), churn(96));
     assert!(late <= early * 5 / 4, "{early} bytes, and then {late}");
     assert!(cluster.leader(SHARD).unwrap().1.applied().get(b"0/0").is_some());
 }
