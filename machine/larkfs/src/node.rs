@@ -81,6 +81,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let mut trimmer = memory::Trimmer::default();
     let outcome = loop {
         trimmer.trim_if_quiet();
+        fit_cache(&baton);
         match inbox.next(TRIM_INTERVAL) {
             News::Nothing => {}
             News::Command(request, replier) => {
@@ -112,6 +113,17 @@ pub fn run(options: NodeOptions) -> Result<()> {
     };
     mount.iter().for_each(Mount::unmount);
     outcome.and(stop(&baton, &mut inbox, post.clone()))
+}
+
+/// The cache is a guest: it shrinks when the machine's own users need the memory.
+fn fit_cache(baton: &Baton<Rc<Parts>>) {
+    let Some(spare_bytes) = memory::spare_bytes() else { return };
+    baton.enter(|parts, _| {
+        parts.node.get().into_iter().for_each(|node| node.cache().set_spare_memory(spare_bytes))
+    });
+    if spare_bytes < 0 {
+        memory::trim();
+    }
 }
 
 fn bind(listen: SocketAddr, advertised: SocketAddr, keys: Keys) -> Result<(Network, Threads)> {

@@ -2,7 +2,7 @@
 //!
 //! Left alone, the C library maps each large buffer afresh and unmaps it when freed, and touching
 //! fresh memory is several times slower than encrypting it. So freed memory is kept, until a
-//! [`Trimmer`] finds that the node has gone quiet.
+//! [`Trimmer`] finds that the node has gone quiet, or the machine runs short.
 
 #![expect(unsafe_code)]
 
@@ -49,8 +49,19 @@ impl Trimmer {
     }
 }
 
+/// How much memory the machine can spare and still leave its users a tenth. Negative if it is short.
+pub fn spare_bytes() -> Option<isize> {
+    let table = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let kibibytes = |name| {
+        table
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")?.trim().parse::<isize>().ok())
+    };
+    Some((kibibytes("MemAvailable:")? - kibibytes("MemTotal:")? / 10).saturating_mul(1024))
+}
+
 /// Returns free pages to the kernel.
-fn trim() {
+pub fn trim() {
     #[cfg(target_env = "gnu")]
     // SAFETY: it takes the allocator's own lock, and releases only pages that are free.
     unsafe {

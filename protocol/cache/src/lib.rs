@@ -47,6 +47,9 @@ const SMALL_READ_BYTES_MAX: usize = 64 * KIB;
 /// Small writes are often read back at once. Large ones seldom are, and copying them would slow saves.
 const OFFER_BYTES_MAX: usize = MIB / 2;
 
+/// Enough to go on reading ahead, however short of memory the machine is.
+const SQUEEZED_BYTES_MIN: usize = 16 * MIB;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     /// Too many of its holders say that they lack it. The extent map that named it is probably old.
@@ -63,6 +66,8 @@ pub struct Cache(Rc<Shared>);
 struct Shared {
     view: View,
     store: Store,
+    /// What the operator allows. The memory's own limit is lower while the machine is short.
+    limit_bytes: usize,
     memory: RefCell<Memory>,
     flights: Flights,
     window: Window,
@@ -79,6 +84,7 @@ impl Cache {
         let cache = Cache(Rc::new(Shared {
             view: view.clone(),
             store: store.clone(),
+            limit_bytes,
             memory: RefCell::new(Memory::new(limit_bytes)),
             flights: Flights::default(),
             window: Window::new(pace.window_bytes()),
@@ -126,6 +132,19 @@ impl Cache {
         let mut all = Rope::new();
         try_join_all(parts).await?.into_iter().for_each(|part| all.append(part));
         Ok(all)
+    }
+
+    /// Tells it how much more memory the machine could spare, or, if negative, how much it wants back.
+    pub fn set_spare_memory(&self, spare_bytes: isize) {
+        let mut memory = self.0.memory.borrow_mut();
+        let limit_bytes = memory
+            .used_bytes()
+            .saturating_add_signed(spare_bytes)
+            .max(SQUEEZED_BYTES_MIN)
+            .min(self.0.limit_bytes);
+        memory.set_limit(limit_bytes, self.host().now());
+        self.host().meters().set("cache_limit_bytes", limit_bytes as u64);
+        self.host().meters().set("cache_used_bytes", memory.used_bytes() as u64);
     }
 
     /// About how much of `span` is in memory.

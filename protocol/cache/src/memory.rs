@@ -148,6 +148,15 @@ impl Memory {
             self.entries
                 .insert(address, Entry { blocks: blocks.slice(gap), last_used: now, uses: 0, read_to: 0 });
         }
+        self.make_fit(now)
+    }
+
+    pub fn set_limit(&mut self, limit_bytes: usize, now: Instant) {
+        self.limit_bytes = limit_bytes;
+        self.make_fit(now);
+    }
+
+    fn make_fit(&mut self, now: Instant) -> Vec<Blocks> {
         let mut dropped = Vec::new();
         while self.used_bytes() > self.limit_bytes {
             let entry =

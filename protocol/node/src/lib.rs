@@ -57,6 +57,7 @@ struct Parts {
     membership: Membership,
     view: View,
     log: Log,
+    cache: Cache,
     client: Client,
     operator: Operator,
 }
@@ -78,11 +79,15 @@ impl Node {
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
         let operator = Operator::start(&view, &client, &cache, &log, &store, &managers);
-        Ok(Node(Rc::new(Parts { membership, view, log, client, operator })))
+        Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator })))
     }
 
     pub fn client(&self) -> Client {
         self.0.client.clone()
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.0.cache
     }
 
     pub fn operator(&self) -> &Operator {

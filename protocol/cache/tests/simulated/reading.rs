@@ -150,3 +150,20 @@ fn holders_with_no_memory_borrow_that_of_idle_peers() {
     let share = disk_share_of_rereading(&studio);
     assert!(share <= 0.1, "{share}");
 }
+
+#[test]
+fn the_cache_gives_memory_back_when_the_machine_is_short_and_never_outgrows_its_limit() {
+    let studio = studio(32 * MIB);
+    let (file, cache) = (studio.publish(48 * MIB), &studio.nodes[READER].cache);
+    let resident =
+        || file.spans(0..file.len()).into_iter().map(|span| cache.resident_bytes(span)).sum::<usize>();
+    let load = || studio.load(READER..READER + 1, std::slice::from_ref(&file));
+    load();
+    cache.set_spare_memory(-10 * MIB as isize);
+    assert!((18 * MIB..=22 * MIB).contains(&resident()));
+    load();
+    assert!(resident() <= 22 * MIB);
+    cache.set_spare_memory(isize::MAX);
+    load();
+    assert!((28 * MIB..=32 * MIB).contains(&resident()));
+}
