@@ -4,22 +4,26 @@
 //! Each node times a round trip that it makes anyway, and tells its peers. A leader that lags far behind
 //! most of its followers abdicates. The test is relative, so a cluster that is slow all over stays put.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use larkfs_base::NodeId;
+use larkfs_base::{Instant, NodeId};
 
 /// A node's lag is the median of this many round trips, so that a hiccup moves nothing.
 const SAMPLES: usize = 5;
 /// The queue of an ordinary link that is reading flat out is shorter than this.
 const LAG_TOLERATED: Duration = Duration::from_millis(16);
 const LAG_RATIO_TOLERATED: u32 = 2;
+/// A node that lags because it is busy recovers as it sheds groups. Shedding all at once would only
+/// pile them on the next.
+const SHEDDING_GAP: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Lags {
     samples: RefCell<VecDeque<Duration>>,
     peers: RefCell<BTreeMap<NodeId, Duration>>,
+    next_shedding: Cell<Instant>,
 }
 
 impl Lags {
@@ -38,6 +42,15 @@ impl Lags {
         sorted.iter_mut().zip(&*self.samples.borrow()).for_each(|(slot, took)| *slot = *took);
         sorted.sort();
         sorted[SAMPLES / 2]
+    }
+
+    /// Whether one more group may be given up now.
+    pub fn take_turn(&self, now: Instant) -> bool {
+        let is_due = now >= self.next_shedding.get();
+        if is_due {
+            self.next_shedding.set(now + SHEDDING_GAP);
+        }
+        is_due
     }
 
     pub fn is_outpaced_by_most(&self, followers: impl ExactSizeIterator<Item = NodeId>) -> bool {

@@ -97,7 +97,8 @@ impl Replica {
     /// Takes the next step if it can. Returns whether there is more to do.
     pub(super) fn steer(&mut self, now: Instant) -> bool {
         self.describe_voters();
-        if self.is_lagging() {
+        let is_lagging = self.is_lagging();
+        if is_lagging && self.node.lags.take_turn(now) {
             self.node.host().meters().add("replica_abdications_for_lag", 1);
             self.abdicate();
         }
@@ -127,7 +128,7 @@ impl Replica {
                 self.transfer(now);
             }
             (_, Plan::Do(change)) => self.append([Payload::Change(change)]),
-            (Plan::Nothing, Plan::Nothing) => return false,
+            (Plan::Nothing, Plan::Nothing) => return is_lagging,
             _ => {}
         }
         true
