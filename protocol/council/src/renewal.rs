@@ -171,6 +171,10 @@ impl Local {
         if let Some(id) = answer.granted
             && holder.accept(seat, answer.council, id, answer.sent)
         {
+            if self.view.lease().is_some_and(|lease| lease.valid_until <= now) {
+                self.host().meters().add("council_lease_lapses", 1);
+            }
+            self.host().meters().observe("council_renewal_seconds", now - answer.sent);
             self.view.set_lease(Some(HeldLease { id, valid_until: holder.valid_until() }));
         }
     }
