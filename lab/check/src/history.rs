@@ -189,8 +189,6 @@ pub struct History {
     pub outages: Vec<Outage>,
     /// Whether the disks were small enough that "no space" is a right answer.
     pub may_fill: bool,
-    /// Whether the calls went through Linux, which answers some of them by itself.
-    pub through_linux: bool,
 }
 
 impl History {

@@ -24,8 +24,6 @@ pub(super) trait Effect {
     /// `None` if the call's answer rules out that it happened in `state`.
     fn apply(&self, state: Self::State) -> Option<Self::State>;
     fn is_read_only(&self) -> bool;
-    /// Whether the call might also have done nothing at all in `state`.
-    fn may_idle(&self, state: Self::State) -> bool;
 }
 
 pub(super) enum Stuck<S> {
@@ -101,13 +99,10 @@ fn place<E: Effect>(
             placed.add((state, sure & !due, spent));
         } else if visited.add((state, sure, spent)) {
             for (call, seat) in calls().filter(|(_, seat)| (sure | spent) & seat == 0) {
-                let idled = call.effect.may_idle(state).then_some(state);
-                frontier.extend(call.effect.apply(state).into_iter().chain(idled).map(
-                    |state| match call.ended {
-                        Some(_) => (state, sure | seat, spent),
-                        None => (state, sure, spent | seat),
-                    },
-                ));
+                frontier.extend(call.effect.apply(state).map(|state| match call.ended {
+                    Some(_) => (state, sure | seat, spent),
+                    None => (state, sure, spent | seat),
+                }));
             }
         }
     }

@@ -15,7 +15,7 @@ type State = [Option<Mark>; 2];
 
 enum Step {
     Put { side: usize, mark: Mark, replace: bool },
-    Move { from: usize, replace: bool, has_twin: bool },
+    Move { from: usize, replace: bool },
     Remove { side: usize },
     Swap { seen: Option<Mark>, mark: Mark },
     Holds { side: usize, mark: Option<Mark> },
@@ -29,7 +29,7 @@ impl Effect for Step {
     fn apply(&self, mut state: State) -> Option<State> {
         let fits = match *self {
             Step::Put { side, mark, replace } => state[side].replace(mark).is_none() || replace,
-            Step::Move { from, replace, .. } => {
+            Step::Move { from, replace } => {
                 let moved = state[from].take()?;
                 state[1 - from].replace(moved).is_none() || replace
             }
@@ -42,12 +42,6 @@ impl Effect for Step {
             Step::Impossible => false,
         };
         fits.then_some(state)
-    }
-
-    /// Linux looks up both names of a rename, and says "done" by itself if they lead to one inode.
-    /// They do if another node made the same move between the two lookups.
-    fn may_idle(&self, state: State) -> bool {
-        matches!(*self, Step::Move { from, replace: true, has_twin: true } if state[1 - from].is_some())
     }
 
     fn is_read_only(&self) -> bool {
@@ -81,7 +75,7 @@ fn interpret(event: &Event) -> Option<((Promise, u8), Step)> {
         (_, Some(Fault::NotFound)) => Step::Holds { side, mark: None },
         (_, Some(Fault::NoSpace | Fault::Refused(_))) => return None,
         (&Call::Publish { mark, replace, .. }, _) => Step::Put { side, mark, replace },
-        (&Call::Move { replace, .. }, _) => Step::Move { from: side, replace, has_twin: false },
+        (&Call::Move { replace, .. }, _) => Step::Move { from: side, replace },
         (Call::Remove { .. }, _) => Step::Remove { side },
         _ => match event.reply {
             Some(Reply::Holds(mark)) => Step::Holds { side, mark: Some(mark) },
@@ -113,10 +107,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
         operations.push(Operation { began: event.began, ended: is_sure.then_some(event.ended), effect });
         report.count(register.0);
     }
-    for ((promise, _), (events, mut operations)) in registers {
-        if history.through_linux {
-            find_twin_moves(&events, &mut operations);
-        }
+    for ((promise, _), (events, operations)) in registers {
         match find_order(&operations) {
             Ok(()) => {}
             Err(Stuck::TooManyOpenCalls) => report.fail(promise, "too many calls are in doubt to check"),
@@ -127,25 +118,6 @@ pub(super) fn check(history: &History, report: &mut Report) {
                 let what = format!("from {states:?}, no order explains the first call here (latest first)");
                 report.blame(promise, &what, &shown);
             }
-        }
-    }
-}
-
-/// Marks each move that overlaps the same move on another node.
-fn find_twin_moves(events: &[&Event], operations: &mut [Operation<Step>]) {
-    let source = |operation: &Operation<Step>| match operation.effect {
-        Step::Move { from, .. } => Some(from),
-        _ => None,
-    };
-    let moves: Vec<_> = (events.iter().zip(&*operations))
-        .filter_map(|(event, operation)| Some((source(operation)?, *event, operation.ended)))
-        .collect();
-    for (event, operation) in events.iter().zip(operations) {
-        if let Step::Move { from, has_twin, .. } = &mut operation.effect {
-            *has_twin = moves.iter().any(|&(its_source, other, ended)| {
-                let overlaps = other.began <= event.ended && ended.is_none_or(|ended| event.began <= ended);
-                its_source == *from && other.node != event.node && overlaps
-            });
         }
     }
 }

@@ -33,7 +33,7 @@ fn broken(steps: &[Step]) -> Vec<Promise> {
         }
     });
     let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
-    let report = check(&History { events: timed.collect(), outages, ..History::default() });
+    let report = check(&History { events: timed.collect(), outages, may_fill: false });
     let mut promises: Vec<_> = report.violations.iter().map(|violation| violation.promise).collect();
     promises.dedup();
     promises
@@ -127,22 +127,6 @@ fn a_change_in_doubt_may_apply_late_or_never_but_not_twice() {
     assert_eq!(then(&[overwrite.clone(), load(LEFT, B)]), []);
     assert_eq!(then(&[overwrite.clone(), load(LEFT, B), load(LEFT, A)]), []);
     assert_eq!(then(&[load(LEFT, A), overwrite, load(LEFT, A)]), [Promise::Namespace]);
-}
-
-#[test]
-fn one_rename_may_succeed_twice_only_at_once_through_linux_and_if_it_may_replace() {
-    let is_clean = |second_began, replace, through_linux| {
-        let event = |node, call, began| Event { node, call, began, ended: began + 10, reply: DONE };
-        let events = vec![
-            event(0, Call::Publish { to: LEFT, mark: A, replace: true }, 0),
-            event(0, Call::Move { from: LEFT, replace }, 20),
-            event(1, Call::Move { from: LEFT, replace }, second_began),
-            event(0, Call::Audit, 100),
-        ];
-        check(&History { events, through_linux, ..History::default() }).violations.is_empty()
-    };
-    assert!(is_clean(25, true, true));
-    assert!(!is_clean(35, true, true) && !is_clean(25, false, true) && !is_clean(25, true, false));
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Local {
     fn judge(&self, dir: &Path) -> Result<()> {
         let mut records: Vec<PathBuf> = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
-        super::judge(History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) })
+        super::judge(&History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) })
     }
 
     fn drill(&self, cluster: &Cluster, dir: &Path) -> Result<()> {

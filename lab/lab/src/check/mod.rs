@@ -28,8 +28,7 @@ impl Check {
     }
 }
 
-fn judge(history: History) -> Result<()> {
-    let history = &History { through_linux: true, ..history };
+fn judge(history: &History) -> Result<()> {
     let report = larkfs_check::check(history);
     let unanswered = history.events.iter().filter(|event| event.reply.is_none()).count();
     let failed = history.events.iter().filter(|event| event.is_error()).count();

@@ -145,7 +145,7 @@ impl Step {
                         nodes.into_iter().map(|node| Outage { node, kind, from: 0, until: Nanos::MAX });
                     history.outages.extend(outages);
                 }
-                super::judge(History { may_fill, ..history })?;
+                super::judge(&History { may_fill, ..history })?;
             }
         }
         Ok(())
