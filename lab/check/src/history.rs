@@ -12,6 +12,8 @@ pub type Nanos = u64;
 /// One descriptor, from open to close.
 pub type Session = u64;
 
+const UNHURRIED_STEPS: [&str; 3] = ["lock", "move a directory", "fill and remove a directory"];
+
 /// The files that are written in pieces.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Shared {
@@ -192,6 +194,16 @@ pub struct History {
 }
 
 impl History {
+    /// Of the `chosen` that returned, leaving out those that wait for other clients or dawdle on purpose.
+    pub fn longest_call(&self, chosen: impl Fn(&Event) -> bool) -> Option<&Event> {
+        let is_timed = |event: &&Event| match &event.call {
+            Call::Step(what) => !UNHURRIED_STEPS.contains(&what.as_str()),
+            call => !matches!(call, Call::Swap { .. } | Call::Audit),
+        };
+        let returned = self.events.iter().filter(|event| event.reply.is_some() && chosen(event));
+        returned.filter(is_timed).max_by_key(|event| event.ended - event.began)
+    }
+
     /// `skew` is how far apart the recorders' clocks may be.
     pub fn merge(lines: impl IntoIterator<Item = Line>, skew: Nanos) -> History {
         let (mut history, mut open) = (History::default(), BTreeMap::new());

@@ -28,6 +28,9 @@ pub(crate) struct Nemesis {
     /// Copies of the disks from a while ago.
     backups: Vec<DiskImage>,
     drained: Option<NodeId>,
+    /// Whether a disk may hold damage that its node has not met yet.
+    pub has_damaged_fragments: bool,
+    pub has_damaged_replicas: bool,
 }
 
 impl Nemesis {
@@ -39,11 +42,6 @@ impl Nemesis {
     pub fn undo_all(&mut self, studio: &mut Studio) {
         self.undos.drain(..).for_each(|(_, undo)| undo(studio));
         studio.world.heal();
-    }
-
-    /// Whether stored data may have been destroyed.
-    pub fn has_destroyed(&self) -> bool {
-        self.victim.is_some()
     }
 
     pub fn back_up(&mut self, studio: &Studio) {
@@ -171,6 +169,11 @@ impl Nemesis {
         });
     }
 
+    fn note_damage(&mut self, prefix: &str) {
+        self.has_damaged_fragments = true;
+        self.has_damaged_replicas |= prefix != FRAGMENT_FILES;
+    }
+
     fn harm_disk(&mut self, studio: &mut Studio, harm: Harm, computer: Computer, span: Duration) {
         let (index, disk) = (computer.index(), computer.disk().clone());
         studio.stations[index].has_bad_disk |= !matches!(harm, Harm::EmptyDisk | Harm::OldDisk);
@@ -183,11 +186,13 @@ impl Nemesis {
                 let [read_errors, write_errors, sync_errors] =
                     [(); 3].map(|()| [0.0, 0.02, 0.5][studio.random.usize(..3)]);
                 let prefix = if studio.random.bool() { "" } else { FRAGMENT_FILES };
+                self.note_damage(prefix);
                 disk.set_faults(DiskFaults { read_errors, write_errors, sync_errors, prefix });
                 self.later(studio, span, move |_| disk.set_faults(DiskFaults::default()));
             }
             Harm::BitFlips => {
                 let prefix = if studio.random.u8(..4) == 0 { "" } else { FRAGMENT_FILES };
+                self.note_damage(prefix);
                 for _ in 0..studio.random.usize(1..30) {
                     let file = disk.flip_bit(|name| name.starts_with(prefix));
                     tracing::debug!(file, "flipped a bit");
@@ -232,7 +237,7 @@ fn await_change(studio: &mut Studio) -> Option<usize> {
     caller
 }
 
-fn lose_power(studio: &mut Studio, index: usize, pause: Duration) {
+pub(crate) fn lose_power(studio: &mut Studio, index: usize, pause: Duration) {
     studio.stations[index].computer.lose_power();
     studio.take_down(index, pause);
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_check::{Call, History, Promise, Report, check};
+use larkfs_check::{History, Promise, Report, check};
 use larkfs_node::{Status, Verdict as Health};
 
 use crate::Scenario;
-use crate::nemesis::Nemesis;
-use crate::studio::{State, Studio};
+use crate::nemesis::{Nemesis, lose_power};
+use crate::studio::{SCRUB_PERIOD, State, Studio};
 
 /// In simulated time, for each stage that waits on the cluster.
 const STAGE_LIMIT: Duration = Duration::from_secs(120);
@@ -84,37 +84,60 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     strike_under_load(studio, &mut nemesis);
     tracing::info!("HEALED");
     wait_for_rest(studio, "healing")?;
+    let is_one_gone = studio.up().len() < studio.stations.len();
+    let released = studio.world.now() + if is_one_gone { OPEN_FILES_KEPT } else { Duration::ZERO };
     nemesis.end_drain(studio);
     audit(studio, true)?;
     if let Err(unhealthy) = wait_for_health(studio, "healing") {
         // Full disks have no room for the share of a node that is gone for good.
-        if studio.up().len() == studio.stations.len() || studio.fullness() < FULL {
+        if !is_one_gone || studio.fullness() < FULL {
             return Err(format!("{unhealthy}, {:.0}% full", studio.fullness() * 100.0));
         }
-        make_room(studio)?;
-        studio.tick_until(OPEN_FILES_KEPT, |studio| studio.fullness() < FULL / 2.0);
+        studio.count("repairs_that_needed_room", 1);
+        make_room(studio, released)?;
+        studio
+            .tick_until(released.saturating_sub(studio.world.now()), |studio| studio.fullness() < FULL / 2.0);
         wait_for_health(studio, "freeing space")?;
     }
 
-    // "Ok" means that any two nodes may go. Damage that no read or scrub has met yet is not counted.
-    let is_damage_hidden =
-        nemesis.has_destroyed() && studio.stations.iter().any(|station| station.has_bad_disk);
-    if studio.up().len() >= 5 && !is_damage_hidden && studio.random.bool() {
-        studio.tick_until(SETTLING_TIME, |_| false);
-        let mut up = studio.up();
-        studio.random.shuffle(&mut up);
-        tracing::info!(down = ?&up[..2], "TWO DOWN");
-        up[..2].iter().for_each(|&index| studio.take_down(index, Duration::MAX));
-        studio.count("audits_with_two_down", 1);
-        audit(studio, false)?;
-    } else if studio.scenario.cramped {
-        make_room(studio)?;
+    // Nothing scrubs the replicas' files, so damage there may come to light only when they are needed.
+    if studio.up().len() >= 5 && !nemesis.has_damaged_replicas && studio.random.bool() {
+        if nemesis.has_damaged_fragments {
+            studio.tick_until(2 * SCRUB_PERIOD, |_| false);
+            wait_for_health(studio, "scrubbing")?;
+            studio.count("audits_after_a_scrub", 1);
+        }
+        lose_any_two(studio)
+    } else if may_fill(&studio.scenario) {
+        make_room(studio, released)
+    } else {
+        Ok(())
     }
-    Ok(())
 }
 
-/// Deleting must work on a full cluster, and writing must then resume by itself.
-fn make_room(studio: &mut Studio) -> Result<(), String> {
+/// "Ok" means that any two nodes may go, also if the others lose power with them and come back.
+fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
+    studio.tick_until(SETTLING_TIME, |_| false);
+    let mut up = studio.up();
+    studio.random.shuffle(&mut up);
+    let is_blackout = studio.random.u8(..4) == 0;
+    tracing::info!(down = ?&up[..2], is_blackout, "TWO DOWN");
+    up[..2].iter().for_each(|&index| studio.take_down(index, Duration::MAX));
+    if is_blackout {
+        for &index in &up[2..] {
+            let pause = SETTLING_TIME.mul_f64(3.0 * studio.random.f64());
+            lose_power(studio, index, pause);
+        }
+        wait_for_rest(studio, "a blackout with two nodes missing")?;
+        studio.count("cold_starts_with_two_down", 1);
+    }
+    studio.count("audits_with_two_down", 1);
+    audit(studio, false)
+}
+
+/// Deleting must work on a full cluster, and writing must then resume by itself. Until `released`,
+/// a node that is gone may have the files open.
+fn make_room(studio: &mut Studio, released: Duration) -> Result<(), String> {
     let index = *studio.up().first().ok_or("no node is up")?;
     let (client, computer) =
         (studio.client(index).ok_or("no node is up")?, studio.stations[index].computer.clone());
@@ -126,8 +149,7 @@ fn make_room(studio: &mut Studio) -> Result<(), String> {
         }
         Some(())
     });
-    let is_one_gone = studio.up().len() < studio.stations.len();
-    let limit = if is_one_gone { STAGE_LIMIT + OPEN_FILES_KEPT } else { STAGE_LIMIT };
+    let limit = released.saturating_sub(studio.world.now()) + STAGE_LIMIT;
     studio.tick_until(limit, |_| resumed.is_ready());
     resumed.take().flatten().ok_or("writing did not resume after space was freed".into())
 }
@@ -227,11 +249,7 @@ fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
 
 fn check_stalls(history: &History, report: &mut Report) {
     let Some(fault) = history.outages.first() else { return };
-    // These wait for other clients, or dawdle on purpose.
-    let may_wait = |call: &Call| matches!(call, Call::Step(_) | Call::Swap { .. } | Call::Audit);
-    let others = history.events.iter().filter(|event| event.node != fault.node && !may_wait(&event.call));
-    if let Some(worst) =
-        others.filter(|event| event.reply.is_some()).max_by_key(|event| event.ended - event.began)
+    if let Some(worst) = history.longest_call(|event| event.node != fault.node)
         && Duration::from_nanos(worst.ended - worst.began) > STALL_MAX
     {
         report.fail(

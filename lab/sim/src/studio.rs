@@ -17,6 +17,7 @@ use crate::mount::SimulatedMount;
 
 /// A crash may have happened this long before it is noticed.
 const NOTICE_TIME_MAX: Duration = Duration::from_millis(400);
+pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(20);
 const TICK: Duration = Duration::from_millis(50);
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
@@ -101,8 +102,7 @@ impl Studio {
         let mut settings = Settings::new(entry, format!("c{index}"), scenario.capacity_bytes);
         (settings.data_fragments_max, settings.lost_after) =
             (scenario.data_fragments_max, scenario.lost_after);
-        let config =
-            Config { scrub_period: Duration::from_secs(20), ..Config::new(settings, scenario.cache_bytes) };
+        let config = Config { scrub_period: SCRUB_PERIOD, ..Config::new(settings, scenario.cache_bytes) };
         let (rpc, kernel) = (station.computer.rpc(), Rc::new(GreedyKernel::default()));
         let for_node = kernel.clone();
         let started = station.computer.spawn(async move { Node::start(&rpc, config, for_node).await });

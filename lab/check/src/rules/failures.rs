@@ -5,6 +5,8 @@ use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
 /// How long after a node is back it may still learn that it lost a lock.
 const LOCK_NEWS_TIME: Nanos = 15_000_000_000;
+/// How long after a node is back a worker may still try a descriptor from before the crash.
+const OLD_DESCRIPTOR_TIME: Nanos = 2_000_000_000;
 
 pub(super) fn check(history: &History, report: &mut Report) {
     for event in &history.events {
@@ -59,8 +61,9 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
     let is_under_lock = matches!(event.call, Call::Swap { .. } | Call::Peek { .. });
     outage.from <= event.ended
         && match (outage.kind, fault) {
-            // A descriptor from before the crash may be used much later.
-            (OutageKind::Crash, Fault::Disconnected) => true,
+            (OutageKind::Crash, Fault::Disconnected) => {
+                event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME)
+            }
             // Through a real mount, a lost lock is an I/O error.
             (_, Fault::LockLost | Fault::Other(_)) if is_under_lock => {
                 event.began <= outage.until.saturating_add(LOCK_NEWS_TIME)

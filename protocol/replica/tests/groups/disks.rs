@@ -107,7 +107,7 @@ fn steady_churn_does_not_make_the_disk_creep() {
     };
     // The files keep their high-water mark, which takes some twenty rounds to reach.
     let (early, late) = (churn(32), churn(96));
-    assert!(late <= early * 5 / 4, "{early} bytes, and then {late}");
+    assert!(late <= early * 11 / 10 && late <= 32 << 20, "{early} bytes, and then {late}");
     assert!(cluster.leader(SHARD).unwrap().1.applied().get(b"0/0").is_some());
 }
 

@@ -1,0 +1,41 @@
+//! A fixed set of seeds. To look into one that fails, run `larkfs-lab sim --seed S [--faults HARM]`.
+
+use std::thread;
+
+use larkfs_sim::{Harm, Scenario, Tally, run, run_seeds};
+
+fn hold_every_promise(scenarios: impl Iterator<Item = Scenario> + Send) -> Tally {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let tally = run_seeds(scenarios, threads, |scenario, verdict, _| {
+        for violation in verdict.report.violations.iter().take(3) {
+            eprintln!("seed {} with {:?}: {violation}", scenario.seed, scenario.harms);
+        }
+        true
+    });
+    assert_eq!(tally.failed_seeds, [0; 0]);
+    tally
+}
+
+#[test]
+fn the_first_seeds_break_no_promise() {
+    let tally = hold_every_promise((0..60).map(Scenario::draw));
+    assert!(tally.checked.len() >= 10, "some promise was never put to the test: {:?}", tally.checked);
+}
+
+#[test]
+fn each_kind_of_fault_by_itself_breaks_no_promise() {
+    let harms = Harm::ALL.into_iter().chain(Harm::ALL);
+    let tally =
+        hold_every_promise((100..).zip(harms).map(|(seed, harm)| Scenario::draw(seed).with_harms(&[harm])));
+    for harm in Harm::ALL {
+        assert!(tally.counts.contains_key(&format!("fault_{harm:?}")), "{harm:?} never struck");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let digest = |seed| run(&Scenario::draw(seed).with_harms(&Harm::ALL)).digest;
+    let first = digest(0);
+    assert_eq!(digest(0), first);
+    assert_ne!(digest(1), first);
+}
