@@ -5,8 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Fault;
 use crate::content::{Mark, Run};
+use crate::{Fault, Label};
 
 pub type Nanos = u64;
 /// One descriptor, from open to close.
@@ -50,6 +50,12 @@ pub enum Call {
         cell: u64,
         cells: u64,
     },
+    /// Reads part of a ledger through a mapping.
+    Touch {
+        file: Shared,
+        cell: u64,
+        cells: u64,
+    },
     Size {
         file: Shared,
     },
@@ -86,6 +92,14 @@ pub enum Call {
     /// Reads a counter with no lock.
     Peek {
         counter: u8,
+    },
+
+    Label {
+        label: Label,
+        mark: Mark,
+    },
+    ReadLabel {
+        label: Label,
     },
 
     /// Writes a file that is named for its contents, and closes it.
@@ -166,6 +180,8 @@ pub enum OutageKind {
     Crash,
     /// It was paused, cut off or slowed, so it may have lost its locks.
     Absence,
+    /// The guard of its mount could not run either, so its mapped pages may be stale.
+    Unguarded,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

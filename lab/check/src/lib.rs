@@ -6,6 +6,7 @@
 
 mod content;
 mod history;
+mod mapping;
 mod mount;
 mod posix;
 mod recorder;
@@ -13,7 +14,7 @@ mod rules;
 mod workload;
 
 pub use history::{Call, Event, History, Line, Nanos, Outage, OutageKind, Reply};
-pub use mount::{Access, Fault, LockKind, Mount};
+pub use mount::{Access, Fault, Label, LockKind, Mount};
 pub use posix::PosixMount;
 pub use recorder::Recording;
 pub use rules::{Promise, Report, Violation, check};

@@ -43,6 +43,18 @@ pub enum LockKind {
     Fcntl,
 }
 
+/// An attribute that can hold a number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Label {
+    /// The seconds of the modification time.
+    Time,
+    Extended,
+}
+
+impl Label {
+    pub const XATTR: &str = "user.label";
+}
+
 #[expect(async_fn_in_trait, reason = "a worker stays on one thread")]
 pub trait Mount {
     /// Closed when dropped, with nobody told how that went.
@@ -65,6 +77,8 @@ pub trait Mount {
     async fn close(&self, file: Self::File) -> Result<(), Fault>;
     /// Exclusive, over the whole file, until it is closed.
     async fn lock(&self, file: &Self::File, kind: LockKind, wait: bool) -> Result<(), Fault>;
+    async fn set_label(&self, file: &Self::File, label: Label, value: u64) -> Result<(), Fault>;
+    async fn label(&self, file: &Self::File, label: Label) -> Result<u64, Fault>;
 
     /// The size of what the path names.
     async fn stat(&self, path: &str) -> Result<u64, Fault>;

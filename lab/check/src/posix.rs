@@ -7,10 +7,12 @@ use std::os::fd::{IntoRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{self, AtFlags, FlockOperation, Mode, OFlags, RenameFlags};
+use rustix::fs::{
+    self, AtFlags, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags,
+};
 use rustix::io::Errno;
 
-use crate::{Access, Fault, LockKind, Mount, Nanos};
+use crate::{Access, Fault, Label, LockKind, Mount, Nanos};
 
 /// Its calls block. Paths are taken from an open directory, so that while a node is being remounted
 /// they fail, instead of finding the bare mount point.
@@ -118,6 +120,24 @@ impl Mount for PosixMount {
         Ok(match kind {
             LockKind::Flock => fs::flock(file, how),
             LockKind::Fcntl => fs::fcntl_lock(file, how),
+        }?)
+    }
+
+    async fn set_label(&self, file: &File, label: Label, value: u64) -> Result<(), Fault> {
+        let time = Timespec { tv_sec: value as i64, tv_nsec: 0 };
+        Ok(match label {
+            Label::Time => fs::futimens(file, &Timestamps { last_access: time, last_modification: time }),
+            Label::Extended => fs::fsetxattr(file, Label::XATTR, &value.to_le_bytes(), XattrFlags::empty()),
+        }?)
+    }
+
+    async fn label(&self, file: &File, label: Label) -> Result<u64, Fault> {
+        let mut bytes = [0; 8];
+        Ok(match label {
+            Label::Time => fs::fstat(file).map(|stat| stat.st_mtime as u64),
+            Label::Extended => {
+                fs::fgetxattr(file, Label::XATTR, &mut bytes).map(|_| u64::from_le_bytes(bytes))
+            }
         }?)
     }
 

@@ -8,6 +8,7 @@ use std::thread;
 
 use futures::executor::block_on;
 
+use crate::workload::Sight;
 use crate::{Fault, Line, Plan, PosixMount, Worker};
 
 /// Each line goes to the kernel at once, so it outlives the recorder.
@@ -46,6 +47,21 @@ impl Recording {
                 scope.spawn(move || block_on(self.worker(dir, plan, node).work(rank, is_over)));
             }
         });
+    }
+
+    /// Watches the kernel's caches on one node until `is_over`.
+    pub fn watch(&self, dir: &Path, plan: Plan, node: usize, is_over: impl Fn() -> bool + Sync) {
+        thread::scope(|scope| {
+            for sight in Sight::ALL {
+                let is_over = &is_over;
+                scope.spawn(move || block_on(self.worker(dir, plan, node).watch(sight, is_over)));
+            }
+        });
+    }
+
+    /// Deletes what is kept, and then tries to save until that works. Nothing else may be running.
+    pub fn make_room(&self, dir: &Path, plan: Plan, node: usize) -> Result<(), Fault> {
+        block_on(self.worker(dir, plan, node).make_room())
     }
 
     pub fn audit(&self, dir: &Path, plan: Plan, node: usize) {

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use futures::future::{self, FutureExt};
 use larkfs_base::{Ino, Instant};
-use larkfs_client::{Forgetting, Kernel, Name, Stat};
+use larkfs_client::{Attr, Forgetting, Kernel, Name, Stat};
 
 #[derive(Default)]
 pub(crate) struct GreedyKernel {
-    sizes: RefCell<BTreeMap<Ino, Kept<u64>>>,
+    attrs: RefCell<BTreeMap<Ino, Kept<Attr>>>,
     names: RefCell<BTreeMap<Ino, Directory>>,
 }
 
@@ -29,16 +29,16 @@ impl<T> Kept<T> {
 }
 
 impl GreedyKernel {
-    pub(crate) fn size(&self, ino: Ino, now: Instant) -> Option<u64> {
-        self.sizes.borrow().get(&ino)?.at(now)
+    pub(crate) fn attr(&self, ino: Ino, now: Instant) -> Option<Attr> {
+        self.attrs.borrow().get(&ino)?.at(now)
     }
 
     pub(crate) fn keep_stat(&self, stat: Stat) {
-        self.sizes.borrow_mut().insert(stat.attr.ino, Kept { fact: stat.attr.size, until: stat.keep_until });
+        self.attrs.borrow_mut().insert(stat.attr.ino, Kept { fact: stat.attr, until: stat.keep_until });
     }
 
     pub(crate) fn drop_stat(&self, ino: Ino) {
-        self.sizes.borrow_mut().remove(&ino);
+        self.attrs.borrow_mut().remove(&ino);
     }
 
     pub(crate) fn name(&self, dir: Ino, name: &[u8], now: Instant) -> Option<Option<Ino>> {

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, Ino};
-use larkfs_check::{Access, Fault, LockKind, Mount, Nanos};
+use larkfs_base::{Bytes, Ino, Timestamp};
+use larkfs_check::{Access, Fault, Label, LockKind, Mount, Nanos};
 use larkfs_client::{
-    self as client, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named, NewInode, Place,
-    Refusal, SetAttr,
+    self as client, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named, NewInode,
+    Place, Refusal, SetAttr, XattrMode,
 };
 use larkfs_host::Host;
 
@@ -108,13 +108,13 @@ impl SimulatedMount {
         self.lookup(dir, name, cached).await
     }
 
-    async fn size_of(&self, ino: Ino) -> client::Result<u64> {
-        if let Some(size) = self.kernel.size(ino, self.host.now()) {
-            return Ok(size);
+    async fn attr(&self, ino: Ino) -> client::Result<Attr> {
+        if let Some(attr) = self.kernel.attr(ino, self.host.now()) {
+            return Ok(attr);
         }
         let stat = self.client.getattr(ino).await?;
         self.kernel.keep_stat(stat);
-        Ok(stat.attr.size)
+        Ok(stat.attr)
     }
 
     async fn open_once(&self, path: &str, access: Access, cached: bool) -> client::Result<(Ino, Handle)> {
@@ -174,7 +174,7 @@ impl Mount for SimulatedMount {
     }
 
     async fn size(&self, file: &OpenFile) -> Result<u64, Fault> {
-        self.size_of(file.ino).await.map_err(fault)
+        Ok(self.attr(file.ino).await.map_err(fault)?.size)
     }
 
     async fn fsync(&self, file: &OpenFile) -> Result<(), Fault> {
@@ -194,8 +194,27 @@ impl Mount for SimulatedMount {
         self.client.lock(file.handle, lock, wait).await.map_err(fault)
     }
 
+    async fn set_label(&self, file: &OpenFile, label: Label, value: u64) -> Result<(), Fault> {
+        let set =
+            SetAttr { mtime: Some(Timestamp { seconds: value as i64, nanos: 0 }), ..SetAttr::default() };
+        let (client, name) = (&self.client, Label::XATTR.as_bytes());
+        match label {
+            Label::Time => client.setattr(file.ino, set).await.map(|stat| self.kernel.keep_stat(stat)),
+            Label::Extended => client.setxattr(file.ino, name, &value.to_le_bytes(), XattrMode::Either).await,
+        }
+        .map_err(fault)
+    }
+
+    async fn label(&self, file: &OpenFile, label: Label) -> Result<u64, Fault> {
+        if label == Label::Time {
+            return Ok(self.attr(file.ino).await.map_err(fault)?.mtime.seconds as u64);
+        }
+        let bytes = self.client.getxattr(file.ino, Label::XATTR.as_bytes()).await.map_err(fault)?;
+        Ok(bytes.first_chunk().map_or(u64::MAX, |&bytes| u64::from_le_bytes(bytes)))
+    }
+
     async fn stat(&self, path: &str) -> Result<u64, Fault> {
-        twice(async |cached| self.size_of(self.find(path, cached).await?).await).await
+        twice(async |cached| Ok(self.attr(self.find(path, cached).await?).await?.size)).await
     }
 
     async fn list(&self, dir: &str) -> Result<Vec<String>, Fault> {

@@ -141,14 +141,7 @@ fn make_room(studio: &mut Studio, released: Duration) -> Result<(), String> {
     let index = *studio.up().first().ok_or("no node is up")?;
     let (client, computer) =
         (studio.client(index).ok_or("no node is up")?, studio.stations[index].computer.clone());
-    let host = computer.host();
-    let resumed = computer.spawn(async move {
-        client.discard_keepsakes().await.ok()?;
-        while !client.save_once_more().await {
-            host.sleep(10 * STATUS_PERIOD).await;
-        }
-        Some(())
-    });
+    let resumed = computer.spawn(async move { client.make_room().await.ok() });
     let limit = released.saturating_sub(studio.world.now()) + STAGE_LIMIT;
     studio.tick_until(limit, |_| resumed.is_ready());
     resumed.take().flatten().ok_or("writing did not resume after space was freed".into())

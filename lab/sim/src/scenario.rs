@@ -7,6 +7,9 @@ use larkfs_base::{KIB, MIB};
 use larkfs_check::Plan;
 use larkfs_world::Weather;
 
+/// Their place in a plan's mix. New choices are drawn last, so that a seed keeps its older ones.
+const LABELS: usize = 9;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
     Kill,
@@ -109,8 +112,11 @@ impl Scenario {
             pause: millis(one_of(random, &[40, 100, 100, 250])),
             file_bytes_max: one_of(random, &[16, 64, 64, 400]) * KIB as u64,
             keepsakes: 20,
-            mix: Plan::EVEN_MIX.map(|share| share * one_of(random, &[0, 1, 1, 1, 4])),
+            mix: [0; _],
         };
+        for (share, even) in plan.mix.iter_mut().zip(Plan::EVEN_MIX).take(LABELS) {
+            *share = even * one_of(random, &[0, 1, 1, 1, 4]);
+        }
         plan.mix[1] += 1;
         if cramped {
             (plan.file_bytes_max, plan.keepsakes) = (MIB as u64, 30 * nodes);
@@ -159,6 +165,7 @@ impl Scenario {
             scenario.gap *= 2;
             scenario.duration *= 2;
         }
+        scenario.plan.mix[LABELS] = one_of(random, &[0, 0, 1, 4]);
         scenario
     }
 }

@@ -64,6 +64,7 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
             (OutageKind::Crash, Fault::Disconnected) => {
                 event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME)
             }
+            (OutageKind::Unguarded, _) => false,
             // Through a real mount, a lost lock is an I/O error.
             (_, Fault::LockLost | Fault::Other(_)) if is_under_lock => {
                 event.began <= outage.until.saturating_add(LOCK_NEWS_TIME)

@@ -7,7 +7,10 @@ use super::writes::{Write, Writes};
 use super::{Promise, Report};
 use crate::content::{CELL_BYTES, Mark, Run};
 use crate::history::Shared;
-use crate::{Call, Event, History, Reply};
+use crate::{Call, Event, History, Nanos, OutageKind, Reply};
+
+/// The "moment" that docs/semantics.md allows a guard that can run again.
+const GUARD_WAKING_TIME: Nanos = 500_000_000;
 
 pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     for event in &history.events {
@@ -17,6 +20,9 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
                 let short = cells.saturating_sub(runs.iter().map(|run| run.cells).sum());
                 let runs = runs.iter().copied().chain([Run { mark: Mark::BLANK, cells: short }]);
                 check_read(event, file, cell, runs.filter(|run| run.cells > 0).collect(), writes, report);
+            }
+            (&Call::Touch { file, cell, .. }, Some(Reply::Runs(runs))) if is_guarded(history, event) => {
+                check_touch(event, file, cell, runs, writes, report);
             }
             (&Call::Size { file: file @ Shared::Ledger(_) }, &Some(Reply::Size(size))) => {
                 check_size(event, size, writes.begun(file, event), report);
@@ -44,7 +50,7 @@ fn check_read(read: &Event, file: Shared, first: u64, runs: Vec<Run>, writes: &W
             report.count(promise);
         }
         if run.mark != Mark::BLANK && shown.is_none_or(|at| start < begun[at].cell || begun[at].end() < end) {
-            return report.blame(Promise::RightBytes, &format!("nobody wrote {run:?} there",), &[read]);
+            return report.blame(Promise::RightBytes, &format!("nobody wrote {run:?} there"), &[read]);
         }
         let later = begun.iter().enumerate().skip(shown.map_or(0, |index| index + 1));
         for (index, missed) in later.filter(|(_, write)| write.cell < end && start < write.end()) {
@@ -53,6 +59,35 @@ fn check_read(read: &Event, file: Shared, first: u64, runs: Vec<Run>, writes: &W
             if let Some((promise, proof)) = owed {
                 let what = format!("cells {start}..{end} show {:?}, and miss a later write", run.mark);
                 return report.blame(promise, &what, &[read, missed.event, proof]);
+            }
+        }
+    }
+}
+
+fn is_guarded(history: &History, touch: &Event) -> bool {
+    !history.outages.iter().any(|outage| {
+        let overlaps =
+            outage.from <= touch.ended && touch.began <= outage.until.saturating_add(GUARD_WAKING_TIME);
+        outage.kind == OutageKind::Unguarded && outage.node == touch.node && overlaps
+    })
+}
+
+/// Pages are dropped after a commit and before its reply, so a mapping owes only what has been saved.
+fn check_touch(touch: &Event, file: Shared, first: u64, runs: &[Run], writes: &Writes, report: &mut Report) {
+    report.count(Promise::Mappings);
+    let (begun, mut end) = (writes.begun(file, touch), first);
+    for run in runs {
+        let start = end;
+        end += run.cells;
+        let shown = writes.index(file, run.mark).filter(|&index| index < begun.len());
+        if run.mark != Mark::BLANK && shown.is_none_or(|at| start < begun[at].cell || begun[at].end() < end) {
+            return report.blame(Promise::RightBytes, &format!("nobody wrote {run:?} there"), &[touch]);
+        }
+        let later = &begun[shown.map_or(0, |index| index + 1)..];
+        for missed in later.iter().filter(|write| write.cell < end && start < write.end()) {
+            if let Some(save) = missed.saved.filter(|save| save.ended < touch.began) {
+                let what = format!("mapped cells {start}..{end} show {:?}, and miss a later write", run.mark);
+                return report.blame(Promise::Mappings, &what, &[touch, missed.event, save]);
             }
         }
     }

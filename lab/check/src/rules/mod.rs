@@ -22,6 +22,8 @@ pub enum Promise {
     FsyncSaves,
     /// The same for `close`.
     CloseSaves,
+    /// What `fsync` or `close` saved is in every later look through a mapping, however old.
+    Mappings,
     /// A node reads its own writes before they are saved.
     OwnWrites,
     /// A reader sees a prefix of each client's writes, and never less than was seen before.
@@ -32,6 +34,8 @@ pub enum Promise {
     Appends,
     /// Changes of names are atomic, durable, applied once, and visible everywhere when they return.
     Namespace,
+    /// The same for changes of attributes.
+    Attributes,
     /// No write made under a lock succeeds if another holder has come between.
     Locks,
     /// Calls fail only on a node that crashed, or for a lock that an absent node lost. This covers

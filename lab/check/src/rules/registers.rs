@@ -1,4 +1,4 @@
-//! Pairs of names, and counters under locks: each must behave as if its calls took turns.
+//! Pairs of names, labels, and counters under locks: each must behave as if its calls took turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,7 @@ use crate::{Call, Event, Fault, History, Reply};
 
 const CALLS_SHOWN: usize = 12;
 
-/// What is behind each name of a pair. A counter uses the first, and starts as `None`.
+/// What is behind each name of a pair. A counter or label uses the first, and starts as `None`.
 type State = [Option<Mark>; 2];
 
 enum Step {
@@ -59,6 +59,14 @@ fn interpret(event: &Event) -> Option<((Promise, u8), Step)> {
         Call::Peek { counter } => {
             let Some(Reply::Holds(mark)) = event.reply else { return None };
             return Some(((Promise::Locks, counter), Step::Holds { side: 0, mark: written(mark) }));
+        }
+        Call::Label { .. } if event.fault() == Some(&Fault::NoSpace) => return None,
+        Call::Label { label, mark } => {
+            return Some(((Promise::Attributes, label as u8), Step::Put { side: 0, mark, replace: true }));
+        }
+        Call::ReadLabel { label } => {
+            let Some(Reply::Holds(mark)) = event.reply else { return None };
+            return Some(((Promise::Attributes, label as u8), Step::Holds { side: 0, mark: written(mark) }));
         }
         Call::Publish { to: at, .. } | Call::Move { from: at, .. } | Call::Remove { at } => at,
         Call::Load { at } | Call::Exists { at } => at,

@@ -3,7 +3,7 @@
 use super::{Promise, check};
 use crate::content::{Mark, Run};
 use crate::history::{Place, Shared};
-use crate::{Call, Event, Fault, History, Outage, OutageKind, Reply};
+use crate::{Call, Event, Fault, History, Label, Outage, OutageKind, Reply};
 
 const LEDGER: Shared = Shared::Ledger(0);
 const LOG: Shared = Shared::Log(0);
@@ -74,6 +74,26 @@ fn a_saved_write_must_be_read_but_an_unsaved_one_need_not() {
 }
 
 #[test]
+fn a_mapping_that_misses_a_saved_write_is_caught() {
+    let touch = |mark| {
+        (1, Call::Touch { file: LEDGER, cell: 0, cells: 1 }, Some(Reply::Runs(vec![Run { mark, cells: 1 }])))
+    };
+    let [a, b] = [A, B].map(|mark| write(LEDGER, 0, mark));
+    assert_eq!(broken(&[a.clone(), save(false), b.clone(), cells(2, &[B]), touch(A)]), []);
+    assert_eq!(broken(&[a, b, save(false), touch(A)]), [Promise::Mappings]);
+    assert_eq!(broken(&[touch(A)]), [Promise::RightBytes]);
+}
+
+#[test]
+fn a_stale_attribute_is_caught() {
+    let label = Label::Time;
+    let [a, b] = [A, B].map(|mark| (0, Call::Label { label, mark }, DONE));
+    let read = |mark| (1, Call::ReadLabel { label }, Some(Reply::Holds(mark)));
+    assert_eq!(broken(&[read(NONE), a.clone(), read(A)]), []);
+    assert_eq!(broken(&[a, b, read(A)]), [Promise::Attributes]);
+}
+
+#[test]
 fn a_stale_or_invented_size_is_caught() {
     let size = |file, size| (1, Call::Size { file }, Some(Reply::Size(size)));
     assert_eq!(broken(&[write(LEDGER, 1, A), save(false), size(LEDGER, 48)]), []);
@@ -118,6 +138,18 @@ fn a_stale_name_a_half_rename_and_two_exclusive_winners_are_caught() {
     assert_eq!(then(&[moved, load(RIGHT, A), load(LEFT, A)]), [Promise::Namespace]);
     assert_eq!(then(&[publish(0, B, true, DONE), load(LEFT, A)]), [Promise::Namespace]);
     assert_eq!(then(&[publish(1, B, false, DONE)]), [Promise::Namespace]);
+}
+
+#[test]
+fn two_winners_of_one_rename_are_caught() {
+    let event = |node, call, began| Event { node, call, began, ended: began + 10, reply: DONE };
+    let events = vec![
+        event(0, Call::Publish { to: LEFT, mark: A, replace: true }, 0),
+        event(0, Call::Move { from: LEFT, replace: true }, 20),
+        event(1, Call::Move { from: LEFT, replace: true }, 25),
+        event(0, Call::Audit, 100),
+    ];
+    assert_eq!(check(&History { events, ..History::default() }).violations[0].promise, Promise::Namespace);
 }
 
 #[test]

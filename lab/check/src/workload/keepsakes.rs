@@ -1,10 +1,13 @@
 //! Files that are written once and kept, so that old data meets repair and the cleaner.
 
+use std::time::Duration;
+
 use super::Worker;
 use crate::content::Mark;
 use crate::{Access, Call, Fault, Line, Mount, Reply};
 
 pub(super) const DIRS: [&str; 1] = ["kept"];
+const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(5);
 
 fn path(mark: Mark) -> String {
     format!("{}/{:x}", DIRS[0], mark.0)
@@ -41,10 +44,14 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         }
     }
 
-    /// Frees most of the space that the workload takes.
-    pub async fn discard_keepsakes(&self) -> Result<(), Fault> {
+    /// Frees most of the space that the workload takes, and returns once a save has worked.
+    pub async fn make_room(&self) -> Result<(), Fault> {
+        self.mount.attach().await?;
         for mark in self.inventory().await? {
             self.record(Call::Discard { mark }, self.mount.unlink(&path(mark))).await?;
+        }
+        while !self.save_once_more().await {
+            self.mount.sleep(SAVE_AGAIN_PAUSE).await;
         }
         Ok(())
     }

@@ -2,12 +2,16 @@
 
 mod counters;
 mod keepsakes;
+mod labels;
 mod scenes;
 mod shared;
 mod tree;
+mod watchers;
 
 use std::cell::RefCell;
 use std::time::Duration;
+
+pub(crate) use watchers::Sight;
 
 use crate::content::{CELL_BYTES, Mark};
 use crate::{Access, Call, Fault, Line, Mount, Nanos, Reply};
@@ -29,12 +33,12 @@ pub struct Plan {
     /// About how many files are kept.
     pub keepsakes: usize,
     /// How often each kind of step is taken: ledger writes, ledger reads, appends, log reads, scene
-    /// changes, scene reads, counters, keepsakes and directories.
-    pub mix: [u32; 9],
+    /// changes, scene reads, counters, keepsakes, directories and labels.
+    pub mix: [u32; 10],
 }
 
 impl Plan {
-    pub const EVEN_MIX: [u32; 9] = [3, 5, 1, 2, 3, 4, 1, 2, 1];
+    pub const EVEN_MIX: [u32; 10] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1];
 }
 
 pub struct Worker<M: Mount, N> {
@@ -62,7 +66,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         for path in shared::paths().chain(counters::paths()) {
             self.mount.close(self.mount.open(&path, Access::Create).await?).await?;
         }
-        Ok(())
+        self.prepare_labels().await
     }
 
     /// `rank` tells apart the workers on one node.
@@ -95,7 +99,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             (4, _) => self.change_scene().await,
             (5, _) => self.read_scene().await,
             (7, _) => self.tend_keepsakes().await,
-            _ => self.shuffle_directories().await,
+            (8, _) => self.shuffle_directories().await,
+            _ => self.use_label().await,
         }
     }
 
@@ -106,6 +111,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             self.audit_shared().await?;
             self.audit_scenes().await?;
             self.audit_counters().await?;
+            self.audit_labels().await?;
             self.audit_keepsakes().await?;
             self.audit_tree().await
         };

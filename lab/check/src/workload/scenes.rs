@@ -22,12 +22,12 @@ fn name(place: Place) -> String {
     format!("scene{}.{}", place.pair, place.side)
 }
 
-fn path(place: Place) -> String {
+pub(super) fn path(place: Place) -> String {
     format!("{}/{}", dir(place), name(place))
 }
 
 impl<M: Mount, N: Fn(Line)> Worker<M, N> {
-    fn any_place(&self) -> Place {
+    pub(super) fn any_place(&self) -> Place {
         Place { pair: self.below(PAIRS.len() as u64) as u8, side: self.below(2) as u8 }
     }
 

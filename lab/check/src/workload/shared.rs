@@ -10,7 +10,7 @@ use crate::history::Shared;
 use crate::{Access, Call, Fault, Line, Mount, Reply};
 
 /// The cells that each node owns in each ledger: so few that several nodes share a block, and more.
-const LANE_CELLS: [u64; 3] = [50, 700, 4000];
+pub(super) const LANE_CELLS: [u64; 3] = [50, 700, 4000];
 const LOGS: u8 = 2;
 const RECORD_BYTES_MAX: u64 = 512 << 10;
 
@@ -18,7 +18,7 @@ fn files() -> impl Iterator<Item = Shared> {
     (0..LANE_CELLS.len() as u8).map(Shared::Ledger).chain((0..LOGS).map(Shared::Log))
 }
 
-fn path(file: Shared) -> String {
+pub(super) fn path(file: Shared) -> String {
     match file {
         Shared::Ledger(number) => format!("{}/ledger{number}", super::scenes::DIRS[usize::from(number)]),
         Shared::Log(number) => format!("log{number}"),

@@ -129,9 +129,13 @@ impl Step {
                         is_dismissed.store(true, Ordering::Relaxed);
                     });
                 }
-                recording.work(&dir, plan, recorder.node, || match seconds {
+                let is_over = || match seconds {
                     Some(seconds) => began.elapsed().as_secs() >= seconds,
                     None => is_dismissed.load(Ordering::Relaxed),
+                };
+                thread::scope(|scope| {
+                    scope.spawn(|| recording.watch(&dir, plan, recorder.node, is_over));
+                    recording.work(&dir, plan, recorder.node, is_over);
                 });
             }
             Step::Audit(recorder) => {
