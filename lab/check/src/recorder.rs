@@ -65,8 +65,13 @@ impl Recording {
     }
 
     pub fn audit(&self, dir: &Path, plan: Plan, node: usize) {
+        block_on(self.worker(dir, plan, node).audit());
+    }
+
+    pub fn save_once_more(&self, dir: &Path, plan: Plan, node: usize) {
         let worker = self.worker(dir, plan, node);
-        block_on(worker.audit());
+        // If this fails, so does the save, and that is recorded.
+        drop(block_on(worker.attach()));
         block_on(worker.save_once_more());
     }
 }

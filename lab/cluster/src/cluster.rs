@@ -10,6 +10,7 @@ use crate::command::{each, run};
 use crate::error::{At, Error, Result};
 use crate::network::{Link, Network, Traffic};
 use crate::node::{Node, Scope};
+use crate::volume::Volume;
 
 pub const MAX_NODES: usize = 1000;
 const PLAN_FILE: &str = "cluster.json";
@@ -24,6 +25,8 @@ pub struct Options {
     pub capacity: Option<String>,
     /// Each node's `--cache`. By default the caches share a quarter of the host's available memory.
     pub cache: Option<String>,
+    /// Gives each node a [`Volume`](crate::Volume) of this size. Otherwise they share the directory's disk.
+    pub volume_bytes: Option<u64>,
     pub node_args: Vec<String>,
     /// By default `$LARKFS`, or else the `larkfs` beside the running program.
     pub binary: Option<PathBuf>,
@@ -34,6 +37,8 @@ pub struct Options {
 pub(crate) struct Plan {
     pub nodes: usize,
     pub network: Network,
+    #[serde(default)]
+    pub has_volumes: bool,
     pub binary: PathBuf,
     pub node_args: Vec<String>,
 }
@@ -55,6 +60,9 @@ impl Cluster {
         }
         run(Command::new(&cluster.plan.binary).arg("keygen").arg(cluster.key_file()))?;
         let nodes = cluster.nodes();
+        if let Some(bytes) = options.volume_bytes {
+            each(&nodes, |node| node.volume()?.create(bytes))?;
+        }
         nodes[0].spawn(&[])?;
         nodes[0].wait_mounted()?;
         each(&nodes[1..], |node| node.spawn(&nodes[..1]))?;
@@ -72,7 +80,8 @@ impl Cluster {
         node_args.extend(options.capacity.iter().flat_map(|size| ["--capacity".into(), size.clone()]));
         node_args.extend(options.node_args.iter().cloned());
         let binary = find_binary(options)?;
-        let plan = Plan { nodes, network: Network::plan(nodes, options.link)?, binary, node_args };
+        let (network, has_volumes) = (Network::plan(nodes, options.link)?, options.volume_bytes.is_some());
+        let plan = Plan { nodes, network, has_volumes, binary, node_args };
 
         fs::create_dir_all(dir).at(dir)?;
         if fs::read_dir(dir).at(dir)?.next().is_some() {
@@ -98,6 +107,12 @@ impl Cluster {
     /// Removes the processes, mounts, namespaces and files that `up` made, and the directory if that empties it.
     pub fn down(self) -> Result<()> {
         let nodes = self.nodes();
+        // A process that waits for a stalled disk cannot die.
+        nodes
+            .iter()
+            .flat_map(Node::volume)
+            .filter(Volume::is_mounted)
+            .for_each(|volume| drop(volume.unstall()));
         each(&nodes, |node| node.kill(Scope::WithGuard))?;
         each(&nodes, Node::remove)?;
         if let Network::Routed(router) = &self.plan.network {
@@ -111,12 +126,18 @@ impl Cluster {
         Ok(())
     }
 
+    /// Waits until the nodes that run say that all is well, having given up on any others.
+    pub fn wait_healthy(&self) -> Result<()> {
+        let running: Vec<_> = self.nodes().into_iter().filter(|node| node.pid().is_some()).collect();
+        each(&running, |node| node.wait_healthy(running.len()))
+    }
+
     /// Waits until every node says that all are up and healthy, and its mount takes a write.
     /// One or two nodes refuse writes by design, so for them it waits only until they have met.
     pub fn wait_ready(&self) -> Result<()> {
         let nodes = self.nodes();
         each(&nodes, Node::wait_mounted)?;
-        each(&nodes, Node::wait_healthy)?;
+        each(&nodes, |node| node.wait_healthy(nodes.len()))?;
         if self.is_writable() { each(&nodes, Node::wait_usable) } else { Ok(()) }
     }
 

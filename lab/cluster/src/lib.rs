@@ -16,8 +16,10 @@ mod error;
 mod network;
 mod node;
 mod process;
+mod volume;
 
 pub use cluster::{Cluster, MAX_NODES, Options};
 pub use error::{Error, Result};
 pub use network::{Cut, Direction, Link, Traffic};
 pub use node::{Node, Scope};
+pub use volume::Volume;

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -17,11 +18,13 @@ use crate::command::{Poll, run, run_with, wait};
 use crate::error::{At, Error, Result};
 use crate::network::{Cut, Link};
 use crate::process::Process;
+use crate::volume::Volume;
 
 const READY_LIMIT: Duration = Duration::from_secs(180);
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
 const PROBE_LIMIT: Duration = Duration::from_secs(20);
 const MAX_SEEDS: usize = 8;
+const FLIP_TRIES: usize = 100;
 const LOG_LINES_SHOWN: usize = 15;
 const PROBE: &str = r#"echo ok | dd of="$0" conv=fsync status=none && grep -q ok "$0" && rm "$0""#;
 
@@ -57,7 +60,12 @@ impl Node<'_> {
     }
 
     pub fn data_dir(&self) -> PathBuf {
-        self.dir().join("data")
+        self.volume().map_or_else(|_| self.dir(), |volume| volume.root).join("data")
+    }
+
+    pub fn volume(&self) -> Result<Volume> {
+        let volume = self.cluster.plan.has_volumes.then(|| Volume { root: self.dir().join("volume") });
+        volume.ok_or_else(|| Error::Usage("this cluster's nodes have no disks of their own".into()))
     }
 
     pub fn log_file(&self) -> PathBuf {
@@ -80,8 +88,13 @@ impl Node<'_> {
 
     /// What `larkfs status --json` says here, healthy or not.
     pub fn status(&self) -> Result<serde_json::Value> {
+        self.ask("status")
+    }
+
+    /// What an operator's command prints here with `--json`.
+    pub fn ask(&self, verb: &str) -> Result<serde_json::Value> {
         let mut command = self.command(self.cluster.binary());
-        match run_with(command.args(["status", "--json"]).arg(self.mount()), "", PROBE_LIMIT) {
+        match run_with(command.args([verb, "--json"]).arg(self.mount()), "", PROBE_LIMIT) {
             Ok(report) => serde_json::from_str(&report).at(&self.mount()),
             // An unhealthy verdict comes with a failing exit code.
             Err(Error::Command { command, output }) => {
@@ -174,11 +187,11 @@ impl Node<'_> {
         self.processes(Scope::WithGuard).map(drop)
     }
 
-    pub(crate) fn wait_healthy(&self) -> Result<()> {
+    pub(crate) fn wait_healthy(&self, nodes_up: usize) -> Result<()> {
         self.wait_for("be healthy", || {
             let status = self.status()?;
             let healthy = status["health"] == "ok" || !self.cluster.is_writable();
-            Ok(Poll::when(healthy && status["nodes_up"] == self.cluster.plan.nodes, &status.to_string()))
+            Ok(Poll::when(healthy && status["nodes_up"] == nodes_up, &status.to_string()))
         })
     }
 
@@ -226,6 +239,7 @@ impl Node<'_> {
     pub(crate) fn remove(&self) -> Result<()> {
         self.unmount()?;
         remove_tree(&self.mount())?;
+        self.volume().iter().try_for_each(Volume::unmount)?;
         remove_tree(&self.dir())
     }
 }
@@ -290,6 +304,21 @@ impl Node<'_> {
         }
         remove_tree(&self.data_dir())?;
         fs::create_dir(self.data_dir()).at(&self.dir())
+    }
+
+    /// Flips up to `count` bits among the stored fragments, behind the node's back.
+    pub fn flip_bits(&self, count: usize) -> Result<()> {
+        let path = self.data_dir().join("fragments");
+        let file = File::options().read(true).write(true).open(&path).at(&path)?;
+        let (size, mut byte, mut flipped) = (file.metadata().at(&path)?.len(), [0], 0);
+        for at in (0..count * FLIP_TRIES).map(|_| fastrand::u64(..size.max(1))) {
+            // Zeros are mostly unused space.
+            if flipped < count && file.read_at(&mut byte, at).at(&path)? == 1 && byte != [0] {
+                file.write_all_at(&[byte[0] ^ 1 << fastrand::u8(..8)], at).at(&path)?;
+                flipped += 1;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps a copy of the disk, in place of any earlier one. Unless the node is down or paused,

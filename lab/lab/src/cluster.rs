@@ -54,7 +54,7 @@ impl Up {
         let Up { nodes, dir, link, capacity, cache, node_args } = self;
         let began = Instant::now();
         eprintln!("starting {nodes} nodes in {}", dir.display());
-        let options = Options { nodes, link, capacity, cache, node_args, binary: None };
+        let options = Options { nodes, link, capacity, cache, node_args, ..Options::default() };
         let cluster = Cluster::up(&dir, &options).inspect_err(|error| {
             if !matches!(error, Error::Usage(_)) && Cluster::open(&dir).is_ok() {
                 eprintln!(

@@ -58,6 +58,10 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         Worker { mount, note, plan, node, random: RefCell::new(fastrand::Rng::with_seed(seed)) }
     }
 
+    pub(crate) async fn attach(&self) -> Result<(), Fault> {
+        self.mount.attach().await
+    }
+
     pub async fn prepare(&self) -> Result<(), Fault> {
         self.mount.attach().await?;
         for dir in [&scenes::DIRS[..], &keepsakes::DIRS, &tree::DIRS].concat() {

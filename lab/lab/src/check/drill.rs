@@ -1,101 +1,199 @@
 //! The faults of a check on a local cluster. Each is struck, held for a while, and undone.
 
+use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::Result;
-use larkfs_check::{Line, Outage, OutageKind, PosixMount, Recording};
+use anyhow::{Result, ensure};
+use larkfs_check::{Line, Nanos, Outage, OutageKind, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Scope};
 
 /// Long enough for a lease to be ended and its node's duties to move.
-const LONG: Duration = Duration::from_secs(5);
+pub const LONG: Duration = Duration::from_secs(5);
 const SLOW_LINK: Link = Link::BitsPerSecond(2_000_000);
+const BITS_FLIPPED: usize = 300;
+const POWER_ON_GAP_MAX: Duration = Duration::from_millis(700);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Drill {
     Kill,
+    /// Kills the council's leader, which is a writer, a manager and a store as well
+    KillLeader,
     CleanStop,
     Pause,
     /// Pauses the guard of the mount too, as when the whole machine is suspended
     Suspend,
+    TwoDown,
+    ThreeDown,
+    KillAll,
     Cut,
     OneWayCut,
     PartialCut,
+    /// Two nodes see only each other
+    Partition,
     SlowLink,
-    TwoDown,
-    KillAll,
+    /// One node loses all that it has not synced
+    PowerLoss,
+    /// All do. They return in any order, and one or two of them late
+    Blackout,
+    /// Every read, write and sync fails under a running node
+    DiskErrors,
+    StalledDisk,
+    /// Something else fills a node's disk
+    FullDisk,
+    BitFlips,
     OldDisk,
     Wipe,
+    /// The others must return to "ok" without it. A new node then takes its place
+    GoneForGood,
 }
 
 impl Drill {
     pub fn needs_links(self) -> bool {
-        matches!(self, Drill::Cut | Drill::OneWayCut | Drill::PartialCut | Drill::SlowLink)
+        use Drill::*;
+        matches!(self, Cut | OneWayCut | PartialCut | Partition | SlowLink)
     }
 
-    /// In later rounds, a fault may also end before, or just as, the others give up on the node.
-    pub fn run(self, cluster: &Cluster, recording: &Recording, is_first_round: bool) -> Result<()> {
+    pub fn needs_volumes(self) -> bool {
+        use Drill::*;
+        matches!(self, PowerLoss | Blackout | DiskErrors | StalledDisk | FullDisk)
+    }
+
+    /// Whether it can destroy what a node has synced.
+    fn destroys(self) -> bool {
+        matches!(self, Drill::BitFlips | Drill::OldDisk | Drill::Wipe | Drill::GoneForGood)
+    }
+
+    fn victims(self, nodes: usize) -> usize {
+        match self {
+            Drill::TwoDown | Drill::Partition => 2,
+            Drill::ThreeDown | Drill::PartialCut => 3,
+            Drill::KillAll | Drill::Blackout => nodes,
+            _ => 1,
+        }
+    }
+
+    /// What its victims are excused.
+    fn outages(self) -> &'static [OutageKind] {
+        use Drill::*;
+        use OutageKind::*;
+        match self {
+            FullDisk | BitFlips => &[],
+            Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
+            Suspend => &[Absence, Unguarded],
+            Kill | KillLeader | CleanStop | DiskErrors | OldDisk | Wipe | GoneForGood => &[Crash],
+            TwoDown | ThreeDown | KillAll | PowerLoss | Blackout => &[Crash, Unguarded],
+        }
+    }
+
+    pub fn run(self, cluster: &Cluster, recording: &Recording, span: Duration) -> Result<Struck> {
+        // A save survives the loss of one disk, so the last loss must have been made good.
+        if self.destroys() {
+            cluster.wait_healthy()?;
+        }
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
-        let (node, span) = (nodes[0], if is_first_round { LONG } else { LONG.mul_f64(fastrand::f64()) });
-        let (struck, kind) = match self {
-            Drill::Kill | Drill::CleanStop | Drill::OldDisk | Drill::Wipe => (1, OutageKind::Crash),
-            Drill::TwoDown => (2, OutageKind::Crash),
-            Drill::KillAll => (nodes.len(), OutageKind::Crash),
-            Drill::PartialCut => (3, OutageKind::Absence),
-            _ => (1, OutageKind::Absence),
-        };
-        let struck = &nodes[..struck];
-        let from = PosixMount::wall_clock();
-        let indexes: Vec<usize> = struck.iter().map(Node::index).collect();
+        if self == Drill::KillLeader {
+            nodes
+                .sort_by_cached_key(|node| !node.status().is_ok_and(|it| it["node"] == it["council_leader"]));
+        }
+        let (victims, others) = nodes.split_at(self.victims(nodes.len()));
+        let (from, indexes) = (PosixMount::wall_clock(), indexes(victims));
         eprintln!("{:9.3} {self:?} {indexes:?} for {span:.1?}", (from / 1_000_000 % 3_600_000) as f64 / 1e3);
 
-        self.strike(cluster, struck)?;
-        sleep(span);
-        match self {
-            Drill::Pause | Drill::Suspend => node.resume()?,
-            Drill::SlowLink => node.throttle(None)?,
-            _ if self.needs_links() => node.heal()?,
-            _ => cluster.start_all()?,
-        }
+        let outcome = self.strike(victims, others).and_then(|()| {
+            sleep(span);
+            self.undo(cluster, victims)
+        });
         let until = PosixMount::wall_clock();
-        indexes.into_iter().for_each(|node| recording.note(Line::Outage(Outage { node, kind, from, until })));
-        Ok(())
+        for (&node, &kind) in
+            indexes.iter().flat_map(|node| self.outages().iter().map(move |kind| (node, kind)))
+        {
+            recording.note(Line::Outage(Outage { node, kind, from, until }));
+        }
+        outcome?;
+        for node in &nodes {
+            ensure!(node.pid().is_some(), "node {} ended by itself", node.index());
+        }
+        Ok(Struck { drill: self, victims: indexes, during: from..until })
     }
 
-    fn strike(self, cluster: &Cluster, struck: &[Node]) -> larkfs_cluster::Result<()> {
-        let node = struck[0];
+    fn strike(self, victims: &[Node], others: &[Node]) -> larkfs_cluster::Result<()> {
+        let node = victims[0];
+        let from = |peers| Cut { direction: Direction::Both, peers: indexes(peers) };
         match self {
-            Drill::Kill => node.kill(Scope::NodeOnly),
+            Drill::Kill | Drill::KillLeader | Drill::GoneForGood => node.kill(Scope::NodeOnly),
             Drill::CleanStop => node.stop(),
             Drill::Pause => node.pause(Scope::NodeOnly),
             Drill::Suspend => node.pause(Scope::WithGuard),
+            Drill::TwoDown | Drill::ThreeDown | Drill::KillAll | Drill::PowerLoss | Drill::Blackout => {
+                // Frozen first, so that none outlives the others by enough to react.
+                victims.iter().try_for_each(|node| node.pause(Scope::WithGuard))?;
+                if self.needs_volumes() {
+                    victims.iter().try_for_each(|node| node.volume()?.cut_power())?;
+                }
+                victims.iter().try_for_each(|node| node.kill(Scope::WithGuard))
+            }
             Drill::Cut => node.cut(&Cut::default()),
             Drill::OneWayCut => {
                 let direction = if fastrand::bool() { Direction::Outgoing } else { Direction::Incoming };
                 node.cut(&Cut { direction, peers: Vec::new() })
             }
-            Drill::PartialCut => node.cut(&Cut {
-                direction: Direction::Both,
-                peers: struck[1..].iter().map(Node::index).collect(),
-            }),
+            Drill::PartialCut => node.cut(&from(&victims[1..])),
+            Drill::Partition => victims.iter().try_for_each(|node| node.cut(&from(others))),
             Drill::SlowLink => node.throttle(Some(SLOW_LINK)),
-            Drill::TwoDown | Drill::KillAll => {
-                // Frozen first, so that none outlives the others by enough to react.
-                struck.iter().try_for_each(|node| node.pause(Scope::WithGuard))?;
-                struck.iter().try_for_each(|node| node.kill(Scope::WithGuard))
-            }
-            // A save survives the loss of one disk, so the last loss must have been made good.
+            Drill::DiskErrors => node.volume()?.cut_power(),
+            Drill::StalledDisk => node.volume()?.stall(),
+            Drill::FullDisk => node.volume()?.fill(),
+            Drill::BitFlips => node.flip_bits(BITS_FLIPPED),
             Drill::OldDisk => {
-                cluster.wait_ready()?;
                 node.pause(Scope::NodeOnly).and_then(|()| node.copy_disk()).and_then(|()| node.resume())?;
                 sleep(LONG / 2);
-                node.kill(Scope::WithGuard).and_then(|()| node.restore_disk())
+                node.kill(Scope::NodeOnly).and_then(|()| node.restore_disk())
             }
-            Drill::Wipe => {
-                cluster.wait_ready()?;
-                node.kill(Scope::WithGuard).and_then(|()| node.wipe())
-            }
+            Drill::Wipe => node.kill(Scope::NodeOnly).and_then(|()| node.wipe()),
         }
     }
+
+    fn undo(self, cluster: &Cluster, victims: &[Node]) -> larkfs_cluster::Result<()> {
+        let node = victims[0];
+        match self {
+            Drill::Pause | Drill::Suspend => return node.resume(),
+            Drill::SlowLink => return node.throttle(None),
+            _ if self.needs_links() => return victims.iter().try_for_each(Node::heal),
+            Drill::StalledDisk => return node.volume()?.unstall(),
+            Drill::FullDisk => return node.volume()?.unfill(),
+            Drill::BitFlips => return Ok(()),
+            Drill::PowerLoss | Drill::DiskErrors => {
+                node.kill(Scope::NodeOnly)?;
+                node.volume()?.restore_power()?;
+            }
+            Drill::Blackout => {
+                victims.iter().try_for_each(|node| node.volume()?.restore_power())?;
+                let early = &victims[fastrand::usize(1..=2)..];
+                for node in early {
+                    node.start()?;
+                    sleep(POWER_ON_GAP_MAX.mul_f64(fastrand::f64()));
+                }
+                early.iter().try_for_each(Node::wait_mounted)?;
+                sleep(LONG / 2);
+            }
+            Drill::GoneForGood => cluster.wait_healthy().and_then(|()| node.wipe())?,
+            _ => {}
+        }
+        let stopped: Vec<_> = victims.iter().filter(|node| node.pid().is_none()).collect();
+        stopped.iter().try_for_each(|node| node.start())?;
+        stopped.iter().try_for_each(|node| node.wait_mounted())
+    }
+}
+
+/// A drill that has been run.
+pub struct Struck {
+    pub drill: Drill,
+    pub victims: Vec<usize>,
+    pub during: Range<Nanos>,
+}
+
+fn indexes(nodes: &[Node]) -> Vec<usize> {
+    nodes.iter().map(Node::index).collect()
 }

@@ -8,10 +8,10 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use larkfs_check::{History, Recording};
-use larkfs_cluster::{Cluster, Link, Options};
+use larkfs_check::{Event, History, Recording};
+use larkfs_cluster::{Cluster, Link, Options, Scope};
 
-use super::drill::Drill;
+use super::drill::{Drill, LONG, Struck};
 use super::steps::{Load, read_records};
 
 /// After this, a recorder is taken to be stuck for good.
@@ -19,6 +19,11 @@ const FINISH_LIMIT: Duration = Duration::from_secs(180);
 const BETWEEN_DRILLS: Duration = Duration::from_secs(2);
 /// Longer than any drill but a wipe keeps a node away.
 const LOST_AFTER_SECONDS: u32 = 15;
+const SCRUB_PERIOD_SECONDS: u32 = 30;
+/// Sparse, so it takes only what is written.
+const VOLUME_BYTES: u64 = 4 << 30;
+/// Longer than the last fragment of the last save takes to be stored.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Local {
@@ -27,7 +32,7 @@ pub struct Local {
     /// A new directory, kept with its records and logs if the check fails [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// The faults, in turn [default: all; those of the network need root]
+    /// The faults, in turn [default: all; those of links and disks need root]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Drill>,
     /// How many times to go through them
@@ -43,8 +48,8 @@ pub struct Local {
     load: Load,
 }
 
-/// Killed if it is dropped unfinished.
-struct Recorder(Child);
+/// A process and its node. Killed if it is dropped unfinished.
+struct Recorder(Child, usize);
 
 impl Drop for Recorder {
     fn drop(&mut self) {
@@ -65,59 +70,111 @@ impl Local {
             link: self.faults.iter().any(|drill| drill.needs_links()).then_some(Link::Uncapped),
             capacity: Some(self.capacity.clone()),
             cache: Some("16MiB".into()),
-            node_args: vec![format!("--lost-after={LOST_AFTER_SECONDS}")],
+            volume_bytes: self.faults.iter().any(|drill| drill.needs_volumes()).then_some(VOLUME_BYTES),
+            node_args: vec![
+                format!("--lost-after={LOST_AFTER_SECONDS}"),
+                format!("--scrub-period={SCRUB_PERIOD_SECONDS}"),
+            ],
             binary: None,
         };
+        let mut struck = Vec::new();
         let drilled = Cluster::up(&dir.join("cluster"), &options)
             .map_err(anyhow::Error::from)
-            .and_then(|cluster| self.drill(&cluster, &dir));
+            .and_then(|cluster| self.drill(&cluster, &dir, &mut struck));
         if let Ok(cluster) = Cluster::open(&dir.join("cluster")) {
             for node in cluster.nodes() {
                 drop(fs::copy(node.log_file(), dir.join(format!("log{}", node.index()))));
             }
             cluster.down()?;
         }
-        let judged = self.judge(&dir);
+        let judged = self.judge(&dir, &struck);
+        if let (Err(_), Err(violations)) = (&drilled, &judged) {
+            eprintln!("{violations}");
+        }
         drilled.and(judged).with_context(|| format!("the records and logs are in {}", dir.display()))?;
         Ok(fs::remove_dir_all(&dir)?)
     }
 
-    fn judge(&self, dir: &Path) -> Result<()> {
+    fn judge(&self, dir: &Path, struck: &[Struck]) -> Result<()> {
         let mut records: Vec<PathBuf> = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
-        super::judge(&History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) })
+        let history = History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) };
+        self.print_stalls(&history, struck);
+        super::judge(&history)
     }
 
-    fn drill(&self, cluster: &Cluster, dir: &Path) -> Result<()> {
+    /// Not judged: on a busy host, times prove nothing.
+    fn print_stalls(&self, history: &History, struck: &[Struck]) {
+        println!("The longest call on a node that was spared:");
+        for &drill in &self.faults {
+            let is_spared = |event: &Event| {
+                let mut runs = struck.iter().filter(|run| run.drill == drill);
+                runs.any(|run| run.during.contains(&event.began) && !run.victims.contains(&event.node))
+            };
+            if let Some(call) = history.longest_call(is_spared) {
+                println!("  {:12} {:>8.2} s", format!("{drill:?}"), (call.ended - call.began) as f64 / 1e9);
+            }
+        }
+    }
+
+    fn drill(&self, cluster: &Cluster, dir: &Path, struck: &mut Vec<Struck>) -> Result<()> {
         let mounts = cluster.mounts();
         let start = |step: &str, node: usize| {
             let mut command = Command::new("/proc/self/exe");
             command.args(["check", step, &format!("--node={node}"), &format!("--nodes={}", self.nodes)]);
             command.arg(&mounts[node]).arg("--out").arg(dir.join(format!("node{node}.jsonl")));
-            Ok(Recorder(command.args(self.load.arguments()).stdin(Stdio::piped()).spawn()?))
+            Ok(Recorder(command.args(self.load.arguments()).stdin(Stdio::piped()).spawn()?, node))
         };
         let on_all = |step| (0..mounts.len()).map(|node| start(step, node)).collect::<Result<Vec<_>>>();
         finish(vec![start("prepare", 0)?])?;
         let (recorders, faults) = (on_all("record")?, Recording::append_to(&dir.join("faults.jsonl"))?);
+        let mut drills = self.faults.clone();
         for round in 0..self.rounds {
-            for drill in &self.faults {
-                sleep(BETWEEN_DRILLS);
-                drill.run(cluster, &faults, round == 0)?;
+            // Later, a fault may end before or just as the others give up, or strike before they have recovered.
+            let vary = |span: Duration| if round == 0 { span } else { span.mul_f64(fastrand::f64()) };
+            for drill in &drills {
+                sleep(vary(BETWEEN_DRILLS));
+                struck.push(drill.run(cluster, &faults, vary(LONG))?);
             }
+            fastrand::shuffle(&mut drills);
         }
         sleep(BETWEEN_DRILLS);
         finish(recorders)?;
         finish(on_all("audit")?)?;
-        cluster.wait_ready().context("after healing, the cluster never became healthy")
+        if self.may_fill {
+            print_cleaning(cluster)?;
+            finish(vec![start("make-room", 0)?]).context("writing did not resume after space was freed")?;
+        }
+        cluster.wait_ready().context("after healing, the cluster never became healthy")?;
+
+        // "Ok" means that any two nodes may go.
+        let mut nodes = cluster.nodes();
+        fastrand::shuffle(&mut nodes);
+        sleep(SETTLING_TIME);
+        let fsck = nodes[0].ask("fsck")?;
+        ensure!(fsck["unreadable"] == 0, "fsck says {fsck}");
+        nodes[1..3].iter().try_for_each(|node| node.kill(Scope::WithGuard))?;
+        finish(vec![start("read-back", nodes[0].index())?]).context("with two nodes down")
     }
+}
+
+/// Shows whether small disks did make the cleaner work.
+fn print_cleaning(cluster: &Cluster) -> Result<()> {
+    let (status, mut compacted) = (cluster.node(0)?.status()?, 0);
+    for node in cluster.nodes() {
+        compacted += node.ask("meters")?["counters"]["cleaner_segments_compacted"].as_u64().unwrap_or(0);
+    }
+    let [used, capacity] = ["used_bytes", "capacity_bytes"].map(|key| status[key].as_f64().unwrap_or(0.0));
+    println!("The disks are {:.0}% full; {compacted} segments were compacted.", 100.0 * used / capacity);
+    Ok(())
 }
 
 fn finish(mut recorders: Vec<Recorder>) -> Result<()> {
     recorders.iter_mut().for_each(|recorder| drop(recorder.0.stdin.take()));
     let deadline = Instant::now() + FINISH_LIMIT;
-    for (node, recorder) in recorders.iter_mut().enumerate() {
+    for Recorder(process, node) in &mut recorders {
         loop {
-            match recorder.0.try_wait()? {
+            match process.try_wait()? {
                 Some(status) => break ensure!(status.success(), "the recorder on node {node} failed"),
                 None if Instant::now() > deadline => bail!("a call on node {node} never returned"),
                 None => sleep(Duration::from_millis(20)),

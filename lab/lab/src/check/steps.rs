@@ -25,8 +25,12 @@ pub enum Step {
         #[arg(long)]
         seconds: Option<u64>,
     },
-    /// Read everything back, after all recorders have ended and all faults have healed
+    /// Read everything back and save once more, after all recorders have ended and all faults have healed
     Audit(Recorder),
+    /// Only read everything back
+    ReadBack(Recorder),
+    /// Delete the files that were kept, and wait until saving works
+    MakeRoom(Recorder),
     /// Check merged records against the promises
     Judge {
         #[arg(required = true)]
@@ -141,6 +145,15 @@ impl Step {
             Step::Audit(recorder) => {
                 let (recording, dir, plan) = recorder.open()?;
                 recording.audit(&dir, plan, recorder.node);
+                recording.save_once_more(&dir, plan, recorder.node);
+            }
+            Step::ReadBack(recorder) => {
+                let (recording, dir, plan) = recorder.open()?;
+                recording.audit(&dir, plan, recorder.node);
+            }
+            Step::MakeRoom(recorder) => {
+                let (recording, dir, plan) = recorder.open()?;
+                recording.make_room(&dir, plan, recorder.node)?;
             }
             Step::Judge { records, skew_ms, crashed, absent, may_fill } => {
                 let mut history = History::merge(read_records(&records)?, skew_ms * 1_000_000);

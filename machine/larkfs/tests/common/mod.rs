@@ -19,7 +19,8 @@ impl TestCluster {
         let node_args = node_args.iter().map(ToString::to_string).collect();
         let dir = Site(TempDir::new().unwrap());
         let (capacity, cache) = (Some("1GiB".into()), Some("16MiB".into()));
-        let options = Options { nodes, capacity, cache, node_args, link: None, binary: Some(LARKFS.into()) };
+        let binary = Some(LARKFS.into());
+        let options = Options { nodes, capacity, cache, node_args, binary, ..Options::default() };
         TestCluster { cluster: Cluster::up(dir.0.path(), &options).unwrap(), _dir: dir }
     }
 }

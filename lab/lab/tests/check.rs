@@ -1,0 +1,57 @@
+//! Every drill once, on real processes and mounts, with the record judged against the promises.
+
+use std::process::Command;
+use std::sync::Mutex;
+
+/// The clusters are sized for two cores.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+fn drill(faults: &str, options: &[&str]) -> String {
+    let _turn = ONE_AT_A_TIME.lock();
+    let mut check = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
+    check.args(["check", "--workers=2", "--pause-ms=30", "--faults", faults]).args(options);
+    let output = check.output().unwrap();
+    let [report, faults] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{faults}{report}");
+    report.into()
+}
+
+/// Whether this machine lets us run `command`.
+fn may(command: &[&str], what: &str) -> bool {
+    let works = Command::new(command[0]).args(&command[1..]).output().is_ok_and(|it| it.status.success());
+    if !works {
+        eprintln!("SKIPPED: this needs {what}, and so root");
+    }
+    works
+}
+
+#[test]
+fn nodes_that_are_killed_stopped_or_paused_break_no_promise() {
+    drill("kill,kill-leader,clean-stop,pause,suspend,two-down,three-down,kill-all", &[]);
+}
+
+#[test]
+fn disks_that_are_damaged_old_empty_or_gone_break_no_promise() {
+    drill("bit-flips,old-disk,gone-for-good,wipe", &[]);
+}
+
+#[test]
+fn nodes_that_are_cut_off_or_slow_break_no_promise() {
+    if may(&["unshare", "--net", "true"], "network namespaces") {
+        drill("cut,one-way-cut,partial-cut,partition,slow-link", &[]);
+    }
+}
+
+#[test]
+fn disks_that_lose_power_fail_stall_or_fill_break_no_promise() {
+    if may(&["losetup", "--find"], "loop devices") && may(&["unshare", "--mount", "true"], "mounts") {
+        drill("power-loss,disk-errors,stalled-disk,full-disk,blackout", &[]);
+    }
+}
+
+#[test]
+fn a_death_on_full_disks_with_the_cleaner_running_breaks_no_promise() {
+    let report =
+        drill("pause,kill,pause", &["--capacity=16MiB", "--file-kib=4096", "--keep=100", "--may-fill"]);
+    assert!(!report.contains(" 0 segments were compacted"), "{report}");
+}
