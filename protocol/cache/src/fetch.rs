@@ -77,6 +77,7 @@ impl Cache {
                 if seat.is_some() {
                     let (now, mut pace) = (self.host().now(), self.0.pace.borrow_mut());
                     pace.landed(flight.chunk.bytes(), began, now);
+                    pace.is_amid_saves = self.0.store.is_taking_saves();
                     self.0.window.set_limit(pace.window_bytes());
                     self.host().meters().observe("cache_fetch_seconds", now - began);
                 }

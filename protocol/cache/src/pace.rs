@@ -8,6 +8,8 @@ use crate::chunk::{CHUNK_BYTES_MAX, CHUNK_BYTES_MIN};
 
 /// The window holds what the link carries in this long, beyond what covers the bare round trip.
 const QUEUE_TIME: Duration = Duration::from_millis(8);
+/// A save crosses several readers' queues, one after another, on its way to managers and their followers.
+const QUEUE_TIME_AMID_SAVES: Duration = Duration::from_millis(4);
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(50);
 const WINDOW_BYTES_MIN: usize = 384 * KIB;
 /// A chunk is passed on only once it is whole, so each level of a referral tree costs its time on
@@ -39,6 +41,7 @@ pub struct Pace {
     last_landing: Option<Instant>,
     /// Near the median, which a few slow nodes do not move.
     latency: Duration,
+    pub is_amid_saves: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +64,7 @@ impl Default for Pace {
             sample_bytes: 0,
             last_landing: None,
             latency: LATENCY_AT_FIRST,
+            is_amid_saves: false,
         }
     }
 }
@@ -104,8 +108,9 @@ impl Pace {
     }
 
     pub fn window_bytes(&self) -> usize {
+        let queue_time = if self.is_amid_saves { QUEUE_TIME_AMID_SAVES } else { QUEUE_TIME };
         let round_trip = self.eras[0].round_trip.min(self.eras[1].round_trip);
-        let bytes = self.bytes_per_second() * (round_trip + QUEUE_TIME).as_secs_f64();
+        let bytes = self.bytes_per_second() * (round_trip + queue_time).as_secs_f64();
         (bytes as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
 

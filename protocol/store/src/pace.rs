@@ -10,6 +10,7 @@ use larkfs_host::Class;
 use crate::Store;
 
 const BUSY_MEMORY: Duration = Duration::from_secs(1);
+const SAVING_MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Pace {
@@ -17,6 +18,7 @@ pub struct Pace {
     /// When all the upkeep that has been let through is paid for.
     paid_at: Cell<Instant>,
     busy_until: Cell<Instant>,
+    saving_until: Cell<Instant>,
 }
 
 impl Store {
@@ -43,6 +45,16 @@ impl Store {
             self.note_user();
         }
         host.now() < self.0.pace.busy_until.get()
+    }
+
+    /// Whether users' saves have lately come in over this node's link, so that reads should make way.
+    pub fn is_taking_saves(&self) -> bool {
+        self.0.view.host().now() < self.0.pace.saving_until.get()
+    }
+
+    pub(crate) fn note_save(&self) {
+        self.note_user();
+        self.0.pace.saving_until.set(self.0.view.host().now() + SAVING_MEMORY);
     }
 
     pub(crate) fn note_user(&self) {

@@ -71,7 +71,7 @@ impl Store {
             return Err(PutError::Invalid);
         }
         if purpose == Purpose::User {
-            self.note_user();
+            self.note_save();
         }
         self.put(fragment, body, purpose).await
     }
