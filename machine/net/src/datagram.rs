@@ -11,17 +11,22 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use larkfs_base::{Rope, codec};
+use larkfs_base::{Bytes, Rope, codec};
 use larkfs_host::Message;
 use mio::net::UdpSocket;
+use mio::{Events, Interest, Poll, Registry, Waker};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey};
 use ring::hkdf;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{self, Key};
 use crate::record::nonce;
+use crate::threads::Source;
 use crate::{Boot, Event, Local, PROTOCOL_VERSION, lock};
 
 const DATAGRAM_BYTES_MAX: usize = 1500;
@@ -31,7 +36,10 @@ const PEERS_MAX: usize = 4096;
 const COUNTERS_REMEMBERED: usize = 16;
 /// Datagrams kept in case the peer wants a new ticket on them.
 const REPEATABLE_MAX: usize = 2;
-const RECEIVES_PER_TURN_MAX: usize = 128;
+const RECEIVES_PER_TURN_MAX: usize = 256;
+const QUEUED_MAX: usize = 65_536;
+/// Waking up costs more than answering does, so a stream of datagrams is taken in batches.
+const GATHERING_TIME: Duration = Duration::from_millis(2);
 
 type Salt = [u8; 16];
 type Ticket = [u8; 8];
@@ -60,25 +68,74 @@ pub(crate) struct Datagrams {
     local: Arc<Local>,
     socket: UdpSocket,
     sessions: Mutex<Sessions>,
+    outbox: Mutex<Vec<(SocketAddr, Bytes)>>,
+    waker: Waker,
+    /// The thread will look in the outbox before it sleeps.
+    is_awake: AtomicBool,
 }
 
 impl Datagrams {
-    pub(crate) fn new(local: Arc<Local>, socket: UdpSocket) -> Datagrams {
+    pub(crate) fn new(
+        local: Arc<Local>,
+        mut socket: UdpSocket,
+        registry: &Registry,
+    ) -> io::Result<Datagrams> {
         let sessions = Mutex::new(Sessions::new(&local));
-        Datagrams { local, socket, sessions }
+        registry.register(&mut socket, Source::Datagrams.into(), Interest::READABLE)?;
+        let waker = Waker::new(registry, Source::Waker.into())?;
+        Ok(Datagrams { local, socket, sessions, outbox: Mutex::default(), waker, is_awake: true.into() })
     }
 
     pub(crate) fn keys_changed(&self) {
         *lock(&self.sessions) = Sessions::new(&self.local);
     }
 
-    pub(crate) fn send(&self, to: SocketAddr, payload: &[u8]) {
-        let datagram = lock(&self.sessions).seal_message(to, payload.to_vec());
-        let _may_be_lost = self.socket.send_to(&datagram, to);
+    pub(crate) fn enqueue(&self, to: SocketAddr, payload: Bytes) {
+        let mut outbox = lock(&self.outbox);
+        if outbox.len() < QUEUED_MAX {
+            outbox.push((to, payload));
+        }
+    }
+
+    pub(crate) fn wake_if_needed(&self) {
+        if !lock(&self.outbox).is_empty() && !self.is_awake.swap(true, Ordering::SeqCst) {
+            self.wake();
+        }
+    }
+
+    pub(crate) fn wake(&self) {
+        self.waker.wake().expect("an eventfd can be written");
+    }
+
+    /// Receives, and sends what that and others have queued, until the network stops.
+    pub(crate) fn run(&self, mut poll: Poll, hear: impl Fn(Vec<Event>), met: impl Fn(SocketAddr, Boot)) {
+        crate::hasten_this_thread();
+        let (mut sockets, mut last_turn) = (Events::with_capacity(2), Instant::now());
+        while !self.local.stopped.load(Ordering::Acquire) {
+            let mut events = Vec::new();
+            let has_more = self.receive(&mut events, &met);
+            let is_streaming = !events.is_empty() && last_turn.elapsed() < GATHERING_TIME * 2;
+            if !events.is_empty() {
+                hear(events);
+            }
+            last_turn = Instant::now();
+            self.is_awake.store(has_more || is_streaming, Ordering::SeqCst);
+            let queued = std::mem::take(&mut *lock(&self.outbox));
+            for (to, payload) in queued {
+                let datagram = lock(&self.sessions).seal_message(to, payload.into());
+                let _may_be_lost = self.socket.send_to(&datagram, to);
+            }
+            match (has_more, is_streaming) {
+                (true, _) => {}
+                (false, true) => thread::sleep(GATHERING_TIME),
+                (false, false) => drop(poll.poll(&mut sockets, None)),
+            }
+            self.is_awake.store(true, Ordering::SeqCst);
+        }
     }
 
     /// Calls `met` for the first message from each run of a peer. Returns true if there may be more.
-    pub(crate) fn receive(&self, events: &mut Vec<Event>, met: impl Fn(SocketAddr, Boot)) -> bool {
+    fn receive(&self, events: &mut Vec<Event>, met: impl Fn(SocketAddr, Boot)) -> bool {
         let mut buffer = [0; DATAGRAM_BYTES_MAX];
         for _ in 0..RECEIVES_PER_TURN_MAX {
             let Ok(len) = self.socket.recv(&mut buffer) else { return false };

@@ -11,7 +11,8 @@
 //! | `outbound`, `sender`, `shares`, `pacer` | dialling, and choosing whose bytes leave next |
 //! | `inbound`, `receiver` | putting messages together again |
 //! | `datagram` | lease renewals and probes, which must never queue |
-//! | `threads` | the three threads that drive all this |
+//! | `threads` | the four threads that drive all this |
+//! | `urgency` | keeping a lease when the processors are full |
 
 mod complaints;
 mod datagram;
@@ -27,12 +28,14 @@ mod sender;
 mod shares;
 mod socket;
 mod threads;
+mod urgency;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use larkfs_base::Bytes;
 use larkfs_host::{Class, Message, Parcel};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +43,7 @@ pub use crate::handshake::{HandshakeError, PROTOCOL_VERSION, greet};
 pub use crate::keys::{KeyError, Keys};
 use crate::threads::Hub;
 pub use crate::threads::Threads;
+pub use crate::urgency::hasten_this_thread;
 
 #[derive(Debug)]
 pub enum Event {
@@ -77,12 +81,14 @@ impl Network {
 
     /// Sets what is queued on its way. Control messages are written by the calling thread.
     pub fn flush(&self) {
+        self.0.datagrams.wake_if_needed();
         self.0.bulk.wake_if_needed();
         self.0.control.flush();
     }
 
-    pub fn send_datagram(&self, to: SocketAddr, head: &[u8]) {
-        self.0.datagrams.send(to, head);
+    /// Only queues, until the next [`flush`](Self::flush).
+    pub fn send_datagram(&self, to: SocketAddr, head: Bytes) {
+        self.0.datagrams.enqueue(to, head);
     }
 
     pub fn backlog_bytes(&self, class: Class) -> usize {

@@ -89,7 +89,8 @@ impl Sender {
             return;
         }
         let now = Instant::now();
-        let mut connections = lock(&self.connections);
+        // Whoever has them may be waiting for a processor, and the caller may be renewing a lease.
+        let Ok(mut connections) = self.connections.try_lock() else { return self.wake() };
         let dialling = connections.dialling.len();
         connections.obey(&self.inbox, now);
         let dialled = connections.dialling.len() != dialling;

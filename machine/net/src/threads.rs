@@ -1,7 +1,7 @@
-//! The three threads of the network. Each sleeps in `epoll` until a socket or a deadline needs it.
+//! The four threads of the network. Each sleeps in `epoll` until a socket or a deadline needs it.
 //!
-//! One takes new connections, datagrams and control messages. One seals and sends bulk bytes, and
-//! one receives and opens them, so that neither delays a lease or a commit.
+//! One has the datagrams to itself, so that not even a crowd of new connections delays a lease. One takes
+//! those connections, and control messages. One seals and sends bulk bytes, and one receives and opens them.
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 use std::{io, thread};
 
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Poll, Token, Waker};
 
 use crate::datagram::Datagrams;
 use crate::gate::Gate;
@@ -72,28 +72,28 @@ pub(crate) struct Hub {
 pub struct Threads {
     hub: Arc<Hub>,
     gate: Gate,
-    polls: [Poll; 3],
+    polls: [Poll; 4],
 }
 
 impl Hub {
     pub(crate) fn bind(listen: SocketAddr, local: Arc<Local>) -> io::Result<(Arc<Hub>, Threads)> {
-        let (listener, mut datagrams) = socket::listen(listen)?;
-        let [control, send, receive] = [Poll::new()?, Poll::new()?, Poll::new()?];
-        control.registry().register(&mut datagrams, Source::Datagrams.into(), Interest::READABLE)?;
+        let (listener, socket) = socket::listen(listen)?;
+        let [datagrams, control, send, receive] = [Poll::new()?, Poll::new()?, Poll::new()?, Poll::new()?];
         let gate = Gate::new(local.clone(), listener, control.registry().try_clone()?)?;
         let hub = Arc::new(Hub {
             control: Sender::new(local.clone(), Channel::Control, control.registry().try_clone()?)?,
             bulk: Sender::new(local.clone(), Channel::Bulk, send.registry().try_clone()?)?,
-            datagrams: Datagrams::new(local.clone(), datagrams),
+            datagrams: Datagrams::new(local.clone(), socket, datagrams.registry())?,
             admitted: Mutex::default(),
             receive_waker: Waker::new(receive.registry(), Source::Waker.into())?,
             local,
         });
-        Ok((hub.clone(), Threads { hub, gate, polls: [control, send, receive] }))
+        Ok((hub.clone(), Threads { hub, gate, polls: [datagrams, control, send, receive] }))
     }
 
     pub(crate) fn stop(&self) {
         self.local.stopped.store(true, Ordering::Release);
+        self.datagrams.wake();
         self.control.wake();
         self.bulk.wake();
         self.wake_receiver();
@@ -110,19 +110,21 @@ impl Hub {
 }
 
 impl Threads {
-    /// `hear` is called from all three threads, with no lock of the network's held.
+    /// `hear` is called from all four threads, with no lock of the network's held.
     pub fn start(self, hear: impl Fn(Vec<Event>) + Clone + Send + 'static) -> io::Result<()> {
-        let Threads { hub, mut gate, polls: [control, send, receive] } = self;
+        let Threads { hub, mut gate, polls: [datagrams, control, send, receive] } = self;
+
+        let (shared, listener) = (hub.clone(), hear.clone());
+        let run = move || shared.datagrams.run(datagrams, listener, |peer, boot| shared.met(peer, boot));
+        thread::Builder::new().name("net-datagram".into()).spawn(run)?;
 
         let mut receiver = Receiver::new(hub.local.clone(), control.registry().try_clone()?);
-        let mut datagrams_waiting = false;
         spawn("net-control", hub.clone(), control, hear.clone(), move |hub, sockets, events| {
             let now = Instant::now();
             for socket in sockets {
                 match socket.token().into() {
-                    Source::Waker => {}
+                    Source::Waker | Source::Datagrams => {}
                     Source::Listener => gate.listener_ready(now),
-                    Source::Datagrams => datagrams_waiting = true,
                     Source::Inbound(id) => receiver.ready(id, socket.is_read_closed()),
                     Source::Outbound(id) => hub.control.ready(id, socket.is_readable() || socket.is_error()),
                     Source::Stranger(id) => {
@@ -137,14 +139,7 @@ impl Threads {
                     }
                 }
             }
-            datagrams_waiting =
-                datagrams_waiting && hub.datagrams.receive(events, |peer, boot| hub.met(peer, boot));
-            let next = [
-                hub.control.turn(events),
-                receiver.turn(now, events),
-                gate.turn(now),
-                datagrams_waiting.then_some(now),
-            ];
+            let next = [hub.control.turn(events), receiver.turn(now, events), gate.turn(now)];
             next.into_iter().flatten().min()
         })?;
 

@@ -51,6 +51,11 @@ impl Node {
         self.network.flush();
     }
 
+    fn shout(&self, to: SocketAddr, head: &'static [u8]) {
+        self.network.send_datagram(to, Bytes::from_static(head));
+        self.network.flush();
+    }
+
     fn next(&self) -> Event {
         self.events.recv_timeout(PATIENCE).unwrap()
     }
@@ -112,10 +117,10 @@ fn a_node_with_another_key_is_told_so_and_heard_by_nobody() {
     let (member, host, stranger) = (Node::new(&keys), Node::new(&keys), Node::new(&Keys::generate()));
     let greeting = greet(host.address, &Keys::generate().parse().unwrap(), PATIENCE);
     assert!(matches!(greeting, Err(HandshakeError::WrongKey)));
-    stranger.network.send_datagram(host.address, b"stranger");
+    stranger.shout(host.address, b"stranger");
     stranger.say(host.address, b"stranger");
     assert!(matches!(stranger.next(), Event::ConnectionLost(peer) if peer == host.address));
-    member.network.send_datagram(host.address, b"member");
+    member.shout(host.address, b"member");
     assert_eq!(host.message().head, "member");
 }
 
@@ -141,7 +146,7 @@ fn the_key_changes_one_node_at_a_time_without_a_gap() {
         for node in &nodes {
             node.network.set_keys(step.parse().unwrap());
             for (from, to) in [(&nodes[0], &nodes[1]), (&nodes[1], &nodes[0])] {
-                from.network.send_datagram(to.address, b"renewal");
+                from.shout(to.address, b"renewal");
                 assert_eq!(to.message().head, "renewal");
             }
         }

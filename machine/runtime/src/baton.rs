@@ -135,6 +135,7 @@ impl Baton<()> {
         let executor = Confined(Executor::new(machine(nudge.clone()), fastrand::u64(..)));
         core.logic.get_or_init(|| Mutex::new(Logic { executor, alarm_at: None }));
         thread::Builder::new().name("alarm".into()).spawn(move || {
+            larkfs_net::hasten_this_thread();
             while nudge.0.strong_count() > 0 {
                 alarm.wait();
                 nudge.run();

@@ -67,8 +67,9 @@ impl Machine for RealMachine {
     }
 
     fn send_datagram(&self, to: SocketAddr, head: Bytes) {
+        self.network.send_datagram(to, head);
         let network = self.network.clone();
-        defer(move || network.send_datagram(to, &head));
+        defer(move || network.flush());
     }
 
     fn backlog_bytes(&self, class: Class) -> usize {

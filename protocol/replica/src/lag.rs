@@ -53,9 +53,10 @@ impl Lags {
         is_due
     }
 
-    pub fn is_outpaced_by_most(&self, followers: impl ExactSizeIterator<Item = NodeId>) -> bool {
+    /// `None` is a follower that has not been heard from lately, whose lag may be that of an idle hour.
+    pub fn is_outpaced_by_most(&self, followers: impl ExactSizeIterator<Item = Option<NodeId>>) -> bool {
         let (own, count, peers) = (self.own(), followers.len(), self.peers.borrow());
         let outpaces = |peer: &NodeId| peers.get(peer).is_some_and(|&lag| lag < own / LAG_RATIO_TOLERATED);
-        own > LAG_TOLERATED && followers.filter(outpaces).count() * 2 > count
+        own > LAG_TOLERATED && followers.flatten().filter(outpaces).count() * 2 > count
     }
 }

@@ -164,3 +164,15 @@ fn a_new_node_that_cannot_write_to_its_disk_is_given_no_duties() {
     studio.wait_until_ok(0, seconds(30.0));
     assert_eq!(studio.map(0).members.len(), 6);
 }
+
+#[test]
+fn a_death_in_a_cluster_that_has_become_slow_all_over_moves_only_the_dead_nodes_shards() {
+    let studio = Studio::up(12, 12);
+    studio.computers.iter().for_each(|computer| computer.set_link_delay(seconds(0.02)));
+    studio.run_for(seconds(3.0));
+    let orphaned = u64::from(studio.status(11).shards_managed);
+    studio.lose_power(11);
+    let before = studio.count("replica_elections_won");
+    studio.run_for(seconds(10.0));
+    assert_eq!(studio.count("replica_elections_won") - before, orphaned);
+}

@@ -11,6 +11,7 @@ use larkfs_base::{Bytes, Instant, ReplicaId};
 
 use super::Replica;
 use super::leading::Follower;
+use crate::RaftGroup;
 use crate::members::{Change, Members, raft_id};
 use crate::storage::Payload;
 use crate::wire::Letter;
@@ -24,6 +25,8 @@ const TRANSFER_TIME_MAX: Duration = Duration::from_millis(300);
 const TRANSFER_RETRY: Duration = Duration::from_secs(3);
 /// A new leader is left to settle in before it yields to one that is merely preferred.
 const TENURE_MIN: Duration = Duration::from_secs(1);
+/// Before one that is not the preferred leader yields because it lags.
+const STAND_IN_TENURE_MIN: Duration = Duration::from_secs(20);
 
 pub struct Steering {
     /// The last change of members, or the term's first entry.
@@ -97,7 +100,7 @@ impl Replica {
     /// Takes the next step if it can. Returns whether there is more to do.
     pub(super) fn steer(&mut self, now: Instant) -> bool {
         self.describe_voters();
-        let is_lagging = self.is_lagging();
+        let is_lagging = self.is_lagging(now);
         if is_lagging && self.node.lags.take_turn(now) {
             self.node.host().meters().add("replica_abdications_for_lag", 1);
             self.abdicate();
@@ -134,9 +137,15 @@ impl Replica {
         true
     }
 
-    fn is_lagging(&self) -> bool {
+    /// Only a shard in use has fresh word of its followers' lags, and anything to gain. A busy one may be the
+    /// cause of the lag, so it is not passed straight on again.
+    fn is_lagging(&self, now: Instant) -> bool {
         let Some(leading) = &self.leading else { return false };
-        self.node.lags.is_outpaced_by_most(leading.followers.keys().map(|follower| follower.node))
+        let is_in_use = self.group != RaftGroup::Council && now < leading.in_use_until;
+        let heard = |(&id, _): (&ReplicaId, _)| self.is_fresh(id, now).then_some(id.node);
+        is_in_use
+            && self.node.lags.is_outpaced_by_most(leading.followers.iter().map(heard))
+            && (self.wanted().first() == Some(&self.node.me) || now - leading.since >= STAND_IN_TENURE_MIN)
             && self.is_willing()
     }
 
