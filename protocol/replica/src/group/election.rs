@@ -20,6 +20,7 @@ use crate::wire::{AreYouLeading, Body, Letter};
 
 /// Between one voter's standing and the next's.
 const STAGGER: Duration = Duration::from_millis(50);
+const STAGGER_MAX: Duration = Duration::from_millis(250);
 /// Founders hear of a new group some hundreds of milliseconds apart, and nobody is waiting for it yet.
 const FOUNDING_STAGGER: Duration = Duration::from_millis(700);
 const TRIAL_RETRY_MIN: Duration = Duration::from_millis(200);
@@ -192,13 +193,18 @@ impl Replica {
     /// A candidate that has our vote should not be interrupted by our own standing.
     pub(super) fn give_candidate_time(&mut self, trial: bool) {
         if trial && self.raft.state == StateRole::Follower {
-            let later = self.now() + 2 * STAGGER + self.turn();
+            let later = self.now() + 2 * self.stagger() + self.turn();
             // Only once, or a candidate that never hears us would keep us from standing.
             if self.election.trials == 0 {
                 self.election.stand_at = self.election.stand_at.max(Some(later));
                 self.election.trials = 1;
             }
         }
+    }
+
+    /// An election takes two round trips. Where those are long, the next voter must not spoil it.
+    fn stagger(&self) -> Duration {
+        (self.node.lags.own() * 2).clamp(STAGGER, STAGGER_MAX)
     }
 
     /// How long this voter lets others stand first.
@@ -214,7 +220,7 @@ impl Replica {
         } else {
             voters.len()
         };
-        let stagger = if self.raft.term <= 1 { FOUNDING_STAGGER } else { STAGGER };
+        let stagger = if self.raft.term <= 1 { FOUNDING_STAGGER } else { self.stagger() };
         stagger * ahead as u32
     }
 
