@@ -173,6 +173,7 @@ impl Node<'_> {
         } else {
             command.args(["--join", &seeds.join(",")]);
         }
+        command.env("LARKFS_NAME", format!("node-{}", self.index));
         command.args(&self.cluster.plan.node_args).current_dir(self.dir()).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone().at(&self.dir())?).stderr(log);
         let mut child = command.spawn().at(self.cluster.binary())?;

@@ -13,10 +13,37 @@ const SEEDS_GREETED_MAX: usize = 8;
 const FAR_AWAY: [IpAddr; 2] =
     [IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1))];
 
-/// A host's name will do for `--join`.
-pub fn resolve(text: &str) -> Result<SocketAddr, String> {
-    let found = text.to_socket_addrs().map_err(|error| format!("expected IP:PORT or HOST:PORT ({error})"))?;
-    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "that host has no address".into())
+/// Checks only the form of a `--join` address. Its host is looked up later, by [`seeds`].
+pub fn parse_seed(text: &str) -> Result<String, String> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.trim().into()),
+        _ => Err("expected IP:PORT or HOST:PORT".into()),
+    }
+}
+
+/// The addresses of the other nodes among `names`.
+///
+/// A member remembers its peers, so a name that cannot be found must not keep it from starting: the
+/// machine may have been retired, or the name server may still be booting.
+pub fn seeds(names: &[String], listen: SocketAddr, is_member: bool) -> Result<Vec<SocketAddr>> {
+    let mut seeds = Vec::new();
+    for name in names {
+        match name.to_socket_addrs().map(|found| found.min_by_key(SocketAddr::is_ipv6)) {
+            Ok(found) => seeds.extend(found),
+            Err(error) => tracing::warn!(name, %error, "cannot look up a --join address"),
+        }
+    }
+    // Debian gives a machine's own name a loopback address.
+    let is_own = |seed: &SocketAddr| {
+        *seed == listen
+            || listen.ip().is_unspecified() && seed.ip().is_loopback() && seed.port() == listen.port()
+    };
+    seeds.retain(|seed| !is_own(seed));
+    ensure!(
+        is_member || names.is_empty() || !seeds.is_empty(),
+        "--join names no other machine that can be found: correct it, or on the very first machine use --new"
+    );
+    Ok(seeds)
 }
 
 /// For `--listen 0.0.0.0:PORT`, the address from which this machine reaches a seed, or else the world.
@@ -53,4 +80,19 @@ pub fn check_seeds(seeds: &[SocketAddr], keys: &Keys) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_starts_without_its_seeds_and_never_takes_itself_for_one() {
+        let (listen, other) = ("0.0.0.0:7400".parse().unwrap(), "192.0.2.7:7400".parse().unwrap());
+        // No name server is asked about a name with a NUL in it.
+        let names = ["retired\0:7400", "127.0.1.1:7400", "192.0.2.7:7400"].map(String::from);
+        assert_eq!(seeds(&names, listen, false).unwrap(), [other]);
+        assert_eq!(seeds(&names[..2], listen, true).unwrap(), []);
+        assert!(seeds(&names[..2], listen, false).is_err());
+    }
 }

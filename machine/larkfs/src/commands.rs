@@ -43,8 +43,10 @@ pub enum Command {
     },
     /// Show a file's manager, its stripes, and who has it in memory.
     Where {
+        /// Print JSON.
         #[arg(long)]
         json: bool,
+        /// A file or directory on a larkfs mount.
         path: PathBuf,
     },
     /// Pull a file, or all below a directory, into this node's cache.
@@ -52,11 +54,15 @@ pub enum Command {
         /// Into the cache of every node.
         #[arg(long)]
         all: bool,
+        /// Print JSON.
         #[arg(long)]
         json: bool,
+        /// A file or directory on a larkfs mount.
         path: PathBuf,
     },
-    /// Move a node's data and duties to the others, so that it can be retired.
+    /// Move a node's data and duties to the others, so that it can be switched off or retired.
+    ///
+    /// The drain goes on if this command is interrupted. A drained node can still use its mount.
     Drain {
         /// Its name, id or address.
         node: String,
@@ -86,6 +92,7 @@ pub enum Command {
 /// Which node to ask, and how to print its answer.
 #[derive(Args)]
 pub struct Via {
+    /// Print JSON.
     #[arg(long)]
     json: bool,
     /// The node's mount or data directory [default: the only larkfs mount on this machine]

@@ -5,17 +5,20 @@
 
 mod metrics;
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use larkfs_host::Readings;
 use larkfs_node::Status;
-use larkfs_operator::{Activity, Survey};
-use serde_json::json;
+use larkfs_operator::{Activity, NodeSummary, Survey};
+use serde_json::{Value, json};
 
-const THREADS: usize = 2;
+/// When one more comes the oldest is dropped, so idle connections cannot keep a scraper out.
+const CONNECTIONS_MAX: usize = 16;
 const REQUEST_BYTES_MAX: usize = 8 << 10;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(2);
 const SURVEY_AGE_MAX: Duration = Duration::from_secs(1);
@@ -31,7 +34,6 @@ pub trait Source: Send + Sync + 'static {
 }
 
 struct Server<S> {
-    listener: TcpListener,
     source: S,
     latest: Mutex<Option<Snapshot>>,
 }
@@ -44,24 +46,33 @@ struct Snapshot {
 
 pub fn serve(listener: TcpListener, source: impl Source) -> io::Result<()> {
     tracing::info!("the dashboard is at http://{}/", listener.local_addr()?);
-    let server = Arc::new(Server { listener, source, latest: Mutex::default() });
-    for _ in 0..THREADS {
-        let server = server.clone();
-        std::thread::Builder::new().name("http".into()).spawn(move || {
-            loop {
-                match server.listener.accept() {
-                    Ok((stream, _)) => drop(server.answer(stream)),
-                    Err(_) => std::thread::sleep(REQUEST_TIME_MAX),
-                }
-            }
-        })?;
-    }
-    Ok(())
+    let server = Arc::new(Server { source, latest: Mutex::default() });
+    thread::Builder::new().name("http".into()).spawn(move || server.accept(listener)).map(drop)
 }
 
 impl<S: Source> Server<S> {
-    fn answer(&self, mut stream: TcpStream) -> io::Result<()> {
-        let (method, target) = read_request(&mut stream)?;
+    fn accept(self: Arc<Self>, listener: TcpListener) {
+        let mut open: VecDeque<(Weak<TcpStream>, JoinHandle<_>)> = VecDeque::new();
+        for stream in listener.incoming() {
+            let Ok(stream) = stream.map(Arc::new) else {
+                thread::sleep(REQUEST_TIME_MAX);
+                continue;
+            };
+            open.retain(|(_, answering)| !answering.is_finished());
+            if open.len() >= CONNECTIONS_MAX
+                && let Some((oldest, answering)) = open.pop_front()
+            {
+                let _its_own_affair =
+                    (oldest.upgrade().map(|it| it.shutdown(Shutdown::Both)), answering.join());
+            }
+            let (server, watched) = (self.clone(), Arc::downgrade(&stream));
+            let answering = thread::Builder::new().spawn(move || server.answer(&stream));
+            open.extend(answering.map(|answering| (watched, answering)));
+        }
+    }
+
+    fn answer(&self, mut stream: &TcpStream) -> io::Result<()> {
+        let (method, target) = read_request(stream)?;
         let (status, kind, body) = match (method.as_str(), target.split('?').next().unwrap_or_default()) {
             ("GET", "/") => ("200 OK", "text/html; charset=utf-8", DASHBOARD.into()),
             ("GET", "/metrics") => (
@@ -94,12 +105,7 @@ impl<S: Source> Server<S> {
         if latest.as_ref().is_none_or(|snapshot| snapshot.taken.elapsed() > SURVEY_AGE_MAX) {
             let (status, survey) = (self.source.status()?, self.source.survey()?);
             let activity = latest.as_ref().map(|earlier| Activity::between(&earlier.survey, &survey));
-            let nodes: Vec<_> = (survey.nodes.iter())
-                .map(|node| {
-                    let fill = node.vitals.as_ref().map(|it| it.used_bytes as f64 / it.capacity_bytes.max(1) as f64);
-                    json!({ "id": node.id, "name": node.name, "zone": node.zone, "state": node.state, "council": node.in_council, "fill": fill })
-                })
-                .collect();
+            let nodes: Vec<_> = survey.nodes.iter().map(tile).collect();
             let json =
                 json!({ "at": survey.at_seconds, "status": status, "activity": activity, "nodes": nodes })
                     .to_string();
@@ -109,8 +115,15 @@ impl<S: Source> Server<S> {
     }
 }
 
+/// What the dashboard's map shows of a node.
+fn tile(node: &NodeSummary) -> Value {
+    let fill = node.vitals.as_ref().map(|it| it.used_bytes as f64 / it.capacity_bytes.max(1) as f64);
+    let NodeSummary { id, name, zone, state, in_council, .. } = node;
+    json!({ "id": id, "name": name, "zone": zone, "state": state, "council": in_council, "fill": fill })
+}
+
 /// The method and the target.
-fn read_request(stream: &mut TcpStream) -> io::Result<(String, String)> {
+fn read_request(mut stream: &TcpStream) -> io::Result<(String, String)> {
     let (deadline, mut bytes, mut filled) = (Instant::now() + REQUEST_TIME_MAX, [0; REQUEST_BYTES_MAX], 0);
     loop {
         // A timeout of zero is an error, which is what a request that is out of time deserves.

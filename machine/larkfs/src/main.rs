@@ -73,6 +73,7 @@ fn start_logging() {
     tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
         .log_internal_errors(false)
+        .with_target(level > Level::INFO)
         .with_max_level(level)
         .init();
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use larkfs_fuse::{Bridge, Mount};
+use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
 use larkfs_net::{Keys, Network, Threads};
 use larkfs_node::{Config, Node};
@@ -39,23 +40,15 @@ struct Parts {
 }
 
 pub fn run(options: NodeOptions) -> Result<()> {
-    memory::keep_freed_buffers();
-    let descriptors = getrlimit(Resource::Nofile).maximum;
-    let _fewer_peers_at_once =
-        setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors });
-    // A panic in a build that unwinds would leave the other threads holding a lease.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
-
+    prepare_process();
     let keys = key_file::read(&options.key_file)?;
     let shown = options.data.display();
     let disk = DataDirectory::open(&options.data)
         .with_context(|| format!("cannot use the data directory {shown}"))?;
-    let address = address::advertised(options.listen, &options.join)?;
-    address::check_seeds(&options.join, &keys)?;
+    let is_member = disk.list().is_ok_and(|files| !files.is_empty());
+    let seeds = address::seeds(&options.join, options.listen, is_member)?;
+    let address = address::advertised(options.listen, &seeds)?;
+    address::check_seeds(&seeds, &keys)?;
     let (network, threads) = bind(options.listen, address, keys)?;
     let bind_http = |at| TcpListener::bind(at).with_context(|| format!("cannot serve --http on {at}"));
     let http = options.http.map(bind_http).transpose()?;
@@ -64,7 +57,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
         !disk.path().starts_with(options.mount.canonicalize()?),
         "the mount would hide the data directory: choose a --data outside --mount"
     );
-    let config = options.config(&disk)?;
+    let config = options.config(&disk, seeds)?;
     let listener =
         Listener::bind(disk.path()).with_context(|| format!("cannot write in the data directory {shown}"))?;
     let (mut inbox, post) = Inbox::new(listener)?;
@@ -115,6 +108,19 @@ pub fn run(options: NodeOptions) -> Result<()> {
     outcome.and(stop(&baton, &mut inbox, post.clone()))
 }
 
+fn prepare_process() {
+    memory::keep_freed_buffers();
+    let descriptors = getrlimit(Resource::Nofile).maximum;
+    let _fewer_peers_at_once =
+        setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors });
+    // A panic in a build that unwinds would leave the other threads holding a lease.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
 /// The cache is a guest: it shrinks when the machine's own users need the memory.
 fn fit_cache(baton: &Baton<Rc<Parts>>) {
     let Some(spare_bytes) = memory::spare_bytes() else { return };
@@ -144,6 +150,7 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
         host.spawn(async move {
             let started = Node::start(&parts.rpc, config, parts.bridge.kernel()).await.map(|node| {
                 parts.bridge.attach(&node.client(), node.view());
+                parts.rpc.host().spawn(node.clone().keep_chronicle());
                 parts.node.get_or_init(|| node);
             });
             post.send(News::Started(started.map_err(|error| anyhow!("{error}"))));

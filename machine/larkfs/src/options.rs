@@ -1,6 +1,7 @@
 //! What an operator can say about a node, and the defaults for what is left unsaid.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -37,9 +38,10 @@ pub struct NodeOptions {
     #[arg(long, env = "LARKFS_NEW", group = "entry")]
     pub new: bool,
     /// Join the cluster of these nodes. One that answers is enough.
-    #[arg(long, env = "LARKFS_JOIN", group = "entry", value_name = "IP:PORT", value_delimiter = ',', value_parser = address::resolve)]
-    pub join: Vec<SocketAddr>,
-    /// The most disk space to use, such as 2GiB [default: half of the disk]
+    #[arg(long, env = "LARKFS_JOIN", group = "entry", value_name = "HOST:PORT")]
+    #[arg(value_delimiter = ',', value_parser = address::parse_seed)]
+    pub join: Vec<String>,
+    /// The most disk space to use for data, such as 2GiB [default: half of the disk]
     #[arg(long, env = "LARKFS_CAPACITY", value_name = "SIZE", value_parser = units::parse_size)]
     pub capacity: Option<u64>,
     /// The most memory to use for cached data, such as 256MiB [default: 1/32 of memory, up to 1GiB]
@@ -54,20 +56,21 @@ pub struct NodeOptions {
     /// What people call this node [default: the host's name]
     #[arg(long, env = "LARKFS_NAME")]
     pub name: Option<String>,
-    /// How long a node may be away before its data is rebuilt elsewhere. Give all nodes the same.
-    #[arg(long, env = "LARKFS_LOST_AFTER", value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=1 << 25))]
-    pub lost_after: Option<u64>,
-    /// The most that this node moves in a second for repair, scrubbing and cleaning, such as 20MiB [default: no cap; it yields to users]
-    #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
+    /// How long a node may be away before its data is rebuilt elsewhere. Give all nodes the same [default: 300]
+    #[arg(long, env = "LARKFS_LOST_AFTER", value_name = "SECONDS", value_parser = units::parse_seconds)]
+    pub lost_after: Option<Duration>,
+    /// The most that this node fetches in a second for repair, scrubbing and cleaning, such as 20MiB
+    /// [default: no cap; it yields to users]
+    #[arg(long, env = "LARKFS_BACKGROUND_RATE", value_name = "SIZE", value_parser = units::parse_size)]
     pub background_rate: Option<u64>,
     /// How long the scrub takes to read all that this node stores [default: a week]
-    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=1 << 25))]
-    pub scrub_period: Option<u64>,
+    #[arg(long, env = "LARKFS_SCRUB_PERIOD", value_name = "SECONDS", value_parser = units::parse_seconds)]
+    pub scrub_period: Option<Duration>,
 }
 
 impl NodeOptions {
-    pub fn config(&self, disk: &DataDirectory) -> Result<Config> {
-        let entry = if self.new { Entry::New } else { Entry::Join(self.join.clone()) };
+    pub fn config(&self, disk: &DataDirectory, seeds: Vec<SocketAddr>) -> Result<Config> {
+        let entry = if self.new { Entry::New } else { Entry::Join(seeds) };
         let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let capacity_bytes = match self.capacity {
             Some(bytes) => bytes,
@@ -77,13 +80,10 @@ impl NodeOptions {
         };
         let mut settings = Settings::new(entry, self.name.clone().unwrap_or_else(host_name), capacity_bytes);
         settings.zone = self.zone.clone();
-        settings.lost_after = self.lost_after.map_or(settings.lost_after, Duration::from_secs);
+        settings.lost_after = self.lost_after.unwrap_or(settings.lost_after);
         let mut config = Config::new(settings, self.cache.unwrap_or_else(default_cache_bytes) as usize);
-        config.scrub_period = self.scrub_period.map_or(config.scrub_period, Duration::from_secs);
-        if let Some(rate) = self.background_rate {
-            config.background_rate =
-                Some(rate.try_into().context("--background-rate must be more than zero")?);
-        }
+        config.scrub_period = self.scrub_period.unwrap_or(config.scrub_period);
+        config.background_rate = self.background_rate.and_then(NonZeroU64::new);
         Ok(config)
     }
 }

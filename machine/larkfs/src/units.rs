@@ -1,8 +1,11 @@
-//! Sizes as people write and read them. GB is 10^9 bytes, and GiB is 2^30.
+//! Quantities as people write and read them. GB is 10^9 bytes, and GiB is 2^30.
+
+use std::time::Duration;
 
 const PREFIXES: [&str; 5] = ["k", "m", "g", "t", "p"];
 const SIZE_BYTES_MIN: f64 = (1u64 << 20) as f64;
 const SIZE_BYTES_MAX: f64 = (1u64 << 52) as f64;
+const YEAR_SECONDS: u64 = 366 * 24 * 3600;
 
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let text = text.to_ascii_lowercase();
@@ -20,6 +23,13 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     }
 }
 
+pub fn parse_seconds(text: &str) -> Result<Duration, String> {
+    match text.parse() {
+        Ok(seconds @ 1..=YEAR_SECONDS) => Ok(Duration::from_secs(seconds)),
+        _ => Err("expected a number of seconds, from 1 to a year's".into()),
+    }
+}
+
 pub fn size(bytes: u64) -> String {
     match bytes.max(1).ilog(1024).min(5) {
         0 => format!("{bytes} B"),
@@ -32,6 +42,10 @@ pub fn size(bytes: u64) -> String {
 
 pub fn rate(bytes_per_second: f64) -> String {
     format!("{:.1} MB/s", bytes_per_second / 1e6)
+}
+
+pub fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 #[cfg(test)]

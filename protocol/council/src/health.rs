@@ -7,7 +7,7 @@ use larkfs_map::{ClusterMap, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
-use crate::placement::{NODES_MIN, groups, shards};
+use crate::placement::{NODES_MIN, groups, missed, shards};
 
 const NODES_NAMED_MAX: usize = 10;
 
@@ -36,6 +36,8 @@ pub struct Health {
     pub verdict: Verdict,
     /// What is wrong and what is being done about it, for an operator to read.
     pub concerns: Vec<String>,
+    /// False if a node or a fragment is missing, also where something worse decides the verdict.
+    pub is_redundant: bool,
 }
 
 /// What the nodes' reports say of the work that the map has given them.
@@ -115,25 +117,19 @@ impl Health {
 
     /// As much as the map alone shows.
     pub(crate) fn of_map(map: &ClusterMap) -> Health {
-        let mut health = Health { verdict: Verdict::Ok, concerns: Vec::new() };
+        let mut health = Health { verdict: Verdict::Ok, concerns: Vec::new(), is_redundant: true };
         if map.shards.is_empty() || map.groups.is_empty() {
             let joined = map.members.len();
             health
                 .raise(Verdict::Forming, format!("writes need {NODES_MIN} nodes, and {joined} have joined"));
         }
-        let down = map
-            .members
-            .iter()
-            .filter(|&(&node, member)| !map.is_up(node) && member.standing != Standing::Lost);
-        let down: Vec<String> =
-            down.map(|(node, member)| format!("{} ({node}, {})", member.name, member.address)).collect();
-        if !down.is_empty() {
-            let named = down[..down.len().min(NODES_NAMED_MAX)].join(", ");
-            let more = if down.len() > NODES_NAMED_MAX { " and more" } else { "" };
-            health.raise(
-                Verdict::Degraded,
-                format!("{} down, and being waited for: {named}{more}", down.len()),
-            );
+        let is_lost = |node| map.members.get(&node).is_none_or(|member| member.standing == Standing::Lost);
+        let (lost, awaited): (Vec<_>, Vec<_>) = missed(map).into_iter().partition(|&node| is_lost(node));
+        for (nodes, fate) in [(awaited, "being waited for"), (lost, "being replaced")] {
+            if !nodes.is_empty() {
+                let concern = format!("{} down, and {fate}: {}", nodes.len(), names(map, &nodes));
+                health.raise(Verdict::Degraded, concern);
+            }
         }
 
         let mut count = |verdict, count: usize, what: &str| {
@@ -141,13 +137,14 @@ impl Health {
                 health.raise(verdict, format!("{count} {what}"));
             }
         };
-        let is_lost = |node| map.members.get(&node).is_none_or(|member| member.standing == Standing::Lost);
         let slots = || map.groups.iter().flat_map(|group| &group.slots);
         let moving = |is_copy| {
             slots().filter(|slot| slot.previous.is_some_and(|from| map.is_up(from) == is_copy)).count()
         };
-        let orphaned_shards =
-            map.shards.iter().filter(|shard| shard.replicas.iter().any(|r| is_lost(r.node)));
+        // A shard without a majority cannot take an heir, however many nodes there are.
+        let orphaned_shards = map.shards.iter().filter(|shard| {
+            shard.replicas.iter().any(|replica| is_lost(replica.node)) && shards::has_quorum(map, shard)
+        });
         count(
             Verdict::Unavailable,
             map.shards.iter().filter(|shard| !shards::has_quorum(map, shard)).count(),
@@ -178,5 +175,16 @@ impl Health {
         let place = if verdict > self.verdict { 0 } else { self.concerns.len() };
         self.concerns.insert(place, concern.into());
         self.verdict = self.verdict.max(verdict);
+        self.is_redundant &= !matches!(verdict, Verdict::Degraded | Verdict::Unavailable);
     }
+}
+
+/// The first few of `nodes`, as an operator would find them.
+pub(crate) fn names(map: &ClusterMap, nodes: &[NodeId]) -> String {
+    let name = |node: &NodeId| match map.members.get(node) {
+        Some(member) => format!("{} ({node}, {})", member.name, member.address),
+        None => node.to_string(),
+    };
+    let named: Vec<String> = nodes.iter().take(NODES_NAMED_MAX).map(name).collect();
+    named.join(", ") + if nodes.len() > NODES_NAMED_MAX { " and more" } else { "" }
 }

@@ -15,6 +15,7 @@ use crate::boot::{Identity, Phase};
 use crate::calls::{AskHealth, Enrol, GiveBack};
 use crate::chair::Chair;
 use crate::contacts::Contacts;
+use crate::health::names;
 use crate::ledger::{self, Draft};
 use crate::renewal::Renewal;
 use crate::seat::Seat;
@@ -193,11 +194,12 @@ impl Membership {
         match local.host().timeout(HEALTH_TIME_MAX, asked).await {
             Ok(Some(health)) if local.view.valid_lease().is_some() => health,
             _ => {
-                let mut health = Health::of_map(&local.view.map());
-                health.raise(
-                    Verdict::Isolated,
-                    "this node cannot reach the council, so the rest may be out of date",
-                );
+                let map = local.view.map();
+                let seats: Vec<NodeId> = map.council.seats.iter().map(|seat| seat.node).collect();
+                let mut health = Health::of_map(&map);
+                let concern = "this node cannot reach the council, so the rest may be out of date";
+                health.raise(Verdict::Isolated, concern);
+                health.concerns.insert(1, format!("most of these must be up: {}", names(&map, &seats)));
                 health
             }
         }

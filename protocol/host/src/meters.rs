@@ -39,6 +39,10 @@ impl Meters {
         histogram.total += took;
     }
 
+    pub fn count(&self, counter: &str) -> u64 {
+        self.0.borrow().counters.get(counter).copied().unwrap_or(0)
+    }
+
     pub fn read(&self) -> Readings {
         self.0.borrow().clone()
     }

@@ -1,5 +1,6 @@
 //! One whole node: every part of the protocol, wired together.
 
+mod chronicle;
 mod status;
 
 use std::num::NonZeroU64;
@@ -18,7 +19,7 @@ use larkfs_map::View;
 use larkfs_operator::Operator;
 use larkfs_repair::Repair;
 use larkfs_store::Store;
-pub use status::Status;
+pub use status::{DataState, Status};
 
 /// A stop does not wait for ever for a cluster that is out of reach.
 const FLUSH_TIME_MAX: Duration = Duration::from_secs(20);

@@ -11,6 +11,7 @@ pub struct Status {
     pub health: Verdict,
     /// What is wrong and what is being done about it.
     pub concerns: Vec<String>,
+    pub data: DataState,
     pub nodes_up: usize,
     /// Without those that have been given up on.
     pub nodes: usize,
@@ -25,13 +26,33 @@ pub struct Status {
     /// Of all disks, parity included.
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+    /// The part of what is used that the cleaner can win back.
+    pub garbage_bytes: u64,
+}
+
+/// How the worst placed of all files stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DataState {
+    Safe,
+    ReducedRedundancy,
+    Unavailable,
+    /// This node cannot tell.
+    Unknown,
 }
 
 impl Status {
     pub(crate) fn new(view: &View, health: Health, council_leader: Option<NodeId>) -> Status {
         let (map, space) = (view.map(), view.cluster_space());
+        let data = match health.verdict {
+            Verdict::Isolated => DataState::Unknown,
+            Verdict::Unavailable => DataState::Unavailable,
+            _ if health.is_redundant => DataState::Safe,
+            _ => DataState::ReducedRedundancy,
+        };
         Status {
             health: health.verdict,
+            data,
             concerns: health.concerns,
             nodes_up: map.members.keys().filter(|&&node| map.is_up(node)).count(),
             nodes: map.members.values().filter(|member| member.standing != Standing::Lost).count(),
@@ -45,6 +66,7 @@ impl Status {
             groups: map.groups.len(),
             capacity_bytes: space.capacity_bytes,
             used_bytes: space.used_bytes,
+            garbage_bytes: view.cluster_garbage().bytes,
         }
     }
 }

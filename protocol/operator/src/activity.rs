@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use larkfs_base::{Ino, NodeId};
 use serde::Serialize;
 
-use crate::{BusyFile, Survey, Vitals};
+use crate::{BusyFile, NodeSummary, Survey, Vitals};
 
 const BUSIEST_MAX: usize = 10;
 
@@ -25,7 +25,10 @@ pub struct Activity {
     pub from_peers: f64,
     pub from_parity: f64,
     pub disk_read: f64,
+    /// Live bytes that the cleaner copies.
     pub cleaned: f64,
+    /// Until there is no garbage, if it is shrinking. The cleaner stops sooner if it has made room enough.
+    pub cleaning_seconds_left: Option<f64>,
     pub fragments_missing: u64,
     pub fragments_restored_per_second: f64,
     pub repair_seconds_left: Option<f64>,
@@ -41,41 +44,28 @@ pub struct BusyNode {
     pub written: f64,
 }
 
+/// A node, with its earlier and later vitals.
+type Pair<'a> = (&'a NodeSummary, &'a Vitals, &'a Vitals);
+
 impl Activity {
     /// A node that missed either survey, or restarted between them, adds nothing to the rates.
     pub fn between(earlier: &Survey, later: &Survey) -> Activity {
         let seconds = (later.at_seconds - earlier.at_seconds).max(1e-3);
         let before: BTreeMap<_, _> =
             earlier.nodes.iter().filter_map(|node| Some((node.id, node.vitals.as_ref()?))).collect();
-        let pairs: Vec<_> = later
+        let pairs: Vec<Pair> = later
             .nodes
             .iter()
             .filter_map(|node| Some((node, *before.get(&node.id)?, node.vitals.as_ref()?)))
             .collect();
-        let rate_of = |old: u64, new: u64| new.saturating_sub(old) as f64 / seconds;
         let rate = |counter: fn(&Vitals) -> u64| {
-            pairs.iter().fold(0.0, |sum, (_, old, new)| sum + rate_of(counter(old), counter(new)))
+            pairs.iter().fold(0.0, |sum, pair| sum + rise(pair, counter)) / seconds
         };
 
-        let mut saves: BTreeMap<usize, u64> = BTreeMap::new();
-        for (_, old, new) in &pairs {
-            for (bucket, count) in new.save_buckets.iter().enumerate() {
-                *saves.entry(bucket).or_default() +=
-                    count.saturating_sub(old.save_buckets.get(bucket).copied().unwrap_or(0));
-            }
-        }
-        let mut busiest_nodes: Vec<_> = (pairs.iter())
-            .map(|(node, old, new)| BusyNode {
-                id: node.id,
-                name: node.name.clone(),
-                read: rate_of(old.read_bytes, new.read_bytes),
-                written: rate_of(old.written_bytes, new.written_bytes),
-            })
-            .filter(|node| node.read + node.written > 0.0)
-            .collect();
-        busiest_nodes.sort_by(|a, b| (b.read + b.written).total_cmp(&(a.read + a.written)));
-        busiest_nodes.truncate(BUSIEST_MAX);
-
+        let saves = saves_between(&pairs);
+        let garbage = |of: fn(&Pair) -> u64| pairs.iter().map(|pair| of(pair) as f64).sum::<f64>();
+        let garbage_left = garbage(|(_, _, new)| new.garbage_bytes);
+        let garbage_won = garbage(|(_, old, _)| old.garbage_bytes) - garbage_left;
         let (hits, misses, restored) =
             (rate(|it| it.hit_bytes), rate(|it| it.miss_bytes), rate(|it| it.fragments_restored));
         let fragments_missing =
@@ -92,14 +82,45 @@ impl Activity {
             from_parity: rate(|it| it.from_parity_bytes),
             disk_read: rate(|it| it.disk_read_bytes),
             cleaned: rate(|it| it.cleaned_bytes),
+            cleaning_seconds_left: (garbage_won > 0.0).then(|| seconds * garbage_left / garbage_won),
             fragments_missing,
             fragments_restored_per_second: restored,
             repair_seconds_left: (fragments_missing > 0 && restored > 0.0)
                 .then(|| fragments_missing as f64 / restored),
-            busiest_nodes,
+            busiest_nodes: busiest_nodes(&pairs, seconds),
             busiest_files: busiest_files(later),
         }
     }
+}
+
+fn rise((_, old, new): &Pair, counter: fn(&Vitals) -> u64) -> f64 {
+    counter(new).saturating_sub(counter(old)) as f64
+}
+
+/// How many saves fell into each bucket of waits.
+fn saves_between(pairs: &[Pair]) -> BTreeMap<usize, u64> {
+    let mut saves = BTreeMap::new();
+    for (_, old, new) in pairs {
+        for (bucket, count) in new.save_buckets.iter().enumerate() {
+            let before = old.save_buckets.get(bucket).copied().unwrap_or(0);
+            *saves.entry(bucket).or_default() += count.saturating_sub(before);
+        }
+    }
+    saves
+}
+
+fn busiest_nodes(pairs: &[Pair], seconds: f64) -> Vec<BusyNode> {
+    let describe = |pair @ (node, ..): &Pair| BusyNode {
+        id: node.id,
+        name: node.name.clone(),
+        read: rise(pair, |it| it.read_bytes) / seconds,
+        written: rise(pair, |it| it.written_bytes) / seconds,
+    };
+    let mut nodes: Vec<_> =
+        pairs.iter().map(describe).filter(|node| node.read + node.written > 0.0).collect();
+    nodes.sort_by(|a, b| (b.read + b.written).total_cmp(&(a.read + a.written)));
+    nodes.truncate(BUSIEST_MAX);
+    nodes
 }
 
 fn percentile(buckets: &BTreeMap<usize, u64>, share: f64) -> Option<f64> {

@@ -17,7 +17,7 @@ pub struct Location {
     pub stripes: Vec<Stripe>,
     /// Set if the file has too many extents to show them all: where the rest starts.
     pub more_from: Option<u64>,
-    /// The nodes that hold its token.
+    /// Of the nodes that hold its token, those with some of it in memory.
     pub cached: Vec<Cached>,
 }
 
@@ -57,6 +57,7 @@ impl Operator {
             self.ask_each(questions, CALL_TIME_MAX),
             self.conditions(spans.iter().map(|span| span.segment).collect())
         );
+        cached.retain(|&(_, bytes)| bytes > 0);
         cached.sort();
 
         let stripes = inspected.spans().map(|(offset, Span { segment, len, .. })| Stripe {

@@ -63,6 +63,8 @@ pub struct Vitals {
     pub fragments_missing: u64,
     pub fragments_restored: u64,
     pub cleaned_bytes: u64,
+    /// In the shards that it manages.
+    pub garbage_bytes: u64,
     /// By the node's users.
     pub read_bytes: u64,
     pub written_bytes: u64,
@@ -158,6 +160,7 @@ impl Operator {
             fragments_missing: report.fragments_missing,
             fragments_restored: meter("repair_fragments_restored"),
             cleaned_bytes: meter("log_copied_bytes"),
+            garbage_bytes: report.garbage.bytes,
             read_bytes: meter("client_read_bytes"),
             written_bytes: meter("client_written_bytes"),
             hit_bytes: meter("cache_hit_bytes"),

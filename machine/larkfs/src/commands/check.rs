@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::{Exit, Via, printable, progress_bar, word};
 use crate::control::Request;
-use crate::units::size;
+use crate::units::{counted, size};
 
 const PAGES_AT_ONCE_MAX: usize = 8;
 /// Reduced redundancy is only counted beyond this. Worse is always named.
@@ -94,9 +94,9 @@ fn describe(report: &Report) -> String {
         (unreadable, reduced) => format!("{unreadable} cannot be read, {reduced} have reduced redundancy"),
     };
     format!(
-        "{}checked {} names, {}: {verdict}",
+        "{}checked {}, {}: {verdict}",
         findings.collect::<String>(),
-        report.names,
+        counted(report.names, "name"),
         size(report.bytes)
     )
 }

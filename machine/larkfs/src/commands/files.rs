@@ -11,7 +11,7 @@ use walkdir::WalkDir;
 
 use super::{Via, printable, progress_bar, table, word};
 use crate::control::Request;
-use crate::units::size;
+use crate::units::{counted, size};
 
 #[derive(Default, Serialize)]
 struct Warming {
@@ -81,12 +81,8 @@ pub fn warm(path: PathBuf, everywhere: bool, json: bool) -> Result<()> {
     }
     bar.finish_and_clear();
     via.print(&warming, |it| {
-        format!(
-            "read {} files, {}, on {} nodes; each keeps what fits its cache",
-            it.files,
-            size(it.bytes),
-            it.nodes
-        )
+        let (files, nodes) = (counted(it.files as u64, "file"), counted(it.nodes as u64, "node"));
+        format!("read {files}, {}, on {nodes}; a node keeps what fits its cache", size(it.bytes))
     })
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use larkfs_map::Petition;
+use larkfs_node::{Status, Verdict};
 use larkfs_operator::{NodeState, NodeSummary, Survey};
 
 use super::{Via, progress_bar, table, word};
@@ -38,21 +39,34 @@ pub fn drain(via: &Via, wanted: &str, cancel: bool) -> Result<()> {
     let mut node = find(via, wanted)?;
     via.ask::<()>(Request::Petition(Petition::Drain { node: node.id, draining: !cancel }))?;
     if cancel {
+        let node = find(via, &node.id.to_string())?;
         return via.print(&node, |node| format!("{} takes its share of duties again", node.name));
     }
     let duties =
         |node: &NodeSummary| u64::from(node.slots + node.shard_replicas + u32::from(node.in_council));
     let total = duties(&node);
     let bar = progress_bar(total, "{pos} of {len} duties moved");
-    while duties(&node) > 0 {
+    let mut is_held_up = false;
+    loop {
         std::thread::sleep(DRAIN_POLL);
+        let status: Status = via.ask(Request::Status)?;
         node = find(via, &node.id.to_string())?;
         ensure!(node.state != NodeState::Up, "the drain of {} was cancelled", node.name);
         bar.set_position(total.saturating_sub(duties(&node)));
+        // The map names a shard's new replica before that has caught up, and says "settling" until it has.
+        if duties(&node) == 0 && status.health != Verdict::Settling {
+            break;
+        }
+        if !std::mem::replace(&mut is_held_up, status.health > Verdict::Settling) && is_held_up {
+            bar.suspend(|| eprintln!("the drain may have to wait: {}", status.concerns.join("; ")));
+        }
     }
     bar.finish_and_clear();
     via.print(&node, |node| {
-        format!("{} holds nothing: stop it, then run `larkfs forget {}`", node.name, node.id)
+        format!(
+            "{} holds nothing, and may be switched off; to retire it, then run `larkfs forget {}`",
+            node.name, node.id
+        )
     })
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use larkfs_node::{Status, Verdict};
+use larkfs_node::{DataState, Status, Verdict};
 use larkfs_operator::{Activity, NodeState, Survey};
 use serde::Serialize;
 
@@ -12,6 +12,8 @@ use crate::control::Request;
 use crate::units;
 
 const SAMPLE_TIME: Duration = Duration::from_millis(500);
+/// A repair goes in fits and starts, so its pace takes longer to tell.
+const REPAIR_SAMPLE_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
 struct Report {
@@ -42,7 +44,8 @@ pub fn print(via: &Via, survey: bool) -> Result<Exit> {
 
 fn sample(via: &Via) -> Result<Surveyed> {
     let earlier: Survey = via.ask(Request::Survey { with_files: false })?;
-    std::thread::sleep(SAMPLE_TIME);
+    let is_repairing = earlier.nodes.iter().flat_map(|node| &node.vitals).any(|it| it.fragments_missing > 0);
+    std::thread::sleep(if is_repairing { REPAIR_SAMPLE_TIME } else { SAMPLE_TIME });
     let later: Survey = via.ask(Request::Survey { with_files: false })?;
     let slow = later.nodes.iter().filter(|node| node.state == NodeState::Slow);
     let slow_nodes = slow.map(|node| format!("{} ({})", node.name, node.id)).collect();
@@ -50,12 +53,11 @@ fn sample(via: &Via) -> Result<Surveyed> {
 }
 
 fn describe(Report { status, surveyed }: &Report) -> String {
-    let data = match status.health {
-        Verdict::Ok | Verdict::Settling | Verdict::Full => "safe",
-        Verdict::Degraded => "all readable, some at reduced redundancy",
-        Verdict::Unavailable => "some is unavailable: `larkfs fsck` names the files",
-        Verdict::Forming => "none yet",
-        Verdict::Isolated => "unknown from here",
+    let data = match status.data {
+        DataState::Safe => "safe",
+        DataState::ReducedRedundancy => "all readable, some at reduced redundancy",
+        DataState::Unavailable => "some is unavailable: `larkfs fsck` names the files",
+        DataState::Unknown => "unknown from here",
     };
     let council: Vec<_> = status.council.iter().map(ToString::to_string).collect();
     let leader = status.council_leader.map_or("nobody".into(), |leader| leader.to_string());
@@ -69,6 +71,10 @@ fn describe(Report { status, surveyed }: &Report) -> String {
         lines.extend(super::top::upkeep(activity));
     }
     lines.push(format!("disks    {used} of {capacity} used, parity included"));
+    if status.garbage_bytes > 0 {
+        let garbage = units::size(status.garbage_bytes);
+        lines.push(format!("         {garbage} of that is garbage, which is cleaned as room is needed"));
+    }
     lines.push(format!("council  {}, led by {leader}", council.join(" ")));
     lines.push(format!(
         "node     {} of cluster {}, managing {} of {} shards",

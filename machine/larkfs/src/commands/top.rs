@@ -9,7 +9,7 @@ use larkfs_operator::{Activity, Survey};
 
 use super::{Via, printable, table};
 use crate::control::Request;
-use crate::units::rate;
+use crate::units::{counted, rate};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -65,11 +65,17 @@ fn describe(activity: &Activity) -> String {
 
 /// A line each for repair and cleaning, if they are at work.
 pub fn upkeep(activity: &Activity) -> impl Iterator<Item = String> {
-    let pace = activity.repair_seconds_left.map_or("waiting for their sources".into(), |seconds| {
-        format!("about {} left", HumanDuration(Duration::from_secs(seconds.ceil() as u64)))
+    let left = |seconds: f64| {
+        let time = Duration::try_from_secs_f64(seconds.ceil()).unwrap_or_default();
+        format!("about {} left", HumanDuration(time))
+    };
+    let repair = (activity.fragments_missing > 0).then(|| {
+        let pace = activity.repair_seconds_left.map_or("none rebuilt just now".into(), left);
+        format!("repair   {} to go, {pace}", counted(activity.fragments_missing, "fragment"))
     });
-    let repair = (activity.fragments_missing > 0)
-        .then(|| format!("repair   {} fragments to go, {pace}", activity.fragments_missing));
-    let cleaning = (activity.cleaned > 0.0).then(|| format!("cleaner  copying {}", rate(activity.cleaned)));
+    let cleaning = (activity.cleaned > 0.0).then(|| {
+        let pace = activity.cleaning_seconds_left.map_or("keeping up with new garbage".into(), left);
+        format!("cleaner  copying {}, {pace}", rate(activity.cleaned))
+    });
     repair.into_iter().chain(cleaning)
 }

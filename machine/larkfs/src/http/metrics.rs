@@ -2,19 +2,23 @@
 //! would make a million series.
 
 use larkfs_host::Readings;
-use larkfs_node::{Status, Verdict};
+use larkfs_node::{DataState, Status, Verdict};
 
 pub fn render(readings: &Readings, status: Option<&Status>) -> String {
     let cluster = status.into_iter().flat_map(|status| {
         [
             ("cluster_healthy", u64::from(status.health <= Verdict::Settling)),
+            ("cluster_data_safe", u64::from(status.data == DataState::Safe)),
             ("cluster_nodes", status.nodes as u64),
             ("cluster_nodes_up", status.nodes_up as u64),
             ("cluster_capacity_bytes", status.capacity_bytes),
             ("cluster_used_bytes", status.used_bytes),
+            ("cluster_garbage_bytes", status.garbage_bytes),
             ("shards_managed", u64::from(status.shards_managed)),
         ]
     });
+    // A node that is still waiting for its cluster must trip the same alert.
+    let cluster = cluster.chain(status.is_none().then_some(("cluster_healthy", 0)));
     let mut text = String::new();
     for (name, value) in cluster.chain(readings.gauges.iter().map(|(&name, &value)| (name, value))) {
         text += &format!("# TYPE larkfs_{name} gauge\nlarkfs_{name} {value}\n");

@@ -1,5 +1,5 @@
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 
 use larkfs_cluster::Scope;
 
@@ -19,6 +19,7 @@ fn metrics_count_what_was_written_and_nothing_can_be_changed() {
     with_cluster(3, &ANY_PORT, |cluster| {
         let address = dashboard_address(cluster);
         fs::write(cluster.mounts()[0].join("scene"), noise(1, 1_000_000)).unwrap();
+        let _idle: Vec<_> = (0..200).map(|_| TcpStream::connect(address).unwrap()).collect();
         let (_, metrics) = http(address, "GET", "/metrics", "").unwrap();
         let value = |name: &str| {
             metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<f64>().ok())

@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::RwLock;
 
+use larkfs_cluster::Scope;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::commands::under_load;
@@ -62,5 +63,26 @@ fn the_key_is_changed_under_load_and_never_logged() {
         );
         let digits = |key: &str| key.trim().rsplit(':').next().unwrap().to_owned();
         assert!((0..4).map(log_of).all(|log| !log.contains(&digits(&old)) && !log.contains(&digits(&new))));
+    });
+}
+
+#[test]
+fn the_logs_are_quiet_under_load_and_tell_of_a_death_and_a_return() {
+    with_cluster(5, &[], |cluster| {
+        let logs = || -> String {
+            cluster.nodes().iter().map(|node| fs::read_to_string(node.log_file()).unwrap()).collect()
+        };
+        let lines_with = |words: &str| logs().lines().filter(|line| line.contains(words)).count();
+        let before = lines_with("");
+        (0..200).for_each(|round| save_and_read(cluster, &[0, 1, 2, 3, 4], round));
+        // A host that is short of CPU may really lose a lease or two.
+        assert!(lines_with("") < before + 20, "{}", logs());
+
+        cluster.node(4).unwrap().kill(Scope::WithGuard).unwrap();
+        eventually("the verdict", || lines_with("1 down, and being waited for: node-4") > 0);
+        let recoveries = lines_with("the cluster is healthy");
+        cluster.node(4).unwrap().restart().unwrap();
+        eventually("the recovery", || lines_with("the cluster is healthy") > recoveries);
+        assert!(lines_with("a node is down") > 0 && lines_with("a node is up") > 0, "{}", logs());
     });
 }

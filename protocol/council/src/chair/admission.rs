@@ -31,7 +31,10 @@ impl Chair {
 
     pub(super) async fn take_back(self: Rc<Self>, lease: LeaseId) -> Option<Option<()>> {
         if self.draft.borrow().map().lease_of(lease.node) == Some(lease) {
-            self.draft.borrow_mut().edit_member(lease.node, |member| member.lease_state = LeaseState::Ended);
+            self.draft.borrow_mut().edit_member(lease.node, |member| {
+                tracing::info!(node = %lease.node, name = member.name, "a node has been stopped");
+                member.lease_state = LeaseState::Ended;
+            });
         }
         self.commit().await?;
         self.news.notify();
@@ -111,6 +114,8 @@ fn begin_lease(
         lease_epoch: draft.next_version(),
         lease_state: LeaseState::Live,
     };
+    let event = if draft.map().members.contains_key(&node) { "is up" } else { "has joined" };
+    tracing::info!(%node, name = member.name, %address, "a node {event}");
     draft.edit(Edit::Member(node, Some(member)));
     draft.set_dossier(node, Dossier { process: request.process, forgotten: false });
     admitted(draft, node)

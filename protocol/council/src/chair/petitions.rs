@@ -54,10 +54,9 @@ fn drain(draft: &mut Draft, node: NodeId, draining: bool) -> Result<(), String> 
         map.groups.iter().filter(|group| group.slot_of(node).is_some()).map(|group| group.slots.len()).max();
     let needed = widest.unwrap_or(0).max(NODES_MIN);
     if draining && others.count() < needed {
-        return Err(format!(
-            "the cluster needs {needed} nodes beside {node} to hold its data: add one first"
-        ));
+        return Err(format!("stripe groups need {needed} serving nodes beside {node}: add one first"));
     }
+    tracing::info!(%node, name = member.name, draining, "an operator has changed whether a node is drained");
     let standing = if draining { Standing::Draining } else { Standing::Serving };
     draft.edit_member(node, |member| member.standing = standing);
     Ok(())
@@ -77,6 +76,7 @@ fn forget(draft: &mut Draft, node: NodeId) -> Result<(), String> {
     if needs_it {
         return Err(format!("some data can be rebuilt only if {node} or another node that is down returns"));
     }
+    tracing::info!(%node, name = member.name, "an operator has given up on a node");
     give_up_on(draft, node);
     Ok(())
 }

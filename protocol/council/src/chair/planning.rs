@@ -13,10 +13,10 @@ use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Report, Space, Standing}
 use super::Chair;
 use super::petitions::give_up_on;
 use crate::calls::Filed;
-use crate::health::Progress;
+use crate::health::{Progress, names};
 use crate::lease::TERM;
 use crate::ledger::{Draft, Succession};
-use crate::placement::{Absences, Scope, groups, seats, shards};
+use crate::placement::{Absences, Scope, groups, missed, seats, shards, without_duties};
 use crate::{Health, Verdict};
 
 const ROUND_PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -67,14 +67,9 @@ impl Plans {
     }
 
     fn note_absences(&mut self, map: &ClusterMap, now: Instant) {
-        let is_away = |node: &NodeId| {
-            let member = map.members.get(node);
-            member.is_some_and(|member| {
-                member.lease_state == LeaseState::Ended && member.standing != Standing::Lost
-            })
-        };
-        self.away_since.retain(|node, _| is_away(node));
-        for &node in map.members.keys().filter(|node| is_away(node)) {
+        let away = awaited(map);
+        self.away_since.retain(|node, _| away.contains(node));
+        for node in away {
             self.away_since.entry(node).or_insert(now);
         }
     }
@@ -172,13 +167,43 @@ impl Chair {
                 map.members.keys().filter_map(|&node| map.lease_of(node)).filter(|&lease| map.is_live(lease));
             let silent =
                 leases.filter(|&lease| self.local.seat.time_left(lease, now) < TERM - SILENCE_REPORTED_AFTER);
-            if let silent @ 1.. = silent.count() {
-                health.raise(Verdict::Degraded, format!("{silent} nodes have stopped renewing their leases"));
+            let silent: Vec<NodeId> = silent.map(|lease| lease.node).collect();
+            if !silent.is_empty() {
+                health
+                    .raise(Verdict::Degraded, format!("not renewing their leases: {}", names(&map, &silent)));
             }
+            health.concerns.extend(self.outlook(&map, now));
             (now, map.version, health)
         });
         (*version, health.clone())
     }
+
+    /// What will become of the nodes that are being waited for.
+    fn outlook(&self, map: &ClusterMap, now: Instant) -> Option<String> {
+        let since = *self.plans.borrow().away_since.values().min()?;
+        let left = self.local.settings.lost_after.saturating_sub(now - since);
+        Some(match is_outage(map) {
+            true => "so many are down that none is given up on: start them again".into(),
+            false => format!("rebuilding elsewhere starts in {} s at the latest", left.as_secs() + 1),
+        })
+    }
+}
+
+/// The nodes whose leases have ended, and whose duties wait for them.
+fn awaited(map: &ClusterMap) -> BTreeSet<NodeId> {
+    let mut nodes = missed(map);
+    nodes.retain(|node| {
+        let member = &map.members[node];
+        member.lease_state == LeaseState::Ended && member.standing != Standing::Lost
+    });
+    nodes
+}
+
+/// With a whole floor switched off for the night, the rest could not hold its data anyway.
+fn is_outage(map: &ClusterMap) -> bool {
+    let down = missed(map).iter().filter(|node| map.members[node].standing != Standing::Lost).count();
+    let up = map.members.keys().filter(|&&node| map.is_up(node)).count();
+    down > ((up + down) / 3).max(2)
 }
 
 /// Puts to work the new nodes that have opened their stores. Returns whether any were joining.
@@ -228,16 +253,16 @@ fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {
         .filter(|&node| is_displaced(node) && !draft.dossier(node).forgotten)
         .collect();
 
-    // With a whole floor switched off for the night, the rest could not hold its data anyway.
-    let expected = members.values().filter(|member| member.standing != Standing::Lost).count();
-    let is_outage = expected.saturating_sub(up.len()) > (expected / 3).max(2);
+    let overdue = if is_outage(draft.map()) { BTreeSet::new() } else { overdue };
 
     for node in displaced {
-        tracing::warn!(%node, "a node has been replaced by an empty disk; rebuilding what it held");
+        let name = &draft.map().members[&node].name;
+        tracing::warn!(%node, name, "a node has been replaced by an empty disk; rebuilding what it held");
         give_up_on(draft, node);
     }
-    for node in overdue.into_iter().filter(|_| !is_outage) {
-        tracing::warn!(%node, "a node has been down for too long; rebuilding what it held");
+    for node in overdue {
+        let name = &draft.map().members[&node].name;
+        tracing::warn!(%node, name, "a node has been down for too long; rebuilding what it held");
         draft.edit_member(node, |member| member.standing = Standing::Lost);
     }
 }
@@ -253,17 +278,7 @@ fn reseat(draft: &mut Draft, absences: &Absences) {
 }
 
 fn remove_forgotten(draft: &mut Draft) {
-    let map = draft.map();
-    let has_duties = |node| {
-        map.council.seats.iter().any(|seat| seat.node == node)
-            || map.shards.iter().any(|shard| shards::involves(shard, node))
-            || map.groups.iter().any(|group| groups::involves(group, node))
-    };
-    let gone: Vec<NodeId> = map
-        .members
-        .keys()
-        .copied()
-        .filter(|&node| draft.dossier(node).forgotten && !has_duties(node))
-        .collect();
+    let forgotten = draft.map().members.keys().copied().filter(|&node| draft.dossier(node).forgotten);
+    let gone = without_duties(draft.map(), forgotten.collect());
     gone.into_iter().for_each(|node| draft.edit(Edit::Member(node, None)));
 }

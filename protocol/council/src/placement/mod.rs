@@ -44,6 +44,26 @@ pub enum Scope {
     Balance,
 }
 
+/// Those of `nodes` that have no seat, replica or slot, so that nothing depends on them.
+pub fn without_duties(map: &ClusterMap, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    if !nodes.is_empty() {
+        let replicas = map.council.seats.iter().chain(map.shards.iter().flat_map(|shard| &shard.replicas));
+        let slots = map.groups.iter().flat_map(|group| &group.slots);
+        let holders = slots.flat_map(|slot| [Some(slot.node), slot.previous]).flatten();
+        for node in replicas.map(|replica| replica.node).chain(holders) {
+            nodes.remove(&node);
+        }
+    }
+    nodes
+}
+
+/// The nodes that are down and are missed. One that was drained or has been replaced may stay away.
+pub fn missed(map: &ClusterMap) -> BTreeSet<NodeId> {
+    let down: BTreeSet<NodeId> = map.members.keys().copied().filter(|&node| !map.is_up(node)).collect();
+    let is_excused = |node: &NodeId| matches!(standing(map, *node), Standing::Draining | Standing::Lost);
+    &down - &without_duties(map, down.iter().copied().filter(is_excused).collect())
+}
+
 fn standing(map: &ClusterMap, node: NodeId) -> Standing {
     map.members.get(&node).map_or(Standing::Lost, |member| member.standing)
 }

@@ -1,7 +1,8 @@
 //! Nodes that are away, gone for good, or back with the wrong disk.
 
 use larkfs_base::MIB;
-use larkfs_node::Verdict;
+use larkfs_map::{Petition, Standing};
+use larkfs_node::{DataState, Verdict};
 
 use crate::studio::{LOST_AFTER, Studio, seconds};
 
@@ -175,4 +176,38 @@ fn a_death_in_a_cluster_that_has_become_slow_all_over_moves_only_the_dead_nodes_
     let before = studio.count("replica_elections_won");
     studio.run_for(seconds(10.0));
     assert_eq!(studio.count("replica_elections_won") - before, orphaned);
+}
+
+#[test]
+fn a_drained_node_may_stay_off_and_is_still_drained_when_it_returns() {
+    let studio = Studio::up(9, 7);
+    studio.save(1, "scene", MIB);
+    let node = studio.id(6);
+    let view = studio.node(1).view().clone();
+    let drain = async move { view.petition(&Petition::Drain { node, draining: true }).await };
+    studio.finish(studio.computers[1].spawn(drain)).unwrap();
+    studio.run_for(seconds(30.0));
+    studio.stop(6);
+    for _ in 0..2 {
+        studio.run_for(LOST_AFTER - seconds(5.0));
+        assert_eq!((studio.status(1).health, studio.status(1).data), (Verdict::Ok, DataState::Safe));
+    }
+    studio.restart(6);
+    studio.wait_until_ok(1, seconds(20.0));
+    assert_eq!(studio.map(1).members[&node].standing, Standing::Draining);
+    studio.assert_holds(6, "scene", MIB);
+}
+
+#[test]
+fn status_names_the_nodes_that_data_waits_for_after_they_were_given_up_on() {
+    let studio = Studio::up(10, 16);
+    let seats = studio.seats(0);
+    let gone: Vec<usize> = (1..16).filter(|index| !seats.contains(index)).take(3).collect();
+    let ids: Vec<_> = gone.iter().map(|&index| studio.id(index)).collect();
+    gone.iter().for_each(|&index| studio.lose_power(index));
+    studio.run_for(LOST_AFTER + seconds(30.0));
+    let status = studio.status(0);
+    assert_eq!((status.health, status.data), (Verdict::Unavailable, DataState::Unavailable));
+    let concerns = status.concerns.join("\n");
+    assert!(ids.iter().all(|id| concerns.contains(&format!("({id}, "))), "{concerns}");
 }
