@@ -25,6 +25,9 @@ pub struct Sim {
     /// Use only these faults, instead of each seed's own
     #[arg(long, value_delimiter = ',', value_parser = parse_harm)]
     faults: Vec<Harm>,
+    /// Skip the seeds whose disks are roomy
+    #[arg(long)]
+    cramped: bool,
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
@@ -40,7 +43,8 @@ fn parse_harm(name: &str) -> Result<Harm, String> {
 
 impl Sim {
     pub fn run(&self) -> Result<()> {
-        let scenarios = (self.seed..=u64::MAX).take(self.runs).map(|seed| {
+        let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
+        let scenarios = seeds.take(self.runs).map(|seed| {
             let drawn = Scenario { fuzzed: self.fuzz, ..Scenario::draw(seed) };
             if self.faults.is_empty() { drawn } else { drawn.with_harms(&self.faults) }
         });

@@ -9,8 +9,8 @@ pub mod overwrite;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
-use std::{fmt, thread};
+use std::time::{Duration, Instant};
+use std::{fmt, io, thread};
 
 use serde::Serialize;
 
@@ -23,6 +23,7 @@ use crate::stats::Latency;
 use crate::{Error, Result, units};
 
 const SAVE: &str = "save";
+const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Steady {
@@ -38,6 +39,10 @@ pub struct Steady {
     /// How many of the mounts write, counted from the last. By default, half
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub writers: Option<u16>,
+    /// Afterwards go on at this many bytes a second in all, until standard input is closed. That keeps the
+    /// cleaner at work behind another benchmark, or through a fault
+    #[arg(long, value_parser = units::bytes)]
+    pub linger: Option<u64>,
 }
 
 /// A writer that holds a share of the live data, and goes on replacing it.
@@ -87,8 +92,28 @@ impl Period {
 struct Progress {
     moved_in: AtomicU64,
     new_bytes: AtomicU64,
+    /// How many more steps tenants may begin.
+    steps_allowed: AtomicU64,
     /// Set when the run is over, and when any tenant fails.
     stopped: AtomicU64,
+}
+
+impl Progress {
+    fn take_step(&self) -> bool {
+        self.steps_allowed.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1)).is_ok()
+    }
+
+    /// Lets tenants take one step at a time, whenever they are behind `bytes_per_second`.
+    fn linger(&self, bytes_per_second: u64) {
+        let input = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
+        let (began, bytes_before) = (Instant::now(), self.new_bytes.load(Ordering::Relaxed));
+        while !input.is_finished() && self.stopped.load(Ordering::Relaxed) == 0 {
+            let due = began.elapsed().as_secs_f64() * bytes_per_second as f64;
+            let is_behind = ((self.new_bytes.load(Ordering::Relaxed) - bytes_before) as f64) < due;
+            self.steps_allowed.store(u64::from(is_behind), Ordering::Relaxed);
+            thread::sleep(POLL * 4);
+        }
+    }
 }
 
 fn run_steady<T: Tenant>(
@@ -97,7 +122,6 @@ fn run_steady<T: Tenant>(
     mounts: &[PathBuf],
     tenant: impl Fn(u64) -> T,
 ) -> Result<Report> {
-    const POLL: Duration = Duration::from_millis(50);
     let scratch = Scratch::create(mounts, mounts.len().saturating_sub(1))?;
     let mut gauge = Gauge::start(mounts)?;
     let capacity = gauge.read()?.data_capacity_bytes();
@@ -116,13 +140,10 @@ fn run_steady<T: Tenant>(
                 tenant.move_in(client)?;
                 progress.moved_in.fetch_add(1, Ordering::Relaxed);
                 while progress.stopped.load(Ordering::Relaxed) == 0 {
-                    match progress.moved_in.load(Ordering::Relaxed) == writers as u64 {
-                        true => {
-                            _ = progress
-                                .new_bytes
-                                .fetch_add(tenant.step(client, &witness)?, Ordering::Relaxed)
-                        }
-                        false => thread::sleep(POLL),
+                    if progress.take_step() {
+                        progress.new_bytes.fetch_add(tenant.step(client, &witness)?, Ordering::Relaxed);
+                    } else {
+                        thread::sleep(POLL);
                     }
                 }
                 tenant.check(&witness)
@@ -142,11 +163,16 @@ fn run_steady<T: Tenant>(
     eprintln!("{:.0}% full after {:.0} s", steady.fill * 100.0, now_s());
     let mut marks = vec![((now_s(), gauge.read()?), 0)];
     let began_s = now_s();
+    progress.steps_allowed.store(u64::MAX, Ordering::Relaxed);
     for share in [1.0 / 3.0, 2.0 / 3.0, 1.0] {
         let is_late = || steady.seconds.is_some_and(|limit| now_s() - began_s >= limit.as_secs_f64() * share);
         wait_until(&|| new_bytes() as f64 >= capacity * steady.turnovers * share || is_late());
         marks.push(((now_s(), gauge.read()?), new_bytes()));
         eprintln!("{:.0}% written after {:.0} s", share * 100.0, now_s());
+    }
+    if let Some(bytes_per_second) = steady.linger {
+        eprintln!("lingering");
+        progress.linger(bytes_per_second);
     }
     progress.stopped.fetch_add(1, Ordering::Relaxed);
     let outcomes = crew.finish(|_| false);
@@ -154,6 +180,7 @@ fn run_steady<T: Tenant>(
     let period =
         |from: usize, to: usize| Period::between(marks[from].0, marks[to].0, marks[to].1 - marks[from].1);
     let tasks = outcomes.iter().flat_map(|outcome| &outcome.log.tasks);
+    let tasks = tasks.filter(|task| task.began_s < marks[3].0.0);
     let figures = Figures {
         fill: steady.fill,
         writers,
