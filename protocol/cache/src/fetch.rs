@@ -89,11 +89,7 @@ impl Cache {
 
     async fn load(&self, flight: &Flight) -> Result<Blocks, Failure> {
         let (store, chunk) = (&self.0.store, &flight.chunk);
-        let read = match flight.urgency.get() {
-            Urgency::Background => store.read_for_upkeep(chunk.fragment, chunk.blocks.clone()).await,
-            _ => store.read(chunk.fragment, chunk.blocks.clone()).await,
-        };
-        match read {
+        match store.read(chunk.fragment, chunk.blocks.clone()).await {
             Ok(blocks) => {
                 self.host().meters().add("cache_disk_bytes", chunk.bytes() as u64);
                 Ok(blocks)

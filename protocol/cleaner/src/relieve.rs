@@ -9,6 +9,7 @@ use larkfs_base::{Segment, Span};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::Redirect;
 use larkfs_repair::Repair;
+use larkfs_store::Purpose;
 use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
@@ -44,8 +45,8 @@ impl Cleaner {
         let (view, host) = (&self.0.view, self.0.view.host());
         loop {
             let segment = repair.next_without_room().await.segment;
-            // It wins no space, so it must not eat into the reserve of a cluster that is full throughout.
-            if view.cluster_space().used_bytes >= view.cluster_space().usable_bytes {
+            // It wins no space, so it is of no use where the reserve is gone throughout.
+            if view.cluster_space().used_bytes >= Purpose::Upkeep.aim_bytes(view.cluster_space()) {
                 continue;
             }
             let _place = self.0.copying.take(1).await;

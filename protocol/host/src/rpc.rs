@@ -86,6 +86,7 @@ struct Shared {
     /// Starts at random, so that a reply to the last process at this address matches no call.
     next_call: Cell<u64>,
     silences: Silences,
+    received_bytes: Cell<u64>,
 }
 
 /// Forgets a call, and withdraws its message if that is still queued, when the caller stops waiting.
@@ -114,6 +115,7 @@ impl Rpc {
             waiting: RefCell::default(),
             next_call: Cell::new(host.random(|random| random.random::<u64>() >> 16)),
             silences: Silences::default(),
+            received_bytes: Cell::new(0),
         }));
         rpc.serve_relays();
         // Handlers own the services that own this; a crash must free them all the same.
@@ -234,6 +236,9 @@ impl Rpc {
             tracing::warn!(%from, "dropped a malformed message; is that node running a damaged or different build?");
             return;
         };
+        if from != self.0.address {
+            self.0.received_bytes.update(|bytes| bytes + (message.head.len() + message.body.len()) as u64);
+        }
         let admitted = envelope.check_addressee(self.0.identity.get());
         let caller = |class| Caller { node: envelope.from, address: from, class };
         match envelope.kind {
@@ -263,6 +268,11 @@ impl Rpc {
             }
             Kind::Echo { sent } => self.0.silences.echoed(from, self.0.host.now() - sent),
         }
+    }
+
+    /// In all the messages that have come over the link so far.
+    pub fn received_bytes(&self) -> u64 {
+        self.0.received_bytes.get()
     }
 
     /// The machine's word that a connection to `peer` failed, and messages may have been lost.

@@ -24,6 +24,7 @@ pub struct Space {
     pub capacity_bytes: u64,
     /// The part of the capacity that users may fill. The rest is kept for cleaning, repair and metadata.
     pub usable_bytes: u64,
+    /// With the room that is kept for fragments that are yet to be rebuilt.
     pub used_bytes: u64,
     /// The capacity of those nodes that have next to no room left for users.
     pub crowded_bytes: u64,

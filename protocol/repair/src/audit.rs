@@ -6,15 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use larkfs_base::{GroupId, NodeId, PARITY_FRAGMENTS, Segment, SegmentId};
-use larkfs_map::{Group, Missing, Slot};
+use larkfs_map::{Group, Slot};
 use larkfs_store::{Doubt, LIST_PAGE_FRAGMENTS, List};
 use larkfs_stripe::Fragment;
 
-use crate::mend::{RESTORES_AT_ONCE, Urgency};
+use crate::debt::{Debt, Need, Want};
 use crate::neighbours::next_two;
 use crate::{CALL_TIME_MAX, Repair};
+
+/// Of one slot, in memory at once. That many full fragments are 64 GiB.
+const WANTS_MAX: usize = 65_536;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Finding {
@@ -33,39 +35,22 @@ struct Window {
 }
 
 impl Repair {
-    pub(crate) async fn audit(&self, id: GroupId, group: &Group, slot: usize, missing: &Missing) -> Finding {
-        let (view, store) = (&self.0.view, &self.0.store);
-        let (mut unheard, mut after, mut still_missing, mut is_unfinished) =
-            (BTreeSet::new(), None, 0, false);
-        let unaudited = self.doubt_of(group, slot);
+    /// What it cannot restore stays in `debt`.
+    pub(crate) async fn audit(&self, id: GroupId, group: &Group, slot: usize, debt: &Debt) -> Finding {
+        let (view, doubt) = (&self.0.view, self.doubt_of(group, slot));
+        let (mut unheard, mut after, mut wants, mut left) = (BTreeSet::new(), None, Vec::new(), Vec::new());
         loop {
             let window = self.list_window(id, group, after, &mut unheard).await;
             self.remind_neighbours(group, slot, &window, &unheard);
-            let wanted: Vec<(Fragment, Urgency, bool)> = (window.segments.iter())
-                .filter_map(|(&segment, &seen)| {
-                    let fragment = Fragment::in_slot(segment, slot).filter(|&it| !store.has(it))?;
-                    // The slot's previous owner may still have it, and then no redundancy is lacking.
-                    let is_missing = seen >> fragment.index & 1 == 0;
-                    let (seen, needed) = (seen.count_ones() as usize, segment.layout.data_fragments());
-                    let urgency = if seen > needed { Urgency::Routine } else { Urgency::Pressing };
-                    // With fewer, it is on its way in or out.
-                    (seen + unheard.len() >= needed || !is_missing).then_some((fragment, urgency, is_missing))
-                })
-                .collect();
-            missing.set(unaudited + still_missing + wanted.iter().filter(|it| it.2).count() as u64);
-            for pass in [Urgency::Pressing, Urgency::Routine] {
-                let mut attempts = stream::iter(wanted.iter().filter(|it| it.1 == pass))
-                    .map(async |&(fragment, urgency, is_missing)| {
-                        (self.restore(fragment, urgency).await, is_missing)
-                    })
-                    .buffer_unordered(RESTORES_AT_ONCE);
-                while let Some((is_settled, is_missing)) = attempts.next().await {
-                    is_unfinished |= !is_settled;
-                    still_missing += u64::from(is_missing && !is_settled);
-                    missing.set(missing.get() - u64::from(is_missing && is_settled));
-                }
-            }
+            let wanted = |(&segment, &seen)| self.want_of(segment, slot, seen, unheard.len());
+            wants.extend(window.segments.iter().filter_map(wanted));
             after = window.end;
+            // The listing runs ahead, so that room is kept for the whole slot and the worst goes first.
+            if after.is_none() || wants.len() >= WANTS_MAX {
+                debt.reset(doubt, wants.iter().chain(&left));
+                left.extend(self.restore_all(std::mem::take(&mut wants), debt).await);
+                left.truncate(WANTS_MAX);
+            }
             if after.is_none() {
                 break;
             }
@@ -75,13 +60,27 @@ impl Repair {
             unheard.contains(&slot.node) || slot.previous.is_some_and(|node| unheard.contains(&node))
         };
         // With more slots dark than there are parities, whole segments may have gone unseen.
-        if is_unfinished || group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS {
+        if !left.is_empty() || group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS {
             Finding::Unfinished
         } else if unheard.iter().any(|&node| view.map().is_up(node)) {
             Finding::LikelyWhole
         } else {
             Finding::Whole
         }
+    }
+
+    /// `seen` is a mask of the segment's fragments, and `unheard` counts the nodes that may have more.
+    fn want_of(&self, segment: Segment, slot: usize, seen: u16, unheard: usize) -> Option<Want> {
+        let fragment = Fragment::in_slot(segment, slot).filter(|&it| !self.0.store.has(it))?;
+        let (count, needed) = (seen.count_ones() as usize, segment.layout.data_fragments());
+        let need = match seen >> fragment.index & 1 == 1 {
+            true => Need::Copy,
+            false if count > needed => Need::Rebuild,
+            false if count + unheard >= needed => Need::Pressing,
+            // It is on its way in or out.
+            false => return None,
+        };
+        Some(Want { need, fragment })
     }
 
     /// Until it has been audited, a slot counts as one missing fragment, unless its previous owner is up.

@@ -11,10 +11,11 @@ use std::time::Duration;
 use futures::future::select;
 use larkfs_base::GroupId;
 use larkfs_host::Task;
-use larkfs_map::{Group, Missing, Petition};
+use larkfs_map::{Group, Petition};
 
 use crate::Repair;
 use crate::audit::Finding;
+use crate::debt::Debt;
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
@@ -67,7 +68,8 @@ impl Repair {
         if is_whole {
             host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
         }
-        let missing = Missing::new(view, view.map().group(id).map_or(0, |group| self.doubt_of(group, slot)));
+        let debt = Debt::new(view, &self.0.store);
+        debt.reset(view.map().group(id).map_or(0, |group| self.doubt_of(group, slot)), [].iter());
         loop {
             let mut pause = RETRY_PAUSE_MIN;
             loop {
@@ -75,7 +77,7 @@ impl Repair {
                     view.map().group(id).is_some_and(|group| group.slots[slot].previous.is_some());
                 let turn = if is_filling { None } else { Some(self.0.audits.take(1).await) };
                 let Some(group) = view.map().group(id).cloned() else { return };
-                let finding = self.audit(id, &group, slot, &missing).await;
+                let finding = self.audit(id, &group, slot, &debt).await;
                 drop(turn);
                 tracing::debug!(%id, slot, ?finding, "audited a slot");
                 if finding != Finding::Unfinished {
@@ -87,7 +89,7 @@ impl Repair {
                 host.sleep(host.jitter(pause)).await;
                 pause = (pause * 2).min(RETRY_PAUSE_MAX);
             }
-            missing.set(0);
+            debt.reset(0, [].iter());
             host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
         }
     }

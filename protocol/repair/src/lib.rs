@@ -5,7 +5,9 @@
 //! segment is dead: the only fragments that it deletes are those that their new owner has.
 
 mod audit;
+mod debt;
 mod fetch;
+mod intake;
 mod keep;
 mod mend;
 mod neighbours;
@@ -36,8 +38,7 @@ struct Shared {
     store: Store,
     /// Bytes of fragments that are being restored.
     restoring: Budget,
-    /// Held while one is restored at a busy node, and through the rest that follows.
-    gentle_turn: Budget,
+    intake: intake::Intake,
     audits: Budget,
     reminders: Reminders,
     shortage: room::Shortage,
@@ -50,7 +51,7 @@ impl Repair {
             view: view.clone(),
             store: store.clone(),
             restoring: Budget::new(mend::RESTORING_BYTES_MAX),
-            gentle_turn: Budget::new(1),
+            intake: intake::Intake::new(view),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
             reminders: Reminders::start(view),
             shortage: room::Shortage::default(),

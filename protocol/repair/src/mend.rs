@@ -3,39 +3,47 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use larkfs_base::MIB;
+use larkfs_base::{KIB, MIB};
 use larkfs_host::Class;
-use larkfs_map::Missing;
-use larkfs_stripe::Fragment;
+use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
+use crate::debt::{Debt, Need, Want};
 use crate::{FetchError, Repair, fetch};
 
 /// Each needs up to eight times its size in memory while it is rebuilt.
 pub const RESTORING_BYTES_MAX: usize = 2 * MIB;
-pub const RESTORES_AT_ONCE: usize = 8;
-/// A busy node rests this many times as long as it worked.
-const REST_FACTOR: u32 = 15;
-const REST_MAX: Duration = Duration::from_secs(4);
+const RESTORES_AT_ONCE: usize = 8;
+/// Fragments are fetched in slices, so that no switch port is sent a burst that it cannot queue.
+const SLICE_BLOCKS: u32 = (64 * KIB / BLOCK_BYTES) as u32;
+/// About sixteen nodes rebuild a lost one. This share of a busy link each makes 3% of all the cluster's links,
+const SHARE_PER_MEMBER: f64 = 0.03 / 16.0;
+/// but no user is slowed by more than this.
+const SHARE_MAX: f64 = 1.0 / 8.0;
+const SHARE_MIN: f64 = 1.0 / 32.0;
+const PRESSING_SHARE: f64 = 0.5;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const RETRIES_KEPT_MAX: usize = 65_536;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    Routine,
-    /// The segment has no parity to spare.
-    Pressing,
-}
-
 impl Repair {
+    /// Takes the worst first, and settles each in `debt`. Returns those that should be tried again.
+    pub(crate) async fn restore_all(&self, mut wants: Vec<Want>, debt: &Debt) -> Vec<Want> {
+        wants.sort();
+        let attempts = stream::iter(wants).map(async |want| match self.restore(want).await {
+            true => {
+                debt.settle(want);
+                None
+            }
+            false => Some(want),
+        });
+        attempts.buffer_unordered(RESTORES_AT_ONCE).filter_map(async |left| left).collect().await
+    }
+
     /// Returns false if it should be tried again.
-    pub(crate) async fn restore(&self, fragment: Fragment, urgency: Urgency) -> bool {
+    async fn restore(&self, want @ Want { fragment, .. }: Want) -> bool {
         let (view, store, host) = (&self.0.view, &self.0.store, self.0.view.host());
-        let mut gentle_turn = None;
-        if urgency == Urgency::Routine && store.is_busy() {
-            gentle_turn = Some(self.0.gentle_turn.take(1).await);
-        }
-        let room = self.0.restoring.take(fragment.bytes()).await;
+        let _room = self.0.restoring.take(fragment.bytes()).await;
         if !store.owns(fragment) || store.is_sound(fragment).await {
             return true;
         }
@@ -48,9 +56,7 @@ impl Repair {
             }
             return is_gone;
         }
-        store.pay_for_upkeep(fragment.segment.len as usize).await;
-        let began = host.now();
-        let blocks = match fetch(view, fragment, 0..fragment.blocks(), Class::Background).await {
+        let blocks = match self.gather(want).await {
             Ok(blocks) => blocks,
             Err(FetchError::TooLittle) => return true,
             Err(FetchError::Unavailable) => return false,
@@ -61,20 +67,33 @@ impl Repair {
             host.meters().add("repair_fragments_restored", 1);
             host.meters().add("repair_restored_bytes", fragment.bytes() as u64);
         }
-        drop(room);
-        if let Some(turn) = gentle_turn.filter(|_| store.is_busy()) {
-            let rest = host.sleep(((host.now() - began) * REST_FACTOR).min(REST_MAX));
-            host.spawn(async move {
-                rest.await;
-                drop(turn);
-            });
-        }
         is_restored
+    }
+
+    async fn gather(&self, Want { need, fragment }: Want) -> Result<Blocks, FetchError> {
+        let view = &self.0.view;
+        let sources = if need == Need::Copy { 1 } else { fragment.segment.layout.data_fragments() };
+        let routine_share = (SHARE_PER_MEMBER * view.map().members.len() as f64).clamp(SHARE_MIN, SHARE_MAX);
+        let (class, share) = match need {
+            Need::Pressing => (Class::Read, PRESSING_SHARE),
+            _ => (Class::Background, routine_share),
+        };
+        self.0.store.pay_for_upkeep(fragment.bytes() * sources).await;
+        let slices = (0..fragment.blocks()).step_by(SLICE_BLOCKS as usize).map(|first| {
+            let blocks = first..fragment.blocks().min(first + SLICE_BLOCKS);
+            let bytes = blocks.len() * BLOCK_BYTES * sources;
+            self.0.intake.admit(bytes, share, fetch(view, fragment, blocks, class))
+        });
+        try_join_all(slices).await?.into_iter().reduce(Blocks::joined).ok_or(FetchError::TooLittle)
     }
 
     pub(crate) async fn mend_suspects(self) {
         let (store, host) = (&self.0.store, self.0.view.host());
-        let missing = Missing::new(&self.0.view, 0);
+        let debt = Debt::new(&self.0.view, store);
+        let want = |fragment: Fragment| Want {
+            fragment,
+            need: if store.has(fragment) { Need::Damaged } else { Need::Rebuild },
+        };
         let mut suspects = BTreeSet::new();
         loop {
             if suspects.is_empty() {
@@ -85,17 +104,10 @@ impl Repair {
                 suspects
                     .extend(host.timeout(Duration::ZERO, store.take_suspects()).await.unwrap_or_default());
             }
-            missing.set(suspects.len() as u64);
-            let mut attempts = stream::iter(std::mem::take(&mut suspects))
-                .map(async |fragment| (fragment, self.restore(fragment, Urgency::Routine).await))
-                .buffer_unordered(RESTORES_AT_ONCE);
-            while let Some((fragment, is_settled)) = attempts.next().await {
-                if !is_settled && suspects.len() < RETRIES_KEPT_MAX {
-                    suspects.insert(fragment);
-                } else {
-                    missing.set(missing.get() - 1);
-                }
-            }
+            let wants: Vec<Want> = suspects.into_iter().map(want).collect();
+            debt.reset(0, wants.iter());
+            let left = self.restore_all(wants, &debt).await;
+            suspects = left.iter().map(|want| want.fragment).take(RETRIES_KEPT_MAX).collect();
             if suspects.is_empty() {
                 host.sleep(RETRY_PAUSE / 10).await;
             }

@@ -23,9 +23,9 @@ impl Repair {
                     after = Some(fragment.segment.id);
                     store.pay_for_upkeep(fragment.bytes()).await;
                     // The store itself reports damage for mending.
-                    let _ = store.read_for_upkeep(fragment, 0..fragment.blocks()).await;
+                    let _ = store.read(fragment, 0..fragment.blocks()).await;
                     host.meters().add("repair_scrubbed_bytes", fragment.bytes() as u64);
-                    let share = (fragment.bytes() as f64 / store.space().used_bytes.max(1) as f64).min(1.0);
+                    let share = (fragment.bytes() as f64 / store.stored_bytes().max(1) as f64).min(1.0);
                     host.sleep(period.mul_f64(share).min(PAUSE_MAX)).await;
                 }
             }

@@ -89,7 +89,7 @@ impl Repair {
         lacking.iter().for_each(|&fragment| self.0.unclaimed.borrow()(fragment));
         for &fragment in &lacking {
             store.pay_for_upkeep(fragment.bytes()).await;
-            if let Ok(blocks) = store.read_for_upkeep(fragment, 0..fragment.blocks()).await {
+            if let Ok(blocks) = store.read(fragment, 0..fragment.blocks()).await {
                 let put = Put { fragment, group_version, purpose: Purpose::Upkeep };
                 let body = blocks.into_body();
                 if view

@@ -74,10 +74,14 @@ impl Writes {
 }
 
 impl Store {
+    /// Whether the fragment fits under the limit for `purpose`, if it may take room that is owed.
     pub fn has_room(&self, fragment: Fragment, purpose: Purpose) -> bool {
-        let space = self.space();
-        space.used_bytes + self.0.queue.bytes.get() + format::footprint(fragment.blocks())
-            <= purpose.limit_bytes(space)
+        self.fits(fragment, self.stored_bytes(), purpose)
+    }
+
+    fn fits(&self, fragment: Fragment, used_bytes: u64, purpose: Purpose) -> bool {
+        used_bytes + self.0.queue.bytes.get() + format::footprint(fragment.blocks())
+            <= purpose.limit_bytes(self.space())
     }
 
     /// The put takes its place in the queue at the first poll.
@@ -86,7 +90,8 @@ impl Store {
             return Err(PutError::Invalid);
         }
         let queued = self.0.queue.bytes.get() + format::footprint(fragment.blocks());
-        if !self.has_room(fragment, purpose) {
+        let used_bytes = if purpose == Purpose::User { self.space().used_bytes } else { self.stored_bytes() };
+        if !self.fits(fragment, used_bytes, purpose) {
             return Err(PutError::Full);
         }
         if queued > QUEUE_BYTES_MAX {

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use larkfs_base::{GroupId, SegmentId};
 use larkfs_host::disk::File;
 use larkfs_host::{Lane, Signal};
-use larkfs_map::{Missing, Space, View};
+use larkfs_map::{Missing, View};
 use larkfs_stripe::{Blocks, Fragment};
 
 pub use crate::calls::{
@@ -34,8 +34,8 @@ use crate::commit::{Change, Queue};
 pub use crate::format::footprint;
 use crate::index::Index;
 pub use crate::recover::OpenError;
-
 pub use crate::remind::{Doubt, Reminders};
+pub use crate::room::Owed;
 pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.
@@ -86,12 +86,6 @@ impl Store {
 
     /// Reads and checks blocks of a fragment. Damage is noted for mending.
     pub async fn read(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
-        self.note_user();
-        self.read_for_upkeep(fragment, blocks).await
-    }
-
-    /// The same, but it does not make the store [busy](Self::is_busy).
-    pub async fn read_for_upkeep(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
         let read = self.read_quietly(fragment, blocks).await;
         if matches!(read, Err(ReadError::Damaged)) {
             self.0.view.host().meters().add("store_damaged_reads", 1);
@@ -155,11 +149,6 @@ impl Store {
     /// The groups of which it has any fragment.
     pub fn groups(&self) -> Vec<GroupId> {
         self.0.index.borrow().groups()
-    }
-
-    /// The capacity is less than was configured if others have filled the disk.
-    pub fn space(&self) -> Space {
-        self.0.room.space(&self.0.index.borrow())
     }
 
     /// Notes that a fragment may be damaged or missing here.

@@ -1,15 +1,13 @@
-//! Keeping this node's upkeep out of its user's way: a cap on its rate, and a sense of when users are active.
+//! The operator's cap on the rate of this node's upkeep, and a sense of when saves are coming in.
 
 use std::cell::Cell;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use larkfs_base::Instant;
-use larkfs_host::Class;
 
 use crate::Store;
 
-const BUSY_MEMORY: Duration = Duration::from_secs(1);
 const SAVING_MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -17,7 +15,6 @@ pub struct Pace {
     bytes_per_second: Cell<Option<NonZeroU64>>,
     /// When all the upkeep that has been let through is paid for.
     paid_at: Cell<Instant>,
-    busy_until: Cell<Instant>,
     saving_until: Cell<Instant>,
 }
 
@@ -37,27 +34,12 @@ impl Store {
         pace.paid_at.set(host.now() + Duration::from_secs_f64(bytes as f64 / rate.get() as f64));
     }
 
-    /// Whether users have lately needed this node's disk or link, so that upkeep should make way.
-    pub fn is_busy(&self) -> bool {
-        let host = self.0.view.host();
-        if [Class::Save, Class::Read, Class::Prefetch].iter().any(|&it| host.machine().backlog_bytes(it) > 0)
-        {
-            self.note_user();
-        }
-        host.now() < self.0.pace.busy_until.get()
-    }
-
     /// Whether users' saves have lately come in over this node's link, so that reads should make way.
     pub fn is_taking_saves(&self) -> bool {
         self.0.view.host().now() < self.0.pace.saving_until.get()
     }
 
     pub(crate) fn note_save(&self) {
-        self.note_user();
         self.0.pace.saving_until.set(self.0.view.host().now() + SAVING_MEMORY);
-    }
-
-    pub(crate) fn note_user(&self) {
-        self.0.pace.busy_until.set(self.0.view.host().now() + BUSY_MEMORY);
     }
 }

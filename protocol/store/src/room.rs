@@ -2,6 +2,9 @@
 //!
 //! The capacity is what was configured, or less if others have filled the disk. Users may fill most of
 //! it. The rest is a reserve for cleaning and repair, and a little is left over for metadata.
+//!
+//! Room that a rebuild will need counts as used from when that is known. Otherwise a disk that has much to
+//! rebuild would look the emptiest, and writers would fill it first.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -54,18 +57,48 @@ pub struct Room {
     configured_bytes: u64,
     /// What the file could grow to when the disk was last looked at.
     disk_allows_bytes: Cell<u64>,
+    owed_bytes: Cell<u64>,
+}
+
+/// Keeps room for fragments that are yet to be restored, for as long as it lives.
+pub struct Owed {
+    store: Store,
+    bytes: Cell<u64>,
+}
+
+impl Owed {
+    pub fn new(store: &Store) -> Owed {
+        Owed { store: store.clone(), bytes: Cell::new(0) }
+    }
+
+    pub fn get(&self) -> u64 {
+        self.bytes.get()
+    }
+
+    pub fn set(&self, bytes: u64) {
+        let old = self.bytes.replace(bytes);
+        self.store.0.room.owed_bytes.update(|owed| owed - old + bytes);
+        self.store.report_space();
+    }
+}
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        self.set(0);
+    }
 }
 
 impl Room {
     pub fn new(configured_bytes: u64) -> Room {
-        Room { configured_bytes, disk_allows_bytes: Cell::new(u64::MAX) }
+        Room { configured_bytes, disk_allows_bytes: Cell::new(u64::MAX), owed_bytes: Cell::new(0) }
     }
 
     pub fn space(&self, index: &Index) -> Space {
         let capacity_bytes = self.configured_bytes.min(self.disk_allows_bytes.get());
         let reserve =
             (capacity_bytes / 1000 * RESERVE_PERMILLE).max(RESERVE_BYTES_MIN.min(capacity_bytes / 8));
-        let (usable_bytes, used_bytes) = (without_metadata(capacity_bytes) - reserve, index.used_bytes());
+        let usable_bytes = without_metadata(capacity_bytes) - reserve;
+        let used_bytes = index.used_bytes() + self.owed_bytes.get();
         let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
         Space {
             capacity_bytes,
@@ -89,6 +122,16 @@ impl Room {
 }
 
 impl Store {
+    /// The capacity is less than was configured if others have filled the disk.
+    pub fn space(&self) -> Space {
+        self.0.room.space(&self.0.index.borrow())
+    }
+
+    /// What is used, without what is [`Owed`].
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.index.borrow().used_bytes()
+    }
+
     pub(crate) async fn watch_disk(self) {
         let host = self.0.view.host();
         loop {
@@ -110,7 +153,8 @@ impl Store {
         let (space, meters) = (self.space(), self.0.view.host().meters());
         self.0.view.update_report(|report| report.space = space);
         meters.set("store_capacity_bytes", space.capacity_bytes);
-        meters.set("store_used_bytes", space.used_bytes);
+        meters.set("store_used_bytes", self.stored_bytes());
+        meters.set("store_owed_bytes", self.0.room.owed_bytes.get());
         meters.set("store_fragments", self.0.index.borrow().fragment_count() as u64);
     }
 }

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use larkfs_base::{GroupId, Rope};
-use larkfs_host::Class;
 use larkfs_map::{ClusterMap, Slot};
 use larkfs_stripe::Fragment;
 
@@ -27,13 +26,10 @@ impl Store {
             async move { (PutReply { outcome: store.accept(put, body).await, space: store.space() }, Rope::new()) }
         });
         let store = self.clone();
-        rpc.serve_with_body(move |caller, Read { fragment, blocks }, _| {
+        rpc.serve_with_body(move |_, Read { fragment, blocks }, _| {
             let store = store.clone();
-            if caller.class != Class::Background {
-                store.note_user();
-            }
             async move {
-                match store.read_for_upkeep(fragment, blocks).await {
+                match store.read(fragment, blocks).await {
                     Ok(blocks) => (Ok(()), blocks.into_body()),
                     Err(error) => (Err(error), Rope::new()),
                 }

@@ -32,6 +32,7 @@ const URGENT_AFTER: Duration = Duration::from_secs(5);
 const UNSEATED_AFTER: Duration = Duration::from_secs(30);
 /// Above this share of any disk, it matters which nodes hold the old groups.
 const HOLDS_DATA_FROM_PERCENT: u64 = 2;
+const ROOM_WATCH_INTERVAL: Duration = Duration::from_secs(2);
 const SILENCE_REPORTED_AFTER: Duration = Duration::from_millis(1200);
 const HEALTH_KEPT_TIME: Duration = Duration::from_millis(100);
 
@@ -89,7 +90,12 @@ impl Chair {
                 let plans = self.plans.borrow();
                 plans.finished_at == Some(self.local.atlas.version()) && plans.away_since.is_empty()
             };
-            self.commit_done.wait_until(|| !is_idle()).await;
+            // Reports change without a commit.
+            let lacks_room =
+                || self.local.seat.reports().values().any(|filed| filed.report.repair_lacks_room);
+            while host.timeout(ROOM_WATCH_INTERVAL, self.commit_done.wait_until(|| !is_idle())).await.is_err()
+                && !lacks_room()
+            {}
             self.round(host.now());
             if self.draft.borrow().is_changed() {
                 self.commit().await;

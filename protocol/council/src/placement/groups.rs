@@ -53,6 +53,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
 
     groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
+    absences.overfull.iter().for_each(|&node| unburden(map, absences, &mut spread, &mut groups, node));
     let is_grown = groups.len() == count && groups.iter().all(|group| group.slots.len() >= width);
     if scope >= Scope::Balance && (holds_data || is_grown) {
         groups.iter_mut().for_each(|group| balance(map, absences, &mut spread, group));
@@ -111,6 +112,27 @@ fn relieve(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &m
     }
 }
 
+/// Moves one slot away from a node that has no room to restore what it lacks, unless one is moving already.
+fn unburden(map: &ClusterMap, absences: &Absences, spread: &mut Spread, groups: &mut [Group], node: NodeId) {
+    let mut slots = groups.iter().flat_map(|group| &group.slots);
+    if slots.any(|slot| slot.previous.is_some_and(|from| from == node || slot.node == node)) {
+        return;
+    }
+    for group in groups.iter_mut().filter(|group| is_whole(map, group)) {
+        if let Some(place) = group.slot_of(node)
+            && let Some(heir) = spread.take(&holders(group), &absences.full)
+        {
+            spread.remove(node);
+            group.slots[place] = Slot { node: heir, previous: Some(node) };
+            return;
+        }
+    }
+}
+
+fn is_whole(map: &ClusterMap, group: &Group) -> bool {
+    group.slots.iter().all(|slot| slot.previous.is_none() && map.is_up(slot.node))
+}
+
 fn widen(spread: &mut Spread, group: &mut Group, width: usize) {
     while group.slots.len() < width
         && let Some(node) = spread.take(&holders(group), &previous_holders(group))
@@ -120,7 +142,7 @@ fn widen(spread: &mut Spread, group: &mut Group, width: usize) {
 }
 
 fn balance(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
-    if group.slots.iter().any(|slot| slot.previous.is_some() || !map.is_up(slot.node)) {
+    if !is_whole(map, group) {
         return;
     }
     if let Some(place) = group.slots.iter().position(|slot| standing(map, slot.node) == Standing::Draining) {

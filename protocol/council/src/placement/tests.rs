@@ -249,3 +249,16 @@ fn a_replacement_for_a_node_that_is_not_yet_lost_widens_no_group() {
     add(&mut map, None, 100);
     assert!(settled(map).groups.iter().all(|group| group.slots.len() == 5));
 }
+
+#[test]
+fn a_node_with_no_room_to_restore_in_gives_up_one_slot_at_a_time_to_a_node_that_has_room() {
+    let (mut map, stuck, roomy) = (settled(cluster_of(7)), NodeId(2), NodeId(5));
+    let full = map.members.keys().copied().filter(|&node| node != roomy).collect();
+    let absences = Absences { full, overfull: [stuck].into(), ..Absences::default() };
+    for _ in 0..2 {
+        groups::plan(&map, &absences, Scope::Mend, true).into_iter().for_each(|edit| map.apply(edit));
+    }
+    let slots = map.groups.iter().flat_map(|group| &group.slots);
+    let moves: Vec<_> = slots.filter_map(|slot| Some((slot.previous?, slot.node))).collect();
+    assert_eq!(moves, [(stuck, roomy)]);
+}

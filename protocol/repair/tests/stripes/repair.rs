@@ -1,8 +1,13 @@
 //! Slots that move, nodes that return, and damage that nobody has read yet.
 
+use std::cell::Cell;
+use std::num::NonZeroU64;
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{KIB, MIB, Segment};
+use larkfs_host::Class;
+use larkfs_repair::fetch;
 use larkfs_stripe::Fragment;
 
 use crate::rig::{Rig, seconds};
@@ -134,4 +139,57 @@ fn the_scrub_mends_a_bit_flipped_in_every_fragment_of_a_stripe() {
     assert_eq!(rig.sound_fragments(segment), 0);
     rig.run_for(seconds(60));
     rig.assert_whole(&[segment]);
+}
+
+#[test]
+fn writers_do_not_take_the_room_that_a_rebuild_needs() {
+    let mut rig = Rig::new(3, 1, |index| if index == 4 { 12 * MIB } else { 64 * MIB });
+    let mut segments: Vec<Segment> = (0..32).map(|_| rig.save(256 * KIB)).collect();
+    rig.nodes[4].store.limit_upkeep(NonZeroU64::new(256 * KIB as u64));
+    rig.switch_off(1);
+    rig.move_slot(1, 4);
+    rig.run_for(seconds(1));
+    segments.extend(std::iter::from_fn(|| rig.try_save(256 * KIB).ok()));
+    rig.run_for(seconds(60));
+    assert!(rig.is_settled());
+    rig.assert_whole(&segments);
+}
+
+/// Rebuilds a slot of 16 MiB on a link of 50 MB/s, while the heir's user pulls 64 KiB at a time on each of
+/// `streams`. Returns the shares of the link that the rebuild and the user had.
+fn rebuild_beside_a_user(streams: usize, pause: Duration) -> (f64, f64) {
+    const LINK_BYTES_PER_SECOND: u64 = 50_000_000;
+    let mut rig = Rig::roomy(10, 1);
+    let segments: Vec<Segment> = (0..16).map(|_| rig.save(8 * MIB)).collect();
+    rig.nodes.iter().for_each(|node| node.computer.set_link_rate(Some(LINK_BYTES_PER_SECOND * 8)));
+    let pulled = Rc::new(Cell::new(0));
+    for fragment in Fragment::all_of(segments[0]).filter(|&it| rig.owner(it) != 1).take(streams) {
+        let (view, pulled) = (rig.nodes[11].view.clone(), pulled.clone());
+        rig.nodes[11].view.host().spawn(async move {
+            while fetch(&view, fragment, 0..16, Class::Read).await.is_ok() {
+                pulled.update(|bytes| bytes + 64 * KIB);
+                view.host().sleep(pause).await;
+            }
+        });
+    }
+    rig.switch_off(1);
+    rig.move_slot(1, 11);
+    let began = rig.world.now();
+    while !rig.is_settled() {
+        rig.run_for(Duration::from_millis(100));
+    }
+    let link_bytes = (rig.world.now() - began).as_secs_f64() * LINK_BYTES_PER_SECOND as f64;
+    ((128 * MIB) as f64 / link_bytes, pulled.get() as f64 / link_bytes)
+}
+
+#[test]
+fn a_rebuild_takes_what_a_light_user_leaves_of_the_link() {
+    let (rebuild, _) = rebuild_beside_a_user(1, Duration::from_millis(20));
+    assert!(rebuild > 0.4, "{rebuild}");
+}
+
+#[test]
+fn a_rebuild_takes_a_small_and_steady_share_of_a_full_link() {
+    let (rebuild, user) = rebuild_beside_a_user(6, Duration::ZERO);
+    assert!((0.025..0.05).contains(&rebuild) && user > 0.93, "{rebuild} and {user}");
 }

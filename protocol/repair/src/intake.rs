@@ -1,0 +1,105 @@
+//! How much of this node's incoming link its repairs may take.
+//!
+//! A sender puts background bytes last, but a switch cannot, and rebuilding one byte pulls in eight. So the
+//! node that rebuilds asks at an even rate: for what others leave unused of the link, and at least for a
+//! small share of it. Nobody says how fast the link is. That is the most that has been seen to arrive, and
+//! now and then repair asks for more, to see whether more comes.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+use larkfs_host::Budget;
+use larkfs_map::View;
+
+/// Of the link, with what others take. The rest keeps its queue empty.
+const LOAD_MAX: f64 = 0.6;
+const LOAD_WHILE_PROBING: f64 = 1.5;
+/// A probe goes on while each sample beats the best by this much.
+const PROBE_GAIN_MIN: f64 = 1.15;
+const PROBE_INTERVAL: Duration = Duration::from_secs(20);
+const SAMPLE_TIME: Duration = Duration::from_millis(250);
+/// So a link that has become slower is noticed, by the next repair at the latest.
+const MEMORY: Duration = Duration::from_secs(60);
+const BYTES_PER_SECOND_AT_FIRST: f64 = 12.5e6;
+/// Timers are late, and this much of that is made up for.
+const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(5);
+
+pub struct Intake {
+    view: View,
+    turn: Budget,
+    state: RefCell<State>,
+}
+
+struct State {
+    link_bytes_per_second: f64,
+    others_bytes_per_second: f64,
+    next_probe: Instant,
+    /// When all that has been asked for is paid for.
+    paid_at: Instant,
+    sample: Sample,
+}
+
+#[derive(Default)]
+struct Sample {
+    began: Instant,
+    received_bytes_before: u64,
+    own_bytes: u64,
+}
+
+impl Intake {
+    pub fn new(view: &View) -> Intake {
+        let state = State::new(view.host().now(), view.rpc().received_bytes());
+        Intake { view: view.clone(), turn: Budget::new(1), state: RefCell::new(state) }
+    }
+
+    /// Runs `pull`, which brings in about `bytes`, once there is room for that. It gets at least `share` of the link.
+    pub async fn admit<T>(&self, bytes: usize, share: f64, pull: impl Future<Output = T>) -> T {
+        let (host, turn) = (self.view.host(), self.turn.take(1).await);
+        let paid_at = self.state.borrow().paid_at;
+        host.sleep_until(paid_at).await;
+        self.state.borrow_mut().charge(host.now(), self.view.rpc().received_bytes(), bytes, share);
+        drop(turn);
+        let pulled = pull.await;
+        self.state.borrow_mut().sample.own_bytes += bytes as u64;
+        pulled
+    }
+}
+
+impl State {
+    /// Until a sample says otherwise, the link is taken to be busy.
+    fn new(now: Instant, received_bytes: u64) -> State {
+        State {
+            link_bytes_per_second: BYTES_PER_SECOND_AT_FIRST,
+            others_bytes_per_second: f64::INFINITY,
+            next_probe: now,
+            paid_at: now,
+            sample: Sample { began: now, received_bytes_before: received_bytes, own_bytes: 0 },
+        }
+    }
+
+    fn charge(&mut self, now: Instant, received_bytes: u64, bytes: usize, share: f64) {
+        match now - self.sample.began {
+            age if age > MEMORY => *self = State::new(now, received_bytes),
+            age if age >= SAMPLE_TIME => self.end_sample(now, received_bytes),
+            _ => {}
+        }
+        let load = if now >= self.next_probe { LOAD_WHILE_PROBING } else { LOAD_MAX };
+        let unused = self.link_bytes_per_second * load - self.others_bytes_per_second;
+        let rate = unused.max(self.link_bytes_per_second * share);
+        let late = (now - self.paid_at).min(CATCH_UP_TIME_MAX);
+        self.paid_at = now + Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(late);
+    }
+
+    fn end_sample(&mut self, now: Instant, received_bytes: u64) {
+        let next = Sample { began: now, received_bytes_before: received_bytes, own_bytes: 0 };
+        let Sample { began, received_bytes_before, own_bytes } = std::mem::replace(&mut self.sample, next);
+        let (seconds, bytes) = ((now - began).as_secs_f64(), received_bytes - received_bytes_before);
+        let has_probed = began >= self.next_probe && self.others_bytes_per_second.is_finite();
+        if has_probed && (bytes as f64 / seconds) < self.link_bytes_per_second * PROBE_GAIN_MIN {
+            self.next_probe = now + PROBE_INTERVAL;
+        }
+        self.link_bytes_per_second = self.link_bytes_per_second.max(bytes as f64 / seconds);
+        self.others_bytes_per_second = bytes.saturating_sub(own_bytes) as f64 / seconds;
+    }
+}
