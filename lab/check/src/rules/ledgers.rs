@@ -72,7 +72,7 @@ fn is_guarded(history: &History, touch: &Event) -> bool {
     })
 }
 
-/// Pages are dropped after a commit and before its reply, so a mapping owes only what has been saved.
+/// Pages are dropped after a commit and before its reply, so a mapping may lag behind others' reads.
 fn check_touch(touch: &Event, file: Shared, first: u64, runs: &[Run], writes: &Writes, report: &mut Report) {
     report.count(Promise::Mappings);
     let (begun, mut end) = (writes.begun(file, touch), first);
@@ -85,9 +85,9 @@ fn check_touch(touch: &Event, file: Shared, first: u64, runs: &[Run], writes: &W
         }
         let later = &begun[shown.map_or(0, |index| index + 1)..];
         for missed in later.iter().filter(|write| write.cell < end && start < write.end()) {
-            if let Some(save) = missed.saved.filter(|save| save.ended < touch.began) {
+            if let Some((_, proof)) = missed.owed_to(touch).filter(|&(why, _)| why != Promise::WriteOrder) {
                 let what = format!("mapped cells {start}..{end} show {:?}, and miss a later write", run.mark);
-                return report.blame(Promise::Mappings, &what, &[touch, missed.event, save]);
+                return report.blame(Promise::Mappings, &what, &[touch, missed.event, proof]);
             }
         }
     }

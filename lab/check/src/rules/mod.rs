@@ -22,7 +22,7 @@ pub enum Promise {
     FsyncSaves,
     /// The same for `close`.
     CloseSaves,
-    /// What `fsync` or `close` saved is in every later look through a mapping, however old.
+    /// What was saved, or written on the same node, is in every later look through a mapping.
     Mappings,
     /// A node reads its own writes before they are saved.
     OwnWrites,

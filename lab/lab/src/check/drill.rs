@@ -114,6 +114,12 @@ impl Drill {
         outcome?;
         for node in &nodes {
             ensure!(node.pid().is_some(), "node {} ended by itself", node.index());
+            let lost = &node.ask("meters")?["counters"]["replica_lost_entries"];
+            ensure!(
+                lost.is_null(),
+                "node {} took part without entries that it had acknowledged",
+                node.index()
+            );
         }
         Ok(Struck { drill: self, victims: indexes, during: from..until })
     }
