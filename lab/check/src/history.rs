@@ -78,6 +78,10 @@ pub enum Call {
     Load {
         at: Place,
     },
+    /// Through a descriptor that has been open since the file held `mark`. Scenes are never changed.
+    Reread {
+        mark: Mark,
+    },
     /// By `stat` or in a listing.
     Exists {
         at: Place,

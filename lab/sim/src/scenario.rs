@@ -7,8 +7,8 @@ use larkfs_base::{KIB, MIB};
 use larkfs_check::Plan;
 use larkfs_world::Weather;
 
-/// Their place in a plan's mix. New choices are drawn last, so that a seed keeps its older ones.
-const LABELS: usize = 9;
+/// Of a plan's mix. The shares after these are drawn last, so that older seeds keep their other choices.
+const FIRST_SHARES: usize = 9;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
@@ -114,7 +114,7 @@ impl Scenario {
             keepsakes: 20,
             mix: [0; _],
         };
-        for (share, even) in plan.mix.iter_mut().zip(Plan::EVEN_MIX).take(LABELS) {
+        for (share, even) in plan.mix.iter_mut().zip(Plan::EVEN_MIX).take(FIRST_SHARES) {
             *share = even * one_of(random, &[0, 1, 1, 1, 4]);
         }
         plan.mix[1] += 1;
@@ -165,7 +165,7 @@ impl Scenario {
             scenario.gap *= 2;
             scenario.duration *= 2;
         }
-        scenario.plan.mix[LABELS] = one_of(random, &[0, 0, 1, 4]);
+        scenario.plan.mix[FIRST_SHARES..].fill_with(|| one_of(random, &[0, 0, 1, 4]));
         scenario
     }
 }

@@ -33,6 +33,12 @@ pub(super) fn check(history: &History, report: &mut Report) {
                 }
             }
         }
+        if let (Call::Reread { mark }, Some(Reply::Holds(held))) = (&event.call, &event.reply) {
+            report.count(Promise::OpenFiles);
+            if held != mark {
+                report.blame(Promise::OpenFiles, "an open file has changed", &[event]);
+            }
+        }
         if event.call == Call::Audit && event.is_done() {
             report.count(Promise::Progress);
         }

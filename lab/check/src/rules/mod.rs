@@ -36,10 +36,11 @@ pub enum Promise {
     Namespace,
     /// The same for changes of attributes.
     Attributes,
+    /// An open file stays readable and unchanged, whatever becomes of its name.
+    OpenFiles,
     /// No write made under a lock succeeds if another holder has come between.
     Locks,
-    /// Calls fail only on a node that crashed, or for a lock that an absent node lost. This covers
-    /// reading a file that was removed while open.
+    /// Calls fail only on a node that crashed, or for a lock that an absent node lost.
     NoErrors,
     /// After healing, every call returns and every node can read and save.
     Progress,

@@ -85,6 +85,13 @@ fn a_mapping_that_misses_a_saved_write_is_caught() {
 }
 
 #[test]
+fn an_open_file_that_is_emptied_is_caught() {
+    let reread = |held| [(0, Call::Reread { mark: A }, Some(Reply::Holds(held)))];
+    assert_eq!(broken(&reread(A)), []);
+    assert_eq!(broken(&reread(NONE)), [Promise::OpenFiles]);
+}
+
+#[test]
 fn a_stale_attribute_is_caught() {
     let label = Label::Time;
     let [a, b] = [A, B].map(|mark| (0, Call::Label { label, mark }, DONE));

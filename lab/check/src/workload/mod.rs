@@ -1,6 +1,7 @@
 //! What the clients do: a random mix of steps on a few files that all nodes fight over.
 
 mod counters;
+mod held;
 mod keepsakes;
 mod labels;
 mod scenes;
@@ -33,12 +34,12 @@ pub struct Plan {
     /// About how many files are kept.
     pub keepsakes: usize,
     /// How often each kind of step is taken: ledger writes, ledger reads, appends, log reads, scene
-    /// changes, scene reads, counters, keepsakes, directories and labels.
-    pub mix: [u32; 10],
+    /// changes, scene reads, counters, keepsakes, directories, labels and held scenes.
+    pub mix: [u32; 11],
 }
 
 impl Plan {
-    pub const EVEN_MIX: [u32; 10] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1];
+    pub const EVEN_MIX: [u32; 11] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1, 1];
 }
 
 pub struct Worker<M: Mount, N> {
@@ -77,8 +78,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     pub async fn work(&self, rank: usize, is_over: impl Fn() -> bool) {
         while !is_over() {
             if self.mount.attach().await.is_ok() {
-                let mut readers = shared::Readers::default();
-                while !is_over() && self.step(rank, &mut readers).await.is_ok() {
+                let (mut readers, mut held) = (shared::Readers::default(), None);
+                while !is_over() && self.step(rank, &mut readers, &mut held).await.is_ok() {
                     self.linger().await;
                 }
             }
@@ -87,7 +88,12 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     }
 
     /// Fails if a call did, after which the worker starts afresh.
-    async fn step(&self, rank: usize, readers: &mut shared::Readers<M::File>) -> Result<(), Fault> {
+    async fn step(
+        &self,
+        rank: usize,
+        readers: &mut shared::Readers<M::File>,
+        held: &mut held::Held<M::File>,
+    ) -> Result<(), Fault> {
         let mut ticket = self.below(self.plan.mix.iter().sum::<u32>().into()) as i64;
         let kind = self.plan.mix.iter().take_while(|&&share| {
             ticket -= i64::from(share);
@@ -104,7 +110,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             (5, _) => self.read_scene().await,
             (7, _) => self.tend_keepsakes().await,
             (8, _) => self.shuffle_directories().await,
-            _ => self.use_label().await,
+            (9, _) => self.use_label().await,
+            _ => self.hold_a_scene(held).await,
         }
     }
 

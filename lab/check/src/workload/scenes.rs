@@ -26,6 +26,10 @@ pub(super) fn path(place: Place) -> String {
     format!("{}/{}", dir(place), name(place))
 }
 
+pub(super) fn draft(beside: Place, mark: Mark) -> String {
+    format!("{}/draft{:x}", dir(beside), mark.0)
+}
+
 impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     pub(super) fn any_place(&self) -> Place {
         Place { pair: self.below(PAIRS.len() as u64) as u8, side: self.below(2) as u8 }
@@ -48,7 +52,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
 
     async fn save_scene(&self, to: Place, replace: bool) -> Result<(), Fault> {
         let (mark, here) = (self.fresh_mark(self.plan.file_bytes_max), path(to));
-        let draft = format!("{}/draft{:x}", dir(if self.one_in(3) { self.any_place() } else { to }), mark.0);
+        let draft = draft(if self.one_in(3) { self.any_place() } else { to }, mark);
         if let Err(fault) = self.must("write a draft", self.write_file(&draft, mark)).await {
             drop(self.mount.unlink(&draft).await);
             return Err(fault);

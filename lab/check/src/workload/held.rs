@@ -1,0 +1,47 @@
+//! Descriptors that outlive their names: a scene that is kept open for many steps, while others
+//! replace it and the cleaner runs; and a draft that is renamed into place before it is closed.
+
+use super::{Worker, scenes};
+use crate::content::Mark;
+use crate::{Access, Call, Fault, Line, Mount, Reply};
+
+const REREADS_MEAN: u64 = 12;
+
+/// An open scene, and what it held at first.
+pub(super) type Held<F> = Option<(F, Mark)>;
+
+impl<M: Mount, N: Fn(Line)> Worker<M, N> {
+    pub(super) async fn hold_a_scene(&self, held: &mut Held<M::File>) -> Result<(), Fault> {
+        match held {
+            Some((file, mark)) => {
+                self.record(Call::Reread { mark: *mark }, self.read_file(file)).await.map(drop)?
+            }
+            None => *held = self.publish_while_open().await?,
+        }
+        if self.one_in(REREADS_MEAN) {
+            *held = None;
+        }
+        Ok(())
+    }
+
+    /// A rename saves the file's writes first, so nobody may find it part written.
+    async fn publish_while_open(&self) -> Result<Held<M::File>, Fault> {
+        let (to, mark) = (self.any_place(), self.fresh_mark(self.plan.file_bytes_max));
+        let draft = scenes::draft(to, mark);
+        let write = async {
+            let file = self.mount.open(&draft, Access::Create).await?;
+            self.mount.write(&file, 0, mark.fill(0)).await.map(|()| file)
+        };
+        let published = async {
+            let (file, name) = (self.must("write an open draft", write).await?, scenes::path(to));
+            let rename = self.mount.rename(&draft, &name, true);
+            let reply = self.record(Call::Publish { to, mark, replace: true }, rename).await?;
+            Ok((reply == Reply::Done).then_some((file, mark)))
+        };
+        let held = published.await;
+        if held.is_err() {
+            drop(self.mount.unlink(&draft).await);
+        }
+        held
+    }
+}
