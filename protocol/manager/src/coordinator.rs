@@ -11,7 +11,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use larkfs_base::ShardId;
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_meta::{Attr, Done, Redirect, Submit};
+use larkfs_meta::{Attr, Redirect, Submit};
 use larkfs_shard::{Decision, Draft, Obstacle, Receipt, Step, Ticket, TransactionId};
 use serde::{Deserialize, Serialize};
 
@@ -84,8 +84,8 @@ impl Transaction<'_> {
         Ok(subject)
     }
 
-    /// Takes each step in its own shard, all or none.
-    pub async fn take_steps(mut self, steps: Vec<Step>) -> Result<Receipt, Failure> {
+    /// Takes each step in its own shard, all or none, and then the client's answer is `receipt`.
+    pub async fn take_steps(mut self, steps: Vec<Step>, receipt: Receipt) -> Result<Receipt, Failure> {
         let mut by_shard: BTreeMap<ShardId, Vec<Step>> = BTreeMap::new();
         for step in steps {
             by_shard.entry(step.ino().map_or(self.manager.shard, |ino| ino.shard())).or_default().push(step);
@@ -94,23 +94,23 @@ impl Transaction<'_> {
         for (shard, steps) in by_shard {
             self.prepare(shard, steps).await?;
         }
-        self.commit(|draft| draft.take_steps(&here).map(|_| Done::Applied)).await
+        self.commit(|draft| draft.take_steps(&here).map(|_| receipt.clone())).await
     }
 
     pub async fn commit(
         mut self,
-        plan: impl Fn(&mut Draft<'_>) -> Result<Done, Obstacle>,
+        plan: impl Fn(&mut Draft<'_>) -> Result<Receipt, Obstacle>,
     ) -> Result<Receipt, Failure> {
         // From here on an abort may be wrong, so being dropped must say nothing.
         let decision =
             Decision { serial: self.decision.serial, intents: std::mem::take(&mut self.decision.intents) };
         let spans_shards = !decision.intents.is_empty();
         let committed = self.manager.commit_once(self.submit, |draft| {
-            let done = plan(draft)?;
+            let receipt = plan(draft)?;
             if spans_shards {
                 draft.decide(&decision);
             }
-            Ok(Ok(done))
+            Ok(receipt)
         });
         let committed = committed.await;
         match committed {

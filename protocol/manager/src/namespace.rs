@@ -64,7 +64,7 @@ impl Manager {
             let attr = draft.take_steps(&here)?.or(elsewhere).ok_or(Obstacle::Retry)?;
             let set = Some(Entry { ino: attr.ino, kind: attr.kind });
             draft.take_steps(&[Step::Entry { dir, name: name.clone(), expect: None, set }])?;
-            Ok(Done::Inode(attr))
+            Ok(Ok(Done::Inode(attr)))
         });
         named.await
     }
@@ -79,7 +79,7 @@ impl Manager {
         let entry = self.find(dir, name).await?.ok_or(Refusal::NotFound)?;
         check_replaceable(entry, directory)?;
         let unname = Step::Entry { dir, name: name.clone(), expect: Some(entry), set: None };
-        self.begin(submit).take_steps(vec![unname, Step::Unlink(entry.ino)]).await
+        self.begin(submit).take_steps(vec![unname, Step::Unlink(entry.ino)], Ok(Done::Applied)).await
     }
 
     pub(crate) async fn rename(
@@ -91,31 +91,33 @@ impl Manager {
     ) -> Result<Receipt, Failure> {
         let moved = self.find(dir, name).await?.ok_or(Refusal::NotFound)?;
         let replaced = self.find(new_dir, new_name).await?;
-        // Refusals below rest on both names, so the first must have held while the second was read.
-        if self.find(dir, name).await? != Some(moved) {
-            return Err(Obstacle::Retry.into());
-        }
         let mut transaction = self.begin(submit);
+        let unmoved = match replaced {
+            None => None,
+            Some(_) if !replace => Some(Err(Refusal::Exists)),
+            Some(same) if same == moved => Some(Ok(Done::Applied)),
+            Some(parent) if parent.ino == dir => Some(Err(Refusal::NotEmpty)),
+            Some(replaced) => check_replaceable(replaced, moved.kind == Kind::Directory).err().map(Err),
+        };
+        // Such an answer rests on both names at one instant. Reading the first again would not show
+        // that: the file may have been moved to the second, and back.
+        if let Some(receipt) = unmoved {
+            let keep =
+                |dir, name: &Name, entry| Step::Entry { dir, name: name.clone(), expect: entry, set: entry };
+            let steps = vec![keep(dir, name, Some(moved)), keep(new_dir, new_name, replaced)];
+            return transaction.take_steps(steps, receipt).await;
+        }
         let mut steps = vec![
             Step::Entry { dir, name: name.clone(), expect: Some(moved), set: None },
             Step::Entry { dir: new_dir, name: new_name.clone(), expect: replaced, set: Some(moved) },
             Step::Move { ino: moved.ino, to: new_dir },
         ];
-        match replaced {
-            Some(_) if !replace => return Err(Refusal::Exists.into()),
-            Some(same) if same == moved => return transaction.take_steps(Vec::new()).await,
-            Some(parent) if parent.ino == dir => return Err(Refusal::NotEmpty.into()),
-            Some(replaced) => {
-                check_replaceable(replaced, moved.kind == Kind::Directory)?;
-                steps.push(Step::Unlink(replaced.ino));
-            }
-            None => {}
-        }
+        steps.extend(replaced.map(|replaced| Step::Unlink(replaced.ino)));
         if moved.kind == Kind::Directory && new_dir != dir {
             transaction.prepare(Ino::ROOT.shard(), vec![Step::HoldTree]).await?;
             self.check_outside(new_dir, moved.ino).await?;
         }
-        transaction.take_steps(steps).await
+        transaction.take_steps(steps, Ok(Done::Applied)).await
     }
 
     /// Refuses to move a directory into itself. No ancestor can change while the tree is held.

@@ -14,7 +14,7 @@ const LINKS_MAX: u32 = 65_000;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Step {
-    /// Sets a name, if it still is what the change was planned on.
+    /// Sets a name, if it still is what the change was planned on. Set to just that, it is only held.
     Entry {
         dir: Ino,
         name: Name,
@@ -117,11 +117,13 @@ impl Draft<'_> {
         } else if self.state().get(keys::entry(dir, name)) != expect {
             return Err(Obstacle::Retry);
         }
+        self.effects.falsified.insert(token);
         match set {
+            _ if set == expect => return Ok(()),
             Some(entry) => self.put(keys::entry(dir, name), &entry),
             None => self.delete(keys::entry(dir, name)),
         }
-        self.effects.falsified.extend([token, Token::Listing(dir)]);
+        self.effects.falsified.insert(Token::Listing(dir));
         self.effects.stamped.insert(dir);
 
         let subdirectories =
