@@ -170,7 +170,8 @@ impl Mount for SimulatedMount {
 
     async fn truncate(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {
         let set = SetAttr { size: Some(size), ..SetAttr::default() };
-        self.client.setattr(file.ino, set).await.map(|stat| self.kernel.keep_stat(stat)).map_err(fault)
+        let stat = self.client.setattr_through(file.handle, set).await;
+        stat.map(|stat| self.kernel.keep_stat(stat)).map_err(fault)
     }
 
     async fn size(&self, file: &OpenFile) -> Result<u64, Fault> {

@@ -76,9 +76,17 @@ impl Client {
         self.see_through(async move |client| client.change_names(change).await).await.map(drop)
     }
 
+    /// `ftruncate`, which fails whenever a write through the same handle would.
+    pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Stat> {
+        let ino = self.writable(handle)?.ino;
+        self.setattr(ino, set).await
+    }
+
+    /// Like a write, a change of size is made only under the lease that holds the file's locks.
     pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
         self.require_shards().await?;
         let open = self.count_open(ino);
+        let only_under = set.size.and(open.file.locks.borrow().lease());
         let done = self.see_through(async move |client| {
             let file = &open.file;
             let truncations = u32::from(set.size.is_some());
@@ -92,7 +100,7 @@ impl Client {
             // Later writes wait their turn, even if the caller has stopped waiting for this.
             let _turn = file.take_turn().await;
             let order = Order::new(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
-            let outcome = client.submit(order).await.outcome;
+            let outcome = client.submit(Order { only_under, ..order }).await.outcome;
             // A manager recalls no pages from the node that made the change.
             client.let_go(set.size.map(|_| Token::Pages(ino)).into_iter().collect());
             Ok::<_, Error>(outcome?)
@@ -197,6 +205,7 @@ fn subjects(change: &Change) -> (Vec<(Ino, Name)>, Vec<Token>) {
 fn attr_after(done: Done) -> Result<Attr> {
     match done {
         Done::Inode(attr) => Ok(attr),
-        Done::Applied | Done::Withdrawn => Err(Refusal::Invalid.into()),
+        Done::Withdrawn => Err(Error::LockLost),
+        Done::Applied => Err(Refusal::Invalid.into()),
     }
 }

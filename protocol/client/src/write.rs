@@ -130,7 +130,7 @@ impl Client {
         outcome
     }
 
-    fn writable(&self, handle: Handle) -> Result<Rc<File>> {
+    pub(crate) fn writable(&self, handle: Handle) -> Result<Rc<File>> {
         // The end of a lease must be noticed before a write that may have relied on its locks.
         self.valid_lease();
         let opened = self.opened(handle)?;

@@ -34,7 +34,8 @@ pub(crate) struct Orphans {
     told: RefCell<BTreeMap<Ino, Vec<NodeId>>>,
     /// Orphans of this round that nobody has claimed so far.
     unclaimed: RefCell<BTreeSet<Ino>>,
-    absent_since: RefCell<BTreeMap<NodeId, Instant>>,
+    /// With the epoch of the lease that ended, because a node may come and go between two rounds.
+    absent_since: RefCell<BTreeMap<NodeId, (u64, Instant)>>,
 }
 
 impl Orphans {
@@ -59,6 +60,16 @@ impl Orphans {
     /// The node may have said just before that it did not have it open.
     pub fn note_open(&self, ino: Ino) {
         self.unclaimed.borrow_mut().remove(&ino);
+    }
+
+    /// For how long the node has been without a lease since the one of `epoch`, as far as we know.
+    fn absence(&self, node: NodeId, epoch: u64, now: Instant) -> Duration {
+        let mut absences = self.absent_since.borrow_mut();
+        let absence = absences.entry(node).or_insert((epoch, now));
+        if absence.0 != epoch {
+            *absence = (epoch, now);
+        }
+        now - absence.1
     }
 
     fn could_have_open(&self, Enrolment { lease, presence }: Enrolment, ino: Ino) -> bool {
@@ -102,21 +113,19 @@ impl Manager {
         let question = WhichOpen(
             orphans.iter().copied().filter(|&ino| self.orphans.could_have_open(enrolment, ino)).collect(),
         );
-        let (is_up, is_forgotten) = {
+        let (is_up, is_forgotten, epoch) = {
             let map = self.view.map();
-            (map.is_up(node), !map.members.contains_key(&node) && map.has_ended(enrolment.lease))
+            let epoch = map.members.get(&node).map(|member| member.lease_epoch);
+            (map.is_up(node), epoch.is_none() && map.has_ended(enrolment.lease), epoch.unwrap_or(0))
         };
-        if is_up {
-            self.orphans.absent_since.borrow_mut().remove(&node);
-        }
         if question.0.is_empty() || is_forgotten {
             Vec::new()
         } else if is_up {
             self.reach(node, &question).await.unwrap_or(question.0)
+        } else if self.orphans.absence(node, epoch, self.host().now()) < ABSENCE_MAX {
+            question.0
         } else {
-            let now = self.host().now();
-            let since = *self.orphans.absent_since.borrow_mut().entry(node).or_insert(now);
-            if now - since < ABSENCE_MAX { question.0 } else { Vec::new() }
+            Vec::new()
         }
     }
 
@@ -146,5 +155,18 @@ impl Manager {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_night_away_does_not_count_against_a_nodes_next_reboot() {
+        let (orphans, node, evening) = (Orphans::default(), NodeId(3), Instant::default());
+        orphans.absence(node, 7, evening);
+        assert_eq!(orphans.absence(node, 7, evening + ABSENCE_MAX), ABSENCE_MAX);
+        assert_eq!(orphans.absence(node, 9, evening + 2 * ABSENCE_MAX), Duration::ZERO);
     }
 }

@@ -25,6 +25,10 @@ impl Manager {
         self.host().meters().add("manager_changes", 1);
         let receipt = self.settle(&submit, change).await?;
 
+        // A creator has its file open, even if the name has gone by now and no fact of it is offered.
+        if let Ok(Done::Inode(attr)) = &receipt {
+            self.orphans.note_told(attr.ino, lease.node);
+        }
         // Also when the change was made by an earlier copy of the request, which may not be this far.
         if let Ok(Done::Inode(attr)) = &receipt
             && may_change_contents(change)

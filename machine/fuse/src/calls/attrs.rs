@@ -1,7 +1,7 @@
 //! Requests about an inode's attributes, plain and extended, and about the whole file system.
 
 use larkfs_base::Timestamp;
-use larkfs_client::{Name, SetAttr, Stat, XattrMode};
+use larkfs_client::{Handle, Name, SetAttr, Stat, XattrMode};
 use rustix::io::Errno;
 
 use super::Server;
@@ -34,7 +34,10 @@ impl Server {
         if change.mode.is_none() && (has(set::KILL_SUIDGID) || change == SetAttr::default()) {
             change.mode = self.mode_without_privileges(request.ino()).await?;
         }
-        let stat = self.client.setattr(request.ino(), change).await?;
+        let stat = match has(set::SIZE) && has(set::FH) {
+            true => self.client.setattr_through(Handle(given.fh), change).await?,
+            false => self.client.setattr(request.ino(), change).await?,
+        };
         Ok(self.attr_reply(Stat { keep_until: None, ..stat }))
     }
 

@@ -3,5 +3,7 @@
 mod cluster;
 mod kernel;
 mod model;
+mod overtaken;
 mod random;
+mod renames;
 mod situations;
