@@ -145,12 +145,17 @@ fn admit(node: &Node, chunk: &Chunk) -> Result<Ballot, ChunkReply> {
     let fresh = Ballot { term, vote: raft::INVALID_ID };
     let Some(log) = node.store.log(chunk.group) else { return Ok(fresh) };
     let log = log.borrow();
-    if term < log.head.ballot.term || log.state.is_none() && at.index <= log.head.base.index {
+    // A dropped replica may have a later term than the leader, which it can tell only once it is back.
+    let is_outdated = match log.state {
+        Some(_) => term < log.head.ballot.term,
+        None => at.index <= log.head.base.index,
+    };
+    if is_outdated {
         Err(ChunkReply::Refused)
     } else if at.index <= log.head.commit || log.position(at.index) == Some(at) {
         // Entries beyond the snapshot may have been acknowledged, and must be kept.
         Err(ChunkReply::Done)
     } else {
-        Ok(if term == log.head.ballot.term { log.head.ballot } else { fresh })
+        Ok(if term <= log.head.ballot.term { log.head.ballot } else { fresh })
     }
 }

@@ -98,3 +98,26 @@ fn an_emptied_node_does_not_vote_as_its_former_self() {
     cluster.declare(0, true);
     assert_eq!(cluster.settle(SHARD, ms(10_000)).len(), 3);
 }
+
+/// Found by the simulator: it refused the leader's snapshots for ever, and had no way to say why.
+#[test]
+fn a_replica_that_was_dropped_in_a_later_term_than_its_leaders_can_be_taken_back() {
+    let mut cluster = Cluster::with_shard(5, 5);
+    // It starts an election that nobody gets to hear of.
+    cluster.computers[1].set_disk_latency(ms(100));
+    cluster.declare(0, false);
+    cluster.world.run_for(ms(10));
+    cluster.world.isolate(&cluster.computers[1]);
+    cluster.declare(0, true);
+    cluster.write(SHARD, batch("still led", "by 0"));
+    cluster.world.run_for(ms(1000));
+    cluster.computers[1].lose_power();
+    cluster.steer(SHARD, &[0, 2, 3, 4]);
+    cluster.settle(SHARD, ms(5000));
+    cluster.world.heal();
+    cluster.restart(1);
+    cluster.settle(SHARD, ms(5000));
+
+    cluster.steer(SHARD, &[0, 1, 2, 3, 4]);
+    assert_eq!(cluster.settle(SHARD, ms(10_000)).len(), 3);
+}
