@@ -40,5 +40,5 @@ path is not used: the replica is rebuilt from the new state, so a new member and
 
 ## Known limits
 - Stamps seen of others are saved with the next frame or checkpoint. An old disk goes unnoticed if everyone who saw its last stamps loses them
-  in the same moment, or cannot be reached while a majority of the council can.
+  in the same moment, or stays out of reach for 12 s after a majority of the council has answered ([failover.md](failover.md)).
 - A read that misses the kernel's cache holds up the node's logic for one disk access.

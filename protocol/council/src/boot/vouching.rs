@@ -1,8 +1,9 @@
 //! Finding out, before it votes, whether a disk is an old copy of itself.
 //!
 //! Such a disk passes every checksum, so only others can tell: they have seen a later stamp than it has.
-//! The seats see a node's stamp at every renewal, and a majority of them must answer. Its Raft peers may
-//! have seen one a moment later still, and are asked once.
+//! The seats see a node's stamp at every renewal, and a majority of them must answer. Any one of its Raft
+//! peers may be the only witness of a later one, so they are all waited for too. But not for ever: after a
+//! power cut some may never return.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use crate::lease::majority_of;
 const ASKED_AT_ONCE_MAX: usize = 64;
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(600);
+const WITNESS_WAIT_MAX: Duration = Duration::from_secs(12);
 const WAIT_REPORTED_AFTER: Duration = Duration::from_secs(10);
 
 /// Whether the node has kept all its promises. Waits for a majority of the council.
@@ -32,7 +34,9 @@ pub async fn is_current(
 ) -> Result<bool, JoinError> {
     let (host, me, own) = (rpc.host(), identity.replica, storage.stamps().own());
     let (mut pause, mut report_at) = (PAUSE_MIN, Some(host.now() + WAIT_REPORTED_AFTER));
-    let mut vouchers = BTreeSet::from([me.node]);
+    let members = storage.groups().into_iter().flat_map(|(_, members)| members);
+    let peers: BTreeSet<NodeId> = members.map(|peer| peer.node).collect();
+    let (mut vouchers, mut give_up_at) = (BTreeSet::from([me.node]), None);
     loop {
         if let Some(address) = survey.foreign {
             return Err(JoinError::OtherCluster(address));
@@ -46,10 +50,14 @@ pub async fn is_current(
             return Ok(false);
         }
         if seats.intersection(&vouchers).count() >= majority_of(seats.len()) {
-            let peers = storage.groups().into_iter().flat_map(|(_, members)| members).map(|peer| peer.node);
-            return Ok(ask(rpc, me, own, &peers.collect() - &vouchers, &mut vouchers).await);
-        }
-        if report_at.take_if(|at| host.now() >= *at).is_some() {
+            if !ask(rpc, me, own, &(&peers - &seats) - &vouchers, &mut vouchers).await {
+                return Ok(false);
+            }
+            let is_unanimous = peers.union(&seats).all(|witness| vouchers.contains(witness));
+            if is_unanimous || host.now() >= *give_up_at.get_or_insert(host.now() + WITNESS_WAIT_MAX) {
+                return Ok(true);
+            }
+        } else if report_at.take_if(|at| host.now() >= *at).is_some() {
             tracing::warn!(?seats, "waiting for a majority of the council to be up and within reach");
         }
         host.sleep(host.jitter(pause)).await;

@@ -85,6 +85,27 @@ fn an_old_copy_of_a_disk_returns_as_a_new_incarnation() {
     }
 }
 
+/// Found by the simulator: a majority of the council vouched for it, and had not seen its last stamps.
+#[test]
+fn an_old_disk_waits_for_the_only_nodes_that_can_tell() {
+    let studio = Studio::up(5, 5);
+    let (computers, before) = (&studio.computers, studio.node(2).view().replica());
+    computers[3..].iter().for_each(|other| studio.world.cut(&computers[2], other));
+    let image = computers[2].disk().copy();
+    studio.save(0, "scene", MIB);
+    studio.run_for(seconds(1.0));
+    studio.kill(2);
+    computers[2].disk().restore(&image);
+    computers[3..].iter().for_each(|other| studio.world.reset_connection(&computers[2], other));
+    studio.world.heal();
+    studio.world.partition(&computers[..2]);
+    studio.restart(2);
+    studio.run_for(seconds(8.0));
+    studio.world.heal();
+    assert!(studio.node(2).view().replica().incarnation > before.incarnation);
+    studio.assert_holds(2, "scene", MIB);
+}
+
 #[test]
 fn nothing_is_replaced_in_the_first_minutes_after_a_cold_start() {
     let studio = Studio::up(6, 9);
