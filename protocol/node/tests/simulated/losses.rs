@@ -89,21 +89,23 @@ fn an_old_copy_of_a_disk_returns_as_a_new_incarnation() {
 #[test]
 fn an_old_disk_waits_for_the_only_nodes_that_can_tell() {
     let studio = Studio::up(5, 5);
-    let (computers, before) = (&studio.computers, studio.node(2).view().replica());
-    computers[3..].iter().for_each(|other| studio.world.cut(&computers[2], other));
-    let image = computers[2].disk().copy();
-    studio.save(0, "scene", MIB);
+    let replicas = studio.map(0).shards[0].replicas.clone();
+    let computers: Vec<_> =
+        replicas.iter().map(|it| studio.computers[studio.index_of(it.node)].clone()).collect();
+    let (witnesses, old, others) = (&computers[..2], &computers[2], &computers[3..]);
+    others.iter().for_each(|other| studio.world.cut(old, other));
+    let image = old.disk().copy();
+    studio.save(witnesses[0].index(), "scene", MIB);
     studio.run_for(seconds(1.0));
-    studio.kill(2);
-    computers[2].disk().restore(&image);
-    computers[3..].iter().for_each(|other| studio.world.reset_connection(&computers[2], other));
+    studio.lose_power(old.index());
+    old.disk().restore(&image);
     studio.world.heal();
-    studio.world.partition(&computers[..2]);
-    studio.restart(2);
+    studio.world.partition(witnesses);
+    studio.restart(old.index());
     studio.run_for(seconds(8.0));
     studio.world.heal();
-    assert!(studio.node(2).view().replica().incarnation > before.incarnation);
-    studio.assert_holds(2, "scene", MIB);
+    assert!(studio.node(old.index()).view().replica().incarnation > replicas[2].incarnation);
+    studio.assert_holds(old.index(), "scene", MIB);
 }
 
 #[test]
