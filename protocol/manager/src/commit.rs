@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use larkfs_base::{LeaseId, Timestamp};
+use larkfs_base::{LeaseId, MIB, Timestamp};
 use larkfs_meta::{Redirect, Refusal, Token};
 use larkfs_replica::Batch;
 use larkfs_shard::{Draft, Effects, Obstacle};
@@ -18,6 +18,9 @@ use crate::Manager;
 /// How long a change waits for another's intent. It may have intents of its own standing in other
 /// shards, so giving up and starting over is what breaks a deadlock.
 const INTENT_WAIT_MAX: Duration = Duration::from_millis(50);
+/// An entry that fits in no message would stop its shard for good. Only a hole punched through
+/// hundreds of thousands of extents comes near.
+const ENTRY_BYTES_MAX: usize = 32 * MIB;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -87,6 +90,11 @@ impl Manager {
                 continue;
             }
             let planned = planned?;
+            if batch.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len)).sum::<usize>()
+                > ENTRY_BYTES_MAX
+            {
+                return Err(Refusal::FileTooLarge.into());
+            }
             withheld.extend(&effects.falsified);
             let mut holders = self.tokens.borrow().holders(&effects.falsified);
             holders.retain(|&lease, tokens| {

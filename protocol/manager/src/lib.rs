@@ -19,6 +19,7 @@ mod recall;
 mod roll;
 mod submit;
 mod tokens;
+mod truncate;
 
 pub use commit::Failure;
 pub use manager::Manager;

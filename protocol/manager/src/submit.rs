@@ -78,6 +78,9 @@ impl Manager {
                 self.rename(submit, (*dir, name), (*new_dir, new_name), *replace).await
             }
             Change::SetAttr { ino, set } => {
+                if let Some(size) = set.size {
+                    self.approach_size(submit, *ino, size).await?;
+                }
                 self.commit_here(submit, |draft| draft.set_attr(*ino, set).map(Done::Inode)).await
             }
             Change::SetXattr { ino, name, value, mode } => {
@@ -123,7 +126,7 @@ impl Manager {
         self.commit_once(submit, |draft| Ok(Ok(plan(draft)?))).await
     }
 
-    /// Commits a plan together with its receipt, if there is none yet and the lease is on the roll.
+    /// Commits a plan together with its receipt.
     pub(crate) async fn commit_once(
         &self,
         submit: &Submit,
@@ -131,15 +134,19 @@ impl Manager {
     ) -> Result<Receipt, Failure> {
         let Submit { lease, id, settled_below, now, .. } = *submit;
         let plan = |draft: &mut Draft<'_>| {
-            if !draft.state().is_on_roll(lease) || draft.state().receipt(lease.node, id).is_some() {
-                return Err(Obstacle::Retry.into());
-            }
+            check_is_due(draft, submit)?;
             let receipt = plan(draft)?;
             draft.keep_receipt(lease.node, id, settled_below, receipt.clone());
             Ok(receipt)
         };
         self.commit_then(now, Some(lease), plan, |_| ()).await
     }
+}
+
+/// A change is made only while it has no receipt, and its lease is on the roll.
+pub(crate) fn check_is_due(draft: &Draft<'_>, &Submit { lease, id, .. }: &Submit) -> Result<(), Obstacle> {
+    let is_due = draft.state().is_on_roll(lease) && draft.state().receipt(lease.node, id).is_none();
+    is_due.then_some(()).ok_or(Obstacle::Retry)
 }
 
 fn may_change_contents(change: &Change) -> bool {

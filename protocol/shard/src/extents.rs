@@ -6,7 +6,14 @@ use larkfs_base::{Ino, Timestamp};
 use larkfs_meta::{Attr, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal, Write};
 
 use crate::inodes::check_is_file;
-use crate::{Draft, keys};
+use crate::{Draft, State, keys};
+
+impl State<'_> {
+    /// Where the extent begins that has `count` others between `from` and itself, if there is one.
+    pub fn offset_past(self, ino: Ino, from: u64, count: usize) -> Option<u64> {
+        self.scan(keys::extent(ino, from).successor(), count + 1).get(count).map(|extent| extent.offset)
+    }
+}
 
 impl Draft<'_> {
     pub fn commit_writes(&mut self, ino: Ino, writes: &[Write], mtime: Timestamp) -> Result<Attr, Refusal> {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use larkfs_base::{Bytes, Ino, KIB, MIB};
-use larkfs_client::{Access, Client, Error, Kind, Lock, LockFamily, LockOwner, Lookup, Place, Refusal};
+use larkfs_client::{
+    Access, Client, Error, Kind, Lock, LockFamily, LockOwner, Lookup, Place, Refusal, SetAttr,
+};
 
 use crate::cluster::{LEASE_ENDS, cluster, cluster_with_disks, new, noise, save};
 
@@ -151,6 +153,25 @@ fn a_read_spans_more_extents_than_one_answer_holds() {
         fs.fsync(handle).await.unwrap();
     });
     assert_eq!(ws[1].read_all(ws[1].open(ino, Access::Read)), b"x\0".repeat(5000)[..9999]);
+}
+
+#[test]
+fn a_file_of_very_many_extents_is_truncated_in_small_entries() {
+    const EXTENTS: u64 = 30_000;
+    let (_world, ws) = cluster(26, 5);
+    let ino = ws[0].save(ROOT, "image", Bytes::new());
+    let handle = ws[0].open(ino, Access::Write);
+    ws[0].run(async move |fs| {
+        for offset in 0..EXTENTS {
+            fs.write(handle, Place::At(offset * 2), Bytes::from_static(b"x")).await.unwrap();
+        }
+        fs.fsync(handle).await.unwrap();
+    });
+    let version = || ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.version;
+    let (before, set) = (version(), SetAttr { size: Some(5), ..SetAttr::default() });
+    ws[0].run(async move |fs| fs.setattr_through(handle, set).await).unwrap();
+    assert!(EXTENTS / (version() - before) <= 4096);
+    assert_eq!(ws[1].read_all(ws[1].open(ino, Access::Read)), "x\0x\0x");
 }
 
 #[test]
