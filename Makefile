@@ -20,11 +20,9 @@ demo: build
 demo-down:
 	scripts/demo down
 
-# Tests start real clusters, so the programs are built first.
 test: lint
 	@scripts/setup tests
-	cargo build --workspace
-	cargo test --workspace
+	scripts/test
 
 # A million fsx operations, a million names in one directory, and Blender.
 test-long:
