@@ -21,6 +21,13 @@ use tracing::Level;
 use crate::commands::Exit;
 
 /// A POSIX network file system with no server.
+///
+/// Every machine runs `larkfs node`, which mounts the file system, and stores, caches and manages a share
+/// of it. The first is given --new and the others --join; writes work from the third on. The remaining
+/// commands ask the node on this machine about the whole cluster, and need root or the node's own user.
+///
+/// The package runs the node as the service larkfs, with the options in /etc/larkfs/larkfs.conf. Its
+/// guide is /usr/share/doc/larkfs/operations.md.
 #[derive(Parser)]
 #[command(name = "larkfs", version)]
 struct Arguments {

@@ -199,3 +199,16 @@ fn an_ordinary_user_cannot_run_operator_commands() {
         "user and root may do that",
     );
 }
+
+#[test]
+fn a_seed_of_another_version() {
+    let seed = TcpListener::bind("127.0.0.1:0").unwrap();
+    let attempt = Attempt { entry: format!("--join={}", seed.local_addr().unwrap()), ..Attempt::new() };
+    let answering = std::thread::spawn(move || {
+        let (mut stream, _) = seed.accept().unwrap();
+        stream.write_all(&[&b"larkfs\x09\x00"[..], &[0; 100]].concat()).unwrap();
+        stream
+    });
+    attempt.fails_harmlessly_saying("speaks protocol version 9");
+    answering.join().unwrap();
+}

@@ -1,3 +1,5 @@
+//! Calls between simulated machines.
+
 use std::time::Duration;
 
 use larkfs_base::{ClusterId, NodeId};

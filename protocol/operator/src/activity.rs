@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use larkfs_base::{Ino, NodeId};
+use larkfs_host::Histogram;
 use serde::Serialize;
 
 use crate::{BusyFile, NodeSummary, Survey, Vitals};
@@ -16,7 +17,7 @@ pub struct Activity {
     pub read: f64,
     pub written: f64,
     pub saves_per_second: f64,
-    /// Upper bounds, each within a factor of two.
+    /// Upper bounds, each within a fifth.
     pub save_p50_seconds: Option<f64>,
     pub save_p99_seconds: Option<f64>,
     /// The share of users' reads that found their bytes already in their node's memory.
@@ -130,7 +131,7 @@ fn percentile(buckets: &BTreeMap<usize, u64>, share: f64) -> Option<f64> {
         passed += count;
         passed >= rank
     })?;
-    Some(2f64.powi(bucket as i32) / 1e6)
+    Some(Histogram::bound(bucket))
 }
 
 fn busiest_files(survey: &Survey) -> Vec<BusyFile> {

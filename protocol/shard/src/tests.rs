@@ -1,3 +1,5 @@
+//! A shard's records, changed directly, with no cluster.
+
 use std::collections::BTreeMap;
 
 use larkfs_base::{

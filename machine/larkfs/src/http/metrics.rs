@@ -29,10 +29,10 @@ pub fn render(readings: &Readings, status: Option<&Status>) -> String {
     for (name, histogram) in &readings.histograms {
         let name = format!("larkfs_{}_seconds", name.trim_end_matches("_seconds").trim_end_matches("_time"));
         text += &format!("# TYPE {name} histogram\n");
-        let mut count = 0;
-        for (power, in_bucket) in (0..).zip(histogram.buckets) {
+        let (buckets, mut count) = (histogram.doublings(), 0);
+        for (power, in_bucket) in (0..).zip(&buckets) {
             count += in_bucket;
-            let is_last = power as usize + 1 == histogram.buckets.len();
+            let is_last = power as usize + 1 == buckets.len();
             let bound = if is_last { "+Inf".into() } else { (2f64.powi(power) / 1e6).to_string() };
             text += &format!("{name}_bucket{{le=\"{bound}\"}} {count}\n");
         }

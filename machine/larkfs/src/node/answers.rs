@@ -41,7 +41,9 @@ async fn carry_out(node: Option<Node>, host: &Host, request: Request) -> Result<
 fn meters_as_json(Readings { counters, gauges, histograms }: Readings) -> Value {
     let histograms: BTreeMap<_, _> = histograms
         .into_iter()
-        .map(|(name, it)| (name, json!({ "buckets": it.buckets, "total_seconds": it.total.as_secs_f64() })))
+        .map(|(name, it)| {
+            (name, json!({ "buckets": it.doublings(), "total_seconds": it.total.as_secs_f64() }))
+        })
         .collect();
     json!({ "counters": counters, "gauges": gauges, "histograms": histograms })
 }

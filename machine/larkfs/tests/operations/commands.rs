@@ -1,3 +1,5 @@
+//! Each of the operator's commands, and the package.
+
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -1,3 +1,5 @@
+//! `--http`, as a scraper and a real browser see it.
+
 use std::fs;
 use std::net::{SocketAddr, TcpStream};
 

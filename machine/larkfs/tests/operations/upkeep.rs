@@ -1,6 +1,8 @@
 //! Upgrades and key changes: done one node at a time, while the others work.
 
 use std::fs;
+use std::net::TcpListener;
+use std::process::Child;
 use std::sync::RwLock;
 
 use larkfs_cluster::Scope;
@@ -85,4 +87,33 @@ fn the_logs_are_quiet_under_load_and_tell_of_a_death_and_a_return() {
         eventually("the recovery", || lines_with("the cluster is healthy") > recoveries);
         assert!(lines_with("a node is down") > 0 && lines_with("a node is up") > 0, "{}", logs());
     });
+}
+
+#[test]
+fn a_node_that_starts_at_another_address_and_without_its_seed_rejoins_as_itself() {
+    with_cluster(4, &[], |cluster| {
+        let (node, id, witness) = (cluster.node(3).unwrap(), id_of(cluster, 3), &cluster.mounts()[0]);
+        fs::write(node.mount().join("scene"), noise(1, 1_000_000)).unwrap();
+        node.stop().unwrap();
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let mut moved = Command::new(LARKFS);
+        moved.args(["node", "--listen", &address, "--join", "127.0.0.1:1", "--capacity", "1GiB"]);
+        moved.arg("--data").arg(node.data_dir()).arg("--key-file").arg(cluster.key_file());
+        let _moved = Running(moved.arg("--mount").arg(node.mount()).spawn().unwrap());
+        eventually("its mount", || larkfs(&["status", "--json"], node.mount()).0 == 0);
+
+        let nodes = report(&["nodes"], witness);
+        let at_address = nodes.as_array().unwrap().iter().find(|node| node["address"] == *address).unwrap();
+        assert_eq!((format!("n{}", at_address["id"]), nodes.as_array().unwrap().len()), (id, 4));
+        assert!(fs::read(node.mount().join("scene")).unwrap() == noise(1, 1_000_000));
+    });
+}
+
+/// A node that the lab does not know of, and so would not stop.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _may_be_gone = (kill_process(Pid::from_child(&self.0), Signal::TERM), self.0.wait());
+    }
 }

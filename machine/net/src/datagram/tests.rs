@@ -1,3 +1,5 @@
+//! Datagrams that are forged, replayed or out of order.
+
 use super::*;
 use crate::Keys;
 

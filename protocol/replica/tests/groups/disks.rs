@@ -1,3 +1,5 @@
+//! Groups whose disks fail, lose power or are damaged.
+
 use larkfs_base::ShardId;
 use larkfs_replica::{OpenError, RaftGroup, Read, Stamps};
 use larkfs_world::DiskFaults;

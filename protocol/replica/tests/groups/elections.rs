@@ -1,3 +1,5 @@
+//! Who leads, and how soon.
+
 use larkfs_replica::{Batch, Deposed, RaftGroup, Read};
 
 use crate::cluster::{Cluster, SHARD, batch, everything, ms};

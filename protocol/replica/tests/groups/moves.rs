@@ -1,3 +1,5 @@
+//! Changing a group's members.
+
 use larkfs_replica::Batch;
 
 use crate::cluster::{Cluster, SHARD, batch, ms};
