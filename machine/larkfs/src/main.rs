@@ -1,4 +1,11 @@
 //! The one program that a workstation runs, and that an operator asks about it.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `node` | `larkfs node`: starting, serving and stopping |
+//! | `options`, `config_file`, `key_file`, `address` | what it is told, and the checks on that |
+//! | `commands`, `control` | the operator's commands, and how they reach the node |
+//! | `http` | metrics and the dashboard |
 
 mod address;
 mod commands;

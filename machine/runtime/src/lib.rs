@@ -1,4 +1,7 @@
 //! The real machine under a node: threads, clocks, a network and a data directory.
+//!
+//! Start with `baton`: the logic has no thread of its own, but runs on whichever thread has an event for it.
+//! `lanes` takes what would block, and `machine` joins the parts into what the protocol crates are given.
 
 mod baton;
 mod clock;

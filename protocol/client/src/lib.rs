@@ -2,6 +2,15 @@
 //!
 //! Any call may be dropped at any `await`: a change is then made whole or not at all. Permissions
 //! are the caller's to check.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `calls` | asking managers, and which answers may be believed |
+//! | `tokens`, `facts`, `recall` | keeping what they said, and letting go of it |
+//! | `kernel`, `pages` | the same for the kernel's caches |
+//! | `files`, `read`, `readdir`, `foresight` | opening, reading and listing, and guessing what comes next |
+//! | `buffer`, `write` | from `write` to a commit |
+//! | `changes`, `locks` | names, attributes and locks |
 
 mod buffer;
 mod calls;

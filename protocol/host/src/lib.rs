@@ -4,6 +4,14 @@
 //! lies between two `await`s is atomic. The executor has no thread and no clock of its own. All
 //! that comes from outside is passed in as a [`Machine`]: a real one in the product, a seeded one
 //! in the simulator. The same inputs in the same order give the same outputs.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `machine`, `disk` | the outside world, as traits |
+//! | `executor`, `timers` | running tasks |
+//! | `signal`, `budget` | waiting for a condition, or for a share of something bounded |
+//! | `rpc` | typed calls between nodes, and telling gone from busy |
+//! | `meters` | counting, for people to look at |
 
 mod budget;
 pub mod disk;

@@ -2,6 +2,13 @@
 //!
 //! A segment is saved once all its fragments but one are on disk. It then survives any one further loss,
 //! and one dead or slow node holds up nobody. With two missing, the same bytes go elsewhere under a new id.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `place`, `peers` | where a segment goes |
+//! | `spread` | sending its fragments, and how many to wait for |
+//! | `ids` | naming it, so that an orphan can be told from a save under way |
+//! | `space` | waiting for room, and failing without it |
 
 mod ids;
 mod peers;

@@ -5,6 +5,15 @@
 //! heard of it (`roll`). A change is planned on the tip of the log, has the tokens that it would
 //! make false recalled, and is proposed as plain writes (`commit`). All that is in memory is lost
 //! with the term, and need not be recovered.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `managers`, `manager` | taking up a shard, and what lives as long as the term |
+//! | `ask`, `doubt`, `tokens` | answering reads, and remembering who relies on them |
+//! | `submit`, `commit`, `recall` | making a change exactly once, after its tokens are back |
+//! | `roll` | why a deposed manager misleads nobody |
+//! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
+//! | `orphans` | files that are open after their last name has gone |
 
 mod ask;
 mod commit;

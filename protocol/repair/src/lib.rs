@@ -3,6 +3,15 @@
 //! Each node answers for its own slots, so repair needs no coordinator and spreads over all the nodes that
 //! take a lost one's places. It keeps nothing on disk, and can always start over. It never decides that a
 //! segment is dead: the only fragments that it deletes are those that their new owner has.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `keep`, `audit` | finding what a slot lacks, after a move or an absence |
+//! | `neighbours` | noticing a save's last fragment that never came |
+//! | `scrub` | finding silent damage |
+//! | `mend`, `fetch` | restoring one fragment, by copying or from parity |
+//! | `debt`, `intake`, `room` | the disk space and the share of the link that this may take |
+//! | `strays` | letting go of what has moved to others |
 
 mod audit;
 mod debt;

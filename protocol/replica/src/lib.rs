@@ -6,6 +6,16 @@
 //!
 //! Nothing here ticks while a group is idle. An election is woken by word that the leader is down,
 //! or by a complaint that turns out to be true.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `replicas`, `leader`, `batch` | what the rest of the node sees |
+//! | `driver`, `wire` | the one task that runs every group, and its messages |
+//! | `group`, `members` | one replica: elections, leading, and changes of members |
+//! | `storage` | the write-ahead log and the database that all groups share |
+//! | `snapshot` | catching up a replica that is new or far behind |
+//! | `stamps` | telling that a disk is an old copy of itself |
+//! | `lag` | keeping leaderships off a slow node |
 
 mod batch;
 mod driver;

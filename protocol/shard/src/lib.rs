@@ -3,6 +3,14 @@
 //! The state is records in an ordered key-value store. A manager reads them through [`State`], and
 //! plans a change on a [`Draft`], which yields the writes to replicate and the tokens that they
 //! would make false. Followers only apply the writes. Nothing here waits or knows of other nodes.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `keys`, `draft` | how records are laid out, read and changed |
+//! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
+//! | `segments` | which stored bytes are live, and the fence that makes "dead" final |
+//! | `roll` | whom the shard may answer, and what it has answered |
+//! | `intents` | its part in a change that spans shards |
 
 mod acl;
 mod draft;

@@ -2,6 +2,14 @@
 //!
 //! A store decides nothing. It keeps what it is sent, says so only once that is durable, and deletes what
 //! it is told to. That it lacks a fragment says nothing about whether the segment exists.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `calls`, `serve` | what other nodes may ask, and when a put is refused |
+//! | `commit` | many fragments under one sync |
+//! | `format`, `index`, `free`, `recover` | the one file, and finding things in it |
+//! | `room`, `pace` | the limits on space and on upkeep |
+//! | `remind` | telling a slot's owner of a fragment that it may lack |
 
 mod calls;
 mod commit;
