@@ -7,7 +7,7 @@ use larkfs_map::{ClusterMap, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
-use crate::placement::{NODES_MIN, groups, missed, shards};
+use crate::placement::{NODES_MIN, groups, missed};
 
 const NODES_NAMED_MAX: usize = 10;
 
@@ -143,11 +143,11 @@ impl Health {
         };
         // A shard without a majority cannot take an heir, however many nodes there are.
         let orphaned_shards = map.shards.iter().filter(|shard| {
-            shard.replicas.iter().any(|replica| is_lost(replica.node)) && shards::has_quorum(map, shard)
+            shard.replicas.iter().any(|replica| is_lost(replica.node)) && map.has_quorum(shard)
         });
         count(
             Verdict::Unavailable,
-            map.shards.iter().filter(|shard| !shards::has_quorum(map, shard)).count(),
+            map.shards.iter().filter(|shard| !map.has_quorum(shard)).count(),
             "shards have lost their majority: their files wait for those nodes",
         );
         count(

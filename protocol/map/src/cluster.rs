@@ -120,6 +120,12 @@ impl ClusterMap {
         self.is_up(replica.node) && self.members[&replica.node].incarnation == replica.incarnation
     }
 
+    /// Whether a majority of the shard's replicas are up.
+    pub fn has_quorum(&self, shard: &Shard) -> bool {
+        2 * shard.replicas.iter().filter(|&&replica| self.is_replica_up(replica)).count()
+            > shard.replicas.len()
+    }
+
     /// The node's latest lease, which may have ended.
     pub fn lease_of(&self, node: NodeId) -> Option<LeaseId> {
         self.members.get(&node).map(|member| LeaseId { node, epoch: member.lease_epoch })

@@ -68,6 +68,8 @@ impl Request for Holds {
 
 impl Operator {
     pub async fn check(&self, place: Place) -> Result<Checked, OperatorError> {
+        let leased = self.view.host().timeout(CALL_TIME_MAX, self.view.wait_for_lease()).await;
+        leased.map_err(|_| OperatorError::Isolated)?;
         let (entries, first) = self.look(&place).await?;
         let mut checked = Checked { names: entries.len() as u64, ..Checked::default() };
         checked.next = entries

@@ -6,6 +6,7 @@ use std::time::Duration;
 use larkfs_base::{Ino, NodeId, ShardId, Span};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_manager::Manager;
+use larkfs_map::ClusterMap;
 use larkfs_meta::{Data, Entry, InodeView, Name, Redirect, Refusal, Token};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +101,11 @@ impl Operator {
     where
         R: Request<Reply = Result<Result<T, Refusal>, Redirect>>,
     {
+        // A manager that has lost its majority still answers, though no user could read or change a thing.
+        let has_quorum = |map: &ClusterMap| map.shard(shard).is_some_and(|shard| map.has_quorum(shard));
+        if !has_quorum(&self.view.map()) {
+            return Err(OperatorError::NoManager);
+        }
         match self.view.host().timeout(MANAGER_WAIT_MAX, self.managers.router().call(shard, request)).await {
             Ok(Ok(answer)) => Ok(answer?),
             _ => Err(OperatorError::NoManager),

@@ -2,6 +2,13 @@
 //!
 //! Every call here is one bounded step, so that a command can show progress between steps. None takes
 //! a token, except to warm a cache: looking at the cluster must not slow its writers.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `survey`, `activity` | `nodes`, `top` and the dashboard |
+//! | `inspect` | reading a shard without tokens |
+//! | `check` | `fsck` |
+//! | `locate`, `warm` | `where` and `warm` |
 
 mod activity;
 mod check;
@@ -36,6 +43,8 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 pub enum OperatorError {
     #[error("its manager does not answer: see `larkfs status`")]
     NoManager,
+    #[error("this node cannot reach the council, so what it knows may be out of date: see `larkfs status`")]
+    Isolated,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]

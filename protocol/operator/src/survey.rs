@@ -46,6 +46,8 @@ pub enum NodeState {
     Up,
     /// It keeps its lease, but did not answer the survey in time, or writers are going round it.
     Slow,
+    /// The map has it up, but it does not answer even this node's probes.
+    Unreachable,
     Draining,
     Down,
     /// Given up on: its duties have been, or are being, rebuilt elsewhere.
@@ -116,6 +118,7 @@ impl Operator {
             let state = match (member.standing, member.lease_state) {
                 (Standing::Lost, _) => NodeState::Lost,
                 (_, LeaseState::Ending | LeaseState::Ended) => NodeState::Down,
+                _ if vitals.is_none() && self.view.rpc().is_silent(id) => NodeState::Unreachable,
                 (Standing::Draining, _) => NodeState::Draining,
                 _ if vitals.is_none() || complaints.get(&id) >= Some(&COMPLAINTS_FOR_SLOW) => NodeState::Slow,
                 _ => NodeState::Up,

@@ -47,7 +47,8 @@ fn sample(via: &Via) -> Result<Surveyed> {
     let is_repairing = earlier.nodes.iter().flat_map(|node| &node.vitals).any(|it| it.fragments_missing > 0);
     std::thread::sleep(if is_repairing { REPAIR_SAMPLE_TIME } else { SAMPLE_TIME });
     let later: Survey = via.ask(Request::Survey { with_files: false })?;
-    let slow = later.nodes.iter().filter(|node| node.state == NodeState::Slow);
+    let slow =
+        later.nodes.iter().filter(|node| matches!(node.state, NodeState::Slow | NodeState::Unreachable));
     let slow_nodes = slow.map(|node| format!("{} ({})", node.name, node.id)).collect();
     Ok(Surveyed { slow_nodes, activity: Activity::between(&earlier, &later) })
 }
@@ -65,7 +66,8 @@ fn describe(Report { status, surveyed }: &Report) -> String {
     let mut lines = vec![format!("health   {}", word(status.health))];
     lines.extend(status.concerns.iter().map(|concern| format!("         {concern}")));
     lines.push(format!("data     {data}"));
-    lines.push(format!("nodes    {} of {} up", status.nodes_up, status.nodes));
+    let staleness = if status.health == Verdict::Isolated { ", when last heard" } else { "" };
+    lines.push(format!("nodes    {} of {} up{staleness}", status.nodes_up, status.nodes));
     if let Some(Surveyed { slow_nodes, activity }) = surveyed {
         lines.extend((!slow_nodes.is_empty()).then(|| format!("slow     {}", slow_nodes.join(", "))));
         lines.extend(super::top::upkeep(activity));

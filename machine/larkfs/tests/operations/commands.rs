@@ -126,6 +126,18 @@ fn fsck_names_a_file_whose_holders_are_down_and_forget_refuses_to_lose_it() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_from_the_council_names_it_and_vouches_for_nothing() {
+    with_cluster(3, &[], |cluster| {
+        let mount = &cluster.mounts()[2];
+        cluster.nodes()[..2].iter().for_each(|node| node.kill(Scope::WithGuard).unwrap());
+        eventually("fsck give up", || larkfs(&["fsck"], mount).1.contains("cannot reach the council"));
+        let (code, printed) = larkfs(&["status"], mount);
+        assert!(code == 2 && printed.contains("must be up") && printed.contains("node-1"), "{printed}");
+        eventually("two unreachable", || larkfs(&["nodes"], mount).1.matches("up, council").count() == 1);
+    });
+}
+
+#[test]
 fn a_drained_node_can_be_stopped_and_forgotten_at_no_cost_in_redundancy() {
     with_cluster(7, &[], |cluster| {
         let (mounts, retired) = (cluster.mounts(), id_of(cluster, 0));

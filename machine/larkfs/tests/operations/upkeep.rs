@@ -99,7 +99,8 @@ fn a_node_that_starts_at_another_address_and_without_its_seed_rejoins_as_itself(
         let mut moved = Command::new(LARKFS);
         moved.args(["node", "--listen", &address, "--join", "127.0.0.1:1", "--capacity", "1GiB"]);
         moved.arg("--data").arg(node.data_dir()).arg("--key-file").arg(cluster.key_file());
-        let _moved = Running(moved.arg("--mount").arg(node.mount()).spawn().unwrap());
+        let _moved =
+            Running(moved.arg("--mount").arg(node.mount()).env("LARKFS_LOG", "warn").spawn().unwrap());
         eventually("its mount", || larkfs(&["status", "--json"], node.mount()).0 == 0);
 
         let nodes = report(&["nodes"], witness);

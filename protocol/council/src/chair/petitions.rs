@@ -68,11 +68,9 @@ fn forget(draft: &mut Draft, node: NodeId) -> Result<(), String> {
     if member.lease_state != LeaseState::Ended {
         return Err(format!("{node} is up: drain it and stop it first"));
     }
-    let needs_it = map
-        .groups
-        .iter()
-        .any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
-        || map.shards.iter().any(|shard| shards::involves(shard, node) && !shards::has_quorum(map, shard));
+    let needs_it =
+        map.groups.iter().any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
+            || map.shards.iter().any(|shard| shards::involves(shard, node) && !map.has_quorum(shard));
     if needs_it {
         return Err(format!("some data can be rebuilt only if {node} or another node that is down returns"));
     }

@@ -24,11 +24,6 @@ pub fn involves(shard: &Shard, node: NodeId) -> bool {
     shard.replicas.iter().any(|replica| replica.node == node)
 }
 
-pub fn has_quorum(map: &ClusterMap, shard: &Shard) -> bool {
-    shard.replicas.iter().filter(|&&replica| map.is_replica_up(replica)).count()
-        >= majority_of(shard.replicas.len())
-}
-
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
     let nodes = working_count(map);
     let count = (nodes * SHARDS_PER_NODE).clamp(SHARDS_MIN, SHARDS_MAX).max(map.shards.len());
