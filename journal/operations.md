@@ -1,4 +1,4 @@
-# Operator commands: steps, surveys and second looks
+# Operations: surveys, second looks and an honest status
 
 ## Nothing is gathered until somebody looks
 Riding each node's counters on its lease renewals would make `top` and the dashboard free to read, but every council member would
@@ -17,6 +17,32 @@ It asks stores only whether they have each fragment. Reading 200 TB is the scrub
 ## Commands are loops of bounded steps
 A page of names, or 8 MiB of a file, is one request on the control socket. The node keeps no state for a command, so an interrupted one
 leaves nothing behind, and the progress bar needs no protocol.
+
+## What an administrator's first hour found
+Every command had a test, and each of these still got past them. They were found by using the program as a sceptic would.
+
+| What happened | Why | Now |
+|---|---|---|
+| Three machines were gone for good. Status said "unavailable: wait for those nodes", "13 of 13 up", and named nobody. | Nodes that had been given up on were no longer counted as down. | A node is *missed* for as long as it has a duty, whatever its standing. |
+| A drained machine was switched off, and status said "reduced redundancy". | Any node that was down counted. Five minutes later it would have been declared lost, and so have come back undrained. | The same rule: no duty, not missed. |
+| `fsck` said "all safe" with four of six nodes dead. | It asked a manager that had lost its majority. Without tokens, nothing told it so. | It needs a lease, and a majority of each shard that it reads. |
+| A repair under `--background-rate` was "waiting for its sources". | Its pace was sampled for half a second. | Three seconds, while anything is missing. |
+| The log told of a death, and never of the return or the recovery. | Only warnings had been written. | Joins, stops, returns and each change of verdict. |
+| The dashboard showed a save's p50 and p99 as the same 524 ms. | Buckets doubled. | Four buckets to a doubling. |
+
+Reading found two more. A `--join` name that could not be looked up stopped a node that had been a member for years, so retiring the
+first machine would have kept all the others from their next boot. And "data safe" was derived from the verdict, so a full cluster
+with a node down was called safe.
+
+## Only the council's leader logs the cluster's events
+Every node sees every change of the map, and could log it. Then the machine in front of you would always have the story, but one death
+would be 600 lines in a central log, and a morning's switching-on 360,000. So the leader logs them, once. The price is that the story
+moves with the leadership. (Reasoned; only this side was built.)
+
+## Not built: accepting a loss
+With three disks of one group or shard gone for good, the cluster says `unavailable` for ever, and the affected files wait. Forcing a
+shard back from its two remaining replicas could lose confirmed changes without a word, and could leave a cross-shard transaction half
+made. That needs its own checker before anybody should be offered it. `docs/operations.md` says what to do meanwhile.
 
 ## A wrong guess
 The configuration file was first going to be systemd's `EnvironmentFile`, which needs no code. But it then works only under systemd,
