@@ -4,6 +4,7 @@
 //! node can call itself, which costs no I/O.
 
 mod relay;
+mod server;
 mod silence;
 mod wire;
 
@@ -15,19 +16,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::LocalBoxFuture;
 use larkfs_base::{Bytes, ClusterId, NodeId, Rope, codec};
 use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::server::Server;
 use self::silence::Silences;
 use self::wire::{Envelope, Kind};
 pub use self::wire::{Method, Refusal, Service};
 use crate::{Class, Host, Message, Parcel};
-
-/// Requests that a node works on at once. More are refused as [`Refusal::Overloaded`].
-const SERVING_MAX: usize = 16_384;
 
 pub trait Request: Serialize + DeserializeOwned + 'static {
     const METHOD: Method;
@@ -70,7 +68,6 @@ pub enum CallError {
 }
 
 type Outcome = Result<Message, CallError>;
-type Handler = dyn Fn(Caller, &[u8], Rope) -> Result<LocalBoxFuture<'static, (Vec<u8>, Rope)>, Refusal>;
 
 #[derive(Clone)]
 pub struct Rpc(Rc<Shared>);
@@ -80,8 +77,7 @@ struct Shared {
     address: SocketAddr,
     identity: Cell<(ClusterId, NodeId)>,
     addresses: RefCell<BTreeMap<NodeId, SocketAddr>>,
-    handlers: RefCell<BTreeMap<Method, Rc<Handler>>>,
-    serving: Cell<usize>,
+    server: Server,
     waiting: RefCell<BTreeMap<(SocketAddr, u64), oneshot::Sender<Outcome>>>,
     /// Starts at random, so that a reply to the last process at this address matches no call.
     next_call: Cell<u64>,
@@ -110,20 +106,14 @@ impl Rpc {
             address,
             identity: Cell::default(),
             addresses: RefCell::default(),
-            handlers: RefCell::default(),
-            serving: Cell::new(0),
+            server: Server::default(),
             waiting: RefCell::default(),
             next_call: Cell::new(host.random(|random| random.random::<u64>() >> 16)),
             silences: Silences::default(),
             received_bytes: Cell::new(0),
         }));
         rpc.serve_relays();
-        // Handlers own the services that own this; a crash must free them all the same.
-        let handlers = HandlersUntilCrash(rpc.clone());
-        host.spawn(async move {
-            let _handlers = handlers;
-            std::future::pending().await
-        });
+        rpc.drop_handlers_at_a_crash();
         rpc
     }
 
@@ -205,31 +195,6 @@ impl Rpc {
         }
     }
 
-    /// Handles each request in a task of its own, which runs to its end even if the caller gives up.
-    pub fn serve<R: Request, F>(&self, handler: impl Fn(Caller, R) -> F + 'static)
-    where
-        F: Future<Output = R::Reply> + 'static,
-    {
-        self.serve_with_body(move |caller, request, _| {
-            let reply = handler(caller, request);
-            async move { (reply.await, Rope::new()) }
-        });
-    }
-
-    pub fn serve_with_body<R: Request, F>(&self, handler: impl Fn(Caller, R, Rope) -> F + 'static)
-    where
-        F: Future<Output = (R::Reply, Rope)> + 'static,
-    {
-        let handler: Rc<Handler> = Rc::new(move |caller, request, body| {
-            let reply = handler(caller, codec::decode(request).map_err(|_| Refusal::Malformed)?, body);
-            Ok(Box::pin(async move {
-                let (reply, body) = reply.await;
-                (codec::encode(&reply), body)
-            }))
-        });
-        self.0.handlers.borrow_mut().insert(R::METHOD, handler);
-    }
-
     /// Takes in a message or datagram from the holder of the cluster key that listens at `from`.
     pub fn deliver(&self, from: SocketAddr, message: Message) {
         let Ok((envelope, payload)) = codec::decode_prefix::<Envelope>(&message.head) else {
@@ -285,32 +250,6 @@ impl Rpc {
         lost.into_iter().for_each(|call| self.finish(peer, call, Err(CallError::Unreachable)));
     }
 
-    fn start(
-        &self,
-        caller: Caller,
-        call: Option<u64>,
-        method: Method,
-        request: &[u8],
-        body: Rope,
-    ) -> Result<(), Refusal> {
-        let handler = self.0.handlers.borrow().get(&method).cloned().ok_or(Refusal::NotServing)?;
-        if self.0.serving.get() >= SERVING_MAX {
-            return Err(Refusal::Overloaded);
-        }
-        let reply = handler(caller, request, body)?;
-        self.0.serving.update(|serving| serving + 1);
-        let rpc = self.clone();
-        self.0.host.spawn(async move {
-            let (reply, body) = reply.await;
-            rpc.0.serving.update(|serving| serving - 1);
-            if let Some(call) = call {
-                let head = rpc.seal(caller.node, Kind::Reply { call }, &reply);
-                rpc.send(caller.address, caller.class, Message { head, body }, None);
-            }
-        });
-        Ok(())
-    }
-
     fn finish(&self, from: SocketAddr, call: u64, outcome: Outcome) {
         if let Some(waiter) = self.0.waiting.borrow_mut().remove(&(from, call)) {
             drop(waiter.send(outcome));
@@ -356,13 +295,5 @@ impl Rpc {
     fn deliver_to_self(&self, message: Message) {
         let rpc = self.clone();
         self.0.host.spawn(async move { rpc.deliver(rpc.0.address, message) });
-    }
-}
-
-struct HandlersUntilCrash(Rpc);
-
-impl Drop for HandlersUntilCrash {
-    fn drop(&mut self) {
-        drop(self.0.0.handlers.take());
     }
 }

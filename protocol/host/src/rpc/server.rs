@@ -1,0 +1,93 @@
+//! The called side: a handler for each method, and a bound on the requests in hand.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::future::LocalBoxFuture;
+use larkfs_base::{Rope, codec};
+
+use super::wire::Kind;
+use super::{Caller, Method, Refusal, Request, Rpc};
+use crate::Message;
+
+/// Requests that a node works on at once. More are refused as [`Refusal::Overloaded`].
+const SERVING_MAX: usize = 16_384;
+
+type Handler = dyn Fn(Caller, &[u8], Rope) -> Result<LocalBoxFuture<'static, (Vec<u8>, Rope)>, Refusal>;
+
+#[derive(Default)]
+pub(super) struct Server {
+    handlers: RefCell<BTreeMap<Method, Rc<Handler>>>,
+    serving: Cell<usize>,
+}
+
+impl Rpc {
+    /// Handles each request in a task of its own, which runs to its end even if the caller gives up.
+    pub fn serve<R: Request, F>(&self, handler: impl Fn(Caller, R) -> F + 'static)
+    where
+        F: Future<Output = R::Reply> + 'static,
+    {
+        self.serve_with_body(move |caller, request, _| {
+            let reply = handler(caller, request);
+            async move { (reply.await, Rope::new()) }
+        });
+    }
+
+    pub fn serve_with_body<R: Request, F>(&self, handler: impl Fn(Caller, R, Rope) -> F + 'static)
+    where
+        F: Future<Output = (R::Reply, Rope)> + 'static,
+    {
+        let handler: Rc<Handler> = Rc::new(move |caller, request, body| {
+            let reply = handler(caller, codec::decode(request).map_err(|_| Refusal::Malformed)?, body);
+            Ok(Box::pin(async move {
+                let (reply, body) = reply.await;
+                (codec::encode(&reply), body)
+            }))
+        });
+        self.0.server.handlers.borrow_mut().insert(R::METHOD, handler);
+    }
+
+    pub(super) fn start(
+        &self,
+        caller: Caller,
+        call: Option<u64>,
+        method: Method,
+        request: &[u8],
+        body: Rope,
+    ) -> Result<(), Refusal> {
+        let handler = self.0.server.handlers.borrow().get(&method).cloned().ok_or(Refusal::NotServing)?;
+        if self.0.server.serving.get() >= SERVING_MAX {
+            return Err(Refusal::Overloaded);
+        }
+        let reply = handler(caller, request, body)?;
+        self.0.server.serving.update(|serving| serving + 1);
+        let rpc = self.clone();
+        self.0.host.spawn(async move {
+            let (reply, body) = reply.await;
+            rpc.0.server.serving.update(|serving| serving - 1);
+            if let Some(call) = call {
+                let head = rpc.seal(caller.node, Kind::Reply { call }, &reply);
+                rpc.send(caller.address, caller.class, Message { head, body }, None);
+            }
+        });
+        Ok(())
+    }
+
+    /// Handlers own the services that own this, and a crash must free them all the same.
+    pub(super) fn drop_handlers_at_a_crash(&self) {
+        let handlers = HandlersUntilCrash(self.clone());
+        self.0.host.spawn(async move {
+            let _handlers = handlers;
+            std::future::pending().await
+        });
+    }
+}
+
+struct HandlersUntilCrash(Rpc);
+
+impl Drop for HandlersUntilCrash {
+    fn drop(&mut self) {
+        drop(self.0.0.server.handlers.take());
+    }
+}
