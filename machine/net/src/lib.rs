@@ -79,11 +79,11 @@ impl Network {
         }
     }
 
-    /// Sets what is queued on its way. Control messages are written by the calling thread.
+    /// Sets what is queued on its way. The first of it is written by the calling thread.
     pub fn flush(&self) {
         self.0.datagrams.wake_if_needed();
-        self.0.bulk.wake_if_needed();
         self.0.control.flush();
+        self.0.bulk.flush();
     }
 
     /// Only queues, until the next [`flush`](Self::flush).

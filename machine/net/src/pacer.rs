@@ -14,18 +14,22 @@ pub(crate) const PAUSE: Duration = Duration::from_millis(1);
 const TARGET_BYTES_MIN: usize = 24 << 10;
 const TARGET_BYTES_MAX: usize = 4 << 20;
 const QUANTUM_BYTES_MIN: usize = 16 << 10;
+/// Each write wakes the peer and is acknowledged, so even on a full link a reader's chunk leaves whole.
+const QUANTUM_BYTES_USUAL: usize = 66 << 10;
 const QUANTUM_BYTES_MAX: usize = 252 << 10;
+/// A link that needs longer than this for one write gets shorter ones, since nothing can overtake them.
+const PAUSES_PER_QUANTUM_MAX: u32 = 8;
 
 pub(crate) struct Pacer {
     target_bytes: usize,
-    paused: bool,
-    /// Rises while the link takes all that it is given, since large writes cost less.
+    /// Since the link last had room.
+    pauses: u32,
     quantum_bytes: usize,
 }
 
 impl Pacer {
     pub(crate) fn new() -> Pacer {
-        Pacer { target_bytes: TARGET_BYTES_MIN, paused: false, quantum_bytes: QUANTUM_BYTES_MIN }
+        Pacer { target_bytes: TARGET_BYTES_MIN, pauses: 0, quantum_bytes: QUANTUM_BYTES_USUAL }
     }
 
     /// How much to write to one peer at a time.
@@ -35,15 +39,64 @@ impl Pacer {
 
     /// How much may be written now, by a sender that has something to write.
     pub(crate) fn allowance_bytes(&mut self, at_link_bytes: usize) -> usize {
-        if self.paused {
-            // A link that ran dry during a pause needed a longer queue.
-            let target = self.target_bytes;
-            let target = if at_link_bytes == 0 { target + target / 4 } else { target - target / 128 };
-            self.target_bytes = target.clamp(TARGET_BYTES_MIN, TARGET_BYTES_MAX);
+        let is_dry = at_link_bytes == 0;
+        if self.pauses > 0 {
+            self.adjust_target(is_dry);
         }
-        let quantum = if at_link_bytes == 0 { self.quantum_bytes * 9 / 8 } else { self.target_bytes / 4 };
-        self.quantum_bytes = quantum.clamp(QUANTUM_BYTES_MIN, QUANTUM_BYTES_MAX);
-        self.paused = at_link_bytes >= self.target_bytes;
-        self.target_bytes.saturating_sub(at_link_bytes)
+        if at_link_bytes >= self.target_bytes {
+            self.pauses += 1;
+            return 0;
+        }
+        self.adjust_quantum(is_dry);
+        self.pauses = 0;
+        self.target_bytes - at_link_bytes
+    }
+
+    /// A link that ran dry during a pause needed a longer queue.
+    fn adjust_target(&mut self, is_dry: bool) {
+        let target = self.target_bytes;
+        let target = if is_dry { target + target / 4 } else { target - target / 128 };
+        self.target_bytes = target.clamp(TARGET_BYTES_MIN, TARGET_BYTES_MAX);
+    }
+
+    /// Large writes cost less, so they grow to the most while the link takes all that it is given.
+    fn adjust_quantum(&mut self, is_dry: bool) {
+        let quantum = self.quantum_bytes;
+        let quantum = if self.pauses > PAUSES_PER_QUANTUM_MAX { quantum / 2 } else { quantum + quantum / 8 };
+        let most = match is_dry && self.pauses == 0 {
+            true => QUANTUM_BYTES_MAX,
+            false => (self.target_bytes / 4).clamp(QUANTUM_BYTES_USUAL, QUANTUM_BYTES_MAX),
+        };
+        self.quantum_bytes = quantum.clamp(QUANTUM_BYTES_MIN, most);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Feeds a link for ten seconds. Returns the share of it that was used, and its longest queue in the last.
+    fn feed(bytes_per_pause: usize) -> (f64, Duration) {
+        let (mut pacer, mut queue, mut carried, mut longest) = (Pacer::new(), 0, 0, 0);
+        for pause in 0..10_000 {
+            while pacer.allowance_bytes(queue) > 0 {
+                queue += pacer.quantum_bytes();
+            }
+            longest = if pause < 9000 { 0 } else { longest.max(queue) };
+            carried += queue.min(bytes_per_pause);
+            queue = queue.saturating_sub(bytes_per_pause);
+        }
+        (
+            carried as f64 / (10_000 * bytes_per_pause) as f64,
+            PAUSE.mul_f64(longest as f64 / bytes_per_pause as f64),
+        )
+    }
+
+    #[test]
+    fn a_link_of_any_speed_is_kept_full_with_a_short_queue() {
+        for (mbit_s, queue_ms_max) in [(20, 20), (100, 8), (1000, 3), (10_000, 2)] {
+            let (used, queue) = feed(mbit_s * 125);
+            assert!(used > 0.98 && queue.as_millis() <= queue_ms_max, "{mbit_s} Mbit/s: {used}, {queue:?}");
+        }
     }
 }

@@ -25,6 +25,7 @@ const CONNECTIONS_MAX: usize = 2048;
 const QUEUED_BYTES_PER_PEER_MAX: usize = 256 << 20;
 /// Before new parcels and socket events are looked at.
 const BYTES_PER_TURN_MAX: usize = 512 << 10;
+const BYTES_PER_FLUSH_MAX: usize = 128 << 10;
 const CONTROL_QUANTUM_BYTES: usize = 63 << 10;
 
 pub(crate) struct Sender {
@@ -77,13 +78,8 @@ impl Sender {
         self.waker.wake().expect("an eventfd can be written");
     }
 
-    pub(crate) fn wake_if_needed(&self) {
-        if !lock(&self.inbox).is_empty() {
-            self.wake();
-        }
-    }
-
-    /// Writes on the caller's thread, and wakes this channel's own only for what is left over.
+    /// Writes a little on the caller's thread, which costs less than waking this channel's own. That
+    /// one is woken only for what is left over.
     pub(crate) fn flush(&self) {
         if lock(&self.inbox).is_empty() {
             return;
@@ -91,10 +87,12 @@ impl Sender {
         let now = Instant::now();
         // Whoever has them may be waiting for a processor, and the caller may be renewing a lease.
         let Ok(mut connections) = self.connections.try_lock() else { return self.wake() };
-        let dialling = connections.dialling.len();
+        // With others in line, the thread is already due to come back.
+        let (dialling, was_idle) = (connections.dialling.len(), connections.shares.is_empty());
         connections.obey(&self.inbox, now);
         let dialled = connections.dialling.len() != dialling;
-        if connections.feed(now).is_some() || dialled || !connections.lost.is_empty() {
+        let is_left_over = was_idle && connections.feed(now, BYTES_PER_FLUSH_MAX).is_some();
+        if is_left_over || dialled || !connections.lost.is_empty() {
             drop(connections);
             self.wake();
         }
@@ -109,7 +107,8 @@ impl Sender {
         let now = Instant::now();
         let mut connections = lock(&self.connections);
         connections.obey(&self.inbox, now);
-        let next = [connections.feed(now), connections.check_dials(now), connections.sweep(now)];
+        let next =
+            [connections.feed(now, BYTES_PER_TURN_MAX), connections.check_dials(now), connections.sweep(now)];
         events.extend(connections.lost.drain(..).map(Event::ConnectionLost));
         next.into_iter().flatten().min()
     }
@@ -212,10 +211,10 @@ impl Connections {
     }
 
     /// Writes what the link has room for. Returns when to go on, if anything is left.
-    fn feed(&mut self, now: Instant) -> Option<Instant> {
+    fn feed(&mut self, now: Instant, bytes_max: usize) -> Option<Instant> {
         let (mut written, mut allowed) = (0, 0);
         while !self.shares.is_empty() {
-            if written >= BYTES_PER_TURN_MAX {
+            if written >= bytes_max {
                 return Some(now);
             }
             if written >= allowed {
