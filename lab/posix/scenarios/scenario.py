@@ -31,6 +31,12 @@ def root_scenario(function):
     print(f"skipped, as it needs root: {function.__name__}", file=sys.stderr)
 
 
+def real_time_scenario(function):
+    if subprocess.run(["chrt", "--fifo", "1", "true"], stderr=subprocess.DEVNULL).returncode == 0:
+        return scenario(function)
+    print(f"skipped, as it needs real-time priority: {function.__name__}", file=sys.stderr)
+
+
 def main():
     failed = False
     for function in _scenarios:

@@ -23,6 +23,11 @@ fn a_stopped_or_dead_node_shows_nothing_stale() {
 }
 
 #[test]
+fn a_caller_that_waits_for_a_core_leaves_nothing_stale() {
+    run("starved");
+}
+
+#[test]
 fn other_peoples_test_suites_pass() {
     run("suites");
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use larkfs_base::Ino;
+use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Client, Forgetting, Kernel, Name};
 use larkfs_host::Host;
 use larkfs_map::View;
@@ -65,7 +65,8 @@ impl Kernel for Ends {
 
     fn forget_names(&self, dir: Ino, name: Option<&Name>) -> Forgetting {
         // Now, so that names granted under a later token are not caught up in it.
-        let any = self.server.get().is_some_and(|server| server.grants.revoke(dir, name.map(Name::as_bytes)));
+        let name = name.map(|name| Bytes::copy_from_slice(name.as_bytes()));
+        let any = self.server.get().is_some_and(|server| server.grants.revoke(dir, name.as_ref()));
         self.if_mounted(async move |server| {
             if any {
                 server.grants.forget_attrs(dir).await;

@@ -1,6 +1,10 @@
 //! What `/proc` says about the thread that made a request, where the request itself does not.
 
 use std::fs;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
 const PF_SIGNALED: u64 = 0x400;
 
@@ -8,6 +12,30 @@ const PF_SIGNALED: u64 = 0x400;
 const RENAMES: &[libc::c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
 #[cfg(not(target_arch = "x86_64"))]
 const RENAMES: &[libc::c_long] = &[38 /* renameat */, libc::SYS_renameat2];
+
+pub(crate) enum Activity {
+    /// Asleep until some event, stopped or gone.
+    Resting,
+    /// On a core, or waiting for one.
+    Runnable { worked: Duration },
+    /// Waiting for a disk or a lock inside the kernel, or hidden from us.
+    Blocked,
+}
+
+pub(crate) fn activity(thread: u32) -> Activity {
+    let status = read(thread, "status").unwrap_or_default();
+    let is_gone =
+        || Pid::from_raw(thread as i32).is_none_or(|pid| test_kill_process(pid) == Err(Errno::SRCH));
+    match status.lines().find_map(|line| line.strip_prefix("State:")?.trim().chars().next()) {
+        Some('R') => match read(thread, "schedstat").and_then(|it| it.split(' ').next()?.parse().ok()) {
+            Some(nanos) => Activity::Runnable { worked: Duration::from_nanos(nanos) },
+            None => Activity::Blocked,
+        },
+        Some('D') => Activity::Blocked,
+        None if !is_gone() => Activity::Blocked,
+        _ => Activity::Resting,
+    }
+}
 
 /// `None` until the thread has gone to sleep on its request. False if we may not look.
 pub(crate) fn is_renaming(thread: u32) -> Option<bool> {

@@ -34,7 +34,7 @@ use crate::wire::abi::{InHeader, InterruptIn, ReadIn, feature, op};
 use crate::wire::{Device, Reply, Request, abi};
 
 pub(crate) struct Server {
-    pub grants: Grants,
+    pub grants: Rc<Grants>,
     pub pages: Pages,
     moves: RefCell<Moves>,
     host: Host,
@@ -60,7 +60,7 @@ impl Server {
         let guard = Rc::new(Guard::new(host, device.clone(), baton.clone()));
         Rc::new(Server {
             grants: Grants::new(
-                host,
+                view,
                 device.clone(),
                 guard.clone(),
                 features & feature::HAS_EXPIRE_ONLY != 0,
@@ -78,7 +78,9 @@ impl Server {
     }
 
     pub fn receive(self: &Rc<Self>, mut request: Request) {
-        self.grants.heard_from(request.header.pid);
+        if begins_a_call(request.header.opcode) {
+            self.grants.heard_from(request.header.pid);
+        }
         let server = self.clone();
         match request.header.opcode {
             op::FORGET | op::BATCH_FORGET => {}
@@ -196,4 +198,10 @@ impl Server {
             None => self.reply(request.header.unique, Err(Errno::AGAIN.into())),
         }
     }
+}
+
+/// The others may have been queued in the background, or be made while a reply is being taken in.
+fn begins_a_call(opcode: u32) -> bool {
+    use op::*;
+    !matches!(opcode, READ | WRITE | RELEASE | RELEASEDIR | FORGET | BATCH_FORGET | INTERRUPT | GETXATTR)
 }

@@ -10,198 +10,275 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_host::Host;
+use larkfs_map::View;
 use rustix::io::Errno;
 
+use crate::delivery::Delivery;
 use crate::guard::Guard;
-use crate::wire::Device;
+use crate::wire::{Device, Reply};
 
 /// What the kernel is told. It is long enough for a busy path to be walked almost for free.
-pub(crate) const TIMEOUT: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_millis(50);
+/// From when a grant is taken in until it has surely run out, by the kernel's coarse clock.
+const LIFE: Duration = Duration::from_millis(75);
 /// A reply that is written later than this after its grant goes without timeouts.
 const REPLY_TIME_MAX: Duration = Duration::from_millis(20);
-/// When a grant has surely run out. The rest allows for the kernel's coarse clock, and for the wait
-/// of the woken caller, which starts the timeout, for a core.
-const LIFE: Duration = Duration::from_millis(150);
-/// How long that wait is taken to be, when the caller has not shown that it is over.
-const WAKING_TIME: Duration = Duration::from_millis(20);
+/// Nothing is granted with less than this left of the lease.
+const LEASE_LEFT_MIN: Duration = Duration::from_millis(700);
+/// With less than this left, whatever has not run out is taken back.
+const LAPSE_WARNING: Duration = Duration::from_millis(300);
 /// A directory's names are not granted for this long after one has changed: its gate would keep closing.
 const BUSY_TIME: Duration = Duration::from_secs(1);
+const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy)]
-struct NameGrant {
-    at: Instant,
-    /// The thread that may have been refreshing the name. That takes no lock, so an expiry could
-    /// overtake it and be undone.
-    refresher: Option<u32>,
+/// The last reply that granted each thing to each thread.
+type Granted<K> = BTreeMap<(K, u32), Rc<Delivery>>;
+
+fn to_any_thread<K: Clone>(key: K) -> RangeInclusive<(K, u32)> {
+    (key.clone(), 0)..=(key, u32::MAX)
+}
+
+fn runs_out(delivery: &Delivery) -> Instant {
+    delivery.taken_by().map_or(Instant(u64::MAX), |taken| taken + LIFE)
+}
+
+/// Leaves what has been granted again since `done` was copied.
+fn remove_done<K: Ord>(granted: &mut Granted<K>, done: Granted<K>) {
+    for (key, delivery) in done {
+        if granted.get(&key).is_some_and(|latest| Rc::ptr_eq(latest, &delivery)) {
+            granted.remove(&key);
+        }
+    }
 }
 
 #[derive(Default)]
 struct Directory {
-    granted: BTreeMap<Bytes, NameGrant>,
-    /// The gate is closed while there are any.
-    revoked: BTreeMap<Bytes, NameGrant>,
+    granted: Granted<Bytes>,
+    /// The gate is closed while any is live.
+    revoked: Granted<Bytes>,
     busy_until: Instant,
+}
+
+/// A place for a timeout: a field of the record that is pushed next onto a thread's reply.
+pub(crate) struct Slot<'a> {
+    pub thread: u32,
+    pub reply: &'a mut Reply,
+    pub field: usize,
 }
 
 pub(crate) struct Grants {
     host: Host,
+    view: View,
     device: Arc<Device>,
     guard: Rc<Guard>,
     /// Before Linux 6.2 a name can only be removed, which breaks `getcwd` below it. It runs out instead.
     can_expire_names: bool,
-    attrs: RefCell<BTreeMap<Ino, Instant>>,
+    attrs: RefCell<Granted<Ino>>,
     dirs: RefCell<BTreeMap<Ino, Directory>>,
-    /// Threads whose last request was a lookup that was granted, and when.
-    refreshers: RefCell<BTreeMap<u32, Instant>>,
-    /// Sweeping keeps the tables to what one [`BUSY_TIME`] of requests can add.
-    next_sweep: Cell<Instant>,
+    /// Those that are not known to have been taken in, by thread.
+    deliveries: RefCell<BTreeMap<u32, Rc<Delivery>>>,
+    sweeping: Cell<bool>,
 }
 
 impl Grants {
-    pub fn new(host: &Host, device: Arc<Device>, guard: Rc<Guard>, can_expire_names: bool) -> Grants {
-        Grants {
-            host: host.clone(),
+    pub fn new(view: &View, device: Arc<Device>, guard: Rc<Guard>, can_expire_names: bool) -> Rc<Grants> {
+        Rc::new(Grants {
+            host: view.host().clone(),
+            view: view.clone(),
             device,
             guard,
             can_expire_names,
             attrs: RefCell::default(),
             dirs: RefCell::default(),
-            refreshers: RefCell::default(),
-            next_sweep: Cell::default(),
-        }
+            deliveries: RefCell::default(),
+            sweeping: Cell::new(false),
+        })
     }
 
     /// Grants attributes that the client vouches for until `keep_until`, if that is safe. Returns
-    /// the time by which the reply must be written.
-    pub fn grant_attrs(&self, ino: Ino, keep_until: Option<Instant>) -> Option<Instant> {
-        let now = self.now_if_lasting(keep_until).filter(|&now| self.revoked_until(ino) <= now)?;
-        self.attrs.borrow_mut().insert(ino, now);
-        Some(now + REPLY_TIME_MAX)
+    /// the timeout for the slot, in nanoseconds.
+    pub fn grant_attrs(self: &Rc<Self>, ino: Ino, keep_until: Option<Instant>, slot: Slot) -> u32 {
+        if !self.can_last(keep_until, &slot) || self.is_gate_closed(ino) {
+            return 0;
+        }
+        self.attrs.borrow_mut().insert((ino, slot.thread), self.deliver(slot));
+        TIMEOUT.subsec_nanos()
     }
 
     pub fn grant_name(
-        &self,
+        self: &Rc<Self>,
         dir: Ino,
         name: &Bytes,
         keep_until: Option<Instant>,
-        refresher: Option<u32>,
-    ) -> Option<Instant> {
-        let now = self.now_if_lasting(keep_until)?;
+        slot: Slot,
+    ) -> u32 {
         let mut dirs = self.dirs.borrow_mut();
-        let directory = dirs.entry(dir).or_default();
-        if now < directory.busy_until {
-            return None;
+        if !self.can_last(keep_until, &slot)
+            || dirs.get(&dir).is_some_and(|it| self.host.now() < it.busy_until)
+        {
+            return 0;
         }
-        directory.granted.insert(name.clone(), NameGrant { at: now, refresher });
-        self.refreshers.borrow_mut().extend(refresher.map(|thread| (thread, now)));
-        Some(now + REPLY_TIME_MAX)
+        dirs.entry(dir).or_default().granted.insert((name.clone(), slot.thread), self.deliver(slot));
+        TIMEOUT.subsec_nanos()
     }
 
-    /// A thread that makes a request is done with the reply to its last one.
+    /// A caller in another process namespace has no number here, and so cannot be followed.
+    fn can_last(&self, keep_until: Option<Instant>, slot: &Slot) -> bool {
+        slot.thread != 0 && keep_until >= Some(self.host.now() + LEASE_LEFT_MIN)
+    }
+
+    fn deliver(self: &Rc<Self>, Slot { thread, reply, field }: Slot) -> Rc<Delivery> {
+        self.start_sweeping();
+        reply.mark_timeout(field, self.host.now() + REPLY_TIME_MAX);
+        let mut deliveries = self.deliveries.borrow_mut();
+        deliveries.entry(thread).or_insert_with(|| Rc::new(Delivery::new(thread, reply))).clone()
+    }
+
+    /// The thread has begun another call, so it is done with the reply to its last.
     pub fn heard_from(&self, thread: u32) {
-        self.refreshers.borrow_mut().remove(&thread);
+        if let Some(delivery) = self.deliveries.borrow_mut().remove(&thread) {
+            delivery.note_taken(self.host.now());
+        }
     }
 
     pub async fn forget_attrs(&self, ino: Ino) {
-        let Some(granted) = self.attrs.borrow().get(&ino).copied() else { return };
+        let copy = |(key, delivery): (&(Ino, u32), &Rc<Delivery>)| (*key, delivery.clone());
+        let granted: Granted<Ino> = self.attrs.borrow().range(to_any_thread(ino)).map(copy).collect();
         // Once the kernel has the inode, this also voids replies about it that are on their way. If
         // it has none, such a reply may be about to make it.
-        while self.host.now() < granted + LIFE && self.device.expire_attrs(ino) == Err(Errno::NOENT) {
-            self.host.sleep(RETRY_PAUSE).await;
+        let mut are_taken = false;
+        while !granted.is_empty() && self.device.expire_attrs(ino) == Err(Errno::NOENT) && !are_taken {
+            are_taken = granted.values().all(|delivery| delivery.is_taken());
+            if !are_taken {
+                self.host.sleep(RETRY_PAUSE).await;
+            }
         }
-        let mut attrs = self.attrs.borrow_mut();
-        if attrs.get(&ino) == Some(&granted) {
-            attrs.remove(&ino);
-        }
+        remove_done(&mut self.attrs.borrow_mut(), granted);
     }
 
     /// Revokes one name or all. If this returns true, forgetting `dir`'s attributes closes its gate.
-    pub fn revoke(&self, dir: Ino, name: Option<&[u8]>) -> bool {
-        let now = self.sweep();
+    pub fn revoke(self: &Rc<Self>, dir: Ino, name: Option<&Bytes>) -> bool {
+        self.start_sweeping();
         let mut dirs = self.dirs.borrow_mut();
         let directory = dirs.entry(dir).or_default();
-        directory.busy_until = now + BUSY_TIME;
+        directory.busy_until = self.host.now() + BUSY_TIME;
+        let Directory { granted, revoked, .. } = directory;
         match name {
-            Some(name) => directory.revoked.extend(directory.granted.remove_entry(name)),
-            None => directory.revoked.append(&mut directory.granted),
+            Some(name) => revoked.extend(granted.extract_if(to_any_thread(name.clone()), |_, _| true)),
+            None => revoked.append(granted),
         }
-        directory.revoked.retain(|_, grant| now < grant.at + LIFE);
-        !directory.revoked.is_empty()
+        drop(dirs);
+        self.is_gate_closed(dir)
     }
 
     /// The kernel's `rename` takes what is left of the old name's timeout to the new one.
-    pub async fn renamed(&self, dir: Ino, name: &[u8], new_dir: Ino, new_name: Bytes) {
-        let moved = self.dirs.borrow_mut().get_mut(&dir).and_then(|directory| {
-            directory.granted.remove(name).into_iter().chain(directory.revoked.remove(name)).next()
-        });
-        if let Some(grant) = moved {
-            self.dirs.borrow_mut().entry(new_dir).or_default().granted.insert(new_name.clone(), grant);
-            if self.revoke(new_dir, Some(&new_name)) {
-                self.forget_attrs(new_dir).await;
+    pub async fn renamed(self: &Rc<Self>, dir: Ino, name: &Bytes, new_dir: Ino, new_name: &Bytes) {
+        let mut moved = Vec::new();
+        if let Some(Directory { granted, revoked, .. }) = self.dirs.borrow_mut().get_mut(&dir) {
+            for names in [revoked, granted] {
+                let of_name = names.extract_if(to_any_thread(name.clone()), |_, _| true);
+                moved.extend(of_name.map(|((_, thread), delivery)| ((new_name.clone(), thread), delivery)));
             }
+        }
+        if moved.is_empty() {
+            return;
+        }
+        for (key, delivery) in moved {
+            let mut dirs = self.dirs.borrow_mut();
+            let kept = dirs.entry(new_dir).or_default().granted.entry(key).or_insert(delivery.clone());
+            if runs_out(kept) < runs_out(&delivery) {
+                *kept = delivery;
+            }
+        }
+        if self.revoke(new_dir, Some(new_name)) {
+            self.forget_attrs(new_dir).await;
         }
     }
 
     /// Waits until the kernel can no longer use the names of `dir` that are revoked by now.
     pub async fn pass_gate(&self, dir: Ino) {
-        let run_out = self.revoked_until(dir);
-        if run_out <= self.host.now() {
+        if !self.is_gate_closed(dir) {
             return;
         }
         self.host.meters().add("mount_gate_waits", 1);
-        if self.host.until(run_out, self.expire_revoked(dir)).await.is_err() {
+        let revoked = self.dirs.borrow().get(&dir).map(|dir| dir.revoked.clone()).unwrap_or_default();
+        // Refreshing a name takes no lock, so it would undo an expiry that overtook it.
+        while revoked.values().filter(|delivery| !delivery.is_taken()).count() > 0 {
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+        let run_out = revoked.values().map(|delivery| runs_out(delivery)).max().unwrap_or_default();
+        if self.host.until(run_out, self.expire_names(dir, &revoked)).await.is_err() {
             self.host.meters().add("mount_gate_timeouts", 1);
+        }
+        if let Some(directory) = self.dirs.borrow_mut().get_mut(&dir) {
+            remove_done(&mut directory.revoked, revoked);
         }
     }
 
     /// Never ends if it fails.
-    async fn expire_revoked(&self, dir: Ino) {
-        let revoked = self.dirs.borrow().get(&dir).map(|dir| dir.revoked.clone()).unwrap_or_default();
-        let is_refreshing = |grant: &&NameGrant| {
-            grant.refresher.is_some_and(|thread| self.refreshers.borrow().get(&thread) == Some(&grant.at))
-        };
-        if let Some(latest) = revoked.values().filter(is_refreshing).map(|grant| grant.at).max() {
-            self.host.sleep_until(latest + WAKING_TIME).await;
-        }
-        if !(self.can_expire_names && self.guard.expire_names(dir, revoked.keys().cloned().collect()).await) {
-            std::future::pending::<()>().await;
-        }
-        if let Some(directory) = self.dirs.borrow_mut().get_mut(&dir) {
-            directory.revoked.retain(|name, grant| revoked.get(name).is_none_or(|done| done.at != grant.at));
+    async fn expire_names(&self, dir: Ino, names: &Granted<Bytes>) {
+        let mut names: Vec<Bytes> = names.keys().map(|(name, _)| name.clone()).collect();
+        names.dedup();
+        if !(self.can_expire_names && self.guard.expire_names(dir, names).await) {
+            std::future::pending().await
         }
     }
 
-    fn revoked_until(&self, dir: Ino) -> Instant {
-        let dirs = self.dirs.borrow();
-        let revoked = dirs.get(&dir).into_iter().flat_map(|directory| directory.revoked.values());
-        revoked.map(|grant| grant.at + LIFE).max().unwrap_or_default()
+    fn is_gate_closed(&self, dir: Ino) -> bool {
+        let (dirs, now) = (self.dirs.borrow(), self.host.now());
+        dirs.get(&dir)
+            .is_some_and(|directory| directory.revoked.values().any(|delivery| now < runs_out(delivery)))
     }
 
-    fn now_if_lasting(&self, keep_until: Option<Instant>) -> Option<Instant> {
-        let (until, now) = (keep_until?, self.sweep());
-        (now + LIFE <= until).then_some(now)
-    }
-
-    /// Returns the time.
-    fn sweep(&self) -> Instant {
-        let now = self.host.now();
-        if now >= self.next_sweep.get() {
-            self.next_sweep.set(now + BUSY_TIME);
-            self.attrs.borrow_mut().retain(|_, at| now < *at + LIFE);
-            self.refreshers.borrow_mut().retain(|_, at| now < *at + LIFE);
-            self.dirs.borrow_mut().retain(|_, directory| {
-                directory.granted.retain(|_, grant| now < grant.at + LIFE);
-                directory.revoked.retain(|_, grant| now < grant.at + LIFE);
-                now < directory.busy_until || !directory.granted.is_empty() || !directory.revoked.is_empty()
+    fn start_sweeping(self: &Rc<Self>) {
+        if !self.sweeping.replace(true) {
+            let grants = self.clone();
+            self.host.spawn(async move {
+                while grants.sweeping.get() {
+                    grants.host.sleep(SWEEP_PERIOD).await;
+                    grants.take_back_before_lapse();
+                    grants.sweeping.set(grants.sweep());
+                }
             });
         }
-        now
+    }
+
+    /// Forgets what has run out, and says whether anything is left.
+    fn sweep(&self) -> bool {
+        self.deliveries.borrow_mut().retain(|_, delivery| !delivery.is_taken());
+        let (mut attrs, mut dirs, now) = (self.attrs.borrow_mut(), self.dirs.borrow_mut(), self.host.now());
+        attrs.retain(|_, delivery| now < runs_out(delivery));
+        dirs.retain(|_, directory| {
+            directory.granted.retain(|_, delivery| now < runs_out(delivery));
+            directory.revoked.retain(|_, delivery| now < runs_out(delivery));
+            now < directory.busy_until || !directory.granted.is_empty() || !directory.revoked.is_empty()
+        });
+        !attrs.is_empty() || !dirs.is_empty() || !self.deliveries.borrow().is_empty()
+    }
+
+    /// No recall will reach a node that is cut off, and a caller may wait for a core past the lease.
+    fn take_back_before_lapse(self: &Rc<Self>) {
+        if self.view.lease().is_some_and(|lease| self.host.now() + LAPSE_WARNING < lease.valid_until) {
+            return;
+        }
+        let with_names = |(&dir, it): (&Ino, &Directory)| (!it.granted.is_empty()).then_some(dir);
+        for dir in Vec::from_iter(self.dirs.borrow().iter().filter_map(with_names)) {
+            self.revoke(dir, None);
+        }
+        for &(ino, _) in self.attrs.borrow().keys() {
+            let grants = self.clone();
+            self.host.spawn(async move {
+                let _next_sweep_tries_again =
+                    grants.host.timeout(SWEEP_PERIOD, grants.forget_attrs(ino)).await;
+            });
+        }
     }
 }

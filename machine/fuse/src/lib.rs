@@ -8,6 +8,7 @@
 mod bridge;
 mod caller;
 mod calls;
+mod delivery;
 mod errno;
 mod grants;
 mod guard;

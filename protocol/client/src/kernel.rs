@@ -7,7 +7,7 @@ use larkfs_meta::Name;
 /// Ends once the kernel will no longer use what it was told to forget.
 pub type Forgetting = LocalBoxFuture<'static, ()>;
 
-/// The client asks only for what it has let the kernel keep, and not after that time has passed.
+/// The client asks only for what it has let the kernel keep.
 ///
 /// Each method covers every result that the client has already returned, also one that is still on
 /// its way to the kernel. None calls back into the client.

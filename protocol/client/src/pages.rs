@@ -7,7 +7,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::select;
-use larkfs_base::{Ino, Instant, Rope};
+use larkfs_base::{Ino, Rope};
 use larkfs_meta::{Purpose, Query, Token};
 
 use crate::read::Reader;
@@ -33,7 +33,7 @@ impl Client {
             let bytes = self.read_as(Reader::Pages, &opened, offset, len).await?;
             if self.valid_lease().is_some() && self.pages_held_since(ino) == Some(since) {
                 if let Some(held) = self.0.tokens.borrow_mut().get(&Token::Pages(ino), self.host().now()) {
-                    held.lent_until = Instant(u64::MAX);
+                    held.lent = true;
                 }
                 return Ok(bytes);
             }

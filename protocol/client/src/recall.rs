@@ -76,9 +76,7 @@ impl Client {
     /// Until when the kernel may keep what it is about to be told under `token`.
     pub(crate) fn lend(&self, token: &Token) -> Option<Instant> {
         let lease = self.valid_lease()?;
-        let mut tokens = self.0.tokens.borrow_mut();
-        let held = tokens.get(token, self.host().now())?;
-        held.lent_until = held.lent_until.max(lease.valid_until);
+        self.0.tokens.borrow_mut().get(token, self.host().now())?.lent = true;
         Some(lease.valid_until)
     }
 
@@ -113,11 +111,11 @@ impl Client {
 
     /// Returns those that were held, with the serials of their grants.
     pub(crate) fn let_go(&self, tokens: Vec<Token>) -> Vec<(Token, Serial)> {
-        let (now, kernel) = (self.host().now(), &self.0.kernel);
+        let kernel = &self.0.kernel;
         let mut were_held = Vec::new();
         for token in tokens {
             let Some(held) = self.0.tokens.borrow_mut().let_go(&token) else { continue };
-            if now < held.lent_until {
+            if held.lent {
                 let (forgetting, pages) = match &token {
                     Token::Inode(ino) => (kernel.forget_attrs(*ino), None),
                     Token::Name(dir, name) => (kernel.forget_names(*dir, Some(name)), None),
@@ -134,13 +132,9 @@ impl Client {
     /// Takes back one of the names that the kernel may have under a listing, which stays held.
     pub(crate) fn forget_listed_name(&self, dir: Ino, name: &Name) {
         let now = self.host().now();
-        let held = self
-            .0
-            .tokens
-            .borrow_mut()
-            .get(&Token::Listing(dir), now)
-            .map(|held| (held.serial, held.lent_until));
-        if let Some((serial, _)) = held.filter(|&(_, lent_until)| now < lent_until) {
+        let held =
+            self.0.tokens.borrow_mut().get(&Token::Listing(dir), now).map(|held| (held.serial, held.lent));
+        if let Some((serial, true)) = held {
             self.see_forgotten(dir.shard(), serial.term, None, self.0.kernel.forget_names(dir, Some(name)));
         }
     }

@@ -25,8 +25,8 @@ pub(crate) struct Held {
     pub serial: Serial,
     /// The call that brought it. It has been held ever since.
     pub since: Ticket,
-    /// Until when the kernel may have something under it.
-    pub lent_until: Instant,
+    /// Whether the kernel may have something under it.
+    pub lent: bool,
     used: Instant,
     bytes: usize,
     known: Known,
@@ -154,8 +154,8 @@ impl Tokens {
         for token in &granted {
             let held = self.held.entry(token.clone()).or_insert_with(|| {
                 self.bytes += TOKEN_BYTES;
-                let (lent_until, known) = (Instant::default(), Known::Nothing);
-                Held { serial: answer.serial, since: call, lent_until, used: now, bytes: TOKEN_BYTES, known }
+                let known = Known::Nothing;
+                Held { serial: answer.serial, since: call, lent: false, used: now, bytes: TOKEN_BYTES, known }
             });
             held.serial = held.serial.max(answer.serial);
         }

@@ -15,7 +15,7 @@ const BLOCK_BYTES: u32 = 4096;
 impl Server {
     pub(super) async fn getattr(&self, request: Request) -> Result<Reply> {
         self.grants.pass_gate(request.ino()).await;
-        Ok(self.attr_reply(self.client.getattr(request.ino()).await?))
+        Ok(self.attr_reply(request.header.pid, self.client.getattr(request.ino()).await?))
     }
 
     pub(super) async fn setattr(&self, mut request: Request) -> Result<Reply> {
@@ -38,7 +38,7 @@ impl Server {
             true => self.client.setattr_through(Handle(given.fh), change).await?,
             false => self.client.setattr(request.ino(), change).await?,
         };
-        Ok(self.attr_reply(Stat { keep_until: None, ..stat }))
+        Ok(self.attr_reply(request.header.pid, Stat { keep_until: None, ..stat }))
     }
 
     pub(super) async fn getxattr(&self, mut request: Request) -> Result<Reply> {

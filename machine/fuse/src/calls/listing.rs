@@ -35,7 +35,7 @@ impl Server {
                     if is_dot { None } else { self.client.lookup_cached(request.ino(), &listed.name) };
                 match known.filter(|named| named.stat.attr.ino == listed.entry.ino) {
                     Some(named) => {
-                        self.push_lookup(&mut reply, request.ino(), &listed.name, Lookup::Found(named), None)
+                        self.push_lookup(&mut reply, request.header, &listed.name, Lookup::Found(named))
                     }
                     None => reply.push(&EntryOut::default()),
                 }

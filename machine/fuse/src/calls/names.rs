@@ -39,7 +39,7 @@ impl Server {
                 }
             }
             let mut reply = Reply::default();
-            self.push_lookup(&mut reply, dir, &name, found, Some(thread));
+            self.push_lookup(&mut reply, request.header, &name, found);
             return Ok(reply);
         }
     }
@@ -92,7 +92,7 @@ impl Server {
         self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
         self.moves.borrow_mut().renamed(from, to);
-        self.grants.renamed(request.ino(), &name, new_dir, new_name).await;
+        self.grants.renamed(request.ino(), &name, new_dir, &new_name).await;
         Ok(Reply::default())
     }
 }

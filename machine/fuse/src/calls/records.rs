@@ -5,14 +5,14 @@
 
 use std::mem::offset_of;
 
-use larkfs_base::{Bytes, Ino, Instant, MIB};
-use larkfs_client::{Attr, Kind, Lookup, Stat};
+use larkfs_base::{Bytes, Ino, MIB};
+use larkfs_client::{Attr, Kind, Lookup, Named, Stat};
 
 use super::Server;
-use crate::grants::TIMEOUT;
+use crate::grants::Slot;
 use crate::moves::Place;
 use crate::wire::Reply;
-use crate::wire::abi::{self, AttrOut, EntryOut};
+use crate::wire::abi::{self, AttrOut, EntryOut, InHeader};
 
 /// Programs size their buffers by this, and each call costs a round trip to the node.
 const PREFERRED_IO_BYTES: usize = MIB / 8;
@@ -40,36 +40,28 @@ pub(super) fn permissions_of(mode: u32) -> u16 {
 }
 
 impl Server {
-    pub(super) fn attr_reply(&self, stat: Stat) -> Reply {
+    pub(super) fn attr_reply(&self, thread: u32, stat: Stat) -> Reply {
         let mut reply = Reply::default();
-        let grant = self.grants.grant_attrs(stat.attr.ino, stat.keep_until);
-        let attr_valid_nsec = timeout(grant, &mut reply, offset_of!(AttrOut, attr_valid_nsec));
+        let slot = Slot { thread, reply: &mut reply, field: offset_of!(AttrOut, attr_valid_nsec) };
+        let attr_valid_nsec = self.grants.grant_attrs(stat.attr.ino, stat.keep_until, slot);
         reply.push(&AttrOut { attr_valid_nsec, attr: self.attr(&stat.attr), ..AttrOut::default() });
         reply
     }
 
-    /// Adds the answer to a lookup to `reply`. See [`Grants`](crate::grants::Grants) for `refresher`.
-    pub(super) fn push_lookup(
-        &self,
-        reply: &mut Reply,
-        dir: Ino,
-        name: &Bytes,
-        found: Lookup,
-        refresher: Option<u32>,
-    ) {
-        let (mut entry, name_grant) = match found {
-            Lookup::Absent { keep_until } => {
-                (EntryOut::default(), self.grants.grant_name(dir, name, keep_until, None))
-            }
-            Lookup::Found(named) => {
-                self.moves.borrow_mut().given(Place::new(dir, name), &named.stat.attr, self.host.now());
-                let mut entry = self.entry(&named.stat.attr);
-                let grant = self.grants.grant_attrs(named.stat.attr.ino, named.stat.keep_until);
-                entry.attr_valid_nsec = timeout(grant, reply, offset_of!(EntryOut, attr_valid_nsec));
-                (entry, self.grants.grant_name(dir, name, named.keep_until, refresher))
+    /// Adds the answer to a lookup to `reply`.
+    pub(super) fn push_lookup(&self, reply: &mut Reply, request: InHeader, name: &Bytes, found: Lookup) {
+        let (dir, thread) = (Ino(request.nodeid), request.pid);
+        let (mut entry, keep_until) = match found {
+            Lookup::Absent { keep_until } => (EntryOut::default(), keep_until),
+            Lookup::Found(Named { stat, keep_until }) => {
+                self.moves.borrow_mut().given(Place::new(dir, name), &stat.attr, self.host.now());
+                let slot = Slot { thread, reply, field: offset_of!(EntryOut, attr_valid_nsec) };
+                let attr_valid_nsec = self.grants.grant_attrs(stat.attr.ino, stat.keep_until, slot);
+                (EntryOut { attr_valid_nsec, ..self.entry(&stat.attr) }, keep_until)
             }
         };
-        entry.entry_valid_nsec = timeout(name_grant, reply, offset_of!(EntryOut, entry_valid_nsec));
+        let slot = Slot { thread, reply, field: offset_of!(EntryOut, entry_valid_nsec) };
+        entry.entry_valid_nsec = self.grants.grant_name(dir, name, keep_until, slot);
         reply.push(&entry);
     }
 
@@ -99,11 +91,4 @@ impl Server {
             flags: 0,
         }
     }
-}
-
-/// The value for a field of the record that is pushed next.
-fn timeout(grant: Option<Instant>, reply: &mut Reply, field: usize) -> u32 {
-    let Some(write_by) = grant else { return 0 };
-    reply.mark_timeout(field, write_by);
-    TIMEOUT.subsec_nanos()
 }

@@ -1,5 +1,7 @@
 //! One reply: some records, and then bulk bytes that are not copied.
 
+use std::sync::{Arc, Weak};
+
 use larkfs_base::{Instant, Rope};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -11,6 +13,7 @@ pub(crate) struct Reply {
     timeouts: Vec<usize>,
     /// The timeouts count from the moment of writing, and so are true only until then.
     pub(super) write_by: Option<Instant>,
+    watched: Option<Arc<()>>,
 }
 
 impl Reply {
@@ -34,6 +37,11 @@ impl Reply {
     pub fn mark_timeout(&mut self, field: usize, write_by: Instant) {
         self.timeouts.push(self.records.len() + field);
         self.write_by.get_or_insert(write_by);
+    }
+
+    /// The result dangles once the reply has been written, or thrown away.
+    pub fn watch(&mut self) -> Weak<()> {
+        Arc::downgrade(self.watched.get_or_insert_default())
     }
 
     pub fn zero_timeouts(&mut self) {

@@ -1,0 +1,76 @@
+//! When the kernel has taken a reply in.
+//!
+//! Writing a reply only wakes its caller. It is the caller that puts the names and attributes into
+//! the kernel's caches and starts their timeouts, and on a busy machine it may wait for a core for
+//! any length of time. So nothing is counted from the write, only from a sign that the caller has
+//! moved on: its next request, or else what `/proc` says of it.
+
+use std::cell::Cell;
+use std::sync::Weak;
+use std::time::Duration;
+
+use larkfs_base::Instant;
+
+use crate::caller::{self, Activity};
+use crate::wire::Reply;
+
+/// Far more processor time than taking in the longest reply needs.
+const WORK_TIME_MAX: Duration = Duration::from_millis(10);
+/// A thread that is blocked for this long is taken to be in its next call. It may be waiting there
+/// for a directory, whose holder waits for us.
+const BLOCKED_TIME_MAX: Duration = Duration::from_millis(200);
+
+/// One reply on its way into the kernel.
+pub(crate) struct Delivery {
+    thread: u32,
+    unwritten: Weak<()>,
+    /// The thread's processor time when it was first seen after the write.
+    worked_before: Cell<Option<Duration>>,
+    blocked_since: Cell<Option<Instant>>,
+    taken_by: Cell<Option<Instant>>,
+}
+
+impl Delivery {
+    pub fn new(thread: u32, reply: &mut Reply) -> Delivery {
+        Delivery {
+            thread,
+            unwritten: reply.watch(),
+            worked_before: Cell::new(None),
+            blocked_since: Cell::new(None),
+            taken_by: Cell::new(None),
+        }
+    }
+
+    /// A time by which the reply is known to have been taken in.
+    pub fn taken_by(&self) -> Option<Instant> {
+        self.taken_by.get()
+    }
+
+    pub fn note_taken(&self, now: Instant) {
+        self.taken_by.update(|known| known.or(Some(now)));
+    }
+
+    /// Looks at the thread, unless the answer is known.
+    pub fn is_taken(&self) -> bool {
+        if self.taken_by().is_none() && self.unwritten.strong_count() == 0 && self.has_moved_on() {
+            self.note_taken(larkfs_runtime::now());
+        }
+        self.taken_by().is_some()
+    }
+
+    fn has_moved_on(&self) -> bool {
+        match caller::activity(self.thread) {
+            Activity::Resting => true,
+            Activity::Runnable { worked } => {
+                self.blocked_since.set(None);
+                self.worked_before.update(|before| before.or(Some(worked)));
+                self.worked_before.get().is_some_and(|before| worked >= before + WORK_TIME_MAX)
+            }
+            Activity::Blocked => {
+                let now = larkfs_runtime::now();
+                self.blocked_since.update(|since| since.or(Some(now)));
+                self.blocked_since.get().is_some_and(|since| now >= since + BLOCKED_TIME_MAX)
+            }
+        }
+    }
+}
