@@ -59,11 +59,8 @@ def sendfile_and_copy_file_range_are_fresh(a, b, *_):
     with opened(b / "f", "rb") as source, opened(b / "copy", "wb") as copy:
 
         def publish(size):
-            data, has_grown = os.urandom(size), size > (a / "f").stat().st_size
+            data = os.urandom(size)
             (a / "f").write_bytes(data)
-            if has_grown:
-                # See "Growth" in docs/semantics.md.
-                equal(os.fstat(source.fileno()).st_size, size)
             return data
 
         for size in [10_000, 10_000, 30_000, 30_000, 100] * 10:
@@ -74,6 +71,60 @@ def sendfile_and_copy_file_range_are_fresh(a, b, *_):
             equal(os.copy_file_range(source.fileno(), copy.fileno(), MIB, 0, 0), len(data))
             os.fsync(copy.fileno())
             equal((a / "copy").read_bytes(), data)
+
+
+@scenario
+def a_log_is_followed_to_its_end_without_asking_for_its_size(a, b, *_):
+    (a / "log").touch()
+    with opened(a / "log", "ab") as theirs, opened(b / "log", "a+b") as ours:
+        for turn in range(60):
+            record, end = os.urandom(1 + turn * 997), (a / "log").stat().st_size
+            # Our own record lands behind theirs, which our kernel has not seen when it is written.
+            mine = b"mine" * (turn % 3 == 0)
+            ours.write(mine)
+            theirs.write(record)
+            os.fsync(theirs.fileno())
+            os.fsync(ours.fileno())
+            assert sent(ours, end) in (record + mine, mine + record)
+
+
+@scenario
+def a_mapping_reaches_bytes_that_were_added_after_it_was_made(a, b, *_):
+    (a / "f").write_bytes(bytes(MIB))
+
+    def look():
+        with opened(b / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as map:
+            os.truncate(a / "f", 1)
+            equal(os.fstat(file.fileno()).st_size, 1)
+            save(a / "f", b"x", MIB - 1)
+            equal(map[MIB - 1], ord("x"))
+
+    finish(start(look))
+
+
+@scenario
+def a_growing_file_never_shows_its_padding_or_ends_early(a, b, *_):
+    (a / "f").write_bytes(b"x")
+    saved, done = multiprocessing.RawValue("i", 1), Event()
+
+    def follow(reopens, asks_size):
+        file = opened(b / "f", "rb")
+        while not done.is_set():
+            file = opened(b / "f", "rb") if reopens else file
+            floor = saved.value
+            if asks_size:
+                os.fstat(file.fileno())
+            data = sent(file, 0)
+            equal((len(data) >= floor, set(data)), (True, {ord("x")}))
+
+    followers = [start(follow, *habits) for habits in ((0, 0), (0, 1), (1, 0))]
+    try:
+        for size in range(101, 50_000, 100):
+            save(a / "f", b"x" * 100, size - 100)
+            saved.value = size
+    finally:
+        done.set()
+    finish(*followers)
 
 
 @scenario

@@ -67,6 +67,30 @@ def a_fill_that_a_stopped_node_leaves_unanswered_shields_no_other_page(a, b, *_)
 
 
 @scenario
+def growth_is_followed_through_a_failover_and_into_a_new_lease(a, b, *_):
+    # Enough directories that every node manages some.
+    names = [f"{number}/f" for number in range(30)]
+    for name in names:
+        (a / name).parent.mkdir()
+        (a / name).touch()
+
+    def append():
+        for name in names:
+            save(a / name, b"x", (a / name).stat().st_size)
+
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(opened(b / name, "rb")) for name in names]
+        with down(2):
+            append()
+            equal({sent(file, 0) for file in files}, {b"x"})
+        with down(1, by="pause"):
+            append()
+        eventually(lambda: {sent(file, 0) for file in files} == {b"xx"})
+        append()
+        equal({sent(file, 0) for file in files}, {b"xxx"})
+
+
+@scenario
 def a_guard_that_is_killed_is_replaced(a, b, *_):
     (a / "f").write_bytes(b"1")
     map = mapped(b / "f")

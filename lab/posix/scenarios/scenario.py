@@ -131,6 +131,15 @@ def save(path, data, offset=0):
         os.fsync(file.fileno())
 
 
+def sent(file, offset):
+    """The rest of a file, by way of the kernel's page cache."""
+    with open(os.memfd_create("sent"), "r+b") as copy:
+        while count := os.sendfile(copy.fileno(), file.fileno(), offset, 1 << 30):
+            offset += count
+        copy.seek(0)
+        return copy.read()
+
+
 def sh(command, cwd=None):
     done = subprocess.run(
         ["bash", "-euo", "pipefail", "-c", command],

@@ -77,4 +77,8 @@ impl Kernel for Ends {
     fn drop_pages(&self, ino: Ino) -> Forgetting {
         self.if_mounted(async move |server| server.pages.drop_all(ino).await)
     }
+
+    fn grow(&self, ino: Ino, size: u64) -> Forgetting {
+        self.if_mounted(async move |server| server.pages.grow(ino, size).await)
+    }
 }

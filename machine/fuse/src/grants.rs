@@ -149,6 +149,11 @@ impl Grants {
         }
     }
 
+    /// Whether the attributes that the kernel has are known to be the present ones.
+    pub fn has_attrs(&self, ino: Ino) -> bool {
+        self.attrs.borrow().range(to_any_thread(ino)).any(|(_, delivery)| delivery.taken_by().is_some())
+    }
+
     pub async fn forget_attrs(&self, ino: Ino) {
         let copy = |(key, delivery): (&(Ino, u32), &Rc<Delivery>)| (*key, delivery.clone());
         let granted: Granted<Ino> = self.attrs.borrow().range(to_any_thread(ino)).map(copy).collect();
@@ -270,7 +275,8 @@ impl Grants {
             return;
         }
         let with_names = |(&dir, it): (&Ino, &Directory)| (!it.granted.is_empty()).then_some(dir);
-        for dir in Vec::from_iter(self.dirs.borrow().iter().filter_map(with_names)) {
+        let dirs: Vec<Ino> = self.dirs.borrow().iter().filter_map(with_names).collect();
+        for dir in dirs {
             self.revoke(dir, None);
         }
         for &(ino, _) in self.attrs.borrow().keys() {

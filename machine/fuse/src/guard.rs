@@ -27,6 +27,11 @@ enum Order {
         ticket: u64,
         ino: Ino,
     },
+    Grow {
+        ticket: u64,
+        ino: Ino,
+        size: u64,
+    },
     ExpireNames {
         ticket: u64,
         dir: Ino,

@@ -78,6 +78,11 @@ impl Pages {
             self.guard.drop_pages(ino).await;
         }
     }
+
+    pub async fn grow(&self, ino: Ino, size: u64) {
+        self.host.meters().add("mount_sizes_raised", 1);
+        self.guard.grow(ino, size).await;
+    }
 }
 
 fn drop_time(view: &View) -> Option<Instant> {

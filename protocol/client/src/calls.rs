@@ -164,6 +164,7 @@ impl Client {
                 .dealings(shard, |dealings| dealings.unsettled.first().copied().unwrap_or(count)),
             now,
             surrendered: surrendered.clone(),
+            still_read: self.still_read(surrendered.iter().map(|(token, _)| token)),
             change: match only_under {
                 Some(bound) if bound != lease => Some(Change::Withdraw),
                 _ => change.clone(),

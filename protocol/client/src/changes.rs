@@ -10,6 +10,7 @@ use larkfs_meta::{
 };
 
 use crate::calls::{OnDrop, Order};
+use crate::growth::Reading;
 use crate::{Client, Error, Handle, Named, Result, Stat};
 
 impl Client {
@@ -29,14 +30,15 @@ impl Client {
         let created = self.see_through(async move |client| {
             let _creating = client.begin_creating();
             let attr = attr_after(client.change_names(change).await?)?;
-            Ok::<_, Error>((attr, client.count_open(attr.ino)))
+            let open = client.count_open(attr.ino);
+            Ok::<_, Error>((attr, Reading::new(&open.file), open))
         });
-        let (attr, open) = created.await?;
+        let (attr, reading, open) = created.await?;
         // A huge directory puts its files in other shards, which have yet to hear of this node.
-        if attr.ino.shard() != dir.shard() {
+        if self.cached_inode(attr.ino, None).is_none() {
             self.confirm_open(attr.ino).await?;
         }
-        Ok((self.named(dir, &name, attr), self.add_handle(open, true)))
+        Ok((self.named(dir, &name, attr), self.add_handle(open, reading, true)))
     }
 
     pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Named> {
@@ -45,8 +47,11 @@ impl Client {
         self.commit_writes(target).await?;
         let change = Change::Link { dir, name: name.clone(), target };
         let done = self.see_through(async move |client| client.change_names(change).await).await?;
-        let attr = if self.has_writes(target) { self.getattr(target).await?.attr } else { attr_after(done)? };
-        Ok(self.named(dir, &name, attr))
+        let stat = match self.has_writes(target) {
+            true => self.getattr(target).await?,
+            false => self.shown(attr_after(done)?).await,
+        };
+        Ok(self.named(dir, &name, stat.attr))
     }
 
     pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<()> {
@@ -106,7 +111,7 @@ impl Client {
             Ok::<_, Error>(outcome?)
         });
         let attr = attr_after(done.await?)?;
-        if self.has_writes(ino) { self.getattr(ino).await } else { Ok(self.stat(attr)) }
+        if self.has_writes(ino) { self.getattr(ino).await } else { Ok(self.shown(attr).await) }
     }
 
     pub async fn setxattr(&self, ino: Ino, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {

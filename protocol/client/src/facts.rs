@@ -23,7 +23,7 @@ impl Client {
                 return Ok(Lookup::Absent { keep_until: self.lend_name(dir, &name, None) });
             };
             let stat = match attr.filter(|_| !self.has_writes(entry.ino)) {
-                Some(attr) => Ok(self.stat(attr)),
+                Some(attr) => Ok(self.shown(attr).await),
                 None => self.getattr(entry.ino).await,
             };
             match stat {
@@ -46,7 +46,10 @@ impl Client {
     pub fn lookup_cached(&self, dir: Ino, name: &[u8]) -> Option<Named> {
         let name = Name::new(name).ok()?;
         let entry = self.cached_entry(dir, &name)??;
-        let view = self.cached_inode(entry.ino, None).filter(|_| !self.has_writes(entry.ino))?;
+        let view = self.cached_inode(entry.ino, None)?;
+        if self.has_writes(entry.ino) || self.may_have_padding(entry.ino, view.attr.size) {
+            return None;
+        }
         self.0.foresight.borrow_mut().note_found(dir, &name, &view.attr);
         Some(Named { stat: self.stat(view.attr), keep_until: self.lend_name(dir, &name, Some(entry)) })
     }
@@ -56,14 +59,16 @@ impl Client {
             let attr = self.inode(ino, None).await?.attr;
             // It may have been opened and written meanwhile.
             if !self.has_writes(ino) {
-                return Ok(self.stat(attr));
+                return Ok(self.shown(attr).await);
             }
         }
         let Open { file, .. } = &self.count_open(ino);
-        let _no_commit = file.hold_commits().await;
+        let no_commit = file.hold_commits().await;
         let mut stat = self.stat(self.inode(ino, None).await?.attr);
+        let committed_size = stat.attr.size;
         file.buffer.borrow().count_into(&mut stat.attr);
-        Ok(stat)
+        drop(no_commit);
+        Ok(self.drop_padding(stat, committed_size).await)
     }
 
     pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {
@@ -80,6 +85,11 @@ impl Client {
 
     pub async fn listxattr(&self, ino: Ino) -> Result<Vec<Bytes>> {
         Ok(self.inode(ino, None).await?.xattrs.keys().cloned().collect())
+    }
+
+    pub(crate) async fn shown(&self, attr: Attr) -> Stat {
+        let stat = self.stat(attr);
+        self.drop_padding(stat, stat.attr.size).await
     }
 
     /// Lets the kernel keep attributes, if they are the ones that a token covers.

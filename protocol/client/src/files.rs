@@ -16,6 +16,7 @@ use larkfs_meta::{Attr, Kind, LockOwner, Purpose, Query, Refusal, SetAttr, Which
 use crate::buffer::Buffer;
 use crate::calls::OnDrop;
 use crate::facts::inode_in;
+use crate::growth::Reading;
 use crate::locks::Locks;
 use crate::{Access, Client, Error, Handle, Result};
 
@@ -36,6 +37,7 @@ pub(crate) struct Files {
 pub(crate) struct File {
     pub ino: Ino,
     opens: Cell<usize>,
+    pub readers: Cell<usize>,
     pub handles: RefCell<BTreeSet<Handle>>,
     pub buffer: RefCell<Buffer>,
     /// Notified when the buffer changes, or somebody wants it committed.
@@ -80,6 +82,7 @@ impl Drop for Open {
 pub(crate) struct OpenFile {
     pub open: Open,
     pub writable: bool,
+    pub reading: Cell<Option<Reading>>,
     /// The last owner to have locked through it.
     pub locker: Cell<Option<LockOwner>>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
@@ -105,6 +108,7 @@ impl Client {
     pub async fn open(&self, ino: Ino, access: Access) -> Result<Handle> {
         self.require_shards().await?;
         let open = self.count_open(ino);
+        let reading = Reading::new(&open.file);
         let attr = self.confirm_open(ino).await?;
         match attr.kind {
             Kind::File => {}
@@ -116,7 +120,7 @@ impl Client {
             self.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await?;
             open.file.buffer.borrow_mut().size_hint = 0;
         }
-        Ok(self.add_handle(open, access != Access::Read))
+        Ok(self.add_handle(open, reading, access != Access::Read))
     }
 
     /// Makes sure that a file which is counted as open was not deleted before that.
@@ -143,6 +147,7 @@ impl Client {
         let new = || File {
             ino,
             opens: Cell::new(0),
+            readers: Cell::new(0),
             handles: RefCell::default(),
             buffer: RefCell::default(),
             changed: Signal::default(),
@@ -164,12 +169,13 @@ impl Client {
         Handle(files.last_number)
     }
 
-    pub(crate) fn add_handle(&self, open: Open, writable: bool) -> Handle {
+    pub(crate) fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
         let handle = self.new_handle();
         open.file.handles.borrow_mut().insert(handle);
         let opened = OpenFile {
             open,
             writable,
+            reading: Cell::new(Some(reading)),
             locker: Cell::new(None),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
@@ -200,14 +206,14 @@ impl Client {
         self.file(ino).is_some_and(|file| file.truncations.get() > 0)
     }
 
-    pub(crate) fn has_files_in(&self, shard: ShardId) -> bool {
-        self.0
-            .files
-            .borrow()
+    pub(crate) fn files_in(&self, shard: ShardId) -> Vec<Ino> {
+        let files = self.0.files.borrow();
+        files
             .by_ino
             .range(Ino::new(shard, 0)..)
-            .next()
-            .is_some_and(|(ino, _)| ino.shard() == shard)
+            .map(|(&ino, _)| ino)
+            .take_while(|ino| ino.shard() == shard)
+            .collect()
     }
 
     /// A file that is being created is open before its number is known here.

@@ -22,6 +22,11 @@ pub trait Kernel {
     /// May wait for [`fill_pages`](crate::Client::fill_pages) and
     /// [`write_back`](crate::Client::write_back), and for nothing else.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
+
+    /// Makes the kernel read an open file at least this far. It may wait as dropping pages does.
+    fn grow(&self, _ino: Ino, _size: u64) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
 }
 
 /// For a client whose callers keep nothing.

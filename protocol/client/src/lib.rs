@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `calls` | asking managers, and which answers may be believed |
 //! | `tokens`, `facts`, `recall` | keeping what they said, and letting go of it |
-//! | `kernel`, `pages` | the same for the kernel's caches |
+//! | `kernel`, `pages`, `growth` | the same for the kernel's caches |
 //! | `files`, `read`, `readdir`, `foresight` | opening, reading and listing, and guessing what comes next |
 //! | `buffer`, `write` | from `write` to a commit |
 //! | `changes`, `locks` | names, attributes and locks |
@@ -19,6 +19,7 @@ mod error;
 mod facts;
 mod files;
 mod foresight;
+mod growth;
 mod kernel;
 mod locks;
 mod pages;

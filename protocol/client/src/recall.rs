@@ -57,6 +57,9 @@ impl Client {
             self.let_go(all);
             self.0.shards.borrow_mut().values_mut().for_each(|dealings| dealings.last_call = None);
             self.lose_locks();
+            if latest.is_some() {
+                self.follow_sizes_anew();
+            }
         }
         self.0.view.valid_lease()
     }
@@ -98,15 +101,23 @@ impl Client {
         term >= known
     }
 
-    pub(crate) async fn answer_recall(self, recall: Recall) {
-        let Recall { shard, serial, tokens } = recall;
+    pub(crate) async fn answer_recall(self, recall: Recall) -> Vec<Ino> {
+        let Recall { shard, serial, tokens, size } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
         self.let_go(tokens.clone());
-        self.wait_until_forgotten(shard, |term, pages| {
-            term < serial.term || pages.is_none_or(|ino| tokens.contains(&Token::Pages(ino)))
-        })
-        .await;
+        if let Some(&Token::Size(ino)) = tokens.iter().find(|token| matches!(token, Token::Size(_))) {
+            self.grow(ino, size);
+        }
+        let has_changed = |ino| tokens.contains(&Token::Pages(ino)) || tokens.contains(&Token::Size(ino));
+        self.wait_until_forgotten(shard, |term, pages| term < serial.term || pages.is_none_or(has_changed))
+            .await;
+
+        let still_read = if tokens.is_empty() { self.read_in(shard) } else { self.still_read(&tokens) };
+        for &ino in &still_read {
+            self.0.tokens.borrow_mut().hold(Token::Size(ino), serial, Ticket::default(), self.host().now());
+        }
+        still_read
     }
 
     /// Returns those that were held, with the serials of their grants.
@@ -121,6 +132,7 @@ impl Client {
                     Token::Name(dir, name) => (kernel.forget_names(*dir, Some(name)), None),
                     Token::Listing(dir) => (kernel.forget_names(*dir, None), None),
                     Token::Pages(ino) => (kernel.drop_pages(*ino), Some(*ino)),
+                    Token::Size(_) => unreachable!("nothing is lent under it"),
                 };
                 self.see_forgotten(token.ino().shard(), held.serial.term, pages, forgetting);
             }
@@ -139,7 +151,13 @@ impl Client {
         }
     }
 
-    fn see_forgotten(&self, shard: ShardId, term: Term, pages: Option<Ino>, mut forgetting: Forgetting) {
+    pub(crate) fn see_forgotten(
+        &self,
+        shard: ShardId,
+        term: Term,
+        pages: Option<Ino>,
+        mut forgetting: Forgetting,
+    ) {
         if (&mut forgetting).now_or_never().is_some() {
             return;
         }
@@ -207,7 +225,7 @@ impl Client {
     async fn sweep(&self) {
         let now = self.host().now();
         let mut idle = self.0.tokens.borrow().unused_for(TOKEN_IDLE_MAX, now);
-        idle.retain(|token| !matches!(token, Token::Pages(ino) if self.is_open(*ino)));
+        idle.retain(|token| !matches!(token, Token::Pages(ino) | Token::Size(ino) if self.is_open(*ino)));
         self.give_back(idle);
         self.host().meters().set("client_tokens", self.0.tokens.borrow().len() as u64);
         self.leave_rolls(ROLL_IDLE_MAX).await;
@@ -231,7 +249,7 @@ impl Client {
                 && !dealings.leaving
                 && dealings.last_call.is_some_and(|last| now - last >= idle)
                 && self.0.tokens.borrow().of_shard(shard).next().is_none()
-                && !self.has_files_in(shard)
+                && self.files_in(shard).is_empty()
                 && !self.0.unforgotten.any(shard, u64::MAX, |_, _| true)
             {
                 dealings.leaving = true;

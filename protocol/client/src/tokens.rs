@@ -37,6 +37,8 @@ enum Known {
     Inode(Inode),
     Name(Option<Entry>),
     Listing(Listing),
+    /// How long the file was when its pages were first granted.
+    PagedSize(u64),
 }
 
 struct Inode {
@@ -152,12 +154,7 @@ impl Tokens {
         granted.retain(|token| self.let_go.get(token).is_none_or(|&last| last < call));
         granted.sort();
         for token in &granted {
-            let held = self.held.entry(token.clone()).or_insert_with(|| {
-                self.bytes += TOKEN_BYTES;
-                let known = Known::Nothing;
-                Held { serial: answer.serial, since: call, lent: false, used: now, bytes: TOKEN_BYTES, known }
-            });
-            held.serial = held.serial.max(answer.serial);
+            self.hold(token.clone(), answer.serial, call, now);
         }
         for fact in &answer.facts {
             match fact {
@@ -176,6 +173,14 @@ impl Tokens {
             }
         }
         granted
+    }
+
+    pub fn hold(&mut self, token: Token, serial: Serial, since: Ticket, now: Instant) {
+        let held = self.held.entry(token).or_insert_with(|| {
+            self.bytes += TOKEN_BYTES;
+            Held { serial, since, lent: false, used: now, bytes: TOKEN_BYTES, known: Known::Nothing }
+        });
+        held.serial = held.serial.max(serial);
     }
 
     /// A directory's times change under its token, so a later version counts even without a grant.
@@ -216,6 +221,17 @@ impl Tokens {
             }
         }
         listing.complete = last;
+    }
+
+    pub fn note_paged_size(&mut self, ino: Ino, size: u64) {
+        if let Some(Held { known: known @ Known::Nothing, .. }) = self.held.get_mut(&Token::Pages(ino)) {
+            *known = Known::PagedSize(size);
+        }
+    }
+
+    pub fn has_pages_short_of(&self, ino: Ino, size: u64) -> bool {
+        let known = self.held.get(&Token::Pages(ino)).map(|held| &held.known);
+        matches!(known, Some(&Known::PagedSize(paged)) if paged < size)
     }
 
     pub fn get(&mut self, token: &Token, now: Instant) -> Option<&mut Held> {
@@ -288,15 +304,21 @@ impl Tokens {
     pub fn of_shard(&self, shard: ShardId) -> impl Iterator<Item = &Token> {
         let first = Ino::new(shard, 0);
         let name = Name::new(&[1]).expect("the least of all names");
-        [Token::Inode(first), Token::Name(first, name), Token::Listing(first), Token::Pages(first)]
-            .into_iter()
-            .flat_map(move |from| {
-                let kind = std::mem::discriminant(&from);
-                let tokens = self.held.range(from..).map(|(token, _)| token);
-                tokens.take_while(move |token| {
-                    std::mem::discriminant(*token) == kind && token.ino().shard() == shard
-                })
+        [
+            Token::Inode(first),
+            Token::Name(first, name),
+            Token::Listing(first),
+            Token::Pages(first),
+            Token::Size(first),
+        ]
+        .into_iter()
+        .flat_map(move |from| {
+            let kind = std::mem::discriminant(&from);
+            let tokens = self.held.range(from..).map(|(token, _)| token);
+            tokens.take_while(move |token| {
+                std::mem::discriminant(*token) == kind && token.ino().shard() == shard
             })
+        })
     }
 
     pub fn unused_for(&self, idle: std::time::Duration, now: Instant) -> Vec<Token> {
@@ -310,7 +332,7 @@ impl Tokens {
         }
         let mut by_age: Vec<_> = self.held.iter().collect();
         // The kernel uses pages without telling us, so they go last.
-        by_age.sort_by_key(|(token, held)| (matches!(token, Token::Pages(_)), held.used));
+        by_age.sort_by_key(|(token, held)| (matches!(token, Token::Pages(_) | Token::Size(_)), held.used));
         let mut left = self.bytes;
         let oldest = by_age.into_iter().take_while(|(_, held)| {
             left -= held.bytes;

@@ -73,6 +73,7 @@ impl Client {
     pub async fn fsync(&self, handle: Handle) -> Result<()> {
         let opened = self.opened(handle)?;
         let committed = self.commit_writes(opened.file().ino).await;
+        self.wait_for_pages(opened.file().ino).await;
         opened.check().and(committed)
     }
 
@@ -323,6 +324,10 @@ impl Client {
         match outcome {
             Ok(Done::Inode(attr)) => {
                 let mut buffer = file.buffer.borrow_mut();
+                // Appends have landed behind another node's, further on than the kernel thinks.
+                if appends && attr.size > buffer.size_hint {
+                    self.grow(ino, attr.size);
+                }
                 buffer.size_hint = buffer.size_hint.max(attr.size);
                 for batch in buffer.batches.drain(..sent) {
                     batch.saved().inspect(|saved| self.0.cache.offer(saved.segment(), batch.data()));

@@ -77,8 +77,10 @@ impl Answering<'_> {
             self.manager.orphans.note_open(ino);
         }
         self.inode(ino, from, EXTENTS_ASKED_MAX)?;
-        if purpose == Purpose::FillPages {
-            self.grant(Token::Pages(ino));
+        match purpose {
+            Purpose::FillPages => self.grant(Token::Pages(ino)),
+            Purpose::Open if self.tokens.is_empty() => self.grant(Token::Size(ino)),
+            Purpose::Open | Purpose::Look => {}
         }
         Ok(Found::Facts)
     }
@@ -137,7 +139,7 @@ impl Answering<'_> {
         Ok(Found::Page { entries, last })
     }
 
-    fn grant(&mut self, token: Token) {
+    pub fn grant(&mut self, token: Token) {
         let Answering { manager, lease, serial, .. } = *self;
         if !manager.is_in_doubt(&token)
             && manager.tokens.borrow_mut().try_grant(&token, lease, serial.count, manager.host().now())

@@ -18,7 +18,7 @@ use crate::Manager;
 /// How long a change waits for another's intent. It may have intents of its own standing in other
 /// shards, so giving up and starting over is what breaks a deadlock.
 const INTENT_WAIT_MAX: Duration = Duration::from_millis(50);
-/// An entry that fits in no message would stop its shard for good. Only a hole punched through
+/// An entry that fits in no message would stop its shard for good. Only a commit that overwrites
 /// hundreds of thousands of extents comes near.
 const ENTRY_BYTES_MAX: usize = 32 * MIB;
 

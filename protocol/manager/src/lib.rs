@@ -13,12 +13,13 @@
 //! | `submit`, `commit`, `recall` | making a change exactly once, after its tokens are back |
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
-//! | `orphans` | files that are open after their last name has gone |
+//! | `orphans`, `holes` | clearing away, a little at a time, what a removal or a truncation has left |
 
 mod ask;
 mod commit;
 mod coordinator;
 mod doubt;
+mod holes;
 mod manager;
 mod managers;
 mod namespace;
@@ -28,7 +29,6 @@ mod recall;
 mod roll;
 mod submit;
 mod tokens;
-mod truncate;
 
 pub use commit::Failure;
 pub use manager::Manager;

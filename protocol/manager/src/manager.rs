@@ -74,6 +74,7 @@ impl Manager {
         manager.spawn(manager.clone().strike_ended_leases());
         manager.spawn(manager.clone().recall_lagging_times());
         manager.spawn(manager.clone().reap_orphans());
+        manager.spawn(manager.clone().clear_old_holes());
         manager
     }
 

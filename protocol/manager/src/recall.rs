@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::select;
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
-use larkfs_base::{LeaseId, NodeId};
+use larkfs_base::{Ino, LeaseId, NodeId};
 use larkfs_host::rpc::Request;
 use larkfs_map::Petition;
-use larkfs_meta::Recall;
+use larkfs_meta::{Recall, Token};
 use rand::seq::IndexedRandom;
 
 use crate::Manager;
@@ -28,21 +28,46 @@ const TIMES_LAG: Duration = Duration::from_millis(500);
 impl Manager {
     pub(crate) async fn recall(&self, holders: Holders) {
         let recalls = holders.into_iter().map(|(lease, tokens)| async move {
-            let recall = Recall { shard: self.shard, serial: self.next_serial(), tokens };
+            let size = tokens
+                .iter()
+                .find(|token| matches!(token, Token::Size(_)))
+                .map_or(0, |token| self.size(token.ino()));
+            let recall = Recall { shard: self.shard, serial: self.next_serial(), tokens, size };
             self.host().meters().add("manager_recalls", 1);
             let ended = self.view.map_changed().wait_until(|| self.view.map().has_ended(lease));
-            select(pin!(ended), pin!(self.insist(lease, &recall))).await;
+            let still_read = match select(pin!(ended), pin!(self.insist(lease, &recall))).await {
+                Either::Left(_) => Vec::new(),
+                Either::Right((still_read, _)) => still_read,
+            };
             self.unreachable.borrow_mut().remove(&lease.node);
             let mut table = self.tokens.borrow_mut();
             recall.tokens.iter().for_each(|token| table.release(token.clone(), lease, recall.serial.count));
+            for ino in still_read {
+                table.try_grant(&Token::Size(ino), lease, recall.serial.count, self.host().now());
+            }
         });
         recalls.collect::<FuturesUnordered<_>>().count().await;
     }
 
+    /// Just after a file's bytes have changed. Its writer sees to its own kernel.
+    pub(crate) async fn recall_contents(&self, ino: Ino, writer: LeaseId) {
+        let size = (self.size(ino) > 0).then_some(Token::Size(ino));
+        let mut holders = self.tokens.borrow().holders([&Token::Pages(ino)].into_iter().chain(&size));
+        holders.remove(&writer);
+        self.recall(holders).await;
+    }
+
+    fn size(&self, ino: Ino) -> u64 {
+        self.applied(|state| state.attr(ino)).map_or(0, |attr| attr.size)
+    }
+
     /// Returns once the holder has answered.
-    async fn insist(&self, lease: LeaseId, recall: &Recall) {
+    async fn insist(&self, lease: LeaseId, recall: &Recall) -> Vec<Ino> {
         let mut deadline = self.host().now() + DEAFNESS_MAX;
-        while self.reach(lease.node, recall).await.is_none() {
+        loop {
+            if let Some(still_read) = self.reach(lease.node, recall).await {
+                return still_read;
+            }
             // The news that its lease has ended should not wait for our next renewal.
             self.view.map_wanted().notify();
             self.host().sleep(RETRY_PAUSE).await;

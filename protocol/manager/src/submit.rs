@@ -16,12 +16,12 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_millis(100);
 impl Manager {
     pub(crate) async fn submit(self: Rc<Self>, submit: Submit) -> Result<Answer<Done>, Redirect> {
         let lease = submit.lease;
+        let mut answer = self.answering(lease);
         for (token, serial) in submit.surrendered.iter().filter(|(_, serial)| serial.term == self.term()) {
             self.tokens.borrow_mut().release(token.clone(), lease, serial.count);
         }
-        let Some(change) = &submit.change else {
-            return Ok(self.answering(lease).finish(Ok(Done::Applied)));
-        };
+        submit.still_read.iter().for_each(|&ino| answer.grant(Token::Size(ino)));
+        let Some(change) = &submit.change else { return Ok(answer.finish(Ok(Done::Applied))) };
         self.host().meters().add("manager_changes", 1);
         let receipt = self.settle(&submit, change).await?;
 
@@ -33,9 +33,8 @@ impl Manager {
         if let Ok(Done::Inode(attr)) = &receipt
             && may_change_contents(change)
         {
-            let mut holders = self.tokens.borrow().holders([&Token::Pages(attr.ino)]);
-            holders.remove(&lease);
-            self.recall(holders).await;
+            self.recall_contents(attr.ino, lease).await;
+            self.clear_hole(attr.ino).await?;
         }
         let mut answer = self.answering(lease);
         if self.may_answer(lease) {
@@ -78,9 +77,7 @@ impl Manager {
                 self.rename(submit, (*dir, name), (*new_dir, new_name), *replace).await
             }
             Change::SetAttr { ino, set } => {
-                if let Some(size) = set.size {
-                    self.approach_size(submit, *ino, size).await?;
-                }
+                self.clear_hole(*ino).await?;
                 self.commit_here(submit, |draft| draft.set_attr(*ino, set).map(Done::Inode)).await
             }
             Change::SetXattr { ino, name, value, mode } => {
@@ -90,6 +87,7 @@ impl Manager {
                 .await
             }
             Change::Commit { ino, writes, mtime } => {
+                self.clear_hole(*ino).await?;
                 self.commit_here(submit, |draft| draft.commit_writes(*ino, writes, *mtime).map(Done::Inode))
                     .await
             }
@@ -144,7 +142,7 @@ impl Manager {
 }
 
 /// A change is made only while it has no receipt, and its lease is on the roll.
-pub(crate) fn check_is_due(draft: &Draft<'_>, &Submit { lease, id, .. }: &Submit) -> Result<(), Obstacle> {
+fn check_is_due(draft: &Draft<'_>, &Submit { lease, id, .. }: &Submit) -> Result<(), Obstacle> {
     let is_due = draft.state().is_on_roll(lease) && draft.state().receipt(lease.node, id).is_none();
     is_due.then_some(()).ok_or(Obstacle::Retry)
 }

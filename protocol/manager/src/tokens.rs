@@ -40,15 +40,20 @@ impl Tokens {
         let restless =
             self.recalled.get(token).is_some_and(|last| now < last.at + WITHHOLD_STEP * last.streak);
         let withheld = restless || self.changing.contains_key(token) || self.grants.len() >= GRANTS_MAX;
-        let granted = !withheld || matches!(token, Token::Pages(_));
+        let granted = !withheld || matches!(token, Token::Pages(_) | Token::Size(_));
         if granted {
-            self.grants.insert((token.clone(), lease), count);
+            let latest = self.grants.entry((token.clone(), lease)).or_default();
+            *latest = count.max(*latest);
         }
         granted
     }
 
     /// Forgets a grant, unless it is later than `count`.
     pub fn release(&mut self, token: Token, lease: LeaseId, count: u64) {
+        // A holder that is still reading says so, and is granted this again.
+        if let Token::Inode(ino) = token {
+            self.release(Token::Size(ino), lease, count);
+        }
         let key = (token, lease);
         if self.grants.get(&key).is_some_and(|&granted| granted <= count) {
             self.grants.remove(&key);

@@ -51,7 +51,7 @@ impl Query {
 pub enum Purpose {
     Look,
     /// The client already counts the file as open. It need not ask if it has a token on an inode
-    /// that is still linked.
+    /// that is still linked. Failing a token on the inode, it gets [`Token::Size`].
     Open,
     /// The answer comes with [`Token::Pages`].
     FillPages,
@@ -81,6 +81,8 @@ pub struct Submit {
     /// Tokens that the client has let go of, each with the serial of its grant. Giving up those that
     /// the change touches saves their recall.
     pub surrendered: Vec<(Token, Serial)>,
+    /// Files among those that are still open for reading, and so need [`Token::Size`].
+    pub still_read: Vec<Ino>,
     /// With `None`, it only surrenders tokens, and `id` is ignored.
     pub change: Option<Change>,
     pub complaint: bool,

@@ -34,13 +34,22 @@ pub enum Token {
     /// A file's bytes in the kernel's page cache. It is always granted, and is recalled just after
     /// a change instead of before, because dropping pages waits for the reads that fill them.
     Pages(Ino),
+    /// The size at which the kernel stops reading an open file. It takes the place of [`Token::Inode`]
+    /// for a node that is still reading, and is recalled just after a change, with the new size.
+    Size(Ino),
 }
 
 impl Token {
     pub fn ino(&self) -> Ino {
         match *self {
-            Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) | Token::Pages(ino) => ino,
+            Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) => ino,
+            Token::Pages(ino) | Token::Size(ino) => ino,
         }
+    }
+
+    /// The inode, if a change to its size cannot pass the holder by.
+    pub fn follows_size(&self) -> Option<Ino> {
+        matches!(self, Token::Inode(_) | Token::Size(_)).then(|| self.ino())
     }
 }
 
@@ -51,9 +60,13 @@ pub struct Recall {
     pub shard: ShardId,
     pub serial: Serial,
     pub tokens: Vec<Token>,
+    /// With [`Token::Size`], how long that file is now.
+    pub size: u64,
 }
 
 impl Request for Recall {
     const METHOD: Method = Method(Service::Client, 0);
-    type Reply = ();
+    /// The files that are open for reading, of those recalled or, with no tokens, of the whole shard.
+    /// The node holds [`Token::Size`] for them from now on.
+    type Reply = Vec<Ino>;
 }

@@ -6,14 +6,7 @@ use larkfs_base::{Ino, Timestamp};
 use larkfs_meta::{Attr, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal, Write};
 
 use crate::inodes::check_is_file;
-use crate::{Draft, State, keys};
-
-impl State<'_> {
-    /// Where the extent begins that has `count` others between `from` and itself, if there is one.
-    pub fn offset_past(self, ino: Ino, from: u64, count: usize) -> Option<u64> {
-        self.scan(keys::extent(ino, from).successor(), count + 1).get(count).map(|extent| extent.offset)
-    }
-}
+use crate::{Draft, keys};
 
 impl Draft<'_> {
     pub fn commit_writes(&mut self, ino: Ino, writes: &[Write], mtime: Timestamp) -> Result<Attr, Refusal> {
@@ -26,12 +19,17 @@ impl Draft<'_> {
                 _ => {}
             }
         }
-        for write in writes {
+        self.clear_all(&mut attr);
+        for (index, write) in writes.iter().enumerate() {
             match write {
                 Write::At(offset, data) => self.place(&mut attr, *offset, data)?,
                 Write::Append(data) => {
                     let end = attr.size;
                     self.place(&mut attr, end, data)?;
+                }
+                // As `fallocate` sends it.
+                Write::Punch(range) if matches!(writes[index + 1..], [] | [Write::GrowTo(_)]) => {
+                    self.make_hole(&mut attr, range.clone())
                 }
                 Write::Punch(range) => attr.stored_bytes -= self.punch(ino, range.clone()),
                 Write::GrowTo(size) if *size > FILE_BYTES_MAX => return Err(Refusal::FileTooLarge),

@@ -74,7 +74,7 @@ impl State<'_> {
         let attr = self.attr(ino)?;
         let mut extents = match attr.stored_bytes {
             0 => Vec::new(),
-            _ => self.scan(keys::extent(ino, from).successor(), extents_max + 1),
+            _ => self.extents(ino, from, extents_max + 1),
         };
         let end = extents.get(extents_max).map_or(u64::MAX, |next| next.offset);
         extents.truncate(extents_max);
@@ -188,7 +188,9 @@ impl Draft<'_> {
             if size > FILE_BYTES_MAX {
                 return Err(Refusal::FileTooLarge);
             }
-            attr.stored_bytes -= self.punch(ino, size..attr.size);
+            let cut = size..attr.size;
+            self.clear_all(&mut attr);
+            self.make_hole(&mut attr, cut);
             (attr.size, attr.mtime) = (size, self.now);
         }
         if let Some(mode) = set.mode {
@@ -256,6 +258,7 @@ impl Draft<'_> {
             self.delete(keys::inode(ino));
             self.delete(keys::xattrs(ino));
             self.delete(keys::locks(ino));
+            self.delete(keys::hole(ino));
         }
         let extents = self.state().scan(keys::extent(ino, 0), extents_max);
         extents.iter().for_each(|extent| self.remove_extent(ino, extent));

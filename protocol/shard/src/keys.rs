@@ -3,6 +3,7 @@
 //! A key is a tag and then big-endian fields, so that records which are read together sort together.
 
 use std::marker::PhantomData;
+use std::ops::Range;
 
 use larkfs_base::{Ino, NodeId, Segment, SegmentId};
 use larkfs_meta::{Attr, Entry, Extent, Name, Serial, Xattrs};
@@ -95,6 +96,10 @@ pub(crate) fn entry(dir: Ino, name: &Name) -> Key<Entry> {
 /// Keyed by its end, so that a forward scan from an offset starts with the extent that covers it.
 pub(crate) fn extent(ino: Ino, end: u64) -> Key<Extent> {
     Key::new(b'e').number(ino.0).family().number(end)
+}
+
+pub(crate) fn hole(ino: Ino) -> Key<(Ino, Range<u64>)> {
+    Key::new(b'h').number(ino.0)
 }
 
 pub(crate) fn locks(ino: Ino) -> Key<Vec<HeldLock>> {

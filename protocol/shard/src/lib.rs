@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `keys`, `draft` | how records are laid out, read and changed |
 //! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
+//! | `holes` | truncating any number of extents atomically, in a bounded change |
 //! | `segments` | which stored bytes are live, and the fence that makes "dead" final |
 //! | `roll` | whom the shard may answer, and what it has answered |
 //! | `intents` | its part in a change that spans shards |
@@ -15,6 +16,7 @@
 mod acl;
 mod draft;
 mod extents;
+mod holes;
 mod inodes;
 mod intents;
 mod keys;

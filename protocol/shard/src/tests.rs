@@ -159,6 +159,46 @@ fn extents_and_live_bytes_follow_a_plain_model_through_writes_truncates_and_move
 }
 
 #[test]
+fn a_hole_over_many_extents_shows_at_once_and_is_cleared_in_bounded_changes() {
+    const EXTENTS: u64 = 10 * holes::EXTENTS_PER_CHANGE_MAX as u64;
+    let truncation = SetAttr { size: Some(4), ..SetAttr::default() };
+    for punches in [false, true] {
+        let mut shard = Shard::new();
+        let file = shard.add(Kind::File, Ino::ROOT);
+        let writes: Vec<_> = (0..EXTENTS).map(|counter| write(counter * 3, segment(counter, 3))).collect();
+        shard.try_change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+        let mut model = shard.addresses(file);
+        let bounded = |shard: &mut Shard, plan: &dyn Fn(&mut Draft<'_>)| {
+            let mut draft = Draft::new(shard, SHARD, NOW);
+            plan(&mut draft);
+            let (batch, _) = draft.finish();
+            assert!(batch.iter().count() < 5 * holes::EXTENTS_PER_CHANGE_MAX);
+            shard.apply(&batch);
+        };
+        if punches {
+            let hole = [Write::Punch(4..EXTENTS * 3 - 4)];
+            bounded(&mut shard, &|draft| assert!(draft.commit_writes(file, &hole, NOW).is_ok()));
+            model[4..EXTENTS as usize * 3 - 4].fill(None);
+        } else {
+            bounded(&mut shard, &|draft| assert!(draft.set_attr(file, &truncation).is_ok()));
+            model.truncate(4);
+        }
+        // The cleaner knows nothing of the hole.
+        let moved = Move { from: segment(EXTENTS / 2, 3), to: segment(EXTENTS, 3) };
+        shard.try_change(|draft| draft.relocate(&[moved])).unwrap();
+        while State(&shard).files_with_uncleared_holes() == [file] {
+            assert_eq!(shard.addresses(file), model);
+            bounded(&mut shard, &|draft| draft.clear_some(file));
+        }
+        assert_eq!(shard.addresses(file), model);
+        let live = State(&shard).usages(SegmentId::default(), usize::MAX);
+        let stored = model.iter().flatten().count() as u64;
+        assert_eq!(live.iter().map(|usage| u64::from(usage.live_bytes)).sum::<u64>(), stored);
+        assert_eq!(State(&shard).attr(file).unwrap().stored_bytes, stored);
+    }
+}
+
+#[test]
 fn a_fenced_segment_is_dead_and_cannot_be_committed() {
     let mut shard = Shard::new();
     let file = shard.add(Kind::File, Ino::ROOT);

@@ -35,7 +35,7 @@ impl Server {
             }
         };
         let mut reply = Reply::of(&self.entry(&attr));
-        reply.push(&self.opened(attr.ino, handle));
+        reply.push(&self.opened(attr.ino, handle, flags)?);
         Ok(reply)
     }
 

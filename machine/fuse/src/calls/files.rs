@@ -25,12 +25,22 @@ impl Server {
             self.drop_privileges(request.ino()).await?;
         }
         let handle = self.client.open(request.ino(), access_of(flags)).await?;
-        Ok(Reply::of(&self.opened(request.ino(), handle)))
+        let opened = self.opened(request.ino(), handle, flags)?;
+        if !self.grants.has_attrs(request.ino()) {
+            // The caller may be interrupted meanwhile, and would never release the handle.
+            let mut unclaimed = Unclaimed { server: self, ino: request.ino(), handle: Some(handle) };
+            self.client.show_size(handle).await?;
+            unclaimed.handle = None;
+        }
+        Ok(Reply::of(&opened))
     }
 
-    pub(super) fn opened(&self, ino: Ino, Handle(fh): Handle) -> OpenOut {
+    pub(super) fn opened(&self, ino: Ino, handle: Handle, flags: u32) -> Result<OpenOut> {
+        if flags as i32 & libc::O_ACCMODE == libc::O_WRONLY {
+            self.client.make_write_only(handle)?;
+        }
         let keep = if self.pages.opened(ino) { abi::FOPEN_KEEP_CACHE } else { 0 };
-        OpenOut { fh, open_flags: abi::FOPEN_DIRECT_IO | keep, padding: 0 }
+        Ok(OpenOut { fh: handle.0, open_flags: abi::FOPEN_DIRECT_IO | keep, padding: 0 })
     }
 
     pub(super) async fn read(&self, read: ReadIn) -> Result<Reply> {
@@ -125,9 +135,26 @@ impl Server {
 
     pub(super) fn release(&self, mut request: Request) -> Result<Reply> {
         let HandleIn { fh } = request.record()?;
-        self.client.release(Handle(fh));
-        self.pages.closed(request.ino());
+        self.close(request.ino(), Handle(fh));
         Ok(Reply::default())
+    }
+
+    fn close(&self, ino: Ino, handle: Handle) {
+        self.client.release(handle);
+        self.pages.closed(ino);
+    }
+}
+
+/// Closes a handle when it is dropped, unless that has been taken out.
+struct Unclaimed<'a> {
+    server: &'a Server,
+    ino: Ino,
+    handle: Option<Handle>,
+}
+
+impl Drop for Unclaimed<'_> {
+    fn drop(&mut self) {
+        self.handle.inspect(|&handle| self.server.close(self.ino, handle));
     }
 }
 

@@ -93,13 +93,15 @@ impl Guard {
     }
 
     pub async fn drop_pages(&self, ino: Ino) {
-        loop {
-            let done =
-                self.insist(|process| self.ask(process, |ticket| Order::DropPages { ticket, ino })).await;
-            if done.await.is_ok() {
-                return;
-            }
-        }
+        self.see_done(|ticket| Order::DropPages { ticket, ino }).await;
+    }
+
+    pub async fn grow(&self, ino: Ino, size: u64) {
+        self.see_done(|ticket| Order::Grow { ticket, ino, size }).await;
+    }
+
+    async fn see_done(&self, order: impl Fn(u64) -> Order) {
+        while self.insist(|process| self.ask(process, &order)).await.await.is_err() {}
     }
 
     /// Returns false if it could not be done.

@@ -95,6 +95,13 @@ impl Shared {
                 Order::DropPages { ticket, ino } => {
                     self.carry_out(ticket, move |device| device.drop_pages(ino, WHOLE_FILE))
                 }
+                // A last page is padded with zeroes, which a larger size would turn into contents. One
+                // can be there from before the growth, and again if the file has shrunk since.
+                Order::Grow { ticket, ino, size } => self.carry_out(ticket, move |device| {
+                    device.drop_pages(ino, WHOLE_FILE);
+                    device.raise_size(ino, size);
+                    device.drop_pages(ino, WHOLE_FILE);
+                }),
                 // The names run out by themselves.
                 Order::ExpireNames { .. } if self.threads.are_all_busy() => {}
                 Order::ExpireNames { ticket, dir, names } => self.carry_out(ticket, move |device| {

@@ -10,6 +10,7 @@ pub const VERSION_MINOR_MIN: u32 = 33;
 
 pub const NOTIFY_INVAL_INODE: i32 = 2;
 pub const NOTIFY_INVAL_ENTRY: i32 = 3;
+pub const NOTIFY_STORE: i32 = 4;
 pub const EXPIRE_ONLY: u32 = 1 << 0;
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
@@ -119,6 +120,7 @@ records! {
     }
     InterruptIn { unique: u64 }
     InvalInodeOut { ino: u64, off: i64, len: i64 }
+    StoreOut { nodeid: u64, offset: u64, size: u32, padding: u32 }
     InvalEntryOut { parent: u64, namelen: u32, flags: u32 }
 
     Attr {

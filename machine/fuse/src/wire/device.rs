@@ -11,7 +11,7 @@ use rustix::event::{self, PollFd, PollFlags, Timespec};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
-use super::abi::{self, InvalEntryOut, InvalInodeOut, OutHeader};
+use super::abi::{self, InvalEntryOut, InvalInodeOut, OutHeader, StoreOut};
 use super::request::REQUEST_BYTES_MAX;
 use super::{Reply, Request, punctual};
 
@@ -90,6 +90,25 @@ impl Device {
         let notice =
             InvalInodeOut { ino: ino.0, off: range.start as i64, len: (range.end - range.start) as i64 };
         let _nothing_to_drop = self.notify(abi::NOTIFY_INVAL_INODE, &Reply::of(&notice));
+    }
+
+    /// Makes the kernel take a file to be at least this long. May block as dropping pages does.
+    ///
+    /// Only storing a byte in the page cache does that, and the byte could be out of date when it got
+    /// there. But the size is raised before the byte is fetched, so we give it an unreadable address.
+    #[expect(unsafe_code)]
+    pub fn raise_size(&self, ino: Ino, size: u64) {
+        let Some(offset) = size.checked_sub(1) else { return };
+        let store = StoreOut { nodeid: ino.0, offset, size: 1, padding: 0 };
+        let len = (size_of::<OutHeader>() + size_of::<StoreOut>() + 1) as u32;
+        let header = OutHeader { len, error: abi::NOTIFY_STORE, unique: 0 };
+        let mut records = [header.as_bytes(), store.as_bytes()].concat();
+        let parts = [
+            libc::iovec { iov_base: records.as_mut_ptr().cast(), iov_len: records.len() },
+            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+        ];
+        // SAFETY: the kernel only reads, and answers a bad address with EFAULT.
+        unsafe { libc::writev(self.0.as_raw_fd(), parts.as_ptr(), parts.len() as _) };
     }
 
     /// Makes the kernel ask again before it next uses the name. Blocks, and cannot be killed, while

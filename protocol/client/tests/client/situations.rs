@@ -153,6 +153,14 @@ fn a_read_spans_more_extents_than_one_answer_holds() {
         fs.fsync(handle).await.unwrap();
     });
     assert_eq!(ws[1].read_all(ws[1].open(ino, Access::Read)), b"x\0".repeat(5000)[..9999]);
+
+    // More extents go than one change removes, and none of them comes back with the size.
+    let resize = |size| {
+        ws[0].run(async move |fs| fs.setattr(ino, SetAttr { size: Some(size), ..SetAttr::default() }).await)
+    };
+    assert_eq!(resize(3).unwrap().attr.stored_bytes, 2);
+    resize(9999).unwrap();
+    assert_eq!(ws[1].read_all(ws[1].open(ino, Access::Read)), [&b"x\0x"[..], &[0; 9996]].concat());
 }
 
 #[test]
