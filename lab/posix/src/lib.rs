@@ -16,21 +16,44 @@ use larkfs_cluster::{Cluster, Options, Result, Scope};
 use rustix::process::{Pid, Signal, kill_process_group};
 
 const NODES: usize = 5;
+/// Longer than a lease.
+const DOWN_TIME: Duration = Duration::from_secs(3);
 /// Only turns a hang into a failure.
 const SILENCE_MAX: Duration = Duration::from_secs(3600);
 
 /// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, and panics if any fails.
 pub fn run(file: &str) {
+    on_cluster(file, NODES, |cluster| drive(cluster, file));
+}
+
+/// As [`run`], while two more nodes, whose mounts are not used, are killed or paused in turn. The
+/// scenarios must ask for no faults of their own.
+pub fn run_through_failovers(file: &str) {
+    on_cluster(file, NODES + 2, |cluster| {
+        thread::scope(|scope| {
+            let scenarios = scope.spawn(|| drive(cluster, file));
+            for turn in (0..).take_while(|_| !scenarios.is_finished()) {
+                let (strike, mend) = [("kill-with-guard", "restart"), ("pause", "resume")][turn / 2 % 2];
+                for fault in [strike, mend, "await-health"] {
+                    serve(cluster, &format!("fault {fault} {}", NODES + turn % 2))
+                        .expect("the cluster recovers");
+                    thread::sleep(if fault == strike { DOWN_TIME } else { Duration::ZERO });
+                }
+                println!("failover {turn}: {strike}");
+                thread::sleep(DOWN_TIME);
+            }
+            scenarios.join().unwrap_or(false)
+        })
+    });
+}
+
+fn on_cluster(file: &str, nodes: usize, passes: impl FnOnce(&Cluster) -> bool) {
     static CLUSTERS: AtomicUsize = AtomicUsize::new(0);
     let name = format!("lark{}.{}", process::id(), CLUSTERS.fetch_add(1, Ordering::Relaxed));
     let dir = env::temp_dir().join(name);
-    let options = Options {
-        nodes: NODES,
-        capacity: Some("2GiB".into()),
-        cache: Some("32MiB".into()),
-        ..Options::default()
-    };
-    let outcome = Cluster::up(&dir, &options).map(|cluster| drive(&cluster, file));
+    let options =
+        Options { nodes, capacity: Some("2GiB".into()), cache: Some("32MiB".into()), ..Options::default() };
+    let outcome = Cluster::up(&dir, &options).map(|cluster| passes(&cluster));
     let cluster = Cluster::open(&dir).expect("the cluster was planned");
     if !matches!(outcome, Ok(true)) {
         for node in cluster.nodes() {
@@ -50,7 +73,7 @@ fn drive(cluster: &Cluster, file: &str) -> bool {
     let tools = root.join("../../target/tools/bin");
     let mut script = Command::new("python3")
         .args(["-B".as_ref(), root.join(format!("scenarios/{file}.py")).as_os_str()])
-        .args(cluster.mounts())
+        .args(cluster.mounts().into_iter().take(NODES))
         .env("PATH", format!("{}:{}", tools.display(), env::var("PATH").unwrap_or_default()))
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())

@@ -1,6 +1,6 @@
 //! `make test` runs these, and `make test-long` those that are ignored.
 
-use larkfs_posix::run;
+use larkfs_posix::{run, run_through_failovers};
 
 #[test]
 fn names_and_attributes_are_shared_between_nodes() {
@@ -10,6 +10,11 @@ fn names_and_attributes_are_shared_between_nodes() {
 #[test]
 fn bytes_are_shared_between_nodes() {
     run("data");
+}
+
+#[test]
+fn rare_calls_work() {
+    run("corners");
 }
 
 #[test]
@@ -41,4 +46,10 @@ fn real_programs_work() {
 #[ignore = "takes many minutes"]
 fn long_runs_pass() {
     run("long");
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn everything_works_through_failovers() {
+    ["names", "data", "corners", "programs", "suites"].into_iter().for_each(run_through_failovers);
 }

@@ -18,7 +18,7 @@ use std::task::Poll;
 
 use futures::future::{self, Either};
 use larkfs_base::{Ino, NodeId};
-use larkfs_client::Client;
+use larkfs_client::{Attr, Client};
 use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::{Baton, defer};
@@ -30,6 +30,7 @@ use crate::guard::Guard;
 use crate::moves::Moves;
 use crate::pages::Pages;
 use crate::patience::{Patience, can_be_repeated};
+use crate::recent::Recent;
 use crate::wire::abi::{InHeader, InterruptIn, ReadIn, feature, op};
 use crate::wire::{Device, Reply, Request, abi};
 
@@ -46,6 +47,8 @@ pub(crate) struct Server {
     waiting: RefCell<BTreeMap<u64, Rc<Patience>>>,
     /// The inodes that the kernel has been told are setuid or setgid programs.
     privileged: RefCell<BTreeSet<Ino>>,
+    /// The kernel opens a FIFO without telling us, so one that is in use can be deleted under it.
+    pipes: RefCell<Recent<Ino, Attr>>,
 }
 
 impl Server {
@@ -74,6 +77,7 @@ impl Server {
             baton,
             waiting: RefCell::default(),
             privileged: RefCell::default(),
+            pipes: RefCell::default(),
         })
     }
 

@@ -154,13 +154,22 @@ impl Grants {
         self.attrs.borrow().range(to_any_thread(ino)).any(|(_, delivery)| delivery.taken_by().is_some())
     }
 
+    /// Before an ACL is given to the kernel, which has no timeout for one. It may keep it only if a
+    /// recall will follow; expiring the attributes makes it use the answer just once.
+    pub fn limit_acl(&self, ino: Ino) {
+        if self.attrs.borrow().range(to_any_thread(ino)).next().is_none() {
+            let _none_to_keep = self.device.expire_attrs(ino);
+        }
+    }
+
+    /// Tells the kernel even if the attributes have run out, for the sake of their ACL.
     pub async fn forget_attrs(&self, ino: Ino) {
         let copy = |(key, delivery): (&(Ino, u32), &Rc<Delivery>)| (*key, delivery.clone());
         let granted: Granted<Ino> = self.attrs.borrow().range(to_any_thread(ino)).map(copy).collect();
         // Once the kernel has the inode, this also voids replies about it that are on their way. If
         // it has none, such a reply may be about to make it.
-        let mut are_taken = false;
-        while !granted.is_empty() && self.device.expire_attrs(ino) == Err(Errno::NOENT) && !are_taken {
+        let mut are_taken = granted.is_empty();
+        while self.device.expire_attrs(ino) == Err(Errno::NOENT) && !are_taken {
             are_taken = granted.values().all(|delivery| delivery.is_taken());
             if !are_taken {
                 self.host.sleep(RETRY_PAUSE).await;

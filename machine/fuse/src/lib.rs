@@ -17,6 +17,7 @@ mod moves;
 mod pages;
 mod patience;
 mod readers;
+mod recent;
 mod wire;
 
 pub use bridge::Bridge;

@@ -5,16 +5,16 @@
 //! won. So when a renaming thread finds an inode that the kernel may have under another name, it is
 //! given a *double*: the same attributes under a new number, which the kernel may not keep.
 
-use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, ShardId};
 use larkfs_client::{Attr, Kind};
 
+use crate::recent::Recent;
+
 /// Longer than one `rename` is likely to take over its lookups, even with a failover.
 const RECENT: Duration = Duration::from_secs(60);
-const ENTRIES_MAX: usize = 8192;
 /// No cluster has this many shards.
 const DOUBLES: ShardId = ShardId(u16::MAX);
 
@@ -86,27 +86,5 @@ impl Moves {
     /// The inode that the kernel means by a number.
     pub fn original(&self, number: Ino) -> Ino {
         if number.shard() == DOUBLES { self.originals.get(&number).unwrap_or(Ino(0)) } else { number }
-    }
-}
-
-/// Keeps at least the last [`ENTRIES_MAX`] entries, and at most twice as many.
-struct Recent<K, V>([BTreeMap<K, V>; 2]);
-
-impl<K, V> Default for Recent<K, V> {
-    fn default() -> Self {
-        Recent(Default::default())
-    }
-}
-
-impl<K: Ord, V: Copy> Recent<K, V> {
-    fn get(&self, key: &K) -> Option<V> {
-        self.0.iter().find_map(|generation| generation.get(key).copied())
-    }
-
-    fn insert(&mut self, key: K, value: V) {
-        if self.0[0].len() >= ENTRIES_MAX {
-            self.0[1] = std::mem::take(&mut self.0[0]);
-        }
-        self.0[0].insert(key, value);
     }
 }

@@ -1,7 +1,7 @@
 //! Requests about an inode's attributes, plain and extended, and about the whole file system.
 
 use larkfs_base::Timestamp;
-use larkfs_client::{Handle, Name, SetAttr, Stat, XattrMode};
+use larkfs_client::{Attr, Error, Handle, Name, Refusal, SetAttr, Stat, XattrMode};
 use rustix::io::Errno;
 
 use super::Server;
@@ -11,11 +11,18 @@ use crate::wire::abi::{self, SetattrIn, SetxattrIn, Size, StatfsOut, set};
 use crate::wire::{Reply, Request};
 
 const BLOCK_BYTES: u32 = 4096;
+const ACLS: &str = "system.posix_acl_";
 
 impl Server {
     pub(super) async fn getattr(&self, request: Request) -> Result<Reply> {
         self.grants.pass_gate(request.ino()).await;
-        Ok(self.attr_reply(request.header.pid, self.client.getattr(request.ino()).await?))
+        let stat = match (self.client.getattr(request.ino()).await, self.pipes.borrow().get(&request.ino())) {
+            (Err(Error::Refused(Refusal::Stale)), Some(pipe)) => {
+                Stat { attr: Attr { nlink: 0, ..pipe }, keep_until: None }
+            }
+            (stat, _) => stat?,
+        };
+        Ok(self.attr_reply(request.header.pid, stat))
     }
 
     pub(super) async fn setattr(&self, mut request: Request) -> Result<Reply> {
@@ -43,7 +50,12 @@ impl Server {
 
     pub(super) async fn getxattr(&self, mut request: Request) -> Result<Reply> {
         let Size { size, .. } = request.record()?;
-        sized(&self.client.getxattr(request.ino(), &request.name()?).await?, size)
+        let name = request.name()?;
+        let value = self.client.getxattr(request.ino(), &name).await;
+        if name.starts_with(ACLS.as_bytes()) {
+            self.grants.limit_acl(request.ino());
+        }
+        sized(&value?, size)
     }
 
     pub(super) async fn listxattr(&self, mut request: Request) -> Result<Reply> {
@@ -63,9 +75,11 @@ impl Server {
             _ => Err(Errno::INVAL)?,
         };
         // The kernel checks who may write only in the namespaces that it knows.
-        let known = ["user.", "trusted.", "security.", "system.posix_acl_"];
-        if !known.iter().any(|namespace| name.starts_with(namespace.as_bytes())) {
-            return Err(Errno::OPNOTSUPP.into());
+        let known = ["user.", "trusted.", "security.", ACLS];
+        match known.iter().find_map(|namespace| name.strip_prefix(namespace.as_bytes())) {
+            None => Err(Errno::OPNOTSUPP)?,
+            Some([]) => Err(Errno::INVAL)?,
+            Some(_) => {}
         }
         if setxattr_flags & abi::SETXATTR_ACL_KILL_SGID != 0 {
             self.drop_setgid(request.ino()).await?;

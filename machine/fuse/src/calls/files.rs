@@ -81,6 +81,10 @@ impl Server {
             // The kernel's idea of where the file ends may be stale.
             let place = if flags & libc::O_APPEND as u32 != 0 { Place::End } else { Place::At(offset) };
             self.client.write(Handle(fh), place, data).await?;
+            // Under direct I/O, the kernel sends no `fsync` for this. `O_SYNC` includes it.
+            if flags & libc::O_DSYNC as u32 != 0 {
+                self.client.fsync(Handle(fh)).await?;
+            }
         }
         Ok(Reply::of(&Size { size, padding: 0 }))
     }

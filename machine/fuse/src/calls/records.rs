@@ -72,6 +72,9 @@ impl Server {
 
     fn attr(&self, attr: &Attr) -> abi::Attr {
         self.note_privileges(attr);
+        if attr.kind == Kind::Fifo {
+            self.pipes.borrow_mut().insert(attr.ino, *attr);
+        }
         abi::Attr {
             ino: attr.ino.0,
             size: attr.size,
