@@ -16,6 +16,8 @@ const POWER_ON_GAP_MAX: Duration = Duration::from_millis(700);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Drill {
+    /// No fault: only load
+    Calm,
     Kill,
     /// Kills the council's leader, which is a writer, a manager and a store as well
     KillLeader,
@@ -78,7 +80,7 @@ impl Drill {
         use Drill::*;
         use OutageKind::*;
         match self {
-            FullDisk | BitFlips => &[],
+            Calm | FullDisk | BitFlips => &[],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
             Suspend => &[Absence, Unguarded],
             Kill | KillLeader | CleanStop | DiskErrors | OldDisk | Wipe | GoneForGood => &[Crash],
@@ -129,6 +131,7 @@ impl Drill {
         let from = |peers| Cut { direction: Direction::Both, peers: indexes(peers) };
         match self {
             Drill::Kill | Drill::KillLeader | Drill::GoneForGood => node.kill(Scope::NodeOnly),
+            Drill::Calm => Ok(()),
             Drill::CleanStop => node.stop(),
             Drill::Pause => node.pause(Scope::NodeOnly),
             Drill::Suspend => node.pause(Scope::WithGuard),
@@ -169,7 +172,7 @@ impl Drill {
             _ if self.needs_links() => return victims.iter().try_for_each(Node::heal),
             Drill::StalledDisk => return node.volume()?.unstall(),
             Drill::FullDisk => return node.volume()?.unfill(),
-            Drill::BitFlips => return Ok(()),
+            Drill::Calm | Drill::BitFlips => return Ok(()),
             Drill::PowerLoss | Drill::DiskErrors => {
                 node.kill(Scope::NodeOnly)?;
                 node.volume()?.restore_power()?;

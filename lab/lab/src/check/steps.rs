@@ -66,7 +66,7 @@ pub struct Recorder {
     load: Load,
 }
 
-#[derive(clap::Args, Clone, Copy)]
+#[derive(clap::Args, Clone)]
 pub struct Load {
     /// Clients on each mount
     #[arg(long, default_value_t = 3)]
@@ -80,17 +80,24 @@ pub struct Load {
     /// How many files are kept to the end
     #[arg(long, default_value_t = 60)]
     pub keep: usize,
+    /// The shares of ledger writes, ledger reads, appends, log reads, scene changes, scene reads,
+    /// counters, keepsakes, directories, labels and held scenes
+    #[arg(long, value_delimiter = ',', default_values_t = Plan::EVEN_MIX)]
+    pub mix: Vec<u32>,
 }
 
 impl Load {
-    pub fn arguments(self) -> [String; 4] {
-        let Load { workers, pause_ms, file_kib, keep } = self;
+    pub fn arguments(&self) -> Vec<String> {
+        let Load { workers, pause_ms, file_kib, keep, mix } = self;
         [
             format!("--workers={workers}"),
             format!("--pause-ms={pause_ms}"),
             format!("--file-kib={file_kib}"),
             format!("--keep={keep}"),
         ]
+        .into_iter()
+        .chain(mix.iter().map(|share| format!("--mix={share}")))
+        .collect()
     }
 }
 
@@ -102,7 +109,7 @@ impl Recorder {
             pause: Duration::from_millis(self.load.pause_ms),
             file_bytes_max: self.load.file_kib << 10,
             keepsakes: self.load.keep,
-            mix: Plan::EVEN_MIX,
+            mix: self.load.mix[..].try_into().context("--mix takes a share for each kind of step")?,
         };
         anyhow::ensure!(self.node < self.nodes, "--node must be below --nodes");
         let recording = Recording::append_to(&self.out).with_context(|| self.out.display().to_string())?;
