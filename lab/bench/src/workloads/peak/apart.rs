@@ -64,7 +64,8 @@ pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report>
         crew.spawn(dir.clone(), move |client| read(client, &packs, end_s));
     } else if shape.writers.contains(&part) {
         let (scenes, size) = (scenes.clone(), shape.save_bytes);
-        crew.spawn(dir.clone(), move |client| write(client, part, &scenes, size, end_s));
+        let rest = options.rest;
+        crew.spawn(dir.clone(), move |client| write(client, part, &scenes, size, rest, end_s));
     } else {
         sleep(Duration::from_secs(shape.seconds.into()));
     }

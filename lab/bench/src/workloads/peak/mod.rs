@@ -48,6 +48,9 @@ pub struct Options {
     /// The size of a pack, whatever the scale
     #[arg(long, value_parser = units::bytes)]
     pub pack_size: Option<u64>,
+    /// Writers rest for a random time of up to so many seconds after each save
+    #[arg(long, value_parser = units::seconds)]
+    pub rest: Option<Duration>,
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub files_per_pack: u32,
     /// The most to publish beforehand, in all packs together
@@ -133,7 +136,10 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     }
     let scenes: Vec<_> = shape.writers.clone().map(|writer| (writer, Scenes::default())).collect();
     for (writer, scenes) in scenes.clone() {
-        crew.spawn(scratch.dir(writer), move |client| write(client, writer, &scenes, save_bytes, end_s));
+        let rest = options.rest;
+        crew.spawn(scratch.dir(writer), move |client| {
+            write(client, writer, &scenes, save_bytes, rest, end_s)
+        });
     }
     let began = crew.began;
     let fault = armed.zip(fault_at).map(|(armed, at)| {
@@ -201,7 +207,7 @@ fn scene_name(writer: usize, scene: usize) -> String {
     format!("artist-{writer}/scene-{scene}")
 }
 
-fn write(client: &Client, writer: usize, scenes: &Scenes, size: u64, end_s: f64) {
+fn write(client: &Client, writer: usize, scenes: &Scenes, size: u64, rest: Option<Duration>, end_s: f64) {
     let mut bytes = Vec::new();
     let note = |scene: usize, content| scenes.lock().unwrap_or_else(PoisonError::into_inner)[scene] = content;
     for scene in (0..SCENES_PER_WRITER).cycle().take_while(|_| client.now_s() < end_s) {
@@ -215,6 +221,7 @@ fn write(client: &Client, writer: usize, scenes: &Scenes, size: u64, end_s: f64)
         });
         if saved {
             note(scene, Some(content));
+            thread::sleep(rest.unwrap_or_default().mul_f64(fastrand::f64()));
         } else {
             thread::sleep(REST_AFTER_FAILURE);
         }
