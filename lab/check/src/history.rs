@@ -55,6 +55,7 @@ pub enum Call {
         file: Shared,
         cell: u64,
         cells: u64,
+        mapped_at: Nanos,
     },
     Size {
         file: Shared,
@@ -184,8 +185,10 @@ pub enum OutageKind {
     Crash,
     /// It was paused, cut off or slowed, so it may have lost its locks.
     Absence,
-    /// The guard of its mount could not run either, so its mapped pages may be stale.
-    Unguarded,
+    /// The guard of its mount was frozen too, so its mapped pages may be stale meanwhile.
+    GuardFrozen,
+    /// The guard died too, so the mappings of that time may be stale for good.
+    GuardKilled,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -70,12 +70,15 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
             (OutageKind::Crash, Fault::Disconnected) => {
                 event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME)
             }
-            (OutageKind::Unguarded, _) => false,
+            (OutageKind::GuardFrozen | OutageKind::GuardKilled, _) => false,
             // Through a real mount, a lost lock is an I/O error.
             (_, Fault::LockLost | Fault::Other(_)) if is_under_lock => {
                 event.began <= outage.until.saturating_add(LOCK_NEWS_TIME)
             }
-            (OutageKind::Crash, Fault::Other(_)) => event.began <= outage.until,
+            (OutageKind::Crash, Fault::Other(_)) => match event.call {
+                Call::Touch { mapped_at, .. } => mapped_at <= outage.until,
+                _ => event.began <= outage.until,
+            },
             _ => false,
         }
 }

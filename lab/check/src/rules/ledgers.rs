@@ -21,7 +21,9 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
                 let runs = runs.iter().copied().chain([Run { mark: Mark::BLANK, cells: short }]);
                 check_read(event, file, cell, runs.filter(|run| run.cells > 0).collect(), writes, report);
             }
-            (&Call::Touch { file, cell, .. }, Some(Reply::Runs(runs))) if is_guarded(history, event) => {
+            (&Call::Touch { file, cell, mapped_at, .. }, Some(Reply::Runs(runs)))
+                if is_guarded(history, event, mapped_at) =>
+            {
                 check_touch(event, file, cell, runs, writes, report);
             }
             (&Call::Size { file: file @ Shared::Ledger(_) }, &Some(Reply::Size(size))) => {
@@ -64,11 +66,12 @@ fn check_read(read: &Event, file: Shared, first: u64, runs: Vec<Run>, writes: &W
     }
 }
 
-fn is_guarded(history: &History, touch: &Event) -> bool {
-    !history.outages.iter().any(|outage| {
-        let overlaps =
-            outage.from <= touch.ended && touch.began <= outage.until.saturating_add(GUARD_WAKING_TIME);
-        outage.kind == OutageKind::Unguarded && outage.node == touch.node && overlaps
+fn is_guarded(history: &History, touch: &Event, mapped_at: Nanos) -> bool {
+    let mut earlier = history.outages.iter().filter(|it| it.node == touch.node && it.from <= touch.ended);
+    !earlier.any(|outage| match outage.kind {
+        OutageKind::GuardFrozen => touch.began <= outage.until.saturating_add(GUARD_WAKING_TIME),
+        OutageKind::GuardKilled => mapped_at <= outage.until,
+        OutageKind::Crash | OutageKind::Absence => false,
     })
 }
 

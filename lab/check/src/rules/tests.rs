@@ -76,7 +76,11 @@ fn a_saved_write_must_be_read_but_an_unsaved_one_need_not() {
 #[test]
 fn a_mapping_that_misses_a_saved_write_is_caught() {
     let touch = |mark| {
-        (1, Call::Touch { file: LEDGER, cell: 0, cells: 1 }, Some(Reply::Runs(vec![Run { mark, cells: 1 }])))
+        (
+            1,
+            Call::Touch { file: LEDGER, cell: 0, cells: 1, mapped_at: 0 },
+            Some(Reply::Runs(vec![Run { mark, cells: 1 }])),
+        )
     };
     let [a, b] = [A, B].map(|mark| write(LEDGER, 0, mark));
     assert_eq!(broken(&[a.clone(), save(false), b.clone(), cells(2, &[B]), touch(A)]), []);

@@ -3,6 +3,8 @@
 //! On a paused node an ordinary worker soon makes a call that waits, and so never finds out what
 //! the kernel would have told it. A watcher waits only once the kernel has let go of its copy.
 
+use std::time::Duration;
+
 use super::shared::{self, LANE_CELLS};
 use super::{REATTACH_PAUSE, Worker, labels, scenes};
 use crate::content::{self, CELL_BYTES};
@@ -10,7 +12,10 @@ use crate::history::Shared;
 use crate::mapping::{MappedPage, PAGE_BYTES};
 use crate::{Access, Call, Fault, Label, Line, Mount, PosixMount, Reply};
 
-const LOOKS: usize = 20;
+/// A long watch outlasts a lease, and a short one meets more changes in the making.
+const WATCH_TIMES: [Duration; 4] = [SHORT, SHORT, SHORT, Duration::from_secs(12)];
+const SHORT: Duration = Duration::from_millis(300);
+const LOOK_GAP_MEAN: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Sight {
@@ -27,31 +32,35 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
     pub(crate) async fn watch(&self, sight: Sight, is_over: impl Fn() -> bool) {
         while !is_over() {
             if self.mount.attach().await.is_ok() {
-                while !is_over() && self.watch_one(sight).await.is_ok() {}
+                while !is_over() && self.watch_one(sight, &is_over).await.is_ok() {}
             }
             self.mount.sleep(REATTACH_PAUSE).await;
         }
     }
 
-    async fn watch_one(&self, sight: Sight) -> Result<(), Fault> {
-        self.linger().await;
+    async fn watch_one(&self, sight: Sight, is_over: impl Fn() -> bool) -> Result<(), Fault> {
+        self.blink().await;
+        let end =
+            self.mount.now() + WATCH_TIMES[self.below(WATCH_TIMES.len() as u64) as usize].as_nanos() as u64;
+        let is_over = || is_over() || self.mount.now() > end;
         match sight {
-            Sight::Page => self.watch_page().await,
+            Sight::Page => self.watch_page(is_over).await,
             Sight::Time => {
                 let file = self.must("open for labels", self.mount.open(labels::PATH, Access::Read)).await?;
-                self.keep_looking(async || self.read_label(&file, Label::Time).await).await
+                self.keep_looking(is_over, async || self.read_label(&file, Label::Time).await).await
             }
             Sight::Name => {
                 let at = self.any_place();
                 let path = scenes::path(at);
                 let look = async || self.record(Call::Exists { at }, self.mount.stat(&path)).await.map(drop);
-                self.keep_looking(look).await
+                self.keep_looking(is_over, look).await
             }
         }
     }
 
-    async fn watch_page(&self) -> Result<(), Fault> {
+    async fn watch_page(&self, is_over: impl Fn() -> bool) -> Result<(), Fault> {
         let file = Shared::Ledger(self.below(LANE_CELLS.len() as u64) as u8);
+        let mapped_at = self.mount.now();
         let open = self.must("open to map", self.mount.open(&shared::path(file), Access::Read)).await?;
         let pages = self.must("measure to map", self.mount.size(&open)).await? / PAGE_BYTES;
         if pages == 0 {
@@ -66,15 +75,25 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
                 &page.read()?[(cell * CELL_BYTES - offset) as usize..][..(cells * CELL_BYTES) as usize];
             Ok(content::runs(bytes, cell).map_or_else(Reply::Garbage, Reply::Runs))
         };
-        self.keep_looking(async || self.record(Call::Touch { file, cell, cells }, read()).await.map(drop))
-            .await
+        self.keep_looking(is_over, async || {
+            self.record(Call::Touch { file, cell, cells, mapped_at }, read()).await.map(drop)
+        })
+        .await
     }
 
-    async fn keep_looking(&self, look: impl AsyncFn() -> Result<(), Fault>) -> Result<(), Fault> {
-        for _ in 0..LOOKS {
+    async fn keep_looking(
+        &self,
+        is_over: impl Fn() -> bool,
+        look: impl AsyncFn() -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        while !is_over() {
             look().await?;
-            self.linger().await;
+            self.blink().await;
         }
         Ok(())
+    }
+
+    async fn blink(&self) {
+        self.mount.sleep(Duration::from_nanos(self.below(2 * LOOK_GAP_MEAN.as_nanos() as u64))).await;
     }
 }

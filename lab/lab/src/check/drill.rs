@@ -82,9 +82,9 @@ impl Drill {
         match self {
             Calm | FullDisk | BitFlips => &[],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
-            Suspend => &[Absence, Unguarded],
+            Suspend => &[Absence, GuardFrozen],
             Kill | KillLeader | CleanStop | DiskErrors | OldDisk | Wipe | GoneForGood => &[Crash],
-            TwoDown | ThreeDown | KillAll | PowerLoss | Blackout => &[Crash, Unguarded],
+            TwoDown | ThreeDown | KillAll | PowerLoss | Blackout => &[Crash, GuardKilled],
         }
     }
 
