@@ -50,10 +50,12 @@ impl Log {
         let disks = view.cluster_space();
         let limit = disks.usable_bytes;
         let live = disks.used_bytes.saturating_sub(view.cluster_garbage().bytes);
+        // Small files make no segments, so no save would find out that they have filled the cluster.
+        let is_full_of_metadata = disks.metadata_bytes > 0 && live >= limit;
         UserSpace {
             total_bytes: as_data(limit),
             free_bytes: as_data(limit.saturating_sub(live)),
-            is_full: self.shortage().is_some_and(Shortage::is_final),
+            is_full: is_full_of_metadata || self.shortage().is_some_and(Shortage::is_final),
         }
     }
 

@@ -26,6 +26,8 @@ pub struct Space {
     pub usable_bytes: u64,
     /// With the room that is kept for fragments that are yet to be rebuilt.
     pub used_bytes: u64,
+    /// The part of `used_bytes` that is metadata, beyond the little that is set aside for it.
+    pub metadata_bytes: u64,
     /// The capacity of those nodes that have next to no room left for users.
     pub crowded_bytes: u64,
 }
@@ -36,6 +38,7 @@ impl std::iter::Sum for Space {
             capacity_bytes: all.capacity_bytes.saturating_add(part.capacity_bytes),
             usable_bytes: all.usable_bytes.saturating_add(part.usable_bytes),
             used_bytes: all.used_bytes.saturating_add(part.used_bytes),
+            metadata_bytes: all.metadata_bytes.saturating_add(part.metadata_bytes),
             crowded_bytes: all.crowded_bytes.saturating_add(part.crowded_bytes),
         })
     }

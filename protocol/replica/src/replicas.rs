@@ -66,6 +66,11 @@ impl Replicas {
         self.0.host().spawn(async move { node.store.keep_scrubbing(period).await });
     }
 
+    /// Roughly what the groups' state takes of the disk. It may be some seconds old.
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.store.table_bytes.get()
+    }
+
     pub fn stamps(&self) -> Stamps {
         self.0.store.stamps.clone()
     }

@@ -80,6 +80,8 @@ pub(crate) struct Store {
     pub wal: Wal,
     pub tables: Tables,
     pub stamps: Stamps,
+    /// Roughly what the tables take of the disk, as of the last checkpoint.
+    pub table_bytes: Cell<u64>,
     /// Of every group that this disk has, or ever had.
     logs: RefCell<BTreeMap<RaftGroup, SharedLog>>,
     checkpoints: Checkpoints,
@@ -110,6 +112,7 @@ impl Storage {
             logs: RefCell::new(logs.collect()),
             tables,
             stamps: Stamps::default(),
+            table_bytes: Cell::new(0),
             checkpoints: Checkpoints::default(),
             database: Arc::new(database),
         };

@@ -2,11 +2,12 @@
 //!
 //! The capacity is what was configured, or less if others have filled the disk. Users may fill most of
 //! it. The rest is a reserve for cleaning and repair, and a little is left over for metadata.
+//! Small files live in their inodes, so metadata can outgrow that, and then counts as used.
 //!
 //! Room that a rebuild will need counts as used from when that is known. Otherwise a disk that has much to
 //! rebuild would look the emptiest, and writers would fill it first.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use larkfs_base::MIB;
@@ -18,6 +19,7 @@ use crate::index::Index;
 use crate::{Purpose, Store};
 
 const METADATA_PERMILLE: u64 = 10;
+const METADATA_BYTES_MIN: u64 = 4 * MIB as u64;
 const RESERVE_PERMILLE: u64 = 25;
 /// The cleaner must be able to store a fragment before it can free any. A tiny disk keeps less.
 const RESERVE_BYTES_MIN: u64 = 12 * MIB as u64;
@@ -58,6 +60,7 @@ pub struct Room {
     /// What the file could grow to when the disk was last looked at.
     disk_allows_bytes: Cell<u64>,
     owed_bytes: Cell<u64>,
+    metadata_bytes: OnceCell<Box<dyn Fn() -> u64>>,
 }
 
 /// Keeps room for fragments that are yet to be restored, for as long as it lives.
@@ -90,7 +93,12 @@ impl Drop for Owed {
 
 impl Room {
     pub fn new(configured_bytes: u64) -> Room {
-        Room { configured_bytes, disk_allows_bytes: Cell::new(u64::MAX), owed_bytes: Cell::new(0) }
+        Room {
+            configured_bytes,
+            disk_allows_bytes: Cell::new(u64::MAX),
+            owed_bytes: Cell::new(0),
+            metadata_bytes: OnceCell::new(),
+        }
     }
 
     pub fn space(&self, index: &Index) -> Space {
@@ -98,12 +106,15 @@ impl Room {
         let reserve =
             (capacity_bytes / 1000 * RESERVE_PERMILLE).max(RESERVE_BYTES_MIN.min(capacity_bytes / 8));
         let usable_bytes = without_metadata(capacity_bytes) - reserve;
-        let used_bytes = index.used_bytes() + self.owed_bytes.get();
+        let allowance = (capacity_bytes - without_metadata(capacity_bytes)).max(METADATA_BYTES_MIN);
+        let metadata_bytes = self.metadata_bytes.get().map_or(0, |bytes| bytes().saturating_sub(allowance));
+        let used_bytes = index.used_bytes() + self.owed_bytes.get() + metadata_bytes;
         let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
         Space {
             capacity_bytes,
             usable_bytes,
             used_bytes,
+            metadata_bytes,
             crowded_bytes: if is_crowded { capacity_bytes } else { 0 },
         }
     }
@@ -115,7 +126,7 @@ impl Room {
     }
 
     pub fn note_disk(&self, disk: DiskSpace, index: &Index) {
-        let ours = index.used_bytes() + index.warm_bytes();
+        let ours = index.used_bytes() + index.warm_bytes() + self.space(index).metadata_bytes;
         let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
         self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));
     }
@@ -125,6 +136,11 @@ impl Store {
     /// The capacity is less than was configured if others have filled the disk.
     pub fn space(&self) -> Space {
         self.0.room.space(&self.0.index.borrow())
+    }
+
+    /// Tells the store how to find out how much metadata shares its capacity.
+    pub fn share_with_metadata(&self, bytes: impl Fn() -> u64 + 'static) {
+        self.0.room.metadata_bytes.get_or_init(|| Box::new(bytes));
     }
 
     /// What is used, without what is [`Owed`].

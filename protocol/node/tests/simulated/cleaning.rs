@@ -5,8 +5,9 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, KIB, MIB};
 use larkfs_client::{Access, Client, Error, Handle, Lookup, Place};
+use larkfs_node::Verdict;
 
-use crate::studio::{LOST_AFTER, Studio, seconds};
+use crate::studio::{LOST_AFTER, Studio, empty_file, seconds};
 
 const BLOCK_BYTES: usize = 64 * KIB;
 
@@ -282,4 +283,37 @@ fn repair_does_not_keep_reviving_a_dead_mirror_that_a_lost_node_brings_back() {
     studio.run_for(seconds(40.0));
     assert_eq!(used_bytes(&studio), 0);
     studio.wait_until_ok(0, seconds(30.0));
+}
+
+#[test]
+fn files_that_live_in_their_inodes_fill_the_cluster_too_and_give_it_back() {
+    let studio = small_studio(21, 3, 8 * MIB);
+    let (host, name) =
+        (studio.node(0).view().host().clone(), |number: usize| number.to_string().into_bytes());
+    let saved = on(&studio, 0, async move |client| {
+        for number in 0..10_000 {
+            let saving = async {
+                let (_, file) = client.create(Ino::ROOT, &name(number), empty_file()).await?;
+                client.write(file, Place::At(0), vec![7; 4000].into()).await?;
+                client.fsync(file).await.map(|()| client.release(file))
+            };
+            match saving.await {
+                Err(Error::NoSpace) => return number,
+                saved => saved.unwrap(),
+            }
+            host.sleep(seconds(0.02)).await;
+        }
+        panic!("40 MB of files fitted on disks of 8 MiB");
+    });
+    assert!(saved > 1500, "only {saved} files fitted");
+    assert_eq!(studio.status(1).health, Verdict::Full);
+
+    on(&studio, 1, async move |client| {
+        for number in 0..saved {
+            client.unlink(Ino::ROOT, &name(number)).await.unwrap();
+        }
+    });
+    assert!(studio.run_until(seconds(60.0), || used_bytes(&studio) == 0));
+    studio.wait_until_ok(2, seconds(10.0));
+    studio.save(2, "scene", MIB);
 }

@@ -12,6 +12,10 @@ use larkfs_world::{Computer, Outcome, World};
 
 pub const LOST_AFTER: Duration = Duration::from_secs(60);
 
+pub fn empty_file() -> NewInode {
+    NewInode { kind: Kind::File, mode: 0o644, umask: 0, uid: 0, gid: 0, rdev: 0, contents: Bytes::new() }
+}
+
 pub fn seconds(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
 }
@@ -181,16 +185,7 @@ impl Studio {
     pub fn saving(&self, index: usize, name: &str, len: usize) -> Outcome<()> {
         let (client, name) = (self.node(index).client(), name.to_owned());
         self.computers[index].spawn(async move {
-            let inode = NewInode {
-                kind: Kind::File,
-                mode: 0o644,
-                umask: 0,
-                uid: 0,
-                gid: 0,
-                rdev: 0,
-                contents: Bytes::new(),
-            };
-            let (_, file) = client.create(Ino::ROOT, name.as_bytes(), inode).await.unwrap();
+            let (_, file) = client.create(Ino::ROOT, name.as_bytes(), empty_file()).await.unwrap();
             client.write(file, Place::At(0), contents(&name, len)).await.unwrap();
             client.fsync(file).await.unwrap();
             client.release(file);

@@ -76,7 +76,11 @@ impl Store {
         let (database, checkpoint) =
             (self.database.clone(), Checkpoint { summary, logs, writes, dead_tables });
 
-        self.tables.thaw(self.host.blocking(Lane::Upkeep, move || database.save(&checkpoint)).await?);
+        let (view, table_bytes) =
+            self.host.blocking(Lane::Upkeep, move || database.save(&checkpoint)).await?;
+        self.tables.thaw(view);
+        self.table_bytes.set(table_bytes);
+        self.host.meters().set("replica_table_bytes", table_bytes);
         self.checkpoints.done.set(number);
         self.checkpoints.progress.notify();
         self.host.meters().observe("replica_checkpoint_seconds", self.host.now() - began);

@@ -23,6 +23,8 @@ const CACHE_BYTES: usize = 8 * MIB;
 pub const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 pub const HEADS: TableDefinition<u32, &[u8]> = TableDefinition::new("heads");
 pub const ENTRIES: TableDefinition<(u32, u64), &[u8]> = TableDefinition::new("entries");
+/// The bytes of each group's table, by its [`TableId`]. Kept in step, because redb can tell only by reading them all.
+const SIZES: TableDefinition<u64, u64> = TableDefinition::new("sizes");
 const COUNCIL_KEY: u32 = u32::MAX;
 
 /// Named by its [`TableId`], in decimal.
@@ -74,6 +76,11 @@ fn definition(name: &str) -> TableDefinition<'_, &'static [u8], &'static [u8]> {
     TableDefinition::new(name)
 }
 
+/// With its two offsets, in pages that are about three quarters full.
+fn row_bytes(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len() + 2 * size_of::<u32>()) as u64 * 4 / 3
+}
+
 impl Database {
     /// Makes a new database in an empty file. `thorough` reads and verifies every page in use.
     pub fn open(file: Arc<dyn File>, thorough: bool) -> Result<Database, redb::Error> {
@@ -112,27 +119,41 @@ impl Database {
         Ok((summary.unwrap_or_default(), logs))
     }
 
-    /// Atomic, and durable when it returns.
-    pub fn save(&self, checkpoint: &Checkpoint) -> Result<View, redb::Error> {
+    /// Atomic, and durable when it returns. Also says roughly how much disk the groups' tables now take.
+    pub fn save(&self, checkpoint: &Checkpoint) -> Result<(View, u64), redb::Error> {
         let mut transaction = self.inner.begin_write()?;
         // Two syncs, so that opening after a crash need not walk the whole file.
         transaction.set_quick_repair(true);
         transaction.open_table(SUMMARY)?.insert((), &codec::encode(&checkpoint.summary)[..])?;
         Self::save_logs(&transaction, &checkpoint.logs)?;
+        let table_bytes = Self::save_tables(&transaction, checkpoint)?;
+        transaction.commit()?;
+        Ok((self.view()?, table_bytes))
+    }
+
+    fn save_tables(
+        transaction: &redb::WriteTransaction,
+        checkpoint: &Checkpoint,
+    ) -> Result<u64, redb::Error> {
+        let mut sizes = transaction.open_table(SIZES)?;
         for (id, writes) in &checkpoint.writes {
             let mut table = transaction.open_table(definition(&id.0.to_string()))?;
+            let mut bytes = sizes.get(id.0)?.map_or(0, |size| size.value());
             for (key, value) in writes.iter() {
-                match value {
+                let old = match value {
                     Some(value) => table.insert(key, value)?,
                     None => table.remove(key)?,
                 };
+                bytes = bytes.saturating_add(value.map_or(0, |value| row_bytes(key, value)));
+                bytes = bytes.saturating_sub(old.map_or(0, |old| row_bytes(key, old.value())));
             }
+            sizes.insert(id.0, bytes)?;
         }
         for id in &checkpoint.dead_tables {
             transaction.delete_table(definition(&id.0.to_string()))?;
+            sizes.remove(id.0)?;
         }
-        transaction.commit()?;
-        self.view()
+        sizes.iter()?.try_fold(0u64, |all, row| Ok(all.saturating_add(row?.1.value())))
     }
 
     fn save_logs(
