@@ -1,8 +1,8 @@
 //! Keeping a lease on a machine whose processors are all taken.
 //!
 //! A fair scheduler gives a thread one share among all that want to run. Beside a few hundred others that is
-//! less than a seat of the council needs, and each wake-up waits for most of them. So the two threads that
-//! leases depend on, which do little, ask to go first.
+//! less than a seat of the council needs, and each wake-up waits for most of them. So the threads that
+//! leases and commits depend on, which do little, ask to go first.
 
 /// Worth 28 ordinary threads. Not real-time, since a flood of datagrams must not take a core from the user.
 const NICE: i32 = -15;

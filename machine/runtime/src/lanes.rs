@@ -1,7 +1,7 @@
 //! Blocking work on a few threads, which start when needed and end when idle.
 //!
-//! Every lane can always have one thread, so a stuck fsync of fragments never delays the
-//! write-ahead log. The few threads beyond that go to whichever lanes have a queue.
+//! Every lane can always have one thread, so a stuck fsync of fragments never delays a
+//! read. The few threads beyond that go to whichever lanes have a queue.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -23,6 +23,7 @@ pub(crate) struct Lanes(Arc<Shared>);
 struct Shared {
     state: Mutex<State>,
     work: Condvar,
+    on_start: fn(),
     after_job: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -58,10 +59,11 @@ impl State {
 }
 
 impl Lanes {
-    pub(crate) fn new(after_job: impl Fn() + Send + Sync + 'static) -> Lanes {
+    pub(crate) fn new(on_start: fn(), after_job: impl Fn() + Send + Sync + 'static) -> Lanes {
         Lanes(Arc::new(Shared {
             state: Mutex::default(),
             work: Condvar::new(),
+            on_start,
             after_job: Box::new(after_job),
         }))
     }
@@ -99,6 +101,7 @@ impl Lanes {
     }
 
     fn work(&self) {
+        (self.0.on_start)();
         let mut state = self.lock();
         loop {
             if let Some((lane, job)) = state.admitted.pop_front() {
@@ -134,7 +137,7 @@ mod tests {
 
     #[test]
     fn lanes_full_of_stuck_jobs_do_not_delay_the_write_ahead_log() {
-        let lanes = Lanes::new(|| ());
+        let lanes = Lanes::new(|| (), || ());
         let run = |lane, job: Job| lanes.enqueue(lane, job).then(|| lanes.staff());
         let (disk, (done, finished)) = (Arc::new(Mutex::new(())), mpsc::channel());
         let stuck = disk.lock().unwrap();

@@ -9,11 +9,11 @@ use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Class, Job, Lane, Machine, Parcel};
-use larkfs_net::{Event, Network, Threads};
+use larkfs_net::{Event, Network, Threads, hasten_this_thread};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::lanes::Lanes;
-use crate::{Baton, DataDirectory, clock, defer};
+use crate::{Baton, DataDirectory, Nudge, clock, defer};
 
 /// `EX_IOERR`.
 pub const HALT_EXIT_CODE: i32 = 74;
@@ -25,8 +25,11 @@ pub fn start(
     threads: Threads,
     address: SocketAddr,
 ) -> io::Result<Baton<Rpc>> {
-    let baton =
-        Baton::start(|nudge| Rc::new(RealMachine { disk, network, lanes: Lanes::new(move || nudge.run()) }))?;
+    let baton = Baton::start(|nudge| {
+        let lanes = |on_start, nudge: Nudge| Lanes::new(on_start, move || nudge.run());
+        let (write_ahead, lanes) = (lanes(hasten_this_thread, nudge.clone()), lanes(|| (), nudge));
+        Rc::new(RealMachine { disk, network, write_ahead, lanes })
+    })?;
     let baton = baton.map(|(), host| Rpc::new(host, address));
     let listener = baton.clone();
     threads.start(move |events| {
@@ -45,6 +48,8 @@ pub fn start(
 struct RealMachine {
     disk: Arc<DataDirectory>,
     network: Arc<Network>,
+    /// A sync sleeps several times, and every commit and election waits for it, so this thread goes first.
+    write_ahead: Lanes,
     lanes: Lanes,
 }
 
@@ -77,7 +82,7 @@ impl Machine for RealMachine {
     }
 
     fn run_blocking(&self, lane: Lane, job: Job) {
-        let lanes = self.lanes.clone();
+        let lanes = if lane == Lane::WriteAhead { &self.write_ahead } else { &self.lanes }.clone();
         if lanes.enqueue(lane, job) {
             defer(move || lanes.staff());
         }

@@ -175,9 +175,13 @@ impl Rpc {
         self.0.waiting.borrow_mut().insert(waiting.key, sender);
 
         let head = self.seal(node, Kind::Call { call, method, class }, request);
+        let (began, is_timed) = (self.0.host.now(), body.is_empty() && address != self.0.address);
         self.send(address, class, Message { head, body }, Some(&waiting.interest));
         let reply = async { reply.await.unwrap_or(Err(CallError::Unreachable)) };
         let outcome = self.0.host.timeout(limit, self.unless_silent(node, address, reply)).await;
+        if is_timed && matches!(outcome, Ok(Ok(_))) {
+            self.0.silences.replied(self.0.host.now() - began);
+        }
         outcome.unwrap_or(Err(CallError::TimedOut))
     }
 

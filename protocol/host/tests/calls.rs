@@ -102,3 +102,15 @@ fn a_budget_serves_in_order_and_skips_a_waiter_that_gave_up() {
     drop(held);
     assert_eq!(budget.in_use(), 0);
 }
+
+#[test]
+fn a_long_wait_on_a_live_peer_costs_few_probes_and_still_ends_soon_after_its_death() {
+    let (world, nodes) = three_nodes();
+    let rpc = nodes[0].rpc();
+    let outcome = nodes[0].spawn(async move { rpc.call(NodeId(2), &Dawdle(LIMIT), LIMIT).await });
+    world.run_for(LIMIT / 2);
+    assert!(nodes[0].host().meters().read().counters["rpc_probes"] < 20);
+    nodes[1].pause();
+    world.run_for(Duration::from_millis(1300));
+    assert_eq!(outcome.take(), Some(Err(CallError::Silent)));
+}

@@ -20,6 +20,7 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A dead holder's lease ends by itself well within this. One that outlasts it is alive but deaf.
 const DEAFNESS_MAX: Duration = Duration::from_secs(3);
+const REPLY_TIMES_ALLOWED: u32 = 8;
 /// If more holders than this seem deaf, the fault is more likely ours.
 const DEAF_HOLDERS_MAX: usize = 2;
 /// How long changes to a directory's times gather before its holders are told.
@@ -63,7 +64,7 @@ impl Manager {
 
     /// Returns once the holder has answered.
     async fn insist(&self, lease: LeaseId, recall: &Recall) -> Vec<Ino> {
-        let mut deadline = self.host().now() + DEAFNESS_MAX;
+        let mut deadline = self.host().now() + self.patience(DEAFNESS_MAX);
         loop {
             if let Some(still_read) = self.reach(lease.node, recall).await {
                 return still_read;
@@ -78,20 +79,25 @@ impl Manager {
             if self.barrier().await.is_ok() && self.reach(lease.node, recall).await.is_none() {
                 self.accuse(lease).await;
             }
-            deadline = self.host().now() + ANSWER_TIME_MAX;
+            deadline = self.host().now() + self.patience(ANSWER_TIME_MAX);
         }
+    }
+
+    /// When everybody is slow to answer, nobody is deaf for being so.
+    fn patience(&self, least: Duration) -> Duration {
+        least + self.view.rpc().reply_time() * REPLY_TIMES_ALLOWED
     }
 
     /// Calls a client directly, and then by way of a member of the council.
     pub(crate) async fn reach<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Reply> {
         let rpc = self.view.rpc();
-        if let Ok(reply) = rpc.call(node, request, ANSWER_TIME_MAX).await {
+        if let Ok(reply) = rpc.call(node, request, self.patience(ANSWER_TIME_MAX)).await {
             return Some(reply);
         }
         let mut relays: Vec<NodeId> = self.view.map().council.seats.iter().map(|seat| seat.node).collect();
         relays.retain(|&relay| relay != node && relay != self.view.me() && self.view.is_responsive(relay));
         let relay = self.host().random(|random| relays.choose(random).copied())?;
-        rpc.call_via(relay, node, request, ANSWER_TIME_MAX).await.ok()
+        rpc.call_via(relay, node, request, self.patience(ANSWER_TIME_MAX)).await.ok()
     }
 
     async fn accuse(&self, lease: LeaseId) {

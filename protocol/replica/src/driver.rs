@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::{Instant, MIB, ReplicaId};
 use larkfs_host::rpc::Rpc;
@@ -19,6 +20,8 @@ use crate::wire::{Body, Letter, Mail};
 use crate::{Applied, Leader, RaftGroup};
 
 const MAIL_BYTES: usize = MIB;
+const SLOW_SYNC: Duration = Duration::from_secs(1);
+const SLOW_SYNC_RATIO: u32 = 8;
 
 pub enum Input {
     Letter(ReplicaId, Letter),
@@ -147,6 +150,16 @@ impl Node {
         !is_past_self && self.liveness.borrow().as_ref().is_none_or(|is_live| is_live(replica))
     }
 
+    /// Whether this node's disk is slow, and slower than most. Where all are slow, moving a group only adds syncs.
+    pub fn is_disk_slow(&self, now: Instant) -> bool {
+        self.store.wal.slowest_sync(now) > SLOW_SYNC.max(self.lags.peers_sync_time() * SLOW_SYNC_RATIO)
+    }
+
+    /// What an election must allow for each of its syncs.
+    pub fn sync_time(&self) -> Duration {
+        self.store.wal.sync_time().max(self.lags.peers_sync_time())
+    }
+
     pub fn send(&self, to: ReplicaId, group: RaftGroup, letter: Letter) {
         if to.node != self.me.node {
             self.outbox.borrow_mut().entry(to).or_default().push((group, letter));
@@ -247,7 +260,7 @@ impl Node {
     }
 
     fn post(&self) {
-        let (stamp, lag) = (self.store.stamps.own(), self.lags.own());
+        let (stamp, lag, sync_time) = (self.store.stamps.own(), self.lags.own(), self.store.wal.sync_time());
         for (to, letters) in self.outbox.take() {
             let mut letters = letters.into_iter().peekable();
             while letters.peek().is_some() && !self.store.tables.has_failed() {
@@ -255,7 +268,10 @@ impl Node {
                 let fitting = std::iter::from_fn(|| {
                     letters.next_if(|_| bytes < MAIL_BYTES).inspect(|(_, letter)| bytes += letter.weight())
                 });
-                self.rpc.cast(to.node, &Mail { from: self.me, to, stamp, lag, letters: fitting.collect() });
+                self.rpc.cast(
+                    to.node,
+                    &Mail { from: self.me, to, stamp, lag, sync_time, letters: fitting.collect() },
+                );
             }
         }
     }

@@ -18,11 +18,14 @@ const LAG_RATIO_TOLERATED: u32 = 2;
 /// A node that lags because it is busy recovers as it sheds groups. Shedding all at once would only
 /// pile them on the next.
 const SHEDDING_GAP: Duration = Duration::from_millis(300);
+/// So that one stalled disk does not pass for the norm.
+const SYNC_TIME_COUNTED_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Lags {
     samples: RefCell<VecDeque<Duration>>,
     peers: RefCell<BTreeMap<NodeId, Duration>>,
+    peers_sync_time: Cell<Duration>,
     next_shedding: Cell<Instant>,
 }
 
@@ -33,8 +36,13 @@ impl Lags {
         samples.push_front(took);
     }
 
-    pub fn note_peer(&self, peer: NodeId, lag: Duration) {
+    pub fn note_peer(&self, peer: NodeId, lag: Duration, sync_time: Duration) {
         self.peers.borrow_mut().insert(peer, lag);
+        self.peers_sync_time.update(|smoothed| (smoothed * 7 + sync_time.min(SYNC_TIME_COUNTED_MAX)) / 8);
+    }
+
+    pub fn peers_sync_time(&self) -> Duration {
+        self.peers_sync_time.get()
     }
 
     pub fn own(&self) -> Duration {

@@ -39,7 +39,7 @@ impl Replicas {
                 // A member that we do not know yet still needs its answer.
                 receiver.rpc.set_address(mail.from.node, caller.address);
                 receiver.store.stamps.observe(mail.from, mail.stamp);
-                receiver.lags.note_peer(mail.from.node, mail.lag);
+                receiver.lags.note_peer(mail.from.node, mail.lag, mail.sync_time);
                 for (group, letter) in mail.letters {
                     receiver.agenda.push(group, Input::Letter(mail.from, letter));
                 }

@@ -21,6 +21,8 @@ pub struct Mail {
     pub stamp: Stamp,
     /// How long the sender's round trips take of late.
     pub lag: Duration,
+    /// How long its last sync took.
+    pub sync_time: Duration,
     pub letters: Vec<(RaftGroup, Letter)>,
 }
 

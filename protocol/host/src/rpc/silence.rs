@@ -5,6 +5,9 @@
 //! go unanswered. Probes are counted, not timed, so a pause of our own condemns nobody. Only replies
 //! and echoes count as signs of life: they prove that the path works both ways.
 //!
+//! Probing must not be what keeps an overloaded cluster overloaded. So the longer a call has waited on a
+//! peer that echoes, and the slower all replies have been of late, the fewer probes it sends.
+//!
 //! Silence is a hint for choosing whom to ask. Nothing is ever concluded from it.
 
 use std::cell::{Cell, RefCell};
@@ -22,6 +25,8 @@ const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(70);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// One more is sent, but has had no time to be answered.
 const PROBES_UNANSWERED_MAX: u32 = 4;
+/// A reply that took longer was most likely waiting for a lock or a death, which says nothing of load.
+const REPLY_TIME_COUNTED_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Silences {
@@ -29,6 +34,8 @@ pub(super) struct Silences {
     doubts: RefCell<BTreeMap<SocketAddr, Doubt>>,
     /// Smoothed over all peers: when this machine or its link is overloaded, it is more patient.
     echo_time: Cell<Duration>,
+    /// Likewise, of calls that carry no body.
+    reply_time: Cell<Duration>,
 }
 
 #[derive(Default)]
@@ -47,8 +54,22 @@ impl Silences {
         self.echo_time.update(|smoothed| (smoothed * 7 + took.min(PROBE_INTERVAL_MAX)) / 8);
     }
 
+    pub(super) fn replied(&self, took: Duration) {
+        self.reply_time.update(|smoothed| (smoothed * 15 + took.min(REPLY_TIME_COUNTED_MAX)) / 16);
+    }
+
+    /// Between probes that go unanswered.
     fn interval(&self) -> Duration {
-        self.echo_time.get().max(PROBE_INTERVAL_MIN)
+        self.echo_time.get().max(self.reply_time.get() / 4).max(PROBE_INTERVAL_MIN)
+    }
+
+    /// Until a call that has `waited` next looks at a peer that is not in doubt.
+    fn rest(&self, waited: Duration) -> Duration {
+        ((waited + self.reply_time.get()) / 2).min(PROBE_INTERVAL_MAX).max(self.interval())
+    }
+
+    fn is_in_doubt(&self, peer: SocketAddr) -> bool {
+        self.doubts.borrow().contains_key(&peer)
     }
 
     fn is_silent(&self, peer: SocketAddr) -> bool {
@@ -79,6 +100,18 @@ impl Rpc {
         silent
     }
 
+    /// For one who waits on `node` by other means than a call, and asks again and again: whether it is silent.
+    pub fn sound_out(&self, node: NodeId) -> bool {
+        let Some((_, address)) = self.locate(Peer::Node(node)) else { return true };
+        self.probe(node, address);
+        self.0.silences.is_silent(address)
+    }
+
+    /// How long this node's calls have taken of late, up to a second. Time limits that blame a peer should allow for it.
+    pub fn reply_time(&self) -> Duration {
+        self.0.silences.reply_time.get()
+    }
+
     pub(super) fn suspect(&self, peer: SocketAddr) {
         self.0.silences.doubts.borrow_mut().entry(peer).or_default().probes = PROBES_UNANSWERED_MAX + 1;
     }
@@ -93,13 +126,17 @@ impl Rpc {
         if address == self.0.address {
             return reply.await;
         }
+        let (host, silences) = (&self.0.host, &self.0.silences);
+        let (began, mut is_in_doubt) = (host.now(), silences.is_in_doubt(address));
         loop {
-            if let Ok(outcome) = self.0.host.timeout(self.0.silences.interval(), &mut reply).await {
+            let pause = if is_in_doubt { silences.interval() } else { silences.rest(host.now() - began) };
+            if let Ok(outcome) = host.timeout(pause, &mut reply).await {
                 return outcome;
             }
+            is_in_doubt = silences.is_in_doubt(address);
             self.probe(node, address);
-            if self.0.silences.is_silent(address) {
-                self.0.host.meters().add("rpc_silences", 1);
+            if silences.is_silent(address) {
+                host.meters().add("rpc_silences", 1);
                 return Err(CallError::Silent);
             }
         }
@@ -108,6 +145,7 @@ impl Rpc {
     fn probe(&self, node: NodeId, address: SocketAddr) {
         let now = self.0.host.now();
         if self.0.silences.take_probe(address, now) {
+            self.0.host.meters().add("rpc_probes", 1);
             self.send_datagram(address, self.seal(node, Kind::Probe { sent: now }, &[]));
         }
     }

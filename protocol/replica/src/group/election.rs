@@ -25,12 +25,17 @@ const STAGGER_MAX: Duration = Duration::from_millis(250);
 const FOUNDING_STAGGER: Duration = Duration::from_millis(700);
 const TRIAL_RETRY_MIN: Duration = Duration::from_millis(200);
 const TRIAL_RETRY_MAX: Duration = Duration::from_millis(1000);
-/// For a real vote, which takes two syncs. It doubles with each that fails, for slow disks.
+/// For a real vote. It doubles with each that fails.
 const BALLOT_TIME_MIN: Duration = Duration::from_millis(400);
 const BALLOT_TIME_MAX: Duration = Duration::from_secs(15);
 
+/// A vote waits for two syncs, each of which may wait for the one before it.
+const BALLOT_SYNCS: u32 = 6;
+const BALLOT_SYNCS_TIME_MAX: Duration = Duration::from_secs(4);
+
 const CHECK_GAP: Duration = Duration::from_millis(100);
-const CHECK_TIME_MAX: Duration = Duration::from_secs(1);
+/// For a leader that answers probes. It is most likely busy with a crowd, which would only follow its successor.
+const CHECK_TIME_MAX: Duration = Duration::from_secs(3);
 const SHARE_DOUBT_AFTER: Duration = Duration::from_millis(30);
 /// A follower with unsettled entries expects to hear from its leader within this.
 const LEADER_QUIET_MAX: Duration = Duration::from_millis(700);
@@ -87,10 +92,6 @@ impl Election {
     fn decline(&mut self, until: Instant) {
         self.unwilling_until = self.unwilling_until.max(until);
     }
-
-    fn ballot_time(&self) -> Duration {
-        (BALLOT_TIME_MIN * (1 << self.ballots.min(8))).min(BALLOT_TIME_MAX)
-    }
 }
 
 impl Replica {
@@ -102,7 +103,16 @@ impl Replica {
         !self.node.handing_over.get()
             && now >= self.election.unwilling_until
             && self.election.take_over_by.is_none_or(|deadline| now < deadline)
-            && (is_leading_idly || !self.node.store.wal.is_slow(now))
+            && (is_leading_idly || !self.node.is_disk_slow(now))
+    }
+
+    fn ballot_time(&self) -> Duration {
+        (BALLOT_TIME_MIN * (1 << self.election.ballots.min(8))).min(BALLOT_TIME_MAX)
+            + self.ballot_syncs_time()
+    }
+
+    fn ballot_syncs_time(&self) -> Duration {
+        (self.node.sync_time() * BALLOT_SYNCS).min(BALLOT_SYNCS_TIME_MAX)
     }
 
     pub(super) fn abdicate(&mut self) {
@@ -111,6 +121,7 @@ impl Replica {
     }
 
     pub(super) fn step_down(&mut self) {
+        self.node.host().meters().add("replica_step_downs", 1);
         self.election.decline(self.now() + UNWILLING_AFTER_FAILING);
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
     }
@@ -120,7 +131,7 @@ impl Replica {
         let accepted = !self.node.handing_over.get()
             && (self.is_synced() || self.log.borrow().head.members.voters.len() > 1);
         if accepted {
-            self.election.take_over_by = Some(self.now() + TAKE_OVER_TIME);
+            self.election.take_over_by = Some(self.now() + TAKE_OVER_TIME + self.ballot_syncs_time());
         }
         accepted
     }
@@ -169,6 +180,7 @@ impl Replica {
         if healthy || term != self.raft.term {
             self.election.doubt = None;
         } else {
+            self.node.host().meters().add("replica_leaders_given_up", 1);
             self.lose_leader();
         }
     }
@@ -277,7 +289,7 @@ impl Replica {
         }
         let host = self.node.host().clone();
         if std::mem::take(&mut self.election.has_voted) {
-            self.election.stand_at = Some(now + host.jitter(self.election.ballot_time()) + self.turn());
+            self.election.stand_at = Some(now + host.jitter(self.ballot_time()) + self.turn());
             self.election.ballots += 1;
         }
         let stand_at = self.election.stand_at.unwrap_or_else(|| now + self.turn());

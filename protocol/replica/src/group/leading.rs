@@ -21,6 +21,10 @@ use crate::{Leader, snapshot};
 pub const BEAT: Duration = Duration::from_millis(100);
 /// A follower that has missed this many is no longer counted on, and is tried this much less often.
 const SILENT_BEATS: u32 = 12;
+/// From here on, it is also probed.
+const DOUBTED_BEATS: u32 = 5;
+/// Followers that answer probes are waited for longer: a crowd of clients can hold up the leader's mail.
+const SLOW_BEATS: u32 = 30;
 const IN_USE_AFTER_PROPOSAL: Duration = Duration::from_secs(5);
 const SNAPSHOT_GAP: Duration = Duration::from_millis(200);
 /// After a snapshot, the entries since are kept for this long more.
@@ -244,8 +248,22 @@ impl Replica {
         self.log.borrow().head.members.has_majority(has_answered)
     }
 
+    fn has_lost_majority(&self) -> bool {
+        let Some(leading) = self.leading.as_ref().filter(|_| !self.has_answered_majority(DOUBTED_BEATS))
+        else {
+            return false;
+        };
+        let is_lost = |voter: ReplicaId, beats| {
+            let is_silent = beats >= DOUBTED_BEATS && self.node.rpc.sound_out(voter.node);
+            beats >= if is_silent { SILENT_BEATS } else { SLOW_BEATS }
+        };
+        let unanswered = |voter| leading.followers.get(&voter).and_then(|follower| follower.unanswered);
+        let is_there = |voter| unanswered(voter).is_none_or(|beats| !is_lost(voter, beats));
+        !self.log.borrow().head.members.has_majority(is_there)
+    }
+
     fn beat(&mut self, is_steering: bool, now: Instant) {
-        if !self.has_answered_majority(SILENT_BEATS) {
+        if self.has_lost_majority() {
             tracing::debug!(group = %self.group, "stepping down: no majority answers");
             return self.step_down();
         }

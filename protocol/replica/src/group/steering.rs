@@ -233,6 +233,7 @@ impl Replica {
         let to = raft_id(transfer.to);
         if applied == last && self.raft.prs().get(to).is_some_and(|progress| progress.matched == last) {
             transfer.asked = true;
+            self.node.host().meters().add("replica_transfers", 1);
             // The successor must know of every commit, or it may decline to stand.
             let successor = transfer.to;
             self.send_heartbeat(successor);

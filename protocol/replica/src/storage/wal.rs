@@ -25,9 +25,7 @@ const FILE_BYTES_KEPT: u64 = 8 * MIB as u64;
 /// Beyond this, the node takes no new entries until a checkpoint has caught up.
 const FILE_BYTES_MAX: u64 = 32 * MIB as u64;
 const UNSYNCED_BYTES_MAX: usize = 16 * MIB;
-/// A node whose sync takes this long would rather not lead, for the time that follows.
-const SLOW_SYNC: Duration = Duration::from_secs(1);
-const SLOW_FOR: Duration = Duration::from_secs(10);
+const SLOW_SYNC_REMEMBERED: Duration = Duration::from_secs(10);
 
 /// Where the log goes on after a checkpoint: at the start of a file.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -46,7 +44,9 @@ pub struct Wal {
     sealed: RefCell<VecDeque<Arc<Frame>>>,
     appended: Signal,
     writing_since: Cell<Option<Instant>>,
-    slow_until: Cell<Instant>,
+    sync_time: Cell<Duration>,
+    /// With when it is forgotten.
+    slowest_sync: Cell<(Duration, Instant)>,
 }
 
 struct Frame {
@@ -66,7 +66,8 @@ impl Wal {
             sealed: RefCell::default(),
             appended: Signal::default(),
             writing_since: Cell::default(),
-            slow_until: Cell::default(),
+            sync_time: Cell::default(),
+            slowest_sync: Cell::default(),
         }
     }
 
@@ -94,8 +95,16 @@ impl Wal {
         sealed + self.open.borrow().len() > UNSYNCED_BYTES_MAX || self.bytes_since_cut() > FILE_BYTES_MAX
     }
 
-    pub fn is_slow(&self, now: Instant) -> bool {
-        now < self.slow_until.get() || self.writing_since.get().is_some_and(|since| now - since > SLOW_SYNC)
+    /// Of the last one.
+    pub fn sync_time(&self) -> Duration {
+        self.sync_time.get()
+    }
+
+    /// Of the last few seconds, and the one under way.
+    pub fn slowest_sync(&self, now: Instant) -> Duration {
+        let (slowest, until) = self.slowest_sync.get();
+        let under_way = self.writing_since.get().map_or(Duration::ZERO, |since| now - since);
+        if now < until { slowest.max(under_way) } else { under_way }
     }
 
     fn seal(&self) {
@@ -148,8 +157,10 @@ impl Store {
                 Ok(Err(error)) | Err(error) => return self.tables.fail("writing the metadata log", &error),
             }
             let now = self.host.now();
-            if wal.writing_since.take().is_some_and(|since| now - since > SLOW_SYNC) {
-                wal.slow_until.set(now + SLOW_FOR);
+            let took = now - wal.writing_since.take().unwrap_or(began);
+            wal.sync_time.set(took);
+            if took >= wal.slowest_sync(now) / 2 {
+                wal.slowest_sync.set((took, now + SLOW_SYNC_REMEMBERED));
             }
             wal.sealed.borrow_mut().pop_front();
             self.host.meters().observe("replica_sync_seconds", now - began);

@@ -148,3 +148,23 @@ fn a_leader_that_abdicates_is_not_handed_the_group_straight_back() {
     assert_eq!(leader_node(&cluster), Some(1));
     cluster.settle(SHARD, ms(20_000));
 }
+
+#[test]
+fn disks_that_are_all_slow_move_no_leader_and_need_one_ballot() {
+    let cluster = Cluster::with_shard(5, 5);
+    for round in 0..20 {
+        let latency =
+            |node: usize| ms(if (node + round).is_multiple_of(3) && round > 0 { 1200 } else { 400 });
+        cluster.computers.iter().enumerate().for_each(|(node, it)| it.set_disk_latency(latency(node)));
+        cluster.write(SHARD, batch("key", "value"));
+    }
+    assert_eq!(cluster.terms_led(), 1);
+
+    cluster.computers.iter().for_each(|computer| computer.set_disk_latency(ms(700)));
+    cluster.world.run_for(ms(5000));
+    let term = cluster.leader(SHARD).unwrap().1.term();
+    cluster.computers[0].lose_power();
+    cluster.declare(0, false);
+    cluster.wait(ms(4000), || leader_node(&cluster).is_some());
+    assert_eq!(cluster.leader(SHARD).unwrap().1.term(), term + 1);
+}
