@@ -128,6 +128,27 @@ def a_growing_file_never_shows_its_padding_or_ends_early(a, b, *_):
 
 
 @scenario
+def a_mapping_reaches_as_far_as_stat_has_said(a, b, *_):
+    (a / "f").write_bytes(b"x" * mmap.PAGESIZE)
+    done = Event()
+
+    def touch_last_page():
+        while not done.is_set():
+            with opened(b / "f", "rb") as file:
+                last = os.fstat(file.fileno()).st_size - mmap.PAGESIZE
+                with mmap.mmap(file.fileno(), mmap.PAGESIZE, prot=mmap.PROT_READ, offset=last) as map:
+                    equal(map[-1], ord("x"))
+
+    readers = [start(touch_last_page) for _ in range(4)]
+    try:
+        for page in range(1, 500):
+            save(a / "f", b"x" * mmap.PAGESIZE, page * mmap.PAGESIZE)
+    finally:
+        done.set()
+    finish(*readers)
+
+
+@scenario
 def a_program_that_is_rebuilt_elsewhere_runs_as_rebuilt(a, b, *_):
     for turn in range(20):
         shutil.copy(shutil.which(("true", "false")[turn % 2]), a / "program")

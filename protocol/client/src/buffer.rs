@@ -55,7 +55,7 @@ impl Pieces {
 }
 
 impl Edit {
-    fn size_after(&self, size: u64) -> u64 {
+    pub fn size_after(&self, size: u64) -> u64 {
         match self {
             Edit::Put(Place::At(offset), data) => size.max(offset + data.len),
             Edit::Put(Place::End, data) => size.saturating_add(data.len),

@@ -111,7 +111,15 @@ impl Client {
             Ok::<_, Error>(outcome?)
         });
         let attr = attr_after(done.await?)?;
-        if self.has_writes(ino) { self.getattr(ino).await } else { Ok(self.shown(attr).await) }
+        if set.size.is_some() {
+            // The kernel always keeps the size that a truncation returns.
+            self.file(ino).inspect(|file| file.kernel_size.set(attr.size));
+        }
+        match (self.has_writes(ino), set.size) {
+            (true, _) => self.getattr(ino).await,
+            (false, Some(_)) => Ok(self.stat(attr)),
+            (false, None) => Ok(self.shown(attr).await),
+        }
     }
 
     pub async fn setxattr(&self, ino: Ino, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {

@@ -47,7 +47,10 @@ impl Client {
         let name = Name::new(name).ok()?;
         let entry = self.cached_entry(dir, &name)??;
         let view = self.cached_inode(entry.ino, None)?;
-        if self.has_writes(entry.ino) || self.may_have_padding(entry.ino, view.attr.size) {
+        if self.has_writes(entry.ino)
+            || self.is_behind(entry.ino, view.attr.size)
+            || self.0.unforgotten.has_pages(entry.ino)
+        {
             return None;
         }
         self.0.foresight.borrow_mut().note_found(dir, &name, &view.attr);
@@ -68,7 +71,7 @@ impl Client {
         let committed_size = stat.attr.size;
         file.buffer.borrow().count_into(&mut stat.attr);
         drop(no_commit);
-        Ok(self.drop_padding(stat, committed_size).await)
+        Ok(self.catch_up(stat, committed_size).await)
     }
 
     pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {
@@ -89,7 +92,7 @@ impl Client {
 
     pub(crate) async fn shown(&self, attr: Attr) -> Stat {
         let stat = self.stat(attr);
-        self.drop_padding(stat, stat.attr.size).await
+        self.catch_up(stat, stat.attr.size).await
     }
 
     /// Lets the kernel keep attributes, if they are the ones that a token covers.

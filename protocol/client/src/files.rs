@@ -38,6 +38,8 @@ pub(crate) struct File {
     pub ino: Ino,
     opens: Cell<usize>,
     pub readers: Cell<usize>,
+    /// While it has readers, the kernel takes it to be at least this long, or is being made to.
+    pub kernel_size: Cell<u64>,
     pub handles: RefCell<BTreeSet<Handle>>,
     pub buffer: RefCell<Buffer>,
     /// Notified when the buffer changes, or somebody wants it committed.
@@ -116,6 +118,8 @@ impl Client {
             _ => return Err(Refusal::Invalid.into()),
         }
         open.file.buffer.borrow_mut().size_hint = attr.size;
+        let is_first = open.file.readers.get() == 1;
+        open.file.kernel_size.update(|size| if is_first { attr.size } else { size.min(attr.size) });
         if access == Access::Truncate {
             self.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await?;
             open.file.buffer.borrow_mut().size_hint = 0;
@@ -148,6 +152,7 @@ impl Client {
             ino,
             opens: Cell::new(0),
             readers: Cell::new(0),
+            kernel_size: Cell::new(0),
             handles: RefCell::default(),
             buffer: RefCell::default(),
             changed: Signal::default(),

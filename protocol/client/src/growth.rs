@@ -7,10 +7,10 @@
 use std::rc::Rc;
 
 use larkfs_base::{Ino, ShardId};
-use larkfs_meta::Token;
+use larkfs_meta::{Attr, Token};
 
 use crate::files::File;
-use crate::{Client, Handle, Result};
+use crate::{Client, Handle, Result, Stat};
 
 /// Counts a file as open for reading until it is dropped.
 pub(crate) struct Reading(Rc<File>);
@@ -44,10 +44,36 @@ impl Client {
     }
 
     pub(crate) fn grow(&self, ino: Ino, size: u64) {
-        if size > 0 && self.is_read(ino) {
+        if let Some(file) = self.file(ino).filter(|file| size > 0 && file.readers.get() > 0) {
+            file.kernel_size.set(size);
             let term = self.dealings(ino.shard(), |dealings| dealings.term);
             self.see_forgotten(ino.shard(), term, Some(ino), self.0.kernel.grow(ino, size));
         }
+    }
+
+    /// Whether the kernel has yet to be made to read a file as far as `size`.
+    pub(crate) fn is_behind(&self, ino: Ino, size: u64) -> bool {
+        self.file(ino).is_some_and(|file| file.readers.get() > 0 && file.kernel_size.get() < size)
+    }
+
+    /// Before `stat` is shown to the kernel, of a file whose committed size is `size`.
+    ///
+    /// A new size can be known here before its recall comes, and showing it is not enough. The kernel
+    /// would take the zeroes that pad a cached last page for contents. Or it would pass the size on
+    /// to its caller but not keep it, as it does with any reply that a notice has overtaken.
+    pub(crate) async fn catch_up(&self, stat: Stat, size: u64) -> Stat {
+        let Attr { ino, version, .. } = stat.attr;
+        if self.is_behind(ino, size) {
+            self.grow(ino, size);
+        } else if let Some(file) = self.file(ino) {
+            file.kernel_size.update(|size| size.min(stat.attr.size));
+        }
+        if !self.0.unforgotten.has_pages(ino) {
+            return stat;
+        }
+        self.wait_for_pages(ino).await;
+        let is_current = self.cached_inode(ino, None).is_some_and(|view| view.attr.version == version);
+        Stat { keep_until: is_current.then(|| self.lend(&Token::Inode(ino))).flatten(), ..stat }
     }
 
     pub(crate) fn is_read(&self, ino: Ino) -> bool {

@@ -8,12 +8,11 @@ use std::pin::pin;
 use futures::FutureExt;
 use futures::future::select;
 use larkfs_base::{Ino, Rope};
-use larkfs_meta::{Attr, Purpose, Query, Token};
+use larkfs_meta::{Purpose, Query, Token};
 
-use crate::facts::inode_in;
 use crate::read::Reader;
 use crate::tokens::Ticket;
-use crate::{Client, Handle, Result, Stat};
+use crate::{Client, Handle, Result};
 
 impl Client {
     /// A read whose bytes the kernel keeps until [`Kernel::drop_pages`](crate::Kernel::drop_pages).
@@ -28,15 +27,16 @@ impl Client {
         loop {
             self.wait_for_lease().await;
             let Some(since) = self.pages_held_since(ino) else {
-                let answer = self.ask(Query::Inode { ino, from: offset, purpose: Purpose::FillPages }).await;
-                let size = inode_in(answer, ino)?.attr.size;
-                self.0.tokens.borrow_mut().note_paged_size(ino, size);
+                self.ask(Query::Inode { ino, from: offset, purpose: Purpose::FillPages }).await.outcome?;
                 continue;
             };
             let bytes = self.read_as(Reader::Pages, &opened, offset, len).await?;
             if self.valid_lease().is_some() && self.pages_held_since(ino) == Some(since) {
                 if let Some(held) = self.0.tokens.borrow_mut().get(&Token::Pages(ino), self.host().now()) {
                     held.lent = true;
+                }
+                if bytes.len() < len {
+                    opened.file().kernel_size.update(|size| size.min(offset + bytes.len() as u64));
                 }
                 return Ok(bytes);
             }
@@ -45,26 +45,6 @@ impl Client {
 
     fn pages_held_since(&self, ino: Ino) -> Option<Ticket> {
         Some(self.0.tokens.borrow_mut().get(&Token::Pages(ino), self.host().now())?.since)
-    }
-
-    /// Whether the kernel may have a last page that was padded with zeroes when the file was shorter.
-    /// Pages are recalled only after a change, and until then the new size would make those contents.
-    pub(crate) fn may_have_padding(&self, ino: Ino, size: u64) -> bool {
-        self.0.tokens.borrow().has_pages_short_of(ino, size) || self.0.unforgotten.has_pages(ino)
-    }
-
-    /// Makes it safe to show the kernel `stat`, of a file whose committed size is `size`.
-    pub(crate) async fn drop_padding(&self, stat: Stat, size: u64) -> Stat {
-        let Attr { ino, version, .. } = stat.attr;
-        if !self.may_have_padding(ino, size) {
-            return stat;
-        }
-        if self.0.tokens.borrow().has_pages_short_of(ino, size) {
-            self.let_go(vec![Token::Pages(ino)]);
-        }
-        self.wait_for_pages(ino).await;
-        let is_current = self.cached_inode(ino, None).is_some_and(|view| view.attr.version == version);
-        Stat { keep_until: is_current.then(|| self.lend(&Token::Inode(ino))).flatten(), ..stat }
     }
 
     /// After a write that went past the kernel's pages.

@@ -37,8 +37,6 @@ enum Known {
     Inode(Inode),
     Name(Option<Entry>),
     Listing(Listing),
-    /// How long the file was when its pages were first granted.
-    PagedSize(u64),
 }
 
 struct Inode {
@@ -221,17 +219,6 @@ impl Tokens {
             }
         }
         listing.complete = last;
-    }
-
-    pub fn note_paged_size(&mut self, ino: Ino, size: u64) {
-        if let Some(Held { known: known @ Known::Nothing, .. }) = self.held.get_mut(&Token::Pages(ino)) {
-            *known = Known::PagedSize(size);
-        }
-    }
-
-    pub fn has_pages_short_of(&self, ino: Ino, size: u64) -> bool {
-        let known = self.held.get(&Token::Pages(ino)).map(|held| &held.known);
-        matches!(known, Some(&Known::PagedSize(paged)) if paged < size)
     }
 
     pub fn get(&mut self, token: &Token, now: Instant) -> Option<&mut Held> {

@@ -152,7 +152,9 @@ impl Client {
             let room = self.wait_for_room(&file, data.len().max(WRITE_CHARGE_BYTES_MIN)).await?;
             self.writable(handle)?;
             self.count_traffic("client_written_bytes", file.ino, data.len());
-            self.buffer(&file, Edit::Put(place, data.into()), room);
+            let edit = Edit::Put(place, data.into());
+            file.kernel_size.update(|size| edit.size_after(size));
+            self.buffer(&file, edit, room);
         }
         Ok(file.ino)
     }
@@ -325,7 +327,7 @@ impl Client {
             Ok(Done::Inode(attr)) => {
                 let mut buffer = file.buffer.borrow_mut();
                 // Appends have landed behind another node's, further on than the kernel thinks.
-                if appends && attr.size > buffer.size_hint {
+                if appends && self.is_behind(ino, attr.size) {
                     self.grow(ino, attr.size);
                 }
                 buffer.size_hint = buffer.size_hint.max(attr.size);
