@@ -1,7 +1,8 @@
 //! Moving a group to the wanted replicas, one safe step at a time.
 //!
-//! A newcomer joins as a learner and votes only once it has caught up. A voter leaves only after its
-//! successor votes, and only if those who remain answer. Its copy goes last of all: a replica learns
+//! A newcomer joins as a learner and votes only once it has caught up. A voter that is up leaves only
+//! after its successor votes, and only if those who remain answer, with one to spare if any is silent.
+//! One that is down leaves before. Its copy goes last of all: a replica learns
 //! that a change is committed only from later messages, so until a majority has synced an entry
 //! that follows the change, an election may still need the voter that left.
 
@@ -175,18 +176,30 @@ impl Replica {
             }
             steps.push(Change::Promote(replica));
         }
-        let mut leaving: Vec<_> =
-            members.voters.iter().copied().filter(|it| !wanted.contains(it) && *it != self.node.me).collect();
-        leaving.sort_by_key(|&voter| self.is_fresh(voter, now));
-        // One that is down is no use even while its successor is missing.
-        leaving.retain(|&voter| {
-            members.voters.len() > wanted.len() || !self.node.is_live(voter) && members.voters.len() > 3
-        });
-        steps.extend(leaving.into_iter().map(Change::Remove));
+        let has_successor = members.learners.iter().any(|&learner| self.has_caught_up(learner, now));
+        let is_unwanted = |voter: &ReplicaId| !wanted.contains(voter) && *voter != self.node.me;
+        let (mut up, down): (Vec<_>, Vec<_>) =
+            members.voters.iter().copied().filter(is_unwanted).partition(|&voter| self.node.is_live(voter));
+        // One that is down is no use. Beside its successor, it would make the majority depend on that too.
+        if members.voters.len() > wanted.len().min(3) || has_successor {
+            steps.splice(..0, down.into_iter().map(Change::Remove));
+        }
+        if members.voters.len() > wanted.len() {
+            up.sort_by_key(|&voter| self.is_fresh(voter, now));
+            steps.extend(up.into_iter().map(Change::Remove));
+        }
 
         let is_ready = |&change: &Change| {
-            let is_behind = matches!(change, Change::Promote(learner) if !self.has_caught_up(learner, now));
-            !is_behind && members.after(change).has_majority(|voter| self.is_fresh(voter, now))
+            let voters = members.after(change).voters;
+            let fresh = voters.iter().filter(|&&voter| self.is_fresh(voter, now)).count();
+            let majority = voters.len() / 2 + 1;
+            match change {
+                Change::Promote(learner) if !self.has_caught_up(learner, now) => false,
+                Change::Remove(voter) if self.is_fresh(voter, now) => {
+                    fresh > majority || fresh == voters.len()
+                }
+                _ => fresh >= majority,
+            }
         };
         match steps.iter().copied().find(is_ready) {
             Some(change) => Plan::Do(change),

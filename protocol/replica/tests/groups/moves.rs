@@ -123,3 +123,28 @@ fn a_replica_that_was_dropped_in_a_later_term_than_its_leaders_can_be_taken_back
     cluster.steer(SHARD, &[0, 1, 2, 3, 4]);
     assert_eq!(cluster.settle(SHARD, ms(10_000)).len(), 3);
 }
+
+/// Found by the simulator: two dead incarnations of one node were half of the voters, for good.
+#[test]
+fn a_disk_that_is_lost_again_at_any_step_of_its_replacement_costs_no_majority() {
+    for steps in 0..40 {
+        let mut cluster = Cluster::with_shard(3, 3);
+        for _ in 0..2 {
+            cluster.reincarnate(2);
+            cluster.world.run_for(ms(1) * steps / 2);
+        }
+        assert_eq!(cluster.settle(SHARD, ms(10_000)).len(), 2);
+    }
+}
+
+#[test]
+fn a_voter_that_answers_is_not_let_go_while_it_is_the_only_one_to_spare() {
+    let mut cluster = Cluster::with_shard(5, 5);
+    cluster.computers[2].kill();
+    cluster.world.run_for(ms(1000));
+    cluster.steer(SHARD, &[0, 1, 2]);
+    cluster.world.run_for(ms(3000));
+    assert_eq!(cluster.leader(SHARD).unwrap().1.voters().len(), 5);
+    cluster.restart(2);
+    cluster.settle(SHARD, ms(5000));
+}
