@@ -240,25 +240,19 @@ fn short_of_room(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>) -> (Vec<No
     (those(&is_full), those(&|report| report.repair_lacks_room).into_iter().collect())
 }
 
-fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {
-    let members = &draft.map().members;
-    let up: BTreeMap<_, _> = members
-        .iter()
-        .filter(|(_, member)| member.lease_state == LeaseState::Live)
-        .map(|(&node, member)| (member.address, (node, &member.name)))
-        .collect();
-    // Another disk on the same machine, rather than another machine that was handed the same address.
-    let is_displaced = |node: NodeId| {
-        let member = &members[&node];
-        member.lease_state == LeaseState::Ended
-            && up.get(&member.address).is_some_and(|&(other, name)| other > node || *name == member.name)
+/// The nodes whose machine is up with another disk. The address alone may have been handed to another machine.
+fn displaced(map: &ClusterMap) -> Vec<NodeId> {
+    let machines = |state| {
+        let members = map.members.iter().filter(move |(_, member)| member.lease_state == state);
+        members.map(|(&node, member)| (node, (member.address, &member.name)))
     };
-    let displaced: Vec<NodeId> = members
-        .keys()
-        .copied()
-        .filter(|&node| is_displaced(node) && !draft.dossier(node).forgotten)
-        .collect();
+    let up: BTreeSet<_> = machines(LeaseState::Live).map(|(_, machine)| machine).collect();
+    machines(LeaseState::Ended).filter(|(_, machine)| up.contains(machine)).map(|(node, _)| node).collect()
+}
 
+fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {
+    let mut displaced = displaced(draft.map());
+    displaced.retain(|&node| !draft.dossier(node).forgotten);
     let overdue = if is_outage(draft.map()) { BTreeSet::new() } else { overdue };
 
     for node in displaced {
@@ -287,4 +281,20 @@ fn remove_forgotten(draft: &mut Draft) {
     let forgotten = draft.map().members.keys().copied().filter(|&node| draft.dossier(node).forgotten);
     let gone = without_duties(draft.map(), forgotten.collect());
     gone.into_iter().for_each(|node| draft.edit(Edit::Member(node, None)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::tests::cluster_of;
+
+    #[test]
+    fn a_machine_that_is_off_is_not_given_up_because_another_was_handed_its_address() {
+        let (mut map, off, other) = (cluster_of(5), NodeId(2), NodeId(4));
+        map.members.get_mut(&off).unwrap().lease_state = LeaseState::Ended;
+        map.members.get_mut(&other).unwrap().address = map.members[&off].address;
+        assert_eq!(displaced(&map), []);
+        map.members.get_mut(&other).unwrap().name = map.members[&off].name.clone();
+        assert_eq!(displaced(&map), [off]);
+    }
 }

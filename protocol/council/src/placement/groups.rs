@@ -60,7 +60,8 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     }
     let is_moving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous.is_some());
     if scope >= Scope::Grow && spread.open_count() >= NODES_MIN && !(holds_data && is_moving) {
-        groups.iter_mut().for_each(|group| widen(&mut spread, group, width));
+        let whole = groups.iter_mut().filter(|group| missing_count(map, group) == 0);
+        whole.for_each(|group| widen(&mut spread, group, width));
         for _ in groups.len()..count.min(groups.len() + ADDED_GROUPS_MAX) {
             let mut group = Group { version: 0, slots: Vec::new() };
             widen(&mut spread, &mut group, width);

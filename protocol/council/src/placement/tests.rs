@@ -262,3 +262,15 @@ fn a_node_with_no_room_to_restore_in_gives_up_one_slot_at_a_time_to_a_node_that_
     let moves: Vec<_> = slots.filter_map(|slot| Some((slot.previous?, slot.node))).collect();
     assert_eq!(moves, [(stuck, roomy)]);
 }
+
+/// Found by the simulator: one machine, emptied three times, had left three dark slots in a group.
+#[test]
+fn a_group_is_not_widened_while_one_of_its_slots_is_dark() {
+    let (mut map, absences) = (cluster_of(6), Absences::default());
+    settle(&mut map, &absences, false);
+    take_down(&mut map, NodeId(3), Standing::Serving);
+    (0..3).for_each(|_| add(&mut map, None, 100));
+    for edit in groups::plan(&map, &absences, Scope::Grow, false) {
+        assert!(matches!(edit, Edit::Group(_, group) if !groups::involves(&group, NodeId(3))));
+    }
+}
