@@ -34,9 +34,9 @@ impl Client {
             Ok::<_, Error>((attr, Reading::new(&open.file), open))
         });
         let (attr, reading, open) = created.await?;
-        // A huge directory puts its files in other shards, which have yet to hear of this node.
+        // A huge directory puts its files in other shards, whose roll this node may just have been leaving.
         if self.cached_inode(attr.ino, None).is_none() {
-            self.confirm_open(attr.ino).await?;
+            let _it_was_made_all_the_same = self.confirm_open(attr.ino).await;
         }
         Ok((self.named(dir, &name, attr), self.add_handle(open, reading, true)))
     }

@@ -221,6 +221,10 @@ impl Client {
             .collect()
     }
 
+    pub(crate) fn is_creating(&self) -> bool {
+        !self.0.files.borrow().creating.is_empty()
+    }
+
     /// A file that is being created is open before its number is known here.
     pub(crate) fn begin_creating(&self) -> impl Drop {
         let Handle(number) = self.new_handle();

@@ -241,7 +241,8 @@ impl Client {
     }
 
     async fn leave_rolls(&self, idle: Duration) {
-        let Some(lease) = self.valid_lease() else { return };
+        // A file that is being created may turn out to be in any shard.
+        let Some(lease) = self.valid_lease().filter(|_| !self.is_creating()) else { return };
         let now = self.host().now();
         let mut quiet = Vec::new();
         for (&shard, dealings) in self.0.shards.borrow_mut().iter_mut() {

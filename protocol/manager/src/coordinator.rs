@@ -11,7 +11,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use larkfs_base::ShardId;
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_meta::{Attr, Redirect, Submit};
+use larkfs_meta::{Attr, Change, Kind, Redirect, Submit};
 use larkfs_shard::{Decision, Draft, Obstacle, Receipt, Step, Ticket, TransactionId};
 use serde::{Deserialize, Serialize};
 
@@ -77,8 +77,11 @@ impl Transaction<'_> {
     /// Returns the inode that the steps would add or link, if any.
     pub async fn prepare(&mut self, shard: ShardId, steps: Vec<Step>) -> Result<Option<Attr>, Failure> {
         let transaction = TransactionId { coordinator: self.manager.shard, serial: self.decision.serial };
+        let Submit { lease, now, ref change, .. } = *self.submit;
+        let makes_file = matches!(change, Some(Change::Create { inode, .. }) if inode.kind == Kind::File);
+        let creator = makes_file.then_some(lease);
         let request =
-            |complaint| Prepare { shard, transaction, steps: steps.clone(), now: self.submit.now, complaint };
+            |complaint| Prepare { shard, transaction, steps: steps.clone(), now, creator, complaint };
         let (ticket, subject) = self.manager.router.call(shard, request).await??;
         self.decision.intents.push((shard, ticket));
         Ok(subject)

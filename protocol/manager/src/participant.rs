@@ -7,7 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, ShardId, Timestamp};
+use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{Attr, Entry, Name, Redirect, Refusal, Token};
 use larkfs_shard::{Intent, Obstacle, Step, Ticket, TransactionId};
@@ -43,6 +43,8 @@ pub(crate) struct Prepare {
     pub transaction: TransactionId,
     pub steps: Vec<Step>,
     pub now: Timestamp,
+    /// A client that will have the new file open, and must be asked before it is deleted.
+    pub creator: Option<LeaseId>,
     pub complaint: bool,
 }
 
@@ -78,6 +80,9 @@ impl Manager {
     }
 
     pub(crate) async fn prepare(self: Rc<Self>, prepare: Prepare) -> <Prepare as Request>::Reply {
+        if let Some(creator) = prepare.creator {
+            self.enrol(creator).await?;
+        }
         let ticket = Ticket(self.next_serial());
         let prepared = self.commit_then(
             prepare.now,
@@ -86,7 +91,12 @@ impl Manager {
             |(intent, _)| self.watch_intent(intent.clone()),
         );
         match prepared.await {
-            Ok((_, subject)) => Ok(Ok((ticket, subject))),
+            Ok((_, subject)) => {
+                if let Some((attr, creator)) = subject.zip(prepare.creator) {
+                    self.orphans.note_told(attr.ino, creator.node);
+                }
+                Ok(Ok((ticket, subject)))
+            }
             Err(Failure::Obstacle(Obstacle::Retry)) => Ok(Err(Obstacle::Retry)),
             Err(Failure::Obstacle(refused)) => self.barrier().await.map(|()| Err(refused)),
             Err(Failure::Redirect(redirect)) => Err(redirect),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join;
+use futures::{StreamExt, stream};
 use larkfs_base::Ino;
 use larkfs_client::{Access, Error, Kind, Lock, LockFamily, LockOwner, Place, SetAttr};
 
@@ -50,4 +51,32 @@ fn a_file_that_is_unlinked_before_its_creator_is_answered_stays_open_there() {
     ws[1].run(async move |fs| fs.write(handle, Place::At(0), "kept".into()).await).unwrap();
     assert_eq!(ws[1].run(async move |fs| fs.fsync(handle).await), Ok(()));
     assert_eq!(ws[1].read_all(handle), "kept");
+}
+
+/// Found by the simulator with tiny bounds: the call failed though it had made the file, and so was made again.
+#[test]
+fn a_file_made_in_a_huge_directory_is_kept_for_a_creator_that_is_paused() {
+    let (world, ws) = cluster(27, 3);
+    ws[0].run(async |fs| {
+        let make =
+            async |name: u32| fs.make(ROOT, name.to_string().as_bytes(), new(Kind::Fifo)).await.unwrap();
+        stream::iter(0..100_000).map(make).buffer_unordered(500).count().await
+    });
+    let manager = ws[0].node.view().map().shards[0].replicas[0].node;
+    let creator = ws[1..].iter().find(|ws| ws.node.view().me() != manager).unwrap();
+    let (fs, submits) = (creator.node.client(), creator.count("client_submits"));
+    let created = creator.computer.spawn(async move {
+        let (named, handle) = fs.create(ROOT, b"frame", new(Kind::File)).await?;
+        assert_ne!(named.stat.attr.ino.shard(), ROOT.shard());
+        fs.write(handle, Place::At(0), "kept".into()).await?;
+        fs.fsync(handle).await
+    });
+    assert!(world.run_until(LEASE_ENDS, || creator.count("client_submits") > submits));
+    creator.computer.pause();
+    world.run_for(LEASE_ENDS);
+    ws[0].run(async |fs| fs.unlink(ROOT, b"frame").await).unwrap();
+    world.run_for(LEASE_ENDS);
+    creator.computer.resume();
+    world.run_for(LEASE_ENDS);
+    assert_eq!(created.take(), Some(Ok(())));
 }
