@@ -62,7 +62,9 @@ impl Volume {
     }
 
     pub fn unfill(&self) -> Result<()> {
-        fs::remove_file(self.filler()).at(&self.filler())
+        fs::remove_file(self.filler()).at(&self.filler())?;
+        // Or a power cut would bring it back.
+        File::open(&self.root).and_then(|root| root.sync_all()).at(&self.root)
     }
 
     /// On a new device each time: another mount namespace may still hold the old one.
