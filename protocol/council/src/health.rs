@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use larkfs_base::NodeId;
-use larkfs_map::{ClusterMap, Standing};
+use larkfs_map::{ClusterMap, Space, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
@@ -43,7 +43,9 @@ pub struct Health {
 /// What the nodes' reports say of the work that the map has given them.
 pub struct Progress {
     fragments_missing: u64,
-    nodes_without_room: usize,
+    nodes_without_room: Vec<NodeId>,
+    /// Those whose disks are full short of their capacity.
+    nodes_squeezed: Vec<NodeId>,
     pub are_shards_managed: bool,
     /// Every shard has a manager, and the voters that the map names.
     pub are_shards_settled: bool,
@@ -67,7 +69,8 @@ impl Progress {
         }
         let mut progress = Progress {
             fragments_missing: 0,
-            nodes_without_room: 0,
+            nodes_without_room: Vec::new(),
+            nodes_squeezed: Vec::new(),
             are_shards_managed: true,
             are_shards_settled: true,
             are_managers_in_place: true,
@@ -79,7 +82,12 @@ impl Progress {
         for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
-            progress.nodes_without_room += usize::from(report.repair_lacks_room);
+            progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
+            let Space { capacity_bytes, used_bytes, .. } = report.space;
+            let is_shrunk = report.is_store_open && capacity_bytes < map.members[node].capacity_bytes;
+            if is_shrunk && used_bytes >= capacity_bytes {
+                progress.nodes_squeezed.push(*node);
+            }
             progress.are_managers_in_place &=
                 map_version >= newest_lease && report.shards_managed == due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
@@ -100,17 +108,22 @@ impl Health {
             let missing = progress.fragments_missing;
             health.raise(Verdict::Degraded, format!("{missing} fragments are being rebuilt from parity"));
         }
-        if progress.nodes_without_room > 0 {
-            let nodes = progress.nodes_without_room;
+        if !progress.nodes_without_room.is_empty() {
+            let nodes = names(map, &progress.nodes_without_room);
             health.raise(
                 Verdict::Full,
-                format!("{nodes} nodes have no room to rebuild in: delete files or add nodes"),
+                format!("no room to rebuild in, so delete files or add nodes: {nodes}"),
             );
         }
         if !progress.are_shards_settled || !progress.are_managers_in_place {
             health.raise(Verdict::Settling, "manager duties are moving");
         } else if !progress.is_planned {
             health.raise(Verdict::Settling, "the council is placing duties");
+        }
+        // By itself this harms nothing, but it is why duties that should move to these nodes do not.
+        if !progress.nodes_squeezed.is_empty() {
+            let nodes = names(map, &progress.nodes_squeezed);
+            health.concerns.push(format!("something else has filled the disk of: {nodes}"));
         }
         health
     }

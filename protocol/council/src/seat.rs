@@ -75,7 +75,7 @@ impl Seat {
     fn file(&self, node: NodeId, mut filed: Filed) {
         let mut reports = self.reports.borrow_mut();
         // A node that has restarted knows its space only once its store is open.
-        if filed.report.space.capacity_bytes == 0 {
+        if !filed.report.is_store_open {
             filed.report.space = reports.get(&node).map(|last| last.report.space).unwrap_or_default();
             filed.map_version = 0;
         }

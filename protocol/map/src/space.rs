@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 /// What a node tells the council of itself.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
+    /// Until it is, `space` says nothing. An open store on a disk that others have filled has no capacity either.
+    pub is_store_open: bool,
     pub space: Space,
     /// In the shards that this node manages.
     pub garbage: Garbage,

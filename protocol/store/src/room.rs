@@ -167,7 +167,7 @@ impl Store {
 
     pub(crate) fn report_space(&self) {
         let (space, meters) = (self.space(), self.0.view.host().meters());
-        self.0.view.update_report(|report| report.space = space);
+        self.0.view.update_report(|report| (report.is_store_open, report.space) = (true, space));
         meters.set("store_capacity_bytes", space.capacity_bytes);
         meters.set("store_used_bytes", self.stored_bytes());
         meters.set("store_owed_bytes", self.0.room.owed_bytes.get());

@@ -234,3 +234,14 @@ fn status_names_the_nodes_that_data_waits_for_after_they_were_given_up_on() {
     let concerns = status.concerns.join("\n");
     assert!(ids.iter().all(|id| concerns.contains(&format!("({id}, "))), "{concerns}");
 }
+
+#[test]
+fn a_node_whose_disk_others_have_filled_is_named_and_not_taken_for_one_that_is_starting() {
+    let studio = Studio::up(13, 6);
+    let disk = studio.computers[5].disk();
+    disk.set_capacity(disk.used_bytes());
+    studio.run_for(seconds(15.0));
+    let status = studio.status(0);
+    assert_eq!((status.health, status.capacity_bytes), (Verdict::Ok, 5 * studio.capacity_bytes));
+    assert!(status.concerns[0].contains("filled the disk of: ws5"), "{status:?}");
+}
