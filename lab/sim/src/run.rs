@@ -207,6 +207,11 @@ fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
         }
         studio.tick_until(STATUS_PERIOD, |_| false);
     }
+    for station in &studio.stations {
+        if let State::Up { node, .. } = &station.state {
+            tracing::info!(node = %node.view().me(), report = ?node.view().report(), "UNHEALTHY");
+        }
+    }
     Err(format!(
         "after {after}, the cluster never became healthy: {:?}",
         last.map(|last| (last.health, last.concerns))
