@@ -32,7 +32,6 @@ const EASY_POLL: Duration = Duration::from_secs(1);
 /// The pause between surveys grows with the table, so that they take a small share of a core.
 const SURVEY_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
-const PAUSE_AFTER_NO_GAIN: Duration = Duration::from_secs(5);
 /// With room to spare, a shard rests this many times as long as a job took.
 const EASY_REST_FACTOR: u32 = 10;
 const EASY_REST_MAX: Duration = Duration::from_secs(20);
@@ -117,6 +116,7 @@ impl Cleaner {
         let copy = Copy {
             shard: manager.shard(),
             spans: live_spans(manager, job.iter().map(|it| it.usage.segment)),
+            disk_bytes_max: job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1,
             pressure,
         };
         let (began, mut outcome) = (host.now(), Err(CopyError::Busy));
@@ -127,10 +127,7 @@ impl Cleaner {
             }
         }
         tracing::debug!(shard = %copy.shard, victims = job.len(), ?pressure, ?outcome, "compacted");
-        let taken: u64 = job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum();
         let rest = match outcome {
-            // Nodes are down, so stripes come out narrower than was reckoned.
-            Ok(segment) if disk_bytes(segment) >= taken => PAUSE_AFTER_NO_GAIN,
             Ok(_) if pressure == Pressure::Easy => {
                 ((host.now() - began) * EASY_REST_FACTOR).min(EASY_REST_MAX)
             }

@@ -34,6 +34,8 @@ const GAP_BLOCKS_MAX: u32 = 4;
 pub struct Copy {
     pub shard: ShardId,
     pub spans: Vec<Span>,
+    /// A stripe comes out narrower where nodes are down or full, and might then cost more than it wins.
+    pub disk_bytes_max: u64,
     pub pressure: Pressure,
 }
 
@@ -79,7 +81,10 @@ impl Cleaner {
         );
     }
 
-    pub(crate) async fn copy(&self, Copy { shard, spans, pressure }: Copy) -> Option<Segment> {
+    pub(crate) async fn copy(
+        &self,
+        Copy { shard, spans, disk_bytes_max, pressure }: Copy,
+    ) -> Option<Segment> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
         let is_valid =
             |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
@@ -100,7 +105,7 @@ impl Cleaner {
             return None;
         }
 
-        let saved = self.0.log.save_copy(shard, data, pressure.class()).await;
+        let saved = self.0.log.save_copy(shard, data, disk_bytes_max, pressure.class()).await;
         let saved =
             saved.inspect_err(|error| tracing::debug!(%error, bytes, "could not save a copy")).ok()?;
         let whole = Span::whole(saved.segment());

@@ -1,7 +1,8 @@
 //! Restoring a segment's parity when the disk that lacks a fragment of it has no room.
 //!
 //! The node rewrites the whole segment, as a compaction of one victim. The copy goes to disks that do have
-//! room, and once the original is dead there is nothing left to repair.
+//! room, and once the original is dead there is nothing left to repair. If there is no room for that copy
+//! either, any other of its segments will do, since each leaves room for the repair behind.
 
 use std::time::Duration;
 
@@ -9,13 +10,15 @@ use larkfs_base::{Segment, Span};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::Redirect;
 use larkfs_repair::Repair;
-use larkfs_store::Purpose;
+use larkfs_store::{LIST_PAGE_FRAGMENTS, Purpose};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
 use crate::compact::live_spans;
 use crate::copy::{COPY_TIME_MAX, Copy};
 use crate::pressure::Pressure;
+use crate::survey::disk_bytes;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
@@ -50,17 +53,31 @@ impl Cleaner {
                 continue;
             }
             let _place = self.0.copying.take(1).await;
-            match host.timeout(COPY_TIME_MAX, self.rewrite(segment)).await {
-                Ok(Some(_)) => host.meters().add("cleaner_segments_rewritten", 1),
-                _ => host.sleep(PAUSE_AFTER_FAILURE).await,
+            let mut is_rewritten = false;
+            for segment in [segment].into_iter().chain(self.draw_own_segment()) {
+                is_rewritten = is_rewritten
+                    || matches!(host.timeout(COPY_TIME_MAX, self.rewrite(segment)).await, Ok(Some(_)));
+            }
+            match is_rewritten {
+                true => host.meters().add("cleaner_segments_rewritten", 1),
+                false => host.sleep(PAUSE_AFTER_FAILURE).await,
             }
         }
+    }
+
+    fn draw_own_segment(&self) -> Option<Segment> {
+        let (store, host) = (&self.0.store, self.0.view.host());
+        let group = host.random(|random| store.groups().into_iter().choose(random))?;
+        let fragments = store.list(group, None, LIST_PAGE_FRAGMENTS);
+        host.random(|random| fragments.into_iter().choose(random)).map(|fragment| fragment.segment)
     }
 
     async fn rewrite(&self, segment: Segment) -> Option<Segment> {
         let shard = segment.shard;
         let ask = |complaint| AskLiveSpans { segment, complaint };
         let spans = self.0.managers.router().call(shard, ask).await.ok()?;
-        self.copy(Copy { shard, spans, pressure: Pressure::Short }).await
+        let space = self.0.view.cluster_space();
+        let disk_bytes_max = disk_bytes(segment) + space.usable_bytes.saturating_sub(space.used_bytes);
+        self.copy(Copy { shard, spans, disk_bytes_max, pressure: Pressure::Short }).await
     }
 }

@@ -86,13 +86,19 @@ impl Log {
     /// Saves 1 to [`SEGMENT_BYTES_MAX`] bytes as a segment that `shard` may point to. It waits out faults
     /// for as long as they last. If it is dropped midway, it leaves only garbage, which the cleaner clears.
     pub async fn save(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
-        self.save_for(Purpose::User, shard, data, class).await
+        self.save_for(Purpose::User, shard, data, u64::MAX, class).await
     }
 
     /// The same for the cleaner, but it returns only once *all* fragments are on disk. It may use the
-    /// disks' reserve, and does not wait for room.
-    pub async fn save_copy(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
-        self.save_for(Purpose::Upkeep, shard, data, class).await
+    /// disks' reserve, takes at most `disk_bytes_max` of them, and does not wait for room.
+    pub async fn save_copy(
+        &self,
+        shard: ShardId,
+        data: Rope,
+        disk_bytes_max: u64,
+        class: Class,
+    ) -> Result<Saved, SaveError> {
+        self.save_for(Purpose::Upkeep, shard, data, disk_bytes_max, class).await
     }
 
     /// Those that this node's saves are going round because they have lately been slow.
@@ -105,6 +111,7 @@ impl Log {
         purpose: Purpose,
         shard: ShardId,
         data: Rope,
+        disk_bytes_max: u64,
         class: Class,
     ) -> Result<Saved, SaveError> {
         assert!((1..=SEGMENT_BYTES_MAX).contains(&data.len()), "a segment of {} bytes", data.len());
@@ -119,7 +126,7 @@ impl Log {
         let (mut failures, mut first_without_room) = (0, None);
         loop {
             let lease = view.lease_changed().wait_for(|| view.lease()).await.id;
-            match self.place(data.len(), purpose) {
+            match self.place(data.len(), purpose, disk_bytes_max) {
                 Ok(placement) => {
                     let saved = self.0.ids.issue(lease, shard, &placement, data.len());
                     if self.spread(saved.segment(), placement, &data, class, failures).await {

@@ -83,6 +83,8 @@ struct Chooser<'a> {
     now: Instant,
     purpose: Purpose,
     fragments_wanted: usize,
+    /// Any narrower, and it would take more of the disks than it may.
+    fragments_min: usize,
     fragment_bytes: u64,
     mean_fill: f64,
     may_narrow: bool,
@@ -109,9 +111,16 @@ pub fn disk_bytes_for(bytes: usize, full_width: usize) -> u64 {
 }
 
 impl Log {
-    pub(crate) fn place(&self, bytes: usize, purpose: Purpose) -> Result<Placement, Unplaced> {
+    pub(crate) fn place(
+        &self,
+        bytes: usize,
+        purpose: Purpose,
+        disk_bytes_max: u64,
+    ) -> Result<Placement, Unplaced> {
         let (view, map) = (&self.0.view, self.0.view.map());
         let (width, fragment_bytes) = cut(bytes, full_width(&map));
+        let width_min =
+            (1..=width).find(|&it| disk_bytes_for(bytes, it) <= disk_bytes_max).ok_or(Unplaced::Full)?;
         let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
         // Narrow stripes take more space. The cleaner may use them, since it is what relieves the fullest disks.
         let may_narrow = mean_fill < CROWDED_FILL || purpose == Purpose::Upkeep || self.is_hindered_by_few();
@@ -129,6 +138,7 @@ impl Log {
                 now,
                 purpose,
                 fragments_wanted,
+                fragments_min: width_min + PARITY_FRAGMENTS,
                 fragment_bytes,
                 mean_fill,
                 may_narrow,
@@ -218,7 +228,9 @@ impl Chooser<'_> {
         let unhindered =
             self.fragments_wanted.min(count(Fitness::Slow) + ranked.len() - count(Fitness::Down));
         let least = if self.may_narrow { unhindered * 3 / 4 } else { unhindered };
-        if count(Fitness::Down) < ranked.len() && count(Fitness::Slow) < least.max(NARROWEST) {
+        let least = least.max(self.fragments_min);
+        let is_any_full = count(Fitness::Down) < ranked.len();
+        if count(Fitness::Slow) < least && (is_any_full || self.fragments_min > NARROWEST) {
             return Err(Unplaced::Full);
         }
         // Only a user's narrowest stripe may include a member that is down: it is saved without it.

@@ -67,9 +67,7 @@ impl Log {
         let (view, now) = (&self.0.view, self.0.view.host().now());
         let mut shortage = self.shortage().unwrap_or(Shortage { first: now, last: now, hopeful: now });
         shortage.last = now;
-        if view.cluster_garbage().bytes > view.cluster_space().capacity_bytes / 200
-            || self.has_room_elsewhere()
-        {
+        if self.may_get_room() {
             shortage.hopeful = now;
         }
         self.0.shortage.set(Some(shortage));
@@ -85,6 +83,14 @@ impl Log {
     /// Whether saves have been waiting because of a few full disks, while others have room to spare.
     pub(crate) fn is_hindered_by_few(&self) -> bool {
         self.shortage().is_some_and(|it| it.last - it.first > PATIENCE_FOR_WIDTH) && self.has_room_elsewhere()
+    }
+
+    /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.
+    fn may_get_room(&self) -> bool {
+        let (view, map) = (&self.0.view, self.0.view.map());
+        let mut slots = map.groups.iter().flat_map(|group| &group.slots);
+        view.cluster_garbage().bytes > view.cluster_space().capacity_bytes / 200
+            || self.has_room_elsewhere() && slots.any(|slot| slot.previous.is_some() || !map.is_up(slot.node))
     }
 
     fn has_room_elsewhere(&self) -> bool {

@@ -113,7 +113,9 @@ fn a_cleaners_copy_is_not_saved_until_it_has_all_its_parity() {
         let mut rig = Rig::roomy(slots, 0);
         rig.nodes[2].computer.disk().set_faults(DiskFaults { sync_errors: 1.0, ..DiskFaults::default() });
         let log = rig.nodes[0].log.clone();
-        let copy = async move { log.save_copy(ShardId(0), contents(MIB).into(), Class::Read).await.unwrap() };
+        let copy = async move {
+            log.save_copy(ShardId(0), contents(MIB).into(), u64::MAX, Class::Read).await.unwrap()
+        };
         let copy = rig.nodes[0].computer.spawn(copy);
         rig.run_for(seconds(5));
         if slots == 3 {
@@ -123,4 +125,16 @@ fn a_cleaners_copy_is_not_saved_until_it_has_all_its_parity() {
         }
         rig.assert_whole(&[copy.take().unwrap().segment()]);
     }
+}
+
+#[test]
+fn a_cleaners_copy_is_refused_rather_than_made_so_narrow_that_it_costs_space() {
+    let mut rig = Rig::roomy(5, 0);
+    rig.switch_off(2);
+    let copy = |disk_bytes_max: usize| {
+        let (log, data) = (rig.nodes[0].log.clone(), contents(MIB).into());
+        let copy = async move { log.save_copy(ShardId(0), data, disk_bytes_max as u64, Class::Read).await };
+        rig.nodes[0].computer.run(copy).map(|saved| saved.segment().layout.fragments())
+    };
+    assert_eq!((copy(2 * MIB), copy(3 * MIB)), (Err(SaveError::NoSpace), Ok(4)));
 }
