@@ -19,6 +19,7 @@ use rand::seq::IteratorRandom;
 use crate::Cleaner;
 use crate::copy::{COPY_TIME_MAX, Copy, CopyError};
 use crate::pressure::{Pressure, copying_room_bytes};
+use crate::quota::Quota;
 use crate::survey::{Survey, Victim, disk_bytes};
 
 /// How near the cluster's best score a victim must come.
@@ -32,9 +33,6 @@ const EASY_POLL: Duration = Duration::from_secs(1);
 /// The pause between surveys grows with the table, so that they take a small share of a core.
 const SURVEY_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
-/// With room to spare, a shard rests this many times as long as a job took.
-const EASY_REST_FACTOR: u32 = 10;
-const EASY_REST_MAX: Duration = Duration::from_secs(20);
 const SPANS_PER_JOB_MAX: usize = 2048;
 const WORKERS_TRIED_MAX: usize = 4;
 
@@ -45,10 +43,10 @@ impl Cleaner {
         let mut changed = manager.segments_changed().notified();
         let mut jobs = FuturesUnordered::new();
         let mut busy: BTreeSet<SegmentId> = BTreeSet::new();
-        let mut last_unhindered = host.now();
+        let (mut quota, mut running, mut last_unhindered) = (Quota::default(), 0, host.now());
         loop {
             let pressure = Pressure::now(view);
-            let poll = if pressure == Pressure::Easy { EASY_POLL } else { PRESSED_POLL };
+            let poll = if pressure.is_easy() { EASY_POLL } else { PRESSED_POLL };
             if futures::poll!(&mut changed).is_ready() {
                 (changed, is_stale) = (manager.segments_changed().notified(), true);
             }
@@ -58,7 +56,7 @@ impl Cleaner {
             }
 
             let now = host.wall_clock();
-            if pressure < Pressure::Dire {
+            if !pressure.is_dire() {
                 last_unhindered = host.now();
             }
             let bar = match host.now() - last_unhindered < HOLDING_BACK_MAX {
@@ -69,15 +67,22 @@ impl Cleaner {
             // Copies take room before they free any, so those under way must fit in what there is.
             let room = copying_room_bytes(view);
             survey.job_bytes = (room / 4).min(SEGMENT_BYTES_MAX);
-            while jobs.len() < pressure.jobs_per_shard_max().min((room / survey.job_bytes.max(1)).max(1))
+            let is_contending = running > 0 || self.next_job(&survey, &busy, pressure, bar).is_some();
+            let allowed = quota.jobs(view, pressure, running, is_contending);
+            while jobs.len() < allowed.min((room / survey.job_bytes.max(1)).max(1))
                 && let Some(job) = self.next_job(&survey, &busy, pressure, bar)
             {
                 busy.extend(job.iter().map(|victim| victim.usage.segment.id));
                 jobs.push(self.run_job(&manager, job, pressure));
                 last_unhindered = host.now();
             }
+            running = jobs.len();
             let best = survey.job(&busy, |_| true).map_or(0.0, |job| job[0].score(now));
-            let garbage = Garbage { bytes: survey.garbage_bytes, best_score: (best * SCORE_UNITS) as u32 };
+            let garbage = Garbage {
+                bytes: survey.garbage_bytes,
+                best_score: (best * SCORE_UNITS) as u32,
+                contenders: is_contending.into(),
+            };
             self.report_garbage(|all| _ = all.insert(manager.shard(), garbage));
 
             if !jobs.is_empty() {
@@ -86,7 +91,7 @@ impl Cleaner {
                     survey.forget(&done);
                     is_stale = true;
                 }
-            } else if survey.is_barren() && !is_stale {
+            } else if survey.is_barren() && !is_stale && !is_contending {
                 (&mut changed).await;
             } else {
                 host.sleep(poll).await;
@@ -102,7 +107,7 @@ impl Cleaner {
         bar: f64,
     ) -> Option<Vec<Victim>> {
         let now = self.0.view.host().wall_clock();
-        if pressure == Pressure::Easy {
+        if pressure.is_easy() {
             return survey.easy_job(busy, now);
         }
         // A good victim that cannot pay alone, such as a scrap, takes worse ones along.
@@ -117,9 +122,9 @@ impl Cleaner {
             shard: manager.shard(),
             spans: live_spans(manager, job.iter().map(|it| it.usage.segment)),
             disk_bytes_max: job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1,
-            pressure,
+            class: pressure.class(),
         };
-        let (began, mut outcome) = (host.now(), Err(CopyError::Busy));
+        let mut outcome = Err(CopyError::Busy);
         for _ in 0..WORKERS_TRIED_MAX {
             if outcome == Err(CopyError::Busy) && !copy.spans.is_empty() {
                 let reply = view.rpc().call(self.draw_worker(), &copy, COPY_TIME_MAX * 2).await;
@@ -127,21 +132,10 @@ impl Cleaner {
             }
         }
         tracing::debug!(shard = %copy.shard, victims = job.len(), ?pressure, ?outcome, "compacted");
-        let rest = match outcome {
-            Ok(_) if pressure == Pressure::Easy => {
-                ((host.now() - began) * EASY_REST_FACTOR).min(EASY_REST_MAX)
-            }
-            Ok(_) => Duration::ZERO,
-            Err(CopyError::Busy) => PRESSED_POLL,
-            Err(CopyError::Failed) => PAUSE_AFTER_FAILURE,
-        };
-        if outcome.is_ok() {
-            host.meters().add("cleaner_segments_compacted", job.len() as u64);
-        }
-        // A rest gives way to a shortage that has begun meanwhile.
-        let rested = host.now() + rest;
-        while host.now() < rested && Pressure::now(view) <= pressure {
-            host.sleep_until(rested.min(host.now() + EASY_POLL)).await;
+        match outcome {
+            Ok(_) => host.meters().add("cleaner_segments_compacted", job.len() as u64),
+            Err(CopyError::Busy) => host.sleep(PRESSED_POLL).await,
+            Err(CopyError::Failed) => host.sleep(PAUSE_AFTER_FAILURE).await,
         }
         job.iter().map(|victim| victim.usage.segment.id).collect()
     }

@@ -14,18 +14,18 @@ use larkfs_host::Class;
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_manager::{Failure, Manager};
 use larkfs_meta::{Redirect, Refusal};
-use larkfs_repair::fetch;
+use larkfs_repair::{fetch, slices};
 use larkfs_shard::{Move, Obstacle};
 use larkfs_stripe::{Blocks, Fragment, locate};
 use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
-use crate::pressure::Pressure;
 
 /// Each holds up to a few segments' worth of memory.
 pub const JOBS_PER_NODE_MAX: usize = 2;
 pub const COPY_TIME_MAX: Duration = Duration::from_secs(60);
-const READS_AT_ONCE: usize = 8;
+/// Few and short, so that they make no queue at the worker's switch port for users' saves to wait in.
+const READS_AT_ONCE: usize = 4;
 /// Live runs with no more than this between them are read together.
 const GAP_BLOCKS_MAX: u32 = 4;
 
@@ -36,7 +36,7 @@ pub struct Copy {
     pub spans: Vec<Span>,
     /// A stripe comes out narrower where nodes are down or full, and might then cost more than it wins.
     pub disk_bytes_max: u64,
-    pub pressure: Pressure,
+    pub class: Class,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,10 +81,7 @@ impl Cleaner {
         );
     }
 
-    pub(crate) async fn copy(
-        &self,
-        Copy { shard, spans, disk_bytes_max, pressure }: Copy,
-    ) -> Option<Segment> {
+    pub(crate) async fn copy(&self, Copy { shard, spans, disk_bytes_max, class }: Copy) -> Option<Segment> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
         let is_valid =
             |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
@@ -93,7 +90,7 @@ impl Cleaner {
         }
         self.0.store.pay_for_upkeep(2 * bytes).await;
         // A victim that cannot be read, most likely because it has just died, does not hold up the others.
-        let runs = self.read_runs(&spans, pressure.class()).await;
+        let runs = self.read_runs(&spans, class).await;
         let (mut data, mut copied) = (Rope::new(), Vec::new());
         for span in spans {
             if let Some(bytes) = bytes_of(span, &runs) {
@@ -105,7 +102,7 @@ impl Cleaner {
             return None;
         }
 
-        let saved = self.0.log.save_copy(shard, data, disk_bytes_max, pressure.class()).await;
+        let saved = self.0.log.save_copy(shard, data, disk_bytes_max, class).await;
         let saved =
             saved.inspect_err(|error| tracing::debug!(%error, bytes, "could not save a copy")).ok()?;
         let whole = Span::whole(saved.segment());
@@ -128,8 +125,12 @@ impl Cleaner {
                 _ => runs.push((fragment, blocks)),
             }
         }
-        stream::iter(runs)
-            .map(|(fragment, run)| fetch(&self.0.view, fragment, run, class))
+        let mut slices: Vec<_> =
+            runs.into_iter().flat_map(|(fragment, run)| slices(run).map(move |it| (fragment, it))).collect();
+        // Row by row, so that those in the air come from different nodes.
+        slices.sort_by_key(|(fragment, blocks)| (fragment.segment.id, blocks.start));
+        stream::iter(slices)
+            .map(|(fragment, blocks)| fetch(&self.0.view, fragment, blocks, class))
             .buffer_unordered(READS_AT_ONCE)
             .map_ok(|blocks| ((blocks.fragment(), blocks.range().start), blocks))
             .filter_map(async |run| run.ok())
@@ -141,9 +142,11 @@ impl Cleaner {
 fn bytes_of(span: Span, runs: &BTreeMap<(Fragment, u32), Blocks>) -> Option<Rope> {
     let mut bytes = Rope::new();
     for piece in locate(span) {
-        let (_, run) =
-            runs.range((piece.fragment, 0)..=(piece.fragment, piece.blocks().start)).next_back()?;
-        bytes.append(run.bytes(piece.bytes));
+        let blocks = piece.blocks();
+        let (&first, _) = runs.range((piece.fragment, 0)..=(piece.fragment, blocks.start)).next_back()?;
+        for (_, run) in runs.range(first..(piece.fragment, blocks.end)) {
+            bytes.append(run.bytes(piece.bytes.clone()));
+        }
     }
     (bytes.len() == span.len as usize).then_some(bytes)
 }

@@ -12,6 +12,7 @@ mod compact;
 mod copy;
 mod fence;
 mod pressure;
+mod quota;
 mod reap;
 mod relieve;
 mod survey;

@@ -1,61 +1,60 @@
 //! How hard to clean, which follows from how much room is left in the whole cluster.
 //!
 //! Garbage is cheapest to collect at the last moment, when most has gathered in the fewest segments. So the
-//! cleaner does only what is nearly free until the disks are within a few percent of the users' limit.
+//! cleaner does only what is nearly free until the disks are within a few percent of the users' limit. From
+//! there its effort rises smoothly, and the room settles where it just keeps up with the writers.
 
 use larkfs_host::Class;
 use larkfs_map::View;
-
 use larkfs_store::Purpose;
-use serde::{Deserialize, Serialize};
 
-/// Room for users, in thousandths of the capacity.
-const SHORT_BELOW_PERMILLE: u64 = 30;
-const DIRE_BELOW_PERMILLE: u64 = 15;
+/// Room for users, in thousandths of the capacity, at which the pressure begins and at which it is whole.
+const BEGINS_AT_PERMILLE: u64 = 30;
+const WHOLE_AT_PERMILLE: u64 = 5;
 /// In a small cluster, a few segments are more than those shares.
 const SEGMENTS_OF_SLACK_BYTES: u64 = 48 << 20;
+const DIRE_FROM: f64 = 0.75;
+const EASY_JOBS_PER_NODE: f64 = 1.0 / 16.0;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Pressure {
-    /// Only segments that are mostly dead and no longer young, and only gently.
-    Easy,
-    /// The best segments in the cluster.
-    Short,
-    /// Writers are about to wait: more at once, and with a fair share of the links.
-    Dire,
-}
+/// From 0, with room to spare, to 1, when writers are about to wait.
+#[derive(Debug, Clone, Copy)]
+pub struct Pressure(f64);
 
 impl Pressure {
     pub fn now(view: &View) -> Pressure {
         let space = view.cluster_space();
+        // A stripe can leave out a sixth of its group, so writers may be stuck though the mean has room.
+        if space.crowded_bytes > space.capacity_bytes / 6 {
+            return Pressure(1.0);
+        }
         let room = space.usable_bytes.saturating_sub(space.used_bytes);
         let slack = SEGMENTS_OF_SLACK_BYTES.min(space.capacity_bytes / 8);
-        let is_below = |permille| room < space.capacity_bytes / 1000 * permille + slack;
-        // A stripe can leave out a sixth of its group, so writers may be stuck though the mean has room.
-        if is_below(DIRE_BELOW_PERMILLE) || space.crowded_bytes > space.capacity_bytes / 6 {
-            Pressure::Dire
-        } else if is_below(SHORT_BELOW_PERMILLE) {
-            Pressure::Short
-        } else {
-            Pressure::Easy
-        }
+        let [begins, whole] =
+            [BEGINS_AT_PERMILLE, WHOLE_AT_PERMILLE].map(|it| space.capacity_bytes / 1000 * it + slack);
+        Pressure((begins.saturating_sub(room) as f64 / (begins - whole).max(1) as f64).min(1.0))
+    }
+
+    /// Only segments that are mostly dead and no longer young are worth copying.
+    pub fn is_easy(self) -> bool {
+        self.0 == 0.0
+    }
+
+    /// The cleaner stops yielding to readers.
+    pub fn is_dire(self) -> bool {
+        self.0 >= DIRE_FROM
     }
 
     pub fn class(self) -> Class {
-        if self == Pressure::Dire { Class::Read } else { Class::Background }
+        if self.is_dire() { Class::Read } else { Class::Background }
     }
 
-    pub fn jobs_per_shard_max(self) -> usize {
-        match self {
-            Pressure::Easy => 1,
-            Pressure::Short => 4,
-            Pressure::Dire => 24,
-        }
+    /// How many jobs the cluster should have under way for each of its nodes, on average.
+    pub fn jobs_per_node(self) -> f64 {
+        EASY_JOBS_PER_NODE + (1.0 - EASY_JOBS_PER_NODE) * self.0 * self.0 * self.0
     }
 }
 
 /// The data that one shard's jobs may have under way: a part of all that is free, reserve included.
 pub fn copying_room_bytes(view: &View) -> usize {
-    let space = view.cluster_space();
-    (Purpose::Upkeep.limit_bytes(space).saturating_sub(space.used_bytes) / 4) as usize
+    (Purpose::Upkeep.room_bytes(view.cluster_space()) / 4) as usize
 }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Segment, Span};
+use larkfs_host::Class;
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::Redirect;
 use larkfs_repair::Repair;
@@ -17,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use crate::Cleaner;
 use crate::compact::live_spans;
 use crate::copy::{COPY_TIME_MAX, Copy};
-use crate::pressure::Pressure;
 use crate::survey::disk_bytes;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
@@ -49,7 +49,7 @@ impl Cleaner {
         loop {
             let segment = repair.next_without_room().await.segment;
             // It wins no space, so it is of no use where the reserve is gone throughout.
-            if view.cluster_space().used_bytes >= Purpose::Upkeep.aim_bytes(view.cluster_space()) {
+            if view.cluster_space().used_bytes >= Purpose::Upkeep.limit_bytes(view.cluster_space()) {
                 continue;
             }
             let _place = self.0.copying.take(1).await;
@@ -78,6 +78,6 @@ impl Cleaner {
         let spans = self.0.managers.router().call(shard, ask).await.ok()?;
         let space = self.0.view.cluster_space();
         let disk_bytes_max = disk_bytes(segment) + space.usable_bytes.saturating_sub(space.used_bytes);
-        self.copy(Copy { shard, spans, disk_bytes_max, pressure: Pressure::Short }).await
+        self.copy(Copy { shard, spans, disk_bytes_max, class: Class::Background }).await
     }
 }

@@ -93,7 +93,7 @@ impl Cleaner {
             unvetted.changed.wait_until(|| unvetted.len() > 0).await;
             let round = unvetted.fragments.take();
             unvetted.changed.notify();
-            let haste = if Pressure::now(view) == Pressure::Easy { 1 } else { 4 };
+            let haste = if Pressure::now(view).is_easy() { 1 } else { 4 };
             view.host().sleep(view.host().jitter(SETTLING_TIME / haste)).await;
 
             let mut by_shard: BTreeMap<ShardId, Vec<Fragment>> = BTreeMap::new();

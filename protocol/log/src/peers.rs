@@ -51,7 +51,7 @@ impl Peer {
     }
 
     pub fn has_room(&self, purpose: Purpose, bytes: u64) -> bool {
-        self.space.is_none_or(|(_, it)| it.used_bytes.saturating_add(bytes) <= purpose.aim_bytes(it))
+        self.space.is_none_or(|(_, it)| bytes <= purpose.room_bytes(it))
     }
 
     /// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.
@@ -86,7 +86,7 @@ impl Peer {
     /// For when it refuses a put that its figures had room for.
     pub fn note_full(&mut self, purpose: Purpose) {
         if let Some((_, space)) = &mut self.space {
-            space.used_bytes = space.used_bytes.max(purpose.limit_bytes(*space));
+            space.used_bytes = space.used_bytes.saturating_add(purpose.room_bytes(*space));
         }
     }
 

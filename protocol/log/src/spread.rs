@@ -61,6 +61,7 @@ impl Log {
         let (mut failed, mut typical, mut deadline) = (0, None, began + PUT_TIME_MAX);
         // A copy replaces a segment that has all its parity, so it must have all of its own.
         let may_lack = usize::from(placement.purpose == Purpose::User);
+        let is_full = |node| !self.0.peers.borrow().get(node).has_room(placement.purpose, 1);
         while unstored.len() > may_lack && failed <= may_lack {
             match host.until(deadline, puts.next()).await {
                 Ok(Some((index, true))) => {
@@ -77,6 +78,8 @@ impl Log {
                         self.note_time(placement.nodes[index], began, typical.unwrap_or(took));
                     }
                 }
+                // A disk that is full could not rebuild the fragment either, so the stripe would stay short of it.
+                Ok(Some((index, false))) if is_full(placement.nodes[index]) => break,
                 Ok(Some((_, false))) => failed += 1,
                 Ok(None) | Err(_) => {
                     host.meters().add("log_stripes_timed_out", 1);

@@ -26,10 +26,11 @@ pub struct Space {
     pub capacity_bytes: u64,
     /// The part of the capacity that users may fill. The rest is kept for cleaning, repair and metadata.
     pub usable_bytes: u64,
-    /// With the room that is kept for fragments that are yet to be rebuilt.
     pub used_bytes: u64,
     /// The part of `used_bytes` that is metadata, beyond the little that is set aside for it.
     pub metadata_bytes: u64,
+    /// The part of `used_bytes` that is still empty, and kept for fragments that are yet to be restored.
+    pub owed_bytes: u64,
     /// The capacity of those nodes that have next to no room left for users.
     pub crowded_bytes: u64,
 }
@@ -41,6 +42,7 @@ impl std::iter::Sum for Space {
             usable_bytes: all.usable_bytes.saturating_add(part.usable_bytes),
             used_bytes: all.used_bytes.saturating_add(part.used_bytes),
             metadata_bytes: all.metadata_bytes.saturating_add(part.metadata_bytes),
+            owed_bytes: all.owed_bytes.saturating_add(part.owed_bytes),
             crowded_bytes: all.crowded_bytes.saturating_add(part.crowded_bytes),
         })
     }
@@ -52,6 +54,8 @@ pub struct Garbage {
     pub bytes: u64,
     /// How well the best segment would repay cleaning. Managers that have much worse ones hold back.
     pub best_score: u32,
+    /// Shards that are cleaning, or waiting for their turn to.
+    pub contenders: u32,
 }
 
 impl std::iter::Sum for Garbage {
@@ -59,6 +63,7 @@ impl std::iter::Sum for Garbage {
         parts.fold(Garbage::default(), |all, part| Garbage {
             bytes: all.bytes.saturating_add(part.bytes),
             best_score: all.best_score.max(part.best_score),
+            contenders: all.contenders.saturating_add(part.contenders),
         })
     }
 }

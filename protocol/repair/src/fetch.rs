@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use larkfs_base::Rope;
+use larkfs_base::{KIB, Rope};
 use larkfs_host::{Class, Lane};
 use larkfs_map::View;
 use larkfs_store::{Read, ReadError, slot_of};
-use larkfs_stripe::{Blocks, Fragment};
+use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
+const SLICE_BLOCKS: u32 = (64 * KIB / BLOCK_BYTES) as u32;
 const READ_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +28,14 @@ enum Miss {
     Absent,
     Damaged,
     Unheard,
+}
+
+/// Cuts a run of blocks into reads that are short enough for a switch port to queue several of.
+pub fn slices(blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    blocks
+        .clone()
+        .step_by(SLICE_BLOCKS as usize)
+        .map(move |first| first..blocks.end.min(first + SLICE_BLOCKS))
 }
 
 /// The blocks come checked.

@@ -33,7 +33,7 @@ use larkfs_map::View;
 use larkfs_store::{Reminders, Store};
 use larkfs_stripe::Fragment;
 
-pub use crate::fetch::{FetchError, fetch};
+pub use crate::fetch::{FetchError, fetch, slices};
 
 /// The time that the scrub takes to read a large store once, unless it is told otherwise.
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);

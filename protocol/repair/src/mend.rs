@@ -5,18 +5,16 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use larkfs_base::{KIB, MIB};
+use larkfs_base::MIB;
 use larkfs_host::Class;
 use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
 use crate::debt::{Debt, Need, Want};
-use crate::{FetchError, Repair, fetch};
+use crate::{FetchError, Repair, fetch, slices};
 
 /// Each needs up to eight times its size in memory while it is rebuilt.
 pub const RESTORING_BYTES_MAX: usize = 2 * MIB;
 const RESTORES_AT_ONCE: usize = 8;
-/// Fragments are fetched in slices, so that no switch port is sent a burst that it cannot queue.
-const SLICE_BLOCKS: u32 = (64 * KIB / BLOCK_BYTES) as u32;
 /// About sixteen nodes rebuild a lost one. This share of a busy link each makes 3% of all the cluster's links,
 const SHARE_PER_MEMBER: f64 = 0.03 / 16.0;
 /// but no user is slowed by more than this.
@@ -79,8 +77,7 @@ impl Repair {
             _ => (Class::Background, routine_share),
         };
         self.0.store.pay_for_upkeep(fragment.bytes() * sources).await;
-        let slices = (0..fragment.blocks()).step_by(SLICE_BLOCKS as usize).map(|first| {
-            let blocks = first..fragment.blocks().min(first + SLICE_BLOCKS);
+        let slices = slices(0..fragment.blocks()).map(|blocks| {
             let bytes = blocks.len() * BLOCK_BYTES * sources;
             self.0.intake.admit(bytes, share, fetch(view, fragment, blocks, class))
         });

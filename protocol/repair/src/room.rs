@@ -1,7 +1,8 @@
 //! Repair on a disk that is full.
 //!
 //! The reserve is left to the cleaner at first, which may make room, or rewrite the segment on other disks.
-//! If that does not help, redundancy comes before cleaning. All the while, the node's report says so.
+//! If that stops helping, repair takes the reserve, but only if it can then finish: a cleaner with no room
+//! to copy into can never make any. All the while, the node's report says that it lacks room.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -38,9 +39,13 @@ impl Repair {
     pub(crate) fn has_room_for(&self, fragment: Fragment) -> bool {
         let (store, now) = (&self.0.store, self.0.view.host().now());
         let is_overdue = self.0.shortage.since.get().is_some_and(|since| now - since > CLEANERS_TURN);
+        if store.has_room(fragment, Purpose::User) {
+            self.0.shortage.since.set(None);
+            return true;
+        }
+        let can_finish = store.space().used_bytes <= Purpose::Upkeep.limit_bytes(store.space());
         // A damaged copy gives its room back.
-        let may_use_reserve = is_overdue || store.has(fragment);
-        store.has_room(fragment, if may_use_reserve { Purpose::Upkeep } else { Purpose::User })
+        (is_overdue && can_finish || store.has(fragment)) && store.has_room(fragment, Purpose::Upkeep)
     }
 
     pub(crate) fn note_lack_of_room(&self, fragment: Fragment) {

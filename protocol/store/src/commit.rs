@@ -90,8 +90,7 @@ impl Store {
             return Err(PutError::Invalid);
         }
         let queued = self.0.queue.bytes.get() + format::footprint(fragment.blocks());
-        let used_bytes = if purpose == Purpose::User { self.space().used_bytes } else { self.stored_bytes() };
-        if !self.fits(fragment, used_bytes, purpose) {
+        if !self.fits(fragment, purpose.taken_bytes(self.space()), purpose) {
             return Err(PutError::Full);
         }
         if queued > QUEUE_BYTES_MAX {

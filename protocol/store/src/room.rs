@@ -37,13 +37,20 @@ impl Purpose {
         }
     }
 
-    /// The fill at which a writer stops choosing a store. It is short of the limit because a writer's news is
-    /// old, and a put that is refused wastes the rest of its stripe.
-    pub fn aim_bytes(self, space: Space) -> u64 {
+    /// How much of `space` is not to be had for such writes. The cleaner may borrow what is owed, since it may
+    /// be what has to make room for the rest of that debt.
+    pub fn taken_bytes(self, space: Space) -> u64 {
         match self {
-            Purpose::User => space.usable_bytes,
-            Purpose::Upkeep => self.limit_bytes(space) - reserve_bytes(space) / 4,
+            Purpose::User => space.used_bytes,
+            Purpose::Upkeep => space.used_bytes.saturating_sub(space.owed_bytes),
         }
+    }
+
+    /// What a writer should count on finding. For users it is short of the limit, because a writer's news is
+    /// old, and a put that is refused wastes the rest of its stripe.
+    pub fn room_bytes(self, space: Space) -> u64 {
+        let aim = if self == Purpose::User { space.usable_bytes } else { self.limit_bytes(space) };
+        aim.saturating_sub(self.taken_bytes(space))
     }
 }
 
@@ -108,20 +115,22 @@ impl Room {
         let usable_bytes = without_metadata(capacity_bytes) - reserve;
         let allowance = (capacity_bytes - without_metadata(capacity_bytes)).max(METADATA_BYTES_MIN);
         let metadata_bytes = self.metadata_bytes.get().map_or(0, |bytes| bytes().saturating_sub(allowance));
-        let used_bytes = index.used_bytes() + self.owed_bytes.get() + metadata_bytes;
+        let owed_bytes = self.owed_bytes.get();
+        let used_bytes = index.used_bytes() + owed_bytes + metadata_bytes;
         let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
         Space {
             capacity_bytes,
             usable_bytes,
             used_bytes,
             metadata_bytes,
+            owed_bytes,
             crowded_bytes: if is_crowded { capacity_bytes } else { 0 },
         }
     }
 
     /// Freed space beyond this goes back to the workstation.
     pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
-        let unused = Purpose::Upkeep.limit_bytes(self.space(index)).saturating_sub(index.used_bytes());
+        let unused = Purpose::Upkeep.room_bytes(self.space(index));
         unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
     }
 
@@ -170,7 +179,7 @@ impl Store {
         self.0.view.update_report(|report| (report.is_store_open, report.space) = (true, space));
         meters.set("store_capacity_bytes", space.capacity_bytes);
         meters.set("store_used_bytes", self.stored_bytes());
-        meters.set("store_owed_bytes", self.0.room.owed_bytes.get());
+        meters.set("store_owed_bytes", space.owed_bytes);
         meters.set("store_fragments", self.0.index.borrow().fragment_count() as u64);
     }
 }
