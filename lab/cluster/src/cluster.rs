@@ -21,7 +21,7 @@ pub struct Options {
     pub nodes: usize,
     /// With a link, each node gets a network namespace, which needs root. Without, nodes use loopback.
     pub link: Option<Link>,
-    /// Each node's `--capacity`, such as "2GiB".
+    /// Each node's `--capacity`, such as "2GiB". Nodes take turns at a list, such as "1GiB,2GiB".
     pub capacity: Option<String>,
     /// Each node's `--cache`. By default the caches share a quarter of the host's available memory.
     pub cache: Option<String>,
@@ -40,6 +40,8 @@ pub(crate) struct Plan {
     #[serde(default)]
     pub has_volumes: bool,
     pub binary: PathBuf,
+    #[serde(default)]
+    pub capacities: Vec<String>,
     pub node_args: Vec<String>,
 }
 
@@ -77,11 +79,12 @@ impl Cluster {
         }
         let mut node_args =
             vec!["--cache".into(), options.cache.clone().unwrap_or_else(|| fitting_cache(nodes))];
-        node_args.extend(options.capacity.iter().flat_map(|size| ["--capacity".into(), size.clone()]));
+        let capacities =
+            options.capacity.iter().flat_map(|sizes| sizes.split(',')).map(String::from).collect();
         node_args.extend(options.node_args.iter().cloned());
         let binary = find_binary(options)?;
         let (network, has_volumes) = (Network::plan(nodes, options.link)?, options.volume_bytes.is_some());
-        let plan = Plan { nodes, network, has_volumes, binary, node_args };
+        let plan = Plan { nodes, network, has_volumes, binary, capacities, node_args };
 
         fs::create_dir_all(dir).at(dir)?;
         if fs::read_dir(dir).at(dir)?.next().is_some() {

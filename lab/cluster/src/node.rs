@@ -173,6 +173,9 @@ impl Node<'_> {
         } else {
             command.args(["--join", &seeds.join(",")]);
         }
+        if let Some(capacity) = self.cluster.plan.capacities.iter().cycle().nth(self.index) {
+            command.args(["--capacity", capacity]);
+        }
         command.env("LARKFS_NAME", format!("node-{}", self.index));
         command.args(&self.cluster.plan.node_args).current_dir(self.dir()).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone().at(&self.dir())?).stderr(log);

@@ -30,7 +30,7 @@ pub struct Up {
     /// Give each node a network namespace and a link of this rate: 200mbit, 1gbit, uncapped... (needs root)
     #[arg(long, value_parser = parse_link)]
     link: Option<Link>,
-    /// Each node's disk space, such as 2GiB
+    /// Each node's disk space, such as 2GiB; or sizes to take in turn, such as 1GiB,2GiB
     #[arg(long)]
     capacity: Option<String>,
     /// Each node's memory cache [default: what fits the host, up to 256MiB]
