@@ -26,6 +26,7 @@ pub const JOBS_PER_NODE_MAX: usize = 2;
 pub const COPY_TIME_MAX: Duration = Duration::from_secs(60);
 /// Few and short, so that they make no queue at the worker's switch port for users' saves to wait in.
 const READS_AT_ONCE: usize = 4;
+const URGENT_READS_AT_ONCE: usize = 10;
 /// Live runs with no more than this between them are read together.
 const GAP_BLOCKS_MAX: u32 = 4;
 
@@ -131,7 +132,7 @@ impl Cleaner {
         slices.sort_by_key(|(fragment, blocks)| (fragment.segment.id, blocks.start));
         stream::iter(slices)
             .map(|(fragment, blocks)| fetch(&self.0.view, fragment, blocks, class))
-            .buffer_unordered(READS_AT_ONCE)
+            .buffer_unordered(if class == Class::Background { READS_AT_ONCE } else { URGENT_READS_AT_ONCE })
             .map_ok(|blocks| ((blocks.fragment(), blocks.range().start), blocks))
             .filter_map(async |run| run.ok())
             .collect()

@@ -16,7 +16,7 @@ use crate::calls::Filed;
 use crate::health::{Progress, names};
 use crate::lease::TERM;
 use crate::ledger::{Draft, Succession};
-use crate::placement::{Absences, Scope, groups, missed, seats, shards, without_duties};
+use crate::placement::{Absences, Scope, groups, missed, seats, shards, to_be_removed};
 use crate::{Health, Verdict};
 
 const ROUND_PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -279,7 +279,7 @@ fn reseat(draft: &mut Draft, absences: &Absences) {
 
 fn remove_forgotten(draft: &mut Draft) {
     let forgotten = draft.map().members.keys().copied().filter(|&node| draft.dossier(node).forgotten);
-    let gone = without_duties(draft.map(), forgotten.collect());
+    let gone = to_be_removed(draft.map(), forgotten.collect());
     gone.into_iter().for_each(|node| draft.edit(Edit::Member(node, None)));
 }
 
