@@ -76,7 +76,7 @@ impl Writes {
 impl Store {
     /// Whether the fragment fits under the limit for `purpose`, if it may take room that is owed.
     pub fn has_room(&self, fragment: Fragment, purpose: Purpose) -> bool {
-        self.fits(fragment, self.stored_bytes(), purpose)
+        self.fits(fragment, Purpose::Upkeep.taken_bytes(self.space()), purpose)
     }
 
     fn fits(&self, fragment: Fragment, used_bytes: u64, purpose: Purpose) -> bool {

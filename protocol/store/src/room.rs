@@ -152,7 +152,7 @@ impl Store {
         self.0.room.metadata_bytes.get_or_init(|| Box::new(bytes));
     }
 
-    /// What is used, without what is [`Owed`].
+    /// What its fragments take.
     pub fn stored_bytes(&self) -> u64 {
         self.0.index.borrow().used_bytes()
     }
