@@ -1,13 +1,16 @@
 //! Addresses on the command line: which one peers will know us by, and whether the seeds will have us.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use larkfs_net::{HandshakeError, Keys};
 
 const GREETING_LIMIT: Duration = Duration::from_secs(1);
+/// Longer than a network takes to be set up again as it was.
+const MOVE_BELIEVED_AFTER: Duration = Duration::from_secs(10);
 const SEEDS_GREETED_MAX: usize = 8;
 /// Set aside for documentation, so only the default route leads there.
 const FAR_AWAY: [IpAddr; 2] =
@@ -61,6 +64,37 @@ pub fn advertised(listen: SocketAddr, seeds: &[SocketAddr]) -> Result<SocketAddr
     let ip = seeds.iter().copied().chain(FAR_AWAY.map(|ip| (ip, listen.port()).into())).find_map(source);
     let ip = ip.context("cannot tell which address other nodes reach this one at: give it in --listen")?;
     Ok((ip, listen.port()).into())
+}
+
+/// Notices that the machine has been given another address, after which no peer can reach the node.
+pub struct Watch {
+    listen: SocketAddr,
+    known_as: SocketAddr,
+    seeds: Vec<SocketAddr>,
+    moved_at: Option<Instant>,
+}
+
+impl Watch {
+    pub fn new(listen: SocketAddr, known_as: SocketAddr, seeds: &[SocketAddr]) -> Watch {
+        Watch { listen, known_as, seeds: seeds.into(), moved_at: None }
+    }
+
+    /// Call it every few seconds. With no address at all, the node waits: the old one may come back.
+    pub fn check(&mut self) -> Result<()> {
+        let old = self.known_as.ip();
+        let is_gone =
+            UdpSocket::bind((old, 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable);
+        let found = is_gone.then(|| advertised(self.listen, &self.seeds).ok()).flatten();
+        let Some(new) = found.map(|address| address.ip()).filter(|&new| new != old) else {
+            self.moved_at = None;
+            return Ok(());
+        };
+        ensure!(
+            self.moved_at.get_or_insert_with(Instant::now).elapsed() < MOVE_BELIEVED_AFTER,
+            "this machine's address has changed from {old} to {new}: start the node again, and it will rejoin as itself"
+        );
+        Ok(())
+    }
 }
 
 /// Fails if a seed refuses us and none accepts us. Silence is no refusal: after a power cut, the

@@ -49,6 +49,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let seeds = address::seeds(&options.join, options.listen, is_member)?;
     let address = address::advertised(options.listen, &seeds)?;
     address::check_seeds(&seeds, &keys)?;
+    let mut address_watch = address::Watch::new(options.listen, address, &seeds);
     let (network, threads) = bind(options.listen, address, keys)?;
     let bind_http = |at| TcpListener::bind(at).with_context(|| format!("cannot serve --http on {at}"));
     let http = options.http.map(bind_http).transpose()?;
@@ -75,6 +76,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let outcome = loop {
         trimmer.trim_if_quiet();
         fit_cache(&baton);
+        if let Err(moved) = address_watch.check() {
+            break Err(moved);
+        }
         match inbox.next(TRIM_INTERVAL) {
             News::Nothing => {}
             News::Command(request, replier) => {

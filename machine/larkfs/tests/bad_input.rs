@@ -212,3 +212,22 @@ fn a_seed_of_another_version() {
     attempt.fails_harmlessly_saying("speaks protocol version 9");
     answering.join().unwrap();
 }
+
+#[test]
+fn a_machine_whose_address_changes_under_the_node() {
+    const MOVE: &str = r#"
+        set -e
+        give() { ip address add "$1" dev lo && ip route replace default dev lo src "$1"; }
+        ip link set lo up && give 10.9.0.1
+        "$@" &
+        until "$1" status "$MOUNT" | grep -q forming; do sleep 0.2; done
+        ip address delete 10.9.0.1/32 dev lo && give 10.9.0.2
+        wait $!"#;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can mount in a network namespace");
+    }
+    let (attempt, mut command) =
+        (Attempt { listen: "0.0.0.0:7400".into(), ..Attempt::new() }, Command::new("timeout"));
+    command.args(["180", "unshare", "--net", "sh", "-c", MOVE, "sh", LARKFS]).env("MOUNT", &attempt.mount);
+    assert_fails_saying(attempt.add_arguments(&mut command), "changed from 10.9.0.1 to 10.9.0.2");
+}
