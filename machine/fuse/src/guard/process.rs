@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use larkfs_base::{Ino, Instant, codec};
 use rustix::event::{self, PollFd, PollFlags};
@@ -17,6 +17,8 @@ use super::threads::Threads;
 use super::{ORDER_BYTES_MAX, Order};
 use crate::wire::Device;
 
+const NICE: i32 = -10;
+
 struct Shared {
     device: Device,
     socket: OwnedFd,
@@ -26,6 +28,7 @@ struct Shared {
 /// The whole life of a guard process: it returns once its node has ended.
 pub fn guard() -> io::Result<()> {
     outlive_the_node();
+    come_first();
     let shared = Arc::new(Shared {
         device: Device(io::stdin().as_fd().try_clone_to_owned()?),
         socket: io::stdout().as_fd().try_clone_to_owned()?,
@@ -60,6 +63,12 @@ fn outlive_the_node() {
         // SAFETY: ignoring a signal runs no code.
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
+}
+
+/// A machine that is short of cores or memory is where a node stalls or is killed. Both need root.
+fn come_first() {
+    let _best_effort = rustix::process::setpriority_process(None, NICE);
+    let _best_effort = fs::write("/proc/self/oom_score_adj", "-1000");
 }
 
 impl Shared {
