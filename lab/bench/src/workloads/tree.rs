@@ -2,9 +2,11 @@
 //! in no order, behind search paths that miss. Each does so cold, and then again.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::time::Duration;
+use std::{fmt, fs, io, thread};
 
 use serde::Serialize;
 
@@ -27,6 +29,10 @@ const BUILDERS: usize = 8;
 pub struct Options {
     #[arg(long, default_value_t = 5000)]
     pub files: usize,
+    /// A shell command that prints a running count, such as of packets sent, for the mount in $1.
+    /// Its rise is reported for each pass, and for an idle time as long as the last
+    #[arg(long, value_name = "COMMAND")]
+    pub counter: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -37,6 +43,8 @@ struct Figures {
     second_walk_s: f64,
     cold_search_s: f64,
     second_search_s: f64,
+    /// In the order above, and then idle.
+    counted: Vec<u64>,
 }
 
 type Layers = BTreeMap<String, Content>;
@@ -59,19 +67,43 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     let layers: Arc<Layers> = Arc::new((0..options.files).map(layer).collect());
     build(&scratch, &layers)?;
 
-    let time = |mount, pass: fn(&Client, &Layers) -> Result<()>| {
+    let mut counted = Vec::new();
+    let mut time = |mount: usize, pass: fn(&Client, &Layers) -> Result<()>| {
         let layers = layers.clone();
-        alone(scratch.dir(mount), move |client| pass(client, &layers))
+        count_during(options, &mounts[mount], &mut counted, || {
+            alone(scratch.dir(mount), move |client| pass(client, &layers))
+        })
     };
-    let figures = Figures {
-        files: options.files,
-        directories: dirs.len(),
-        cold_walk_s: time(1, walk)?,
-        second_walk_s: time(1, walk)?,
-        cold_search_s: time(2, search)?,
-        second_search_s: time(2, search)?,
-    };
+    let (cold_walk_s, second_walk_s) = (time(1, walk)?, time(1, walk)?);
+    let (cold_search_s, second_search_s) = (time(2, search)?, time(2, search)?);
+    if options.counter.is_some() {
+        count_during(options, &mounts[2], &mut counted, || {
+            thread::sleep(Duration::from_secs_f64(second_search_s));
+            Ok(())
+        })?;
+    }
+    let (files, directories) = (options.files, dirs.len());
+    let figures =
+        Figures { files, directories, cold_walk_s, second_walk_s, cold_search_s, second_search_s, counted };
     Ok(Report::new("tree", &figures, &[]))
+}
+
+fn count_during<T>(
+    options: &Options,
+    mount: &Path,
+    counted: &mut Vec<u64>,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let Some(command) = &options.counter else { return work() };
+    let count = || {
+        let output = Command::new("sh").args(["-c", command, "counter"]).arg(mount).output().ok();
+        let count =
+            output.and_then(|output| String::from_utf8_lossy(&output.stdout).trim().parse::<u64>().ok());
+        count.ok_or(Error::Failed("the counter printed no number".into()))
+    };
+    let (before, outcome) = (count()?, work()?);
+    counted.push(count()?.saturating_sub(before));
+    Ok(outcome)
 }
 
 fn layer_size() -> u64 {
@@ -137,6 +169,10 @@ impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{} files in {} directories\n          cold s   again s", self.files, self.directories)?;
         writeln!(f, "walk  {:10.3}{:10.3}", self.cold_walk_s, self.second_walk_s)?;
-        writeln!(f, "search{:10.3}{:10.3}", self.cold_search_s, self.second_search_s)
+        writeln!(f, "search{:10.3}{:10.3}", self.cold_search_s, self.second_search_s)?;
+        match self.counted.as_slice() {
+            [passes @ .., idle] => writeln!(f, "counted: {passes:?}, and {idle} while idle"),
+            [] => Ok(()),
+        }
     }
 }
