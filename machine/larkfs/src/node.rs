@@ -1,35 +1,34 @@
 //! `larkfs node`: the life of the process, on its main thread.
 //!
-//! Everything that an operator can have got wrong is checked before anything is written. After that
-//! this thread only waits: for a signal, an operator's command, or news from the node.
+//! It claims its `site` and starts the node. After that this thread only waits: for a signal, an
+//! operator's command, or news from the node.
 
 mod answers;
 mod inbox;
+mod site;
 
 use std::cell::OnceCell;
-use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpListener};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use larkfs_fuse::{Bridge, Mount};
-use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
-use larkfs_net::{Keys, Network, Threads};
+use larkfs_net::Network;
 use larkfs_node::{Config, Node};
-use larkfs_runtime::{Baton, DataDirectory, memory};
+use larkfs_runtime::{Baton, memory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::inbox::{Inbox, News, Post};
-use crate::control::Listener;
+use self::site::Site;
 use crate::options::NodeOptions;
-use crate::{address, http, key_file};
+use crate::{http, key_file};
 
 /// A stop that takes longer is waiting for a cluster that is not there.
 const STOP_LIMIT: Duration = Duration::from_secs(30);
-const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+/// For looking at the machine's memory and address.
+const CHORE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What lives under the baton.
 struct Parts {
@@ -41,26 +40,8 @@ struct Parts {
 
 pub fn run(options: NodeOptions) -> Result<()> {
     prepare_process();
-    let keys = key_file::read(&options.key_file)?;
-    let shown = options.data.display();
-    let disk = DataDirectory::open(&options.data)
-        .with_context(|| format!("cannot use the data directory {shown}"))?;
-    let is_member = disk.list().is_ok_and(|files| !files.is_empty());
-    let seeds = address::seeds(&options.join, options.listen, is_member)?;
-    let address = address::advertised(options.listen, &seeds)?;
-    address::check_seeds(&seeds, &keys)?;
-    let mut address_watch = address::Watch::new(options.listen, address, &seeds);
-    let (network, threads) = bind(options.listen, address, keys)?;
-    let bind_http = |at| TcpListener::bind(at).with_context(|| format!("cannot serve --http on {at}"));
-    let http = options.http.map(bind_http).transpose()?;
-    larkfs_fuse::check(&options.mount)?;
-    ensure!(
-        !disk.path().starts_with(options.mount.canonicalize()?),
-        "the mount would hide the data directory: choose a --data outside --mount"
-    );
-    let config = options.config(&disk, seeds)?;
-    let listener =
-        Listener::bind(disk.path()).with_context(|| format!("cannot write in the data directory {shown}"))?;
+    let Site { disk, network, threads, address, mut address_watch, http, listener, config } =
+        Site::claim(&options)?;
     let (mut inbox, post) = Inbox::new(listener)?;
 
     let (source, network) = (disk.path().to_string_lossy().into_owned(), Arc::new(network));
@@ -79,18 +60,12 @@ pub fn run(options: NodeOptions) -> Result<()> {
         if let Err(moved) = address_watch.check() {
             break Err(moved);
         }
-        match inbox.next(TRIM_INTERVAL) {
+        match inbox.next(CHORE_INTERVAL) {
             News::Nothing => {}
             News::Command(request, replier) => {
                 baton.enter(|parts, host| answers::answer(parts, host, request, replier))
             }
-            News::Reload => match key_file::read(&options.key_file) {
-                Ok(keys) => {
-                    network.set_keys(keys);
-                    tracing::info!("read the key file again");
-                }
-                Err(error) => tracing::error!("keeping the old keys: {error:#}"),
-            },
+            News::Reload => reload_keys(&options, &network),
             News::Started(Err(error)) => return Err(error),
             News::Started(Ok(())) => {
                 let post = post.clone();
@@ -136,16 +111,14 @@ fn fit_cache(baton: &Baton<Rc<Parts>>) {
     }
 }
 
-fn bind(listen: SocketAddr, advertised: SocketAddr, keys: Keys) -> Result<(Network, Threads)> {
-    Network::bind(listen, advertised, keys).map_err(|error| match error.kind() {
-        ErrorKind::AddrInUse => {
-            anyhow!("the port of {listen} is in use: stop what uses it, or --listen on another")
+fn reload_keys(options: &NodeOptions, network: &Network) {
+    match key_file::read(&options.key_file) {
+        Ok(keys) => {
+            network.set_keys(keys);
+            tracing::info!("read the key file again");
         }
-        ErrorKind::AddrNotAvailable => {
-            anyhow!("{} is not an address of this machine: correct --listen", listen.ip())
-        }
-        _ => anyhow!("cannot listen on {listen}: {error}"),
-    })
+        Err(error) => tracing::error!("keeping the old keys: {error:#}"),
+    }
 }
 
 fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {

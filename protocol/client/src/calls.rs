@@ -136,6 +136,7 @@ impl Client {
         self.send(shard, tokens, None, None).await;
     }
 
+    /// Gives the change its id once, and sends it until it is answered.
     async fn send(
         &self,
         shard: ShardId,

@@ -20,6 +20,7 @@ use crate::growth::Reading;
 use crate::locks::Locks;
 use crate::{Access, Client, Error, Handle, Result};
 
+/// No real bound: it makes a budget into a lock for many readers or one writer.
 const LOOKS_AT_ONCE_MAX: usize = 1 << 20;
 const SEGMENTS_IN_FLIGHT_PER_FILE_MAX: usize = 8;
 /// How long an answer to [`WhichOpen`] waits to learn which files are being created here.
@@ -57,10 +58,12 @@ pub(crate) struct File {
 }
 
 impl File {
+    /// A share of the gate, for looking at the buffer and the manager's answer together.
     pub async fn hold_commits(&self) -> Permit {
         self.gate.take(1).await
     }
 
+    /// The whole gate, for a commit.
     pub async fn take_turn(&self) -> Permit {
         self.gate.take(LOOKS_AT_ONCE_MAX).await
     }

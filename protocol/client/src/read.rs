@@ -174,6 +174,7 @@ impl Client {
                 }
                 Err(failure) => failure,
             };
+            // "Gone" once means that the cleaner was quicker. Only a fresh map that still points there means a loss.
             let is_denial = error == ReadError::Gone && denied.replace(span.segment) == Some(span.segment);
             denials = if is_denial { denials + 1 } else { 0 };
             if denials >= DENIALS_MAX {

@@ -126,6 +126,7 @@ impl Node {
             node.adopt(group, replica);
         }
         let (driver, writer, saver) = (UntilCrash(node.clone()), node.clone(), node.clone());
+        // The braces move all of `driver` into the task, so that it is dropped with it.
         rpc.host().spawn(async move { { driver }.0.drive().await });
         rpc.host().spawn(async move { saver.store.keep_checkpointing().await });
         rpc.host().spawn(async move {

@@ -152,6 +152,7 @@ impl Replica {
         self.store_changes();
     }
 
+    /// The library trusts what it is given, so whatever would trip it up stops here.
     fn take_raft(&mut self, from: ReplicaId, term: u64, body: Body, willing: bool, horizon: u64) {
         let is_current = term >= self.raft.term;
         if !body.is_plausible(term)
@@ -171,6 +172,7 @@ impl Replica {
             {
                 return;
             }
+            // Dropped as the network might drop it, so that a slow disk bounds what waits in memory.
             Body::Append { entries, .. } if !entries.is_empty() && self.node.store.wal.is_backlogged() => {
                 return;
             }
@@ -242,6 +244,7 @@ impl Replica {
         self.send_messages();
     }
 
+    /// An acknowledgement or a vote waits for the sync that makes it true. A leader's words wait only for its term.
     fn send_messages(&mut self) {
         for message in std::mem::take(&mut self.raft.msgs) {
             let Some(body) = Body::from_raft(&message) else { continue };
@@ -280,6 +283,7 @@ impl Replica {
         self.unsynced.is_empty() && self.node.store.is_durable(self.log_stamp)
     }
 
+    /// Applies one more committed entry, if there is one, and says what came of it.
     pub fn apply_next(&mut self) -> Option<Progress> {
         if let Some(stamp) = self.untold_snapshot {
             return self
@@ -346,6 +350,7 @@ impl Replica {
         alarm
     }
 
+    /// Drops the applied entries that every member has, and beyond the bounds also some that a laggard lacks.
     fn trim(&mut self) {
         let kept_bytes = if self.is_catching_up_by_snapshot() {
             KEPT_BYTES_DURING_SNAPSHOT

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use larkfs_base::Ino;
@@ -38,30 +38,9 @@ pub fn run(via: &Via) -> Result<Exit> {
     let bar = progress_bar(1, "{pos} of {len} pages of names found so far");
     while !pending.is_empty() {
         let round = pending.split_off(pending.len().saturating_sub(PAGES_AT_ONCE_MAX));
-        let pages: Vec<Result<Checked>> = std::thread::scope(|scope| {
-            let asking: Vec<_> = round
-                .iter()
-                .map(|(_, place)| scope.spawn(|| via.ask(Request::Check(place.clone()))))
-                .collect();
-            asking.into_iter().map(|asking| asking.join().expect("asking does not panic")).collect()
-        });
-        for ((path, _), page) in round.into_iter().zip(pages) {
-            let page = page.with_context(|| format!("cannot check {}", printable(&path)))?;
-            let path_of = |name: &[u8]| path.join(OsStr::from_bytes(name));
-            report.names += page.names;
-            report.bytes += page.bytes;
-            for finding in page.findings {
-                report.add(Finding {
-                    path: printable(&path_of(finding.name.as_bytes())),
-                    condition: finding.condition,
-                });
-            }
-            pending.extend(page.next.map(|next| (path.clone(), next)));
-            pending.extend(
-                page.subdirectories
-                    .into_iter()
-                    .map(|(name, dir)| (path_of(name.as_bytes()), Place { dir, after: None })),
-            );
+        for ((path, _), page) in round.iter().zip(check_at_once(via, &round)) {
+            let page = page.with_context(|| format!("cannot check {}", printable(path)))?;
+            pending.extend(report.take(path, page));
             bar.inc(1);
         }
         bar.set_length(bar.position() + pending.len() as u64);
@@ -76,7 +55,36 @@ pub fn run(via: &Via) -> Result<Exit> {
     })
 }
 
+fn check_at_once(via: &Via, places: &[(PathBuf, Place)]) -> Vec<Result<Checked>> {
+    std::thread::scope(|scope| {
+        let ask = |(_, place): &(_, Place)| {
+            let request = Request::Check(place.clone());
+            scope.spawn(|| via.ask(request))
+        };
+        let asking: Vec<_> = places.iter().map(ask).collect();
+        asking.into_iter().map(|asking| asking.join().expect("asking does not panic")).collect()
+    })
+}
+
 impl Report {
+    /// Counts a page of the directory at `path`, and returns the places that it leads on to.
+    fn take(&mut self, path: &Path, page: Checked) -> Vec<(PathBuf, Place)> {
+        let path_of = |name: &[u8]| path.join(OsStr::from_bytes(name));
+        self.names += page.names;
+        self.bytes += page.bytes;
+        for finding in page.findings {
+            self.add(Finding {
+                path: printable(&path_of(finding.name.as_bytes())),
+                condition: finding.condition,
+            });
+        }
+        let below = page
+            .subdirectories
+            .iter()
+            .map(|(name, dir)| (path_of(name.as_bytes()), Place { dir: *dir, after: None }));
+        page.next.map(|next| (path.to_owned(), next)).into_iter().chain(below).collect()
+    }
+
     fn add(&mut self, finding: Finding) {
         let is_readable = finding.condition == Condition::ReducedRedundancy;
         *(if is_readable { &mut self.reduced_redundancy } else { &mut self.unreadable }) += 1;

@@ -41,6 +41,7 @@ pub async fn is_current(
         if let Some(address) = survey.foreign {
             return Err(JoinError::OtherCluster(address));
         }
+        // A member whose map is as new as this incarnation, and names another, knows of a later life.
         let mut informed = survey.greetings.iter().filter(|greeting| greeting.map_version >= identity.since);
         if informed.any(|greeting| greeting.incarnation != Some(me.incarnation)) {
             return Ok(false);

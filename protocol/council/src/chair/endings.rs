@@ -79,6 +79,7 @@ impl Chair {
             let mut times: Vec<_> =
                 testimonies.iter().filter(counts).filter_map(|t| t.time_left.get(index)).collect();
             times.sort();
+            // When a majority of the grants will have run out. A seat that said nothing may have just granted.
             let time_left = times.get(majority_of(council.seats.len()) - 1).map_or(TERM, |&&time| time);
             tracing::debug!(%lease, ?state, ?times, "heard the seats on a lease");
             if !time_left.is_zero() {

@@ -73,6 +73,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     changed.map(|(id, group)| Edit::Group(id, Group { version: group.version + 1, ..group })).collect()
 }
 
+/// Replaces lost members, and one that is merely away if the group has no parity to spare.
 fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
     relieve(map, absences, spread, group);
     let missing = missing_count(map, group);

@@ -24,6 +24,7 @@ pub fn involves(shard: &Shard, node: NodeId) -> bool {
     shard.replicas.iter().any(|replica| replica.node == node)
 }
 
+/// Mends what is broken; then, as far as `scope` allows, adds and widens shards, and evens out the load.
 pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
     let nodes = working_count(map);
     let count = (nodes * SHARDS_PER_NODE).clamp(SHARDS_MIN, SHARDS_MAX).max(map.shards.len());

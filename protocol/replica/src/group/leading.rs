@@ -189,6 +189,7 @@ impl Replica {
         self.store_changes();
     }
 
+    /// Logs what has been proposed, and beats if that is due. Returns when to beat next: never, for an idle group.
     pub(super) fn lead(&mut self) -> Option<Instant> {
         let now = self.now();
         let is_steering = self.steer(now);

@@ -162,6 +162,7 @@ impl Replica {
         self.is_fresh(replica, now) && self.matched(replica) >= needed
     }
 
+    /// The first step towards `wanted` after which a majority of the voters would be answering.
     fn plan_change(&self, members: &Members, wanted: &[ReplicaId], now: Instant) -> Plan<Change> {
         if wanted.is_empty() {
             return Plan::Nothing;
@@ -195,6 +196,7 @@ impl Replica {
             let majority = voters.len() / 2 + 1;
             match change {
                 Change::Promote(learner) if !self.has_caught_up(learner, now) => false,
+                // Giving up a voter that answers must leave one to spare, unless all the rest answer.
                 Change::Remove(voter) if self.is_fresh(voter, now) => {
                     fresh > majority || fresh == voters.len()
                 }

@@ -1,0 +1,67 @@
+//! All that a node needs of its machine. Whatever an operator can have got wrong fails here, with a
+//! message that says what to do, before anything stored is touched.
+
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use larkfs_host::disk::Disk;
+use larkfs_net::{Keys, Network, Threads};
+use larkfs_node::Config;
+use larkfs_runtime::DataDirectory;
+
+use crate::control::Listener;
+use crate::options::NodeOptions;
+use crate::{address, key_file};
+
+pub struct Site {
+    pub disk: DataDirectory,
+    pub network: Network,
+    pub threads: Threads,
+    /// Where peers reach the node.
+    pub address: SocketAddr,
+    pub address_watch: address::Watch,
+    pub http: Option<TcpListener>,
+    pub listener: Listener,
+    pub config: Config,
+}
+
+impl Site {
+    pub fn claim(options: &NodeOptions) -> Result<Site> {
+        let keys = key_file::read(&options.key_file)?;
+        let shown = options.data.display();
+        let disk = DataDirectory::open(&options.data)
+            .with_context(|| format!("cannot use the data directory {shown}"))?;
+
+        let is_member = disk.list().is_ok_and(|files| !files.is_empty());
+        let seeds = address::seeds(&options.join, options.listen, is_member)?;
+        let address = address::advertised(options.listen, &seeds)?;
+        address::check_seeds(&seeds, &keys)?;
+        let address_watch = address::Watch::new(options.listen, address, &seeds);
+        let (network, threads) = bind(options.listen, address, keys)?;
+        let bind_http = |at| TcpListener::bind(at).with_context(|| format!("cannot serve --http on {at}"));
+        let http = options.http.map(bind_http).transpose()?;
+
+        larkfs_fuse::check(&options.mount)?;
+        ensure!(
+            !disk.path().starts_with(options.mount.canonicalize()?),
+            "the mount would hide the data directory: choose a --data outside --mount"
+        );
+        let config = options.config(&disk, seeds)?;
+        let listener = Listener::bind(disk.path())
+            .with_context(|| format!("cannot write in the data directory {shown}"))?;
+        Ok(Site { disk, network, threads, address, address_watch, http, listener, config })
+    }
+}
+
+fn bind(listen: SocketAddr, advertised: SocketAddr, keys: Keys) -> Result<(Network, Threads)> {
+    Network::bind(listen, advertised, keys).map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => {
+            anyhow!("the port of {listen} is in use: stop what uses it, or --listen on another")
+        }
+        ErrorKind::AddrNotAvailable => {
+            anyhow!("{} is not an address of this machine: correct --listen", listen.ip())
+        }
+        _ => anyhow!("cannot listen on {listen}: {error}"),
+    })
+}
