@@ -125,7 +125,11 @@ impl Local {
                     host.sleep_until(sent + RENEWAL_INTERVAL).await;
                 }
             };
-            select(prompted, pin!(rest)).await;
+            // Or the cluster would go on saying "ok" after a save that is known to be a fragment short.
+            let is_missing_any = || self.view.report().fragments_missing > 0;
+            let was_told = is_missing_any();
+            let bad_news = self.view.fragments_missed().wait_until(|| !was_told && is_missing_any());
+            select(prompted, select(pin!(rest), pin!(bad_news))).await;
         }
     }
 

@@ -25,6 +25,7 @@ struct Shared {
     map: RefCell<Rc<ClusterMap>>,
     map_changed: Signal,
     map_wanted: Signal,
+    fragments_missed: Signal,
     lease: Cell<Option<HeldLease>>,
     lease_changed: Signal,
     report: Cell<Report>,
@@ -41,6 +42,7 @@ impl View {
             map: RefCell::default(),
             map_changed: Signal::default(),
             map_wanted: Signal::default(),
+            fragments_missed: Signal::default(),
             lease: Cell::new(None),
             lease_changed: Signal::default(),
             report: Cell::default(),
@@ -114,7 +116,15 @@ impl View {
     pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
         let mut report = self.0.report.get();
         update(&mut report);
-        self.0.report.set(report);
+        let had_missing = self.0.report.replace(report).fragments_missing > 0;
+        if !had_missing && report.fragments_missing > 0 {
+            self.0.fragments_missed.notify();
+        }
+    }
+
+    /// Notified when the report begins to count fragments as missing.
+    pub fn fragments_missed(&self) -> &Signal {
+        &self.0.fragments_missed
     }
 
     pub fn cluster_space(&self) -> Space {

@@ -3,6 +3,7 @@
 use larkfs_base::MIB;
 use larkfs_map::{Petition, Standing};
 use larkfs_node::{DataState, Verdict};
+use larkfs_world::DiskFaults;
 
 use crate::studio::{LOST_AFTER, Studio, seconds};
 
@@ -106,6 +107,17 @@ fn an_old_disk_waits_for_the_only_nodes_that_can_tell() {
     studio.world.heal();
     assert!(studio.node(old.index()).view().replica().incarnation > replicas[2].incarnation);
     studio.assert_holds(old.index(), "scene", MIB);
+}
+
+/// Found by the simulator: the news waited for the writer's next renewal.
+#[test]
+fn the_cluster_is_not_ok_straight_after_a_save_that_is_a_fragment_short() {
+    let studio = Studio::up(10, 3);
+    let disk = studio.computers[2].disk();
+    disk.set_faults(DiskFaults { write_errors: 1.0, prefix: "frag", ..DiskFaults::default() });
+    studio.run_for(seconds(1.0));
+    studio.save(1, "scene", MIB);
+    assert_ne!(studio.status(0).health, Verdict::Ok);
 }
 
 #[test]
