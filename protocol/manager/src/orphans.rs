@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::{Ino, Instant, NodeId};
+use larkfs_base::{Ino, NodeId};
 use larkfs_host::Signal;
 use larkfs_meta::WhichOpen;
 use larkfs_shard::{Enrolment, Obstacle, Presence};
@@ -34,8 +34,6 @@ pub(crate) struct Orphans {
     told: RefCell<BTreeMap<Ino, Vec<NodeId>>>,
     /// Orphans of this round that nobody has claimed so far.
     unclaimed: RefCell<BTreeSet<Ino>>,
-    /// With the epoch of the lease that ended, because a node may come and go between two rounds.
-    absent_since: RefCell<BTreeMap<NodeId, (u64, Instant)>>,
 }
 
 impl Orphans {
@@ -60,16 +58,6 @@ impl Orphans {
     /// The node may have said just before that it did not have it open.
     pub fn note_open(&self, ino: Ino) {
         self.unclaimed.borrow_mut().remove(&ino);
-    }
-
-    /// For how long the node has been without a lease since the one of `epoch`, as far as we know.
-    fn absence(&self, node: NodeId, epoch: u64, now: Instant) -> Duration {
-        let mut absences = self.absent_since.borrow_mut();
-        let absence = absences.entry(node).or_insert((epoch, now));
-        if absence.0 != epoch {
-            *absence = (epoch, now);
-        }
-        now - absence.1
     }
 
     fn could_have_open(&self, Enrolment { lease, presence }: Enrolment, ino: Ino) -> bool {
@@ -113,16 +101,15 @@ impl Manager {
         let question = WhichOpen(
             orphans.iter().copied().filter(|&ino| self.orphans.could_have_open(enrolment, ino)).collect(),
         );
-        let (is_up, is_forgotten, epoch) = {
+        let (is_up, is_forgotten) = {
             let map = self.view.map();
-            let epoch = map.members.get(&node).map(|member| member.lease_epoch);
-            (map.is_up(node), epoch.is_none() && map.has_ended(enrolment.lease), epoch.unwrap_or(0))
+            (map.is_up(node), !map.members.contains_key(&node) && map.has_ended(enrolment.lease))
         };
         if question.0.is_empty() || is_forgotten {
             Vec::new()
         } else if is_up {
             self.reach(node, &question).await.unwrap_or(question.0)
-        } else if self.orphans.absence(node, epoch, self.host().now()) < ABSENCE_MAX {
+        } else if self.view.absence(node) < ABSENCE_MAX {
             question.0
         } else {
             Vec::new()
@@ -155,18 +142,5 @@ impl Manager {
             }
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_night_away_does_not_count_against_a_nodes_next_reboot() {
-        let (orphans, node, evening) = (Orphans::default(), NodeId(3), Instant::default());
-        orphans.absence(node, 7, evening);
-        assert_eq!(orphans.absence(node, 7, evening + ABSENCE_MAX), ABSENCE_MAX);
-        assert_eq!(orphans.absence(node, 9, evening + 2 * ABSENCE_MAX), Duration::ZERO);
     }
 }

@@ -1,13 +1,15 @@
 //! One node's window on the cluster, shared by all its parts.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::{Instant, LeaseId, NodeId, ReplicaId};
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Signal};
 
-use crate::{ClusterMap, Edit, Garbage, Report, Space};
+use crate::{ClusterMap, Edit, Garbage, LeaseState, Member, Report, Space};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct HeldLease {
@@ -26,6 +28,8 @@ struct Shared {
     map_changed: Signal,
     map_wanted: Signal,
     fragments_missed: Signal,
+    /// For each member that is down, the epoch of its last lease, and when this node learned of its end.
+    absences: RefCell<BTreeMap<NodeId, (u64, Instant)>>,
     lease: Cell<Option<HeldLease>>,
     lease_changed: Signal,
     report: Cell<Report>,
@@ -43,6 +47,7 @@ impl View {
             map_changed: Signal::default(),
             map_wanted: Signal::default(),
             fragments_missed: Signal::default(),
+            absences: RefCell::default(),
             lease: Cell::new(None),
             lease_changed: Signal::default(),
             report: Cell::default(),
@@ -87,6 +92,11 @@ impl View {
     /// Whether `node` is worth asking first.
     pub fn is_responsive(&self, node: NodeId) -> bool {
         node == self.me() || self.map().is_up(node) && !self.0.rpc.is_silent(node)
+    }
+
+    /// For how long `node` has been down without a break, as far as this process has seen.
+    pub fn absence(&self, node: NodeId) -> Duration {
+        self.0.absences.borrow().get(&node).map_or(Duration::ZERO, |&(_, since)| self.host().now() - since)
     }
 
     /// The node's latest lease, which may have lapsed. `None` once it is known to have ended.
@@ -140,7 +150,7 @@ impl View {
 impl View {
     pub fn replace_map(&self, map: ClusterMap) {
         for (&node, member) in &map.members {
-            self.0.rpc.set_address(node, member.address);
+            self.note_member(node, member);
         }
         self.0.map.replace(Rc::new(map));
         self.0.map_changed.notify();
@@ -152,12 +162,22 @@ impl View {
         let map = Rc::make_mut(&mut map);
         for edit in edits {
             if let Edit::Member(node, Some(member)) = &edit {
-                self.0.rpc.set_address(*node, member.address);
+                self.note_member(*node, member);
             }
             map.apply(edit);
         }
         map.version = version;
         self.0.map_changed.notify();
+    }
+
+    fn note_member(&self, node: NodeId, member: &Member) {
+        self.0.rpc.set_address(node, member.address);
+        let mut absences = self.0.absences.borrow_mut();
+        if member.lease_state == LeaseState::Live {
+            absences.remove(&node);
+        } else if absences.get(&node).is_none_or(|&(epoch, _)| epoch != member.lease_epoch) {
+            absences.insert(node, (member.lease_epoch, self.host().now()));
+        }
     }
 
     pub fn set_lease(&self, lease: Option<HeldLease>) {

@@ -317,3 +317,31 @@ fn files_that_live_in_their_inodes_fill_the_cluster_too_and_give_it_back() {
     studio.wait_until_ok(2, seconds(10.0));
     studio.save(2, "scene", MIB);
 }
+
+/// How much is used 20 s after a file that node 5 has read is deleted. That node was away for eleven minutes
+/// before, and has just gone down again if it `reboots`.
+fn used_after_a_delete_behind_an_absent_reader(reboots: bool) -> usize {
+    let studio = Studio::up(10, 6);
+    studio.save(0, "scene", MIB);
+    on(&studio, 5, async |client| open(&client, "scene", Access::Read).await);
+    studio.lose_power(5);
+    studio.run_for(seconds(660.0));
+    if reboots {
+        studio.restart(5);
+        on(&studio, 5, async |client| open(&client, "scene", Access::Read).await);
+        studio.lose_power(5);
+    }
+    unlink(&studio, 1, "scene");
+    studio.run_for(seconds(20.0));
+    used_bytes(&studio)
+}
+
+#[test]
+fn a_node_that_is_long_gone_does_not_hold_up_a_delete() {
+    assert_eq!(used_after_a_delete_behind_an_absent_reader(false), 0);
+}
+
+#[test]
+fn a_night_away_does_not_count_against_a_nodes_next_reboot() {
+    assert!(used_after_a_delete_behind_an_absent_reader(true) > MIB);
+}
