@@ -42,8 +42,8 @@ impl Bench {
 fn report_from_worker() -> Result<Report> {
     let mut command = Command::new(env::current_exe()?);
     command.args(env::args_os().skip(1)).env(WORKER, "1");
-    // The child gets none of our streams, or whoever reads them would wait for it.
-    let mut worker = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    // The child gets none of our outputs, or whoever reads them would wait for it.
+    let mut worker = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let (results, mut progress) = worker.stdout.take().zip(worker.stderr.take()).context("no pipes")?;
     let (gone, exit) = mpsc::channel();
     thread::spawn(move || {
