@@ -68,6 +68,10 @@ impl Repair {
         if is_whole {
             host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
         }
+        if view.map().group(id).is_some_and(|group| group.slots[slot].previous.is_some()) {
+            // What it has kept from an earlier turn at the slot may have died since.
+            self.0.store.list(id, None, usize::MAX).into_iter().for_each(|it| self.0.unclaimed.borrow()(it));
+        }
         let debt = Debt::new(view, &self.0.store);
         debt.reset(view.map().group(id).map_or(0, |group| self.doubt_of(group, slot)), [].iter());
         loop {

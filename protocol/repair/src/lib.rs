@@ -75,8 +75,8 @@ impl Repair {
         repair
     }
 
-    /// Calls `subscriber` for each fragment whose slot has moved, and that its new owner lacks. Managers tell
-    /// only owners of a segment's death, so that may be why.
+    /// Calls `subscriber` for each fragment that may have died while its slot was another node's. Managers tell
+    /// only owners of a segment's death.
     pub fn on_unclaimed(&self, subscriber: impl Fn(Fragment) + 'static) {
         *self.0.unclaimed.borrow_mut() = Box::new(subscriber);
     }

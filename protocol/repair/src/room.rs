@@ -1,8 +1,8 @@
 //! Repair on a disk that is full.
 //!
-//! The reserve is left to the cleaner at first, which may make room, or rewrite the segment on other disks.
-//! If that stops helping, repair takes the reserve, but only if it can then finish: a cleaner with no room
-//! to copy into can never make any. All the while, the node's report says that it lacks room.
+//! Repair dips into the reserve only if it can then finish, since a cleaner with no room to copy into can never
+//! make any. It leaves half even so, for as long as the cleaner's work lets it get on. While it waits, the
+//! node's report says that it lacks room, and the cleaner and the council both try to make some.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -43,9 +43,11 @@ impl Repair {
             self.0.shortage.since.set(None);
             return true;
         }
-        let can_finish = store.space().used_bytes <= Purpose::Upkeep.limit_bytes(store.space());
+        let space = store.space();
+        let [users, all] = [Purpose::User, Purpose::Upkeep].map(|purpose| purpose.limit_bytes(space));
+        let can_finish = space.used_bytes <= if is_overdue { all } else { users.midpoint(all) };
         // A damaged copy gives its room back.
-        (is_overdue && can_finish || store.has(fragment)) && store.has_room(fragment, Purpose::Upkeep)
+        (can_finish || store.has(fragment)) && store.has_room(fragment, Purpose::Upkeep)
     }
 
     pub(crate) fn note_lack_of_room(&self, fragment: Fragment) {
