@@ -47,13 +47,57 @@ at once. The next walk asks for them, and waits until the revoked names are expi
 one directory can be held up, and for at most 150 ms, when the asker itself has the directory locked. To make
 that rare, a directory that changed in the last second gets no name timeouts at all.
 
-Three races shaped the rest of `grants.rs`:
-- A lookup's reply creates its inode only when the caller wakes. Until then an invalidation finds nothing, so it is repeated.
-- Refreshing a name takes no lock, so an expiry can overtake it. We wait until that thread has been heard from again, or 20 ms.
-- `rename` carries the old name's timeout to the new name, on which we may hold no token.
+`rename` carries the old name's timeout to the new name, on which we may hold no token, so it closes the gate too.
 
-What is assumed: a caller that the kernel has woken gets a core within about 70 ms (20 ms in the second race).
-If it does not, a name or size can be stale on that machine for up to 50 ms.
+## A caller that gets no core
+A reply only wakes its caller. The caller puts it into the kernel's caches, and starts its timeout, when it next runs.
+The first version assumed that this took at most 70 ms. `starved.py` keeps the caller off its core for 600 ms with a
+real-time rival, and got a stale answer in each of its four ways: a size through a descriptor, a size through a new
+inode, a name that was new, and a name that was gone.
+
+| Option | |
+| --- | --- |
+| Longer margins | Makes it rarer. A batch job at idle priority can wait for seconds. |
+| Timeouts of zero | Exact, and removes the gate. It costs too much: see the table in small-files.md. |
+| **Count from a sign that the caller has moved on** | Chosen (`delivery.rs`). |
+
+The usual sign is the thread's next request, which is free. Failing that, `/proc` shows it asleep, gone, or 10 ms of processor
+time further on. Until then the grant is live. An inode that exists can be expired at once, which voids replies on their way.
+One that the reply is about to create cannot, so that recall waits for the caller. A name waits at the gate, which holds up
+only this machine's walks of that directory. A node that is cut off takes back what is live just before its lease lapses.
+
+Two assumptions are left. A thread that has been blocked in the kernel for 200 ms is taken to be in its next call: it may be
+waiting for a directory whose holder waits at the gate, and `/proc` does not tell the two apart. And a node that is *stopped*
+takes nothing back, so its last reply is safe only if the caller runs within the 700 ms or more that were left of the lease.
+The guard could be told of every grant to close that, at the price of a guard on every node that is used at all.
+
+**ACLs have no timeout.** The kernel forgets one when it refreshes the attributes, but not when a lookup under a new name
+does so. A user whose right had been taken away could then read through a hard link. So a recall now tells the kernel even if
+the attributes have run out, and an ACL that no token covers is expired before it is answered.
+
+## Following growth
+`sendfile`, `copy_file_range` and mappings stop at the size that the kernel saw last, and send no request. At first that
+was a documented gap. It breaks the promise that nobody sees stale data, so it is closed, in three parts.
+
+**Knowing whom to tell.** An open costs no call, so the manager does not know who has a file open. But the opener holds the
+inode's token, and has to give it back before any change. Its answer now says whether it is still reading, and it then
+holds a token on the size, which is recalled just after each change, as pages are. A file that is open only for writing holds
+none, so a log with many appenders pays nothing. A new manager learns of open files from its roll call.
+
+**Raising the kernel's size.** Only `NOTIFY_STORE` does that.
+- An empty store at the new end (commit c610162): the kernel ignores it.
+- Storing the real last byte can put an old byte into a fresh page. Not built.
+- Storing one byte from a null pointer. The kernel raises the size, fails to fetch the byte, and stores nothing. Chosen. It
+  leans on the order of two steps in the kernel, so the scenarios in `data.py` would be the first to fail if that changed.
+
+**Not showing a size too early.** I expected that to be all. A scenario that follows a growing file then read zeroes that
+had never been written, and the history checker got `SIGBUS` inside the size that `fstat` had just returned. Both were there
+before. A `stat` can learn a new size before its recall arrives. The kernel then takes the padding of a cached last page for
+contents; or, if a notice overtakes the reply, it gives the size to the caller without keeping it. Now the pages are dropped and
+the size raised before any reply shows it (`growth.rs`).
+
+What cannot be closed from outside the kernel: `sendfile` finds a page and reads the size a few instructions later, with no
+lock. A thread that is preempted just there, for as long as a whole recall takes, can still see padding. I have not seen it.
 
 ## The guard sends every notice that can block
 The design gave the guard one job: dropping mapped pages for a stopped or dead node. It got a second. A thread
@@ -66,9 +110,15 @@ machine was cut off for two seconds. Fills wait instead, and the guard drops the
 
 The guard starts at the first need, so a node that only stores and manages has none.
 
-**What failed: following growth.** `sendfile` and `copy_file_range` stop at the kernel's old size. I tried raising it
-with an empty `NOTIFY_STORE` at the new end (commit c610162); the kernel ignores a store of no bytes. Storing a real
-last byte can block, and can put an old byte into a fresh page, so the gap is documented instead.
+Nothing can drop pages for a node whose guard is frozen or killed with it: a third process would only move the question, and
+aborting the connection drops nothing. So the guard is made hard to lose. It runs at raised priority and is exempt from the
+out-of-memory killer. The service's `KillMode=mixed` was meant to spare it, but by systemd's manual it kills the guard
+as soon as a crashed node has gone; it is now `control-group`.
+
+## Synchronous writes
+Under direct I/O the kernel follows an `O_SYNC` write with no `fsync`: it only sets a flag in the request. We ignored the
+flag, so such a write sat in the buffer for up to a second, and would have been lost with its node. None of pjdfstest, fsx, fio
+or SQLite noticed, because none looks from a second machine before closing. Reading the request's fields found it.
 
 ## Signals
 Answering every `INTERRUPT` with EINTR would fail a `mkdir` because a child exited during a failover, and the
