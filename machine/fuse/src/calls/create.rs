@@ -5,7 +5,7 @@
 //! where the caller's right to the file is plain, it is opened here.
 
 use larkfs_base::Ino;
-use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal};
+use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal, Stat};
 use rustix::io::Errno;
 
 use super::Server;
@@ -23,19 +23,21 @@ impl Server {
     pub(super) async fn create(&self, mut request: Request) -> Result<Reply> {
         let CreateIn { flags, mode, umask, .. } = request.record()?;
         let (dir, name) = (request.ino(), request.name()?);
-        let (attr, handle) = loop {
+        let (stat, handle) = loop {
             match self.client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
-                Ok((made, handle)) => break (made.stat.attr, handle),
+                Ok((made, handle)) => break (made.stat, handle),
                 Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL as u32 == 0 => {}
                 Err(error) => return Err(error.into()),
             }
             // Each turn of the loop means that some other node has got its own way.
-            if let Some(opened) = self.open_existing(request.header, dir, &name, flags).await? {
-                break opened;
+            if let Some((attr, handle)) = self.open_existing(request.header, dir, &name, flags).await? {
+                break (Stat { attr, keep_until: None }, handle);
             }
         };
-        let mut reply = Reply::of(&self.entry(&attr));
-        reply.push(&self.opened(attr.ino, handle, flags)?);
+        let mut reply = Reply::default();
+        let entry = self.granted_entry(&mut reply, request.header.pid, stat);
+        reply.push(&entry);
+        reply.push(&self.opened(stat.attr.ino, handle, flags)?);
         Ok(reply)
     }
 

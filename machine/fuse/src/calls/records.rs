@@ -2,6 +2,7 @@
 //!
 //! Only answers to questions are granted. The kernel takes the answer to a change as newer than
 //! anything that it has been told meanwhile, so a recall could not void one that is on its way.
+//! A new file is the exception: the kernel has no such inode yet, so a recall waits until it has.
 
 use std::mem::offset_of;
 
@@ -55,14 +56,19 @@ impl Server {
             Lookup::Absent { keep_until } => (EntryOut::default(), keep_until),
             Lookup::Found(Named { stat, keep_until }) => {
                 self.moves.borrow_mut().given(Place::new(dir, name), &stat.attr, self.host.now());
-                let slot = Slot { thread, reply, field: offset_of!(EntryOut, attr_valid_nsec) };
-                let attr_valid_nsec = self.grants.grant_attrs(stat.attr.ino, stat.keep_until, slot);
-                (EntryOut { attr_valid_nsec, ..self.entry(&stat.attr) }, keep_until)
+                (self.granted_entry(reply, thread, stat), keep_until)
             }
         };
         let slot = Slot { thread, reply, field: offset_of!(EntryOut, entry_valid_nsec) };
         entry.entry_valid_nsec = self.grants.grant_name(dir, name, keep_until, slot);
         reply.push(&entry);
+    }
+
+    /// With its attributes granted, to be pushed next onto `reply`.
+    pub(super) fn granted_entry(&self, reply: &mut Reply, thread: u32, stat: Stat) -> EntryOut {
+        let slot = Slot { thread, reply, field: offset_of!(EntryOut, attr_valid_nsec) };
+        let attr_valid_nsec = self.grants.grant_attrs(stat.attr.ino, stat.keep_until, slot);
+        EntryOut { attr_valid_nsec, ..self.entry(&stat.attr) }
     }
 
     /// With nothing granted.
