@@ -6,13 +6,15 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use larkfs_base::{Bytes, Instant, KIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
+use larkfs_base::{Bytes, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
 use larkfs_host::{Permit, Task};
 use larkfs_log::Saved;
 use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, Write};
 
 use crate::{Error, Place};
 
+/// The link idles until a save's first batch is sealed, so that one is short.
+const FIRST_BATCH_BYTES_MAX: usize = 2 * MIB;
 const EDITS_PER_BATCH_MAX: usize = 2048;
 /// Adjacent pieces are copied together while they are smaller than this.
 const PIECE_BYTES_MIN: usize = 16 * KIB;
@@ -153,10 +155,10 @@ pub(crate) struct Buffer {
 impl Buffer {
     /// Whether the open batch must be sealed before `bytes` more.
     pub fn is_full_for(&self, bytes: usize) -> bool {
-        let last = self.batches.back();
-        last.is_some_and(|last| {
-            last.bytes + bytes > SEGMENT_BYTES_MAX || last.edits.len() >= EDITS_PER_BATCH_MAX
-        })
+        let bytes_max = if self.batches.len() == 1 { FIRST_BATCH_BYTES_MAX } else { SEGMENT_BYTES_MAX };
+        self.batches
+            .back()
+            .is_some_and(|last| last.bytes + bytes > bytes_max || last.edits.len() >= EDITS_PER_BATCH_MAX)
     }
 
     pub fn open_batch(&mut self) -> Option<&mut Batch> {
