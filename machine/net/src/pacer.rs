@@ -14,11 +14,11 @@ pub(crate) const PAUSE: Duration = Duration::from_millis(1);
 const TARGET_BYTES_MIN: usize = 24 << 10;
 const TARGET_BYTES_MAX: usize = 4 << 20;
 const QUANTUM_BYTES_MIN: usize = 16 << 10;
-/// Each write wakes the peer and is acknowledged, so even on a full link a reader's chunk leaves whole.
+/// Each write wakes the peer and is acknowledged, so a reader's chunk should leave whole.
 const QUANTUM_BYTES_USUAL: usize = 66 << 10;
 const QUANTUM_BYTES_MAX: usize = 252 << 10;
-/// A link that needs longer than this for one write gets shorter ones, since nothing can overtake them.
-const PAUSES_PER_QUANTUM_MAX: u32 = 8;
+/// A full link that needs longer for one write gets shorter ones, since a commit cannot overtake them.
+const PAUSES_PER_QUANTUM_MAX: u32 = 2;
 
 pub(crate) struct Pacer {
     target_bytes: usize,
@@ -63,11 +63,14 @@ impl Pacer {
     fn adjust_quantum(&mut self, is_dry: bool) {
         let quantum = self.quantum_bytes;
         let quantum = if self.pauses > PAUSES_PER_QUANTUM_MAX { quantum / 2 } else { quantum + quantum / 8 };
-        let most = match is_dry && self.pauses == 0 {
-            true => QUANTUM_BYTES_MAX,
-            false => (self.target_bytes / 4).clamp(QUANTUM_BYTES_USUAL, QUANTUM_BYTES_MAX),
+        self.quantum_bytes = if is_dry && self.pauses == 0 {
+            quantum.clamp(QUANTUM_BYTES_USUAL, QUANTUM_BYTES_MAX)
+        } else {
+            quantum.clamp(
+                QUANTUM_BYTES_MIN,
+                (self.target_bytes / 4).clamp(QUANTUM_BYTES_USUAL, QUANTUM_BYTES_MAX),
+            )
         };
-        self.quantum_bytes = quantum.clamp(QUANTUM_BYTES_MIN, most);
     }
 }
 
@@ -94,7 +97,7 @@ mod tests {
 
     #[test]
     fn a_link_of_any_speed_is_kept_full_with_a_short_queue() {
-        for (mbit_s, queue_ms_max) in [(20, 20), (100, 8), (1000, 3), (10_000, 2)] {
+        for (mbit_s, queue_ms_max) in [(20, 20), (100, 4), (1000, 3), (10_000, 2)] {
             let (used, queue) = feed(mbit_s * 125);
             assert!(used > 0.98 && queue.as_millis() <= queue_ms_max, "{mbit_s} Mbit/s: {used}, {queue:?}");
         }
