@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GroupId, LeaseId, MIB, ShardId};
 
-pub const SEGMENT_BYTES_MAX: usize = 2 * MIB;
+pub const SEGMENT_BYTES_MAX: usize = 8 * MIB;
 pub const PARITY_FRAGMENTS: usize = 2;
 
 /// Names a segment. One node's ids rise in the order in which it makes them, across its leases.

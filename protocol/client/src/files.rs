@@ -22,7 +22,7 @@ use crate::{Access, Client, Error, Handle, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
 const LOOKS_AT_ONCE_MAX: usize = 1 << 20;
-const SEGMENTS_IN_FLIGHT_PER_FILE_MAX: usize = 16;
+const SEGMENTS_IN_FLIGHT_PER_FILE_MAX: usize = 8;
 /// How long an answer to [`WhichOpen`] waits to learn which files are being created here.
 const CREATION_WAIT: Duration = Duration::from_millis(500);
 
