@@ -18,8 +18,7 @@ use crate::Log;
 use crate::peers::{self, Peers};
 
 /// A stripe is made narrower rather than have fragments shorter than this.
-const FRAGMENT_BYTES_MIN: usize = 32 * KIB;
-const MIRRORED_BELOW_BYTES: usize = 256 * KIB;
+const FRAGMENT_BYTES_MIN: usize = 4 * KIB;
 const GROUPS_COMPARED: usize = 4;
 /// Groups looked at in search of one that allows a whole stripe.
 const GROUPS_TRIED_MAX: usize = 48;
@@ -101,7 +100,7 @@ pub fn full_width(map: &ClusterMap) -> usize {
 
 /// The data fragments of a segment of `bytes` when nothing hinders it, and what each takes of its store.
 fn cut(bytes: usize, full_width: usize) -> (usize, u64) {
-    let width = if bytes < MIRRORED_BELOW_BYTES { 1 } else { (bytes / FRAGMENT_BYTES_MIN).min(full_width) };
+    let width = (bytes / FRAGMENT_BYTES_MIN).min(full_width).max(1);
     (width, footprint(bytes.div_ceil(width * BLOCK_BYTES) as u32))
 }
 
