@@ -18,7 +18,7 @@ use crate::Log;
 use crate::peers::{self, Peers};
 
 /// A stripe is made narrower rather than have fragments shorter than this.
-const FRAGMENT_BYTES_MIN: usize = 4 * KIB;
+const FRAGMENT_BYTES_MIN: usize = 64 * KIB;
 const GROUPS_COMPARED: usize = 4;
 /// Groups looked at in search of one that allows a whole stripe.
 const GROUPS_TRIED_MAX: usize = 48;
