@@ -25,7 +25,7 @@ pub struct Options {
     pub capacity: Option<String>,
     /// Each node's `--cache`. By default the caches share a quarter of the host's available memory.
     pub cache: Option<String>,
-    /// Gives each node a [`Volume`](crate::Volume) of this size. Otherwise they share the directory's disk.
+    /// Gives each node a [`Volume`] of this size. Otherwise they share the directory's disk.
     pub volume_bytes: Option<u64>,
     pub node_args: Vec<String>,
     /// By default `$LARKFS`, or else the `larkfs` beside the running program.

@@ -18,7 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "larkfs-lab", version)]
 enum Verb {
-    /// Start a local cluster, with mounts at DIR/mnt/<i>, and wait until all are usable
+    /// Start a local cluster, with mounts at DIR/mnt/0 and so on, and wait until all are usable
     Up(cluster::Up),
     /// Stop a cluster and delete its data
     Down(cluster::Dir),
