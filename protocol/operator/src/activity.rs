@@ -86,8 +86,7 @@ impl Activity {
             cleaning_seconds_left: (garbage_won > 0.0).then(|| seconds * garbage_left / garbage_won),
             fragments_missing,
             fragments_restored_per_second: restored,
-            repair_seconds_left: (fragments_missing > 0 && restored > 0.0)
-                .then(|| fragments_missing as f64 / restored),
+            repair_seconds_left: repair_seconds_left(&pairs, seconds),
             busiest_nodes: busiest_nodes(&pairs, seconds),
             busiest_files: busiest_files(later),
         }
@@ -96,6 +95,16 @@ impl Activity {
 
 fn rise((_, old, new): &Pair, counter: fn(&Vitals) -> u64) -> f64 {
     counter(new).saturating_sub(counter(old)) as f64
+}
+
+/// Nodes rebuild side by side, so the one that is furthest behind decides.
+fn repair_seconds_left(pairs: &[Pair], seconds: f64) -> Option<f64> {
+    let left = |pair @ (_, _, new): &Pair| {
+        let restored = rise(pair, |it| it.fragments_restored);
+        (new.fragments_missing > 0 && restored > 0.0)
+            .then(|| seconds * new.fragments_missing as f64 / restored)
+    };
+    pairs.iter().filter_map(left).max_by(f64::total_cmp)
 }
 
 /// How many saves fell into each bucket of waits.

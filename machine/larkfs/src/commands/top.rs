@@ -37,7 +37,7 @@ fn describe(activity: &Activity) -> String {
     let hits = activity.hit_ratio.map_or("-".into(), |ratio| format!("{:.0}%", ratio * 100.0));
     let (p50, p99) = (wait(activity.save_p50_seconds), wait(activity.save_p99_seconds));
     let mut lines = vec![
-        format!("read     {}, already in the reader's memory: {hits}", rate(activity.read)),
+        format!("read     {}, already in memory or read ahead: {hits}", rate(activity.read)),
         format!(
             "fetched  {} from holders, {} from peers' caches, {} from parity; disks read {}",
             rate(activity.from_holders),
