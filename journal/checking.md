@@ -1,0 +1,61 @@
+# Checking the promises from outside
+
+[docs/promises.md](../docs/promises.md) lists each promise and the rule that holds it. This entry is by someone who wrote none of
+larkfs itself. It says how the checks were audited, that they can fail, and what the long runs found.
+
+## One checker, two worlds
+Clients note each call before they make it, and again when it returns. Every 24 bytes that they write say who wrote them and
+where they belong, so a reader can tell wrong from old. The same workload and rules run in the simulator and on real mounts.
+
+Names, attributes and locked counters must be linearizable: a search looks for one order of calls that explains every answer.
+Overwrites and appends need no search, since each cell has one writer. A call that failed or never returned may take effect later, once.
+
+The simulator makes thousands of times as many faults, and replays them. Real mounts add the kernel, the guard, the threads and a real disk.
+Each has found bugs that the other cannot.
+
+## Had the checks been bent to pass?
+Several tests had been changed after they failed. I read each such change.
+
+| Commit | What it allowed | Verdict |
+|---|---|---|
+| 9cf4e5c | Two nodes may both win one `rename` | **It excused a wrong answer. Reverted.** The strict rule then met a second cause of it, in the manager; see below |
+| a9ad4f8 | "Ok" may be untrue for 11 s after a crash | It excused a real fault, but fdac3ca had already undone all of it |
+| 66dd343 | A repair may wait for room if a node is gone and the survivors are 92% full | Sound, and stricter than what it replaced. Seeds that stuck at 89% still failed, and were a real bug |
+| eb60604, 1ed3890 | Deleted files' space may stay taken for ten minutes if a node is gone | The design says so. But the two waits could add up to twenty minutes. They now share one deadline |
+| b98d337 | The test for a creeping disk starts to measure after 32 rounds, not 8 | Fair, as the files reach their level late. But it was then blind to any level, so it now has a ceiling of 32 MiB, and allows 10% growth, not 25% |
+| b98d337 | Drops the model with three managers | It was not run by `make test`. So the recall model proves one failover, and only the simulator covers more |
+
+I also found these holes, and closed them:
+- **`make test` ran no seed and no drill,** though the documents said that it did. The fixed seeds failed at once, on a full disk.
+- A node that had crashed once was excused "disconnected" errors for ever, and the drills restarted any dead node without a word.
+  So a node that died by itself could go unseen.
+- Opens, listings and the writing of drafts did not count towards the 5 s limit on stalls.
+- A run that had damaged a disk skipped the audit with two nodes down. It now waits for two scrubs and goes on, unless the damage
+  was to the replicas' files.
+- Nothing demanded that writing resume after something else had filled a disk.
+- No history covered mappings, attributes, a file held open for long after it was replaced, or a rename before `close`.
+- The drills had no power loss, failing, stalled or full disk, flipped bits, partition, three nodes down, death of the council's leader,
+  or node gone for good. Each node now gets ext4 on a loop device; shutting that down without a flush is a real loss of unsynced writes.
+
+## Can they fail?
+@@PLANTED
+
+## What the histories found
+| Found on | What a program saw | Cause | Cured by |
+|---|---|---|---|
+| One host | Two winners of one `rename` | Linux answers by itself if both names lead to one inode | 670b355 |
+| Eight machines | `link` failed with `ESTALE` | See [mount.md](mount.md) | 670b355 |
+| One host, once in 1.2 million calls | Two winners of one `rename`, during a failover | Probably a file moved there and back between the manager's two looks, and taken for two links. 9cf4e5c would have hidden it | 957ab48 |
+| One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
+
+The checker was wrong twice. It blamed a node for a mapping made before that node crashed. And the drill that fills a disk did not sync
+the filler's removal, so a later power cut brought it back.
+
+## Long runs
+@@RUNS
+
+## What is still not checked
+- Torn writes within a block, and single failed calls on a disk that then carries on, happen only in the simulator.
+- Times are judged only in the simulator. The drills print the longest call for each fault, but a busy host would make a limit meaningless.
+- Stores through a shared mapping, byte-range and shared locks, and permissions have scenarios, but no history under faults.
+- No run keeps a node away for the ten minutes after which it loses its open files.
