@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use larkfs_check::{Line, Nanos, Outage, OutageKind, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Scope};
 
-/// Long enough for a lease to be ended and its node's duties to move.
-pub const LONG: Duration = Duration::from_secs(5);
+/// Long enough for every node to have saved something.
+const A_WHILE: Duration = Duration::from_millis(2500);
 const SLOW_LINK: Link = Link::BitsPerSecond(2_000_000);
 const BITS_FLIPPED: usize = 300;
 const POWER_ON_GAP_MAX: Duration = Duration::from_millis(700);
@@ -157,7 +157,7 @@ impl Drill {
             Drill::BitFlips => node.flip_bits(BITS_FLIPPED),
             Drill::OldDisk => {
                 node.pause(Scope::NodeOnly).and_then(|()| node.copy_disk()).and_then(|()| node.resume())?;
-                sleep(LONG / 2);
+                sleep(A_WHILE);
                 node.kill(Scope::NodeOnly).and_then(|()| node.restore_disk())
             }
             Drill::Wipe => node.kill(Scope::NodeOnly).and_then(|()| node.wipe()),
@@ -185,7 +185,7 @@ impl Drill {
                     sleep(POWER_ON_GAP_MAX.mul_f64(fastrand::f64()));
                 }
                 early.iter().try_for_each(Node::wait_mounted)?;
-                sleep(LONG / 2);
+                sleep(A_WHILE);
             }
             Drill::GoneForGood => cluster.wait_healthy().and_then(|()| node.wipe())?,
             _ => {}

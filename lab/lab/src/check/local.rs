@@ -11,13 +11,12 @@ use clap::ValueEnum;
 use larkfs_check::{Event, History, Recording};
 use larkfs_cluster::{Cluster, Link, Options, Scope};
 
-use super::drill::{Drill, LONG, Struck};
+use super::drill::{Drill, Struck};
 use super::steps::{Load, read_records};
 
 /// After this, a recorder is taken to be stuck for good.
 const FINISH_LIMIT: Duration = Duration::from_secs(180);
 const BETWEEN_DRILLS: Duration = Duration::from_secs(2);
-/// Longer than any drill but a wipe keeps a node away.
 const LOST_AFTER_SECONDS: u32 = 15;
 const SCRUB_PERIOD_SECONDS: u32 = 30;
 /// Sparse, so it takes only what is written.
@@ -38,6 +37,9 @@ pub struct Local {
     /// How many times to go through them
     #[arg(long, default_value_t = 1)]
     rounds: usize,
+    /// How long each lasts in the first round, and at most in later ones. Past 15, the others give up on the node
+    #[arg(long, default_value_t = 5)]
+    fault_seconds: u64,
     /// Each node's disk space
     #[arg(long, default_value = "512MiB")]
     capacity: String,
@@ -134,7 +136,7 @@ impl Local {
             let vary = |span: Duration| if round == 0 { span } else { span.mul_f64(fastrand::f64()) };
             for drill in &drills {
                 sleep(vary(BETWEEN_DRILLS));
-                struck.push(drill.run(cluster, &faults, vary(LONG))?);
+                struck.push(drill.run(cluster, &faults, vary(Duration::from_secs(self.fault_seconds)))?);
             }
             fastrand::shuffle(&mut drills);
         }
