@@ -1,5 +1,5 @@
 //! The promises, and the rules that hold a history to them. A call that failed or never returned
-//! may or may not have taken effect, then or at any later time.
+//! may or may not have taken effect, then or later.
 
 mod failures;
 mod keepsakes;

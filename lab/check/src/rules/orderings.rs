@@ -11,9 +11,14 @@ use crate::Nanos;
 /// Bit `i` stands for the call in seat `i`.
 type Seats = u128;
 
+/// A call in doubt may take effect "a little later": until this much time has passed, and this many
+/// later changes have been made. Without an end, a long history would be too slow to search.
+const DOUBT_TIME: Nanos = 30_000_000_000;
+const DOUBT_CHANGES: usize = 50;
+
 pub(super) struct Operation<E> {
     pub began: Nanos,
-    /// `None` if it is in doubt: it may take effect at any later time, or never.
+    /// `None` if it is in doubt: it may take effect later, or never.
     pub ended: Option<Nanos>,
     pub effect: E,
 }
@@ -56,7 +61,8 @@ pub(super) fn find_order<E: Effect>(operations: &[Operation<E>]) -> Result<(), S
     let mut moments = Vec::new();
     for (index, operation) in operations.iter().enumerate() {
         moments.push((operation.began, false, index));
-        moments.extend(operation.ended.map(|ended| (ended, true, index)));
+        let ended = operation.ended.or_else(|| end_of_doubt(operation, &operations[index..]));
+        moments.extend(ended.map(|ended| (ended, true, index)));
     }
     moments.sort_unstable();
 
@@ -70,7 +76,10 @@ pub(super) fn find_order<E: Effect>(operations: &[Operation<E>]) -> Result<(), S
             open.insert(index, seat);
             continue;
         }
-        let next = place(operations, &open, &worlds, open[&index]);
+        let next = match operations[index].ended {
+            Some(_) => place(operations, &open, &worlds, open[&index]),
+            None => give_up(&worlds, open[&index]),
+        };
         if next.0.is_empty() {
             return Err(Stuck::Unexplained(index, worlds.each().map(|(state, ..)| state).collect()));
         }
@@ -78,6 +87,21 @@ pub(super) fn find_order<E: Effect>(operations: &[Operation<E>]) -> Result<(), S
         worlds = next;
     }
     Ok(())
+}
+
+fn end_of_doubt<E: Effect>(doubtful: &Operation<E>, later: &[Operation<E>]) -> Option<Nanos> {
+    let changes =
+        later.iter().filter(|call| call.began > doubtful.began + DOUBT_TIME && !call.effect.is_read_only());
+    changes.filter_map(|call| call.ended).nth(DOUBT_CHANGES)
+}
+
+/// Frees the seat of a call in doubt, which has either been placed by now or never will be.
+fn give_up<S: Copy + Ord>(worlds: &Worlds<S>, seat: Seats) -> Worlds<S> {
+    let mut freed = Worlds(BTreeMap::new());
+    for (state, sure, spent) in worlds.each() {
+        freed.add((state, sure, spent & !seat));
+    }
+    freed
 }
 
 /// All worlds that follow from `worlds` and have placed the call in seat `due`, which is then freed.

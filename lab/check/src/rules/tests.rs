@@ -173,6 +173,22 @@ fn a_change_in_doubt_may_apply_late_or_never_but_not_twice() {
 }
 
 #[test]
+fn a_change_in_doubt_may_not_apply_minutes_and_many_changes_later() {
+    let is_clean = |seconds_apart: u64| {
+        let mut steps = vec![publish(DOOMED, A, true, Some(Reply::Failed(Fault::Disconnected)))];
+        steps.extend(std::iter::repeat_n(publish(0, B, true, DONE), 100));
+        steps.extend([load(LEFT, A), (0, Call::Audit, DONE)]);
+        let timed = steps.into_iter().zip(0..).map(|((node, call, reply), turn)| {
+            let began = turn * (10 + seconds_apart * 1_000_000_000);
+            Event { node, call, began, ended: began + 5, reply }
+        });
+        let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
+        check(&History { events: timed.collect(), outages, may_fill: false }).violations.is_empty()
+    };
+    assert!(is_clean(0) && !is_clean(2));
+}
+
+#[test]
 fn two_holders_of_one_lock_are_caught() {
     let swap = |node, seen, mark| (node, Call::Swap { counter: 0, seen, mark }, DONE);
     assert_eq!(broken(&[swap(0, NONE, A), swap(1, A, B)]), []);
