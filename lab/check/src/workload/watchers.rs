@@ -31,10 +31,10 @@ impl Sight {
 impl<N: Fn(Line)> Worker<PosixMount, N> {
     pub(crate) async fn watch(&self, sight: Sight, is_over: impl Fn() -> bool) {
         while !is_over() {
-            if self.mount.attach().await.is_ok() {
-                while !is_over() && self.watch_one(sight, &is_over).await.is_ok() {}
+            // Each time, because a watch of a page can outlast its mount without ever failing.
+            if self.mount.attach().await.is_err() || self.watch_one(sight, &is_over).await.is_err() {
+                self.mount.sleep(REATTACH_PAUSE).await;
             }
-            self.mount.sleep(REATTACH_PAUSE).await;
         }
     }
 
