@@ -38,7 +38,7 @@ I also found these holes, and closed them:
   or node gone for good. Each node now gets ext4 on a loop device; shutting that down without a flush is a real loss of unsynced writes.
 
 ## Can they fail?
-@@PLANTED
+`lab/sim/planted/run --mounts` plants eight bugs, one at a time.
 
 ## What the histories found
 | Found on | What a program saw | Cause | Cured by |
@@ -52,7 +52,7 @@ The checker was wrong twice. It blamed a node for a mapping made before that nod
 the filler's removal, so a later power cut brought it back.
 
 ## Long runs
-@@RUNS
+The figures follow once the code is final.
 
 ## What is still not checked
 - Torn writes within a block, and single failed calls on a disk that then carries on, happen only in the simulator.
