@@ -88,11 +88,17 @@ impl Repair {
         u64::from(!group.slots[slot].previous.is_some_and(|node| self.0.view.map().is_up(node)))
     }
 
-    /// This node may have been about to check on them when it went down.
+    /// This node may have been about to check on them when it went down. Or they may have given up on a
+    /// segment while the slot's previous owner, who has our fragment, was away.
     fn remind_neighbours(&self, group: &Group, slot: usize, window: &Window, unheard: &BTreeSet<NodeId>) {
         for (&segment, &seen) in &window.segments {
-            let ours = Fragment::in_slot(segment, slot).filter(|&ours| self.0.store.has(ours));
-            for theirs in ours.into_iter().flat_map(next_two).filter(|theirs| seen >> theirs.index & 1 == 0) {
+            let is_seen = |fragment: Fragment| seen >> fragment.index & 1 == 1;
+            let others: Vec<Fragment> = match Fragment::in_slot(segment, slot) {
+                Some(ours) if self.0.store.has(ours) => next_two(ours).collect(),
+                Some(ours) if is_seen(ours) => Fragment::all_of(segment).collect(),
+                _ => continue,
+            };
+            for theirs in others.into_iter().filter(|&theirs| !is_seen(theirs)) {
                 let owner = theirs.slot().and_then(|slot| group.slots.get(slot));
                 if owner.is_some_and(|it| it.previous.is_none() && !unheard.contains(&it.node)) {
                     self.0.reminders.add(theirs, Doubt::Real);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkfs_base::{GroupId, NodeId};
 use larkfs_host::Class;
 use larkfs_map::Missing;
-use larkfs_store::{LIST_PAGE_FRAGMENTS, Lacking, Purpose, Put, slot_of};
+use larkfs_store::{Doubt, LIST_PAGE_FRAGMENTS, Lacking, Purpose, Put, slot_of};
 use larkfs_stripe::Fragment;
 
 use crate::{CALL_TIME_MAX, Repair};
@@ -100,6 +100,8 @@ impl Repair {
                 {
                     break;
                 }
+                // The other owners may have given up on the segment, for want of this very fragment.
+                Fragment::all_of(fragment.segment).for_each(|other| self.0.reminders.add(other, Doubt::Real));
             }
         }
         lacking.is_empty()

@@ -99,6 +99,22 @@ fn a_lost_node_hands_in_the_only_copy_after_its_slot_was_called_filled() {
     assert_eq!(rig.nodes[1].store.space().used_bytes, 0);
 }
 
+/// Found by the simulator with tiny bounds: only the next two owners were told, and the cluster said "ok".
+#[test]
+fn a_fragment_that_is_handed_in_sends_back_to_work_all_who_had_given_up() {
+    let mut rig = Rig::roomy(10, 2);
+    rig.run_for(seconds(1));
+    rig.world.cut(&rig.nodes[0].computer, &rig.nodes[7].computer);
+    let segment = rig.save(MIB);
+    (1..=2).for_each(|lost| rig.switch_off(lost));
+    (1..=2).for_each(|lost| rig.move_slot(lost, lost + 10));
+    rig.run_for(seconds(20));
+    assert_eq!(rig.sound_fragments(segment), 7);
+    rig.switch_on(1);
+    rig.run_for(seconds(20));
+    rig.assert_whole(&[segment]);
+}
+
 #[test]
 fn a_node_back_from_a_reboot_restores_what_it_missed_and_nothing_else() {
     let mut rig = Rig::roomy(3, 0);
