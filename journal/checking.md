@@ -30,8 +30,7 @@ I also found these holes, and closed them:
 - A node that had crashed once was excused "disconnected" errors for ever, and the drills restarted any dead node without a word.
   So a node that died by itself could go unseen.
 - Opens, listings and the writing of drafts did not count towards the 5 s limit on stalls.
-- A run that had damaged a disk skipped the audit with two nodes down. It now waits for two scrubs and goes on, unless the damage
-  was to the replicas' files.
+- A run that had damaged a disk skipped the audit with two nodes down. It now waits for two scrubs and goes on.
 - Nothing demanded that writing resume after something else had filled a disk.
 - No history covered mappings, attributes, a file held open for long after it was replaced, or a rename before `close`.
 - The drills had no power loss, failing, stalled or full disk, flipped bits, partition, three nodes down, death of the council's leader,

@@ -29,8 +29,7 @@ pub(crate) struct Nemesis {
     backups: Vec<DiskImage>,
     drained: Option<NodeId>,
     /// Whether a disk may hold damage that its node has not met yet.
-    pub has_damaged_fragments: bool,
-    pub has_damaged_replicas: bool,
+    pub has_damaged: bool,
 }
 
 impl Nemesis {
@@ -169,11 +168,6 @@ impl Nemesis {
         });
     }
 
-    fn note_damage(&mut self, prefix: &str) {
-        self.has_damaged_fragments = true;
-        self.has_damaged_replicas |= prefix != FRAGMENT_FILES;
-    }
-
     fn harm_disk(&mut self, studio: &mut Studio, harm: Harm, computer: Computer, span: Duration) {
         let (index, disk) = (computer.index(), computer.disk().clone());
         studio.stations[index].has_bad_disk |= !matches!(harm, Harm::EmptyDisk | Harm::OldDisk);
@@ -186,13 +180,13 @@ impl Nemesis {
                 let [read_errors, write_errors, sync_errors] =
                     [(); 3].map(|()| [0.0, 0.02, 0.5][studio.random.usize(..3)]);
                 let prefix = if studio.random.bool() { "" } else { FRAGMENT_FILES };
-                self.note_damage(prefix);
+                self.has_damaged = true;
                 disk.set_faults(DiskFaults { read_errors, write_errors, sync_errors, prefix });
                 self.later(studio, span, move |_| disk.set_faults(DiskFaults::default()));
             }
             Harm::BitFlips => {
                 let prefix = if studio.random.u8(..4) == 0 { "" } else { FRAGMENT_FILES };
-                self.note_damage(prefix);
+                self.has_damaged = true;
                 for _ in 0..studio.random.usize(1..30) {
                     let file = disk.flip_bit(|name| name.starts_with(prefix));
                     tracing::debug!(file, "flipped a bit");

@@ -100,10 +100,10 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
         wait_for_health(studio, "freeing space")?;
     }
 
-    // Nothing scrubs the replicas' files, so damage there may come to light only when they are needed.
-    if studio.up().len() >= 5 && !nemesis.has_damaged_replicas && studio.random.bool() {
-        if nemesis.has_damaged_fragments {
+    if studio.up().len() >= 5 && studio.random.bool() {
+        if nemesis.has_damaged {
             studio.tick_until(2 * SCRUB_PERIOD, |_| false);
+            wait_for_rest(studio, "scrubbing")?;
             wait_for_health(studio, "scrubbing")?;
             studio.count("audits_after_a_scrub", 1);
         }
@@ -138,7 +138,9 @@ fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
 /// Deleting must work on a full cluster, and writing must then resume by itself. Until `released`,
 /// a node that is gone may have the files open.
 fn make_room(studio: &mut Studio, released: Duration) -> Result<(), String> {
-    let index = *studio.up().first().ok_or("no node is up")?;
+    // A node with a bad disk may halt at any time, and take its client with it.
+    let sound = studio.up().into_iter().find(|&index| !studio.stations[index].has_bad_disk);
+    let index = sound.ok_or("no sound node is up")?;
     let (client, computer) =
         (studio.client(index).ok_or("no node is up")?, studio.stations[index].computer.clone());
     let resumed = computer.spawn(async move { client.make_room().await.ok() });
