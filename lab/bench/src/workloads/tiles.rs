@@ -54,6 +54,7 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     let bytes = options.texture_size.saturating_mul(options.textures.into());
     let pack = Arc::new(Pack::fresh("textures".into(), bytes, options.textures));
     publish(std::slice::from_ref(&pack), &[scratch.dir(0)])?;
+    eprintln!("sampling {} textures", options.textures);
     let mut crew = Crew::default();
     for mount in 1..mounts.len() {
         let (pack, reads) = (pack.clone(), options.reads);
