@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkfs_base::NodeId;
+use larkfs_base::{NodeId, SegmentId};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +38,22 @@ pub struct Offer {
     pub chunk_time: Duration,
     /// How long its link is already spoken for, in such times.
     pub load: u32,
-    /// How long it expects to keep the chunk.
-    pub stay: Duration,
+    pub stay: Stay,
     /// Other nodes, with the loads that it last found them under.
     pub busy_peers: Vec<(NodeId, u32)>,
+}
+
+/// How long others may count on a reader for what it is about to get.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Stay(pub Duration);
+
+impl Stay {
+    pub const MAX: Stay = Stay(Duration::from_secs(10));
+
+    /// Whatever a peer claims.
+    pub fn bounded(self) -> Duration {
+        self.0.min(Stay::MAX.0)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,8 +71,18 @@ pub enum Answer {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Referral {
     pub peer: NodeId,
-    /// The peer's flight for the chunk, or `None` for a host of what the holder spilled.
-    pub flight: Option<u64>,
+    pub claim: Claim,
+}
+
+/// Why a peer is thought to have a chunk, and so what it may wait for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// Its flight of this serial reached the holder before the caller's did.
+    Flight(u64),
+    /// It signed the segment's roster before the caller did.
+    Roster,
+    /// The holder spilled the chunk to it.
+    Spill,
 }
 
 impl Request for Fetch {
@@ -68,18 +90,33 @@ impl Request for Fetch {
     type Reply = Answer;
 }
 
-/// To a peer that a holder has named. It answers from memory, or when the named flight lands, and
-/// never asks further. That flight reached the holder before the caller's did, so waits form no circle.
+/// To a peer that a holder has named. It answers from memory, or when its own flight lands, and never
+/// asks further. The peer was there before the caller, so waits form no circle.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Share {
     pub chunk: Chunk,
-    pub flight: Option<u64>,
+    pub claim: Claim,
 }
 
 impl Request for Share {
     const METHOD: Method = Method(Service::Cache, 1);
     /// The peer's load, if the body is the chunk.
     type Reply = Option<u32>;
+}
+
+/// To the holder of a segment's first fragment, from a reader that is about to load the segment.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Sign {
+    pub segment: SegmentId,
+    /// What the segment takes on the reader's link.
+    pub segment_time: Duration,
+    pub stay: Stay,
+}
+
+impl Request for Sign {
+    const METHOD: Method = Method(Service::Cache, 3);
+    /// Earlier readers to take it from.
+    type Reply = Vec<NodeId>;
 }
 
 /// From a holder, to a peer that may have idle memory. With no body, it only asks.

@@ -1,4 +1,5 @@
-//! Flying one flight: to the holder, perhaps on to a peer, and if that fails back to the holder.
+//! Flying one flight. It goes to an earlier reader if one is known or its holder names one, and if that
+//! fails, the holder must send the bytes. So no chunk takes more than three requests.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use crate::Cache;
 use crate::calls::{Answer, Fetch, Referral, Share, Terms};
 use crate::chunk::Chunk;
 use crate::flight::{Failure, Flight, Progress, Urgency};
+use crate::sources::Drawn;
 use crate::window::Seat;
 
 /// A silent node fails a call much sooner, and parity stands in for a slow one sooner still.
@@ -46,6 +48,7 @@ impl Cache {
     pub(crate) async fn dispatch_for_ever(self) {
         loop {
             let (flight, seat) = self.0.window.next().await;
+            self.0.window.upcoming().into_iter().for_each(|segment| self.sign_roster(segment));
             self.host().spawn(self.clone().fly(flight, Some(seat)));
         }
     }
@@ -102,11 +105,16 @@ impl Cache {
     /// `None` if the holder declines, or the chunk has come some other way. While a slot moves, the
     /// fragment may be with either of its nodes.
     async fn fetch(&self, flight: &Flight, seat: &Seat) -> Result<Option<Blocks>, Failure> {
-        let map_version = self.0.view.map().version;
+        let failed = match self.draw(flight).await {
+            Drawn::Blocks(blocks) => return Ok(Some(blocks)),
+            Drawn::FailedBy(_) if flight.is_over() => return Ok(None),
+            Drawn::FailedBy(source) => Some(source),
+            Drawn::NoSource => None,
+        };
         let mut failure = Failure::Absent;
         for holder in holders(self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?) {
             let outcome = match self.0.view.is_responsive(holder) {
-                true => self.fetch_from(holder, flight, seat, map_version).await,
+                true => self.fetch_from(holder, flight, seat, failed).await,
                 false => Err(Failure::Unreachable),
             };
             match outcome {
@@ -118,32 +126,35 @@ impl Cache {
         Err(failure)
     }
 
+    /// `failed` is a peer that has been tried already.
     async fn fetch_from(
         &self,
         holder: NodeId,
         flight: &Flight,
         seat: &Seat,
-        map_version: u64,
+        failed: Option<NodeId>,
     ) -> Result<Option<Blocks>, Failure> {
+        let map_version = self.0.view.map().version;
         let ask = async |terms| {
             seat.blame(Some(holder));
+            self.host().meters().add("cache_failed_referrals", matches!(terms, Terms::Insist { .. }).into());
             let request = Fetch { chunk: flight.chunk.clone(), terms };
             self.call(holder, &request, flight.urgency.get(), HOLDER_TIME_MAX)
                 .await
                 .or(Err(Failure::Unreachable))
         };
         let may_be_declined = flight.may_be_declined.get();
-        let mut reply = ask(Terms::Open { offer: self.offer_for(flight), may_be_declined }).await?;
+        let open = || Terms::Open { offer: self.offer_for(flight), may_be_declined };
+        let mut reply = ask(failed.map_or_else(open, |failed| Terms::Insist { failed })).await?;
         if let Answer::Refer(referral) = reply.0 {
             // A peer may only be waiting for another in its turn.
             seat.blame(None);
-            if let Some(blocks) = self.follow(referral, flight).await {
+            if let Some((blocks, _)) = self.follow(referral, flight).await {
                 return Ok(Some(blocks));
             }
             if flight.is_over() {
                 return Ok(None);
             }
-            self.host().meters().add("cache_failed_referrals", 1);
             reply = ask(Terms::Insist { failed: referral.peer }).await?;
         }
         match reply {
@@ -160,21 +171,22 @@ impl Cache {
         }
     }
 
-    async fn follow(&self, referral: Referral, flight: &Flight) -> Option<Blocks> {
+    /// The chunk, and the load that the peer is under.
+    pub(crate) async fn follow(&self, referral: Referral, flight: &Flight) -> Option<(Blocks, u32)> {
         let (peer, chunk) = (referral.peer, &flight.chunk);
         if !self.0.view.is_responsive(peer) {
             return None;
         }
         // Parity gets its chance first: all who wait behind a stuck peer would go to the holder at once.
         let limit = PEER_TIME_MAX.min(self.0.pace.borrow().patience(false) * 3 / 2);
-        let request = Share { chunk: chunk.clone(), flight: referral.flight };
+        let request = Share { chunk: chunk.clone(), claim: referral.claim };
         let reply = self.call(peer, &request, flight.urgency.get(), limit).await;
         let load = reply.as_ref().map_or(Some(STUCK_LOAD), |(load, _)| *load)?;
         let chunk_time = self.0.pace.borrow().time_for(chunk.bytes());
         self.0.hearsay.borrow_mut().note(peer, load, chunk_time, self.host().now());
         let blocks = self.verify(chunk, &reply.ok()?.1, peer)?;
         self.host().meters().add("cache_peer_bytes", chunk.bytes() as u64);
-        Some(blocks)
+        Some((blocks, load))
     }
 
     async fn call<R: Request>(

@@ -1,10 +1,20 @@
 //! The read path: every node's memory as one cache of blocks, named by address.
 //!
-//! A read is cut into `chunk`s. Those not in `memory` become `flight`s, which wait for the `window`
-//! and then `fetch` from the node that stores them. That holder either `serve`s the bytes or, by its
-//! `referrals`, names an earlier reader. If a flight fails or is late, a `degraded` read rebuilds the
-//! chunk from parity. Who has a copy is only ever a hint, and the reader checks every block against
-//! its writer's checksum, so nothing here can make a read wrong.
+//! Who has a copy is only ever a hint, and the reader checks every block against its writer's checksum,
+//! so nothing here can make a read wrong. In the order of a read's path:
+//!
+//! | File | What it does |
+//! |---|---|
+//! | `read_ahead`, `prefetch` | Tell a stream from tiles; fetch ahead as far as memory can keep it. |
+//! | `chunk`, `memory` | Cut a read into chunks, and look for them here. |
+//! | `flight` | One for each missing chunk, shared by all who wait for it. |
+//! | `window`, `pace` | Let only a few flights leave at once, so that queues stay short. |
+//! | `sources`, `rosters` | Take a whole segment from those who loaded it just before. |
+//! | `fetch`, `serve` | Otherwise ask the node that stores the chunk, its holder. |
+//! | `referrals`, `hearsay` | A busy holder names an earlier reader of that chunk instead. |
+//! | `degraded` | Rebuild from parity if a flight fails or is late. |
+//! | `spill` | A holder short of memory borrows an idle peer's. |
+//! | `calls`, `recent` | The messages; the bounded lists behind rosters and referrals. |
 
 mod calls;
 mod chunk;
@@ -16,8 +26,11 @@ mod memory;
 mod pace;
 mod prefetch;
 mod read_ahead;
+mod recent;
 mod referrals;
+mod rosters;
 mod serve;
+mod sources;
 mod spill;
 mod window;
 
@@ -39,6 +52,8 @@ use crate::pace::Pace;
 use crate::prefetch::Prefetcher;
 pub use crate::read_ahead::ReadAhead;
 use crate::referrals::Referrals;
+use crate::rosters::Rosters;
+use crate::sources::Sources;
 use crate::spill::Spills;
 use crate::window::Window;
 
@@ -74,6 +89,8 @@ struct Shared {
     pace: RefCell<Pace>,
     prefetcher: RefCell<Prefetcher>,
     referrals: RefCell<Referrals>,
+    rosters: RefCell<Rosters>,
+    sources: RefCell<Sources>,
     spills: Spills,
     hearsay: RefCell<Hearsay>,
 }
@@ -91,6 +108,8 @@ impl Cache {
             pace: RefCell::new(pace),
             prefetcher: RefCell::default(),
             referrals: RefCell::default(),
+            rosters: RefCell::default(),
+            sources: RefCell::default(),
             spills: Spills::default(),
             hearsay: RefCell::default(),
         }));

@@ -31,6 +31,12 @@ const PATIENCE_MIN: Duration = Duration::from_millis(20);
 const PATIENCE_PER_LATENCY: u32 = 5;
 /// Going round a flight is worth a longer wait where it means fetching a whole row for one chunk.
 const COSTLY_HEDGE_FACTOR: u32 = 2;
+/// Amid saves the window is trimmed to the queue that is really there: by a step for each round of
+/// flights, within these factors.
+const TRIM_STEP: f64 = 1.12;
+const TRIM_MIN: f64 = 0.5;
+const TRIM_MAX: f64 = 1.25;
+const FLIGHTS_PER_ROUND: u32 = 6;
 
 pub struct Pace {
     /// The best seen in this era and in the one before, so that an old best is forgotten.
@@ -42,6 +48,30 @@ pub struct Pace {
     /// Near the median, which a few slow nodes do not move.
     latency: Duration,
     pub is_amid_saves: bool,
+    trim: Trim,
+}
+
+/// Saves that come in take a part of the link, and then the same window is a longer queue. A flight may
+/// also be slow because its source is, but even the quickest of a round has crossed this node's own queue.
+struct Trim {
+    factor: f64,
+    flights: u32,
+    quickest_of_round: Duration,
+    quickest_ever: Duration,
+}
+
+impl Trim {
+    fn landed(&mut self, took: Duration, queue_time_max: Duration) {
+        self.quickest_ever = self.quickest_ever.min(took);
+        self.quickest_of_round = self.quickest_of_round.min(took);
+        self.flights = (self.flights + 1) % FLIGHTS_PER_ROUND;
+        if self.flights == 0 {
+            let queue_time =
+                std::mem::replace(&mut self.quickest_of_round, Duration::MAX) - self.quickest_ever;
+            let step = if queue_time > queue_time_max { TRIM_STEP.recip() } else { TRIM_STEP };
+            self.factor = (self.factor * step).clamp(TRIM_MIN, TRIM_MAX);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +95,12 @@ impl Default for Pace {
             last_landing: None,
             latency: LATENCY_AT_FIRST,
             is_amid_saves: false,
+            trim: Trim {
+                factor: 1.0,
+                flights: 0,
+                quickest_of_round: Duration::MAX,
+                quickest_ever: ROUND_TRIP_MAX,
+            },
         }
     }
 }
@@ -75,6 +111,8 @@ impl Pace {
             if now - began > self.latency { self.latency * 17 / 16 } else { self.latency * 16 / 17 }
                 .max(PATIENCE_MIN / PATIENCE_PER_LATENCY);
         self.eras[0].round_trip = self.eras[0].round_trip.min(now - began);
+        // On a slow link, one chunk alone is a longer queue than saves would like.
+        self.trim.landed(now - began, QUEUE_TIME_AMID_SAVES.max(self.time_for(self.chunk_bytes()) * 2));
 
         if self.last_landing.is_none_or(|last| began - last > SAMPLE_TIME_MIN) {
             // The link has been idle, which says nothing of its rate.
@@ -108,10 +146,11 @@ impl Pace {
     }
 
     pub fn window_bytes(&self) -> usize {
-        let queue_time = if self.is_amid_saves { QUEUE_TIME_AMID_SAVES } else { QUEUE_TIME };
+        let (queue_time, trim) =
+            if self.is_amid_saves { (QUEUE_TIME_AMID_SAVES, self.trim.factor) } else { (QUEUE_TIME, 1.0) };
         let round_trip = self.eras[0].round_trip.min(self.eras[1].round_trip);
         let bytes = self.bytes_per_second() * (round_trip + queue_time).as_secs_f64();
-        (bytes as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
+        ((bytes.max(WINDOW_BYTES_MIN as f64) * trim) as usize).min(WINDOW_BYTES_MAX)
     }
 
     /// A power of two, and the same for all nodes with like links, so that they can share chunks.

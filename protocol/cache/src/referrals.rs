@@ -5,30 +5,22 @@
 //! once so form a tree, and readers who come one by one form a chain, in which each sends only as
 //! much as it receives. A wrong guess costs time, nothing more.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use larkfs_base::{Instant, NodeId};
 
-use crate::calls::{Offer, Referral};
+use crate::calls::{Claim, Offer, Referral};
 use crate::chunk::{Address, Chunk, covers};
+use crate::recent::Recent;
 
 /// How often one node is made to send one chunk to one crowd, while there is anybody else.
 const SENDS_MAX: u32 = 4;
 /// Each earlier send counts against a source as this many chunk times. When everybody reads, nobody
 /// has more than one copy's worth of link to spare, so trees must be nearly chains.
 const SEND_PENALTY: u32 = 4;
-/// A large cluster is dealt into neighbourhoods of about this many nodes. Readers are mostly referred
-/// within their own, so that each needs connections to dozens of peers and not to hundreds.
-const NEIGHBOURS: usize = 32;
-const STRANGER_PENALTY: u32 = 8;
 /// With this many chunks waiting for its link, a holder asks readers to use parity if they can.
 const DECLINE_LOAD_MIN: u32 = 4;
-const SOURCES_PER_CROWD_MAX: usize = 256;
-const SOURCES_MAX: usize = 32_768;
-const CROWDS_MAX: usize = 4096;
-const STAY_MAX: Duration = Duration::from_secs(10);
 /// Readers of a small chunk are a crowd only while they come this close together. Otherwise the
 /// holder serves them itself, since a referral's round trip costs more than the bytes.
 const SMALL_CROWD_GAP: Duration = Duration::from_millis(50);
@@ -50,22 +42,15 @@ pub struct Case<'a> {
     pub may_be_declined: bool,
     /// Of the holder's link, in chunk times.
     pub own_load: u32,
-    pub cluster_nodes: usize,
     pub now: Instant,
 }
 
 #[derive(Default)]
-pub struct Referrals {
-    crowds: BTreeMap<Address, Crowd>,
-    oldest_first: VecDeque<Address>,
-    sources: usize,
-}
+pub struct Referrals(Recent<Address, Source, Crowd>);
 
-/// The recent readers of chunks that start at one block.
+/// What is noted with the recent readers of chunks that start at one block.
 #[derive(Default)]
 struct Crowd {
-    /// Newest last.
-    sources: Vec<Source>,
     own_sends: u32,
     last_asked: Instant,
 }
@@ -86,28 +71,24 @@ impl Case<'_> {
 
     /// How long the reader would wait for `source`, with penalties.
     fn cost_of(&self, source: &Source) -> Duration {
-        let (peer, neighbourhoods) =
-            (source.referral.peer, self.cluster_nodes.div_ceil(NEIGHBOURS).max(1) as u32);
-        let is_stranger = peer.0 % neighbourhoods != self.reader.0 % neighbourhoods;
-        let rumour = self.offer.busy_peers.iter().find(|(busy, _)| *busy == peer);
+        let rumour = self.offer.busy_peers.iter().find(|(busy, _)| *busy == source.referral.peer);
         (source.free_at - self.now)
             + source.chunk_time.max(self.chunk_times(1)) * (1 + source.sends * SEND_PENALTY)
             + self.chunk_times(rumour.map_or(0, |&(_, load)| load))
-            + self.chunk_times(if is_stranger { STRANGER_PENALTY } else { 0 })
     }
 }
 
 impl Crowd {
-    fn assign(&mut self, case: &Case) -> Verdict {
+    fn assign(&mut self, sources: &mut Vec<Source>, case: &Case) -> Verdict {
         let Case { chunk, reader, offer, now, .. } = *case;
-        self.sources.retain(|source| source.expires > now && source.referral.peer != reader);
-        if self.sources.is_empty() || offer.is_small && now - self.last_asked > SMALL_CROWD_GAP {
+        sources.retain(|source| source.expires > now && source.referral.peer != reader);
+        if sources.is_empty() || offer.is_small && now - self.last_asked > SMALL_CROWD_GAP {
             self.own_sends = 0;
         }
         self.last_asked = now;
 
         let own_cost = case.chunk_times(case.own_load.saturating_add(1));
-        let candidates = self.sources.iter_mut().rev().filter(|source| covers(&source.blocks, &chunk.blocks));
+        let candidates = sources.iter_mut().rev().filter(|source| covers(&source.blocks, &chunk.blocks));
         let best = candidates.min_by_key(|source| case.cost_of(source));
         let (verdict, arrival) = match best {
             Some(source) if self.own_sends >= SENDS_MAX || case.cost_of(source) < own_cost => {
@@ -121,16 +102,13 @@ impl Crowd {
                 (Verdict::Serve, now + own_cost)
             }
         };
-        self.sources.retain(|source| source.sends < SENDS_MAX);
-        if self.sources.len() == SOURCES_PER_CROWD_MAX {
-            self.sources.remove(0);
-        }
-        self.sources.push(Source {
-            referral: Referral { peer: reader, flight: Some(offer.flight) },
+        sources.retain(|source| source.sends < SENDS_MAX);
+        sources.push(Source {
+            referral: Referral { peer: reader, claim: Claim::Flight(offer.flight) },
             blocks: chunk.blocks.clone(),
             chunk_time: case.chunk_times(1),
             free_at: arrival.max(now + case.chunk_times(offer.load)),
-            expires: arrival + offer.stay.min(STAY_MAX),
+            expires: arrival + offer.stay.bounded(),
             sends: 0,
         });
         verdict
@@ -140,24 +118,10 @@ impl Crowd {
 impl Referrals {
     /// Decides who serves the reader, and counts on the reader as a source unless it is declined.
     pub fn assign(&mut self, case: &Case) -> Verdict {
-        while (self.sources >= SOURCES_MAX || self.crowds.len() > CROWDS_MAX)
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.sources -= self.crowds.remove(&oldest).map_or(0, |crowd| crowd.sources.len());
-        }
-        let crowd = self.crowds.entry(case.chunk.start()).or_insert_with(|| {
-            self.oldest_first.push_back(case.chunk.start());
-            Crowd::default()
-        });
-        self.sources -= crowd.sources.len();
-        let verdict = crowd.assign(case);
-        self.sources += crowd.sources.len();
-        verdict
+        self.0.edit(case.chunk.start(), |sources, crowd| crowd.assign(sources, case))
     }
 
     pub fn forget(&mut self, chunk: &Chunk, peer: NodeId) {
-        if let Some(crowd) = self.crowds.get_mut(&chunk.start()) {
-            self.sources -= crowd.sources.extract_if(.., |source| source.referral.peer == peer).count();
-        }
+        self.0.edit(chunk.start(), |sources, _| sources.retain(|source| source.referral.peer != peer));
     }
 }

@@ -1,21 +1,19 @@
 //! Answering other caches: as the holder of a chunk, and as a peer that was named by one.
 
-use std::time::Duration;
-
 use larkfs_base::{NodeId, Rope};
 use larkfs_host::Class;
 use larkfs_host::rpc::Caller;
 use larkfs_stripe::{BLOCK_BYTES, Blocks};
 
 use crate::Cache;
-use crate::calls::{Answer, Fetch, Offer, Referral, Share, Terms};
+use crate::calls::{Answer, Claim, Fetch, Offer, Referral, Share, Stay, Terms};
 use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
 use crate::fetch::PEER_TIME_MAX;
 use crate::flight::{Failure, Flight, Urgency};
 use crate::referrals::{Case, Verdict};
 
 /// A node with a save on its link claims this load, so that nearly any other source is preferred.
-const SAVING_LOAD: u32 = 32;
+pub const SAVING_LOAD: u32 = 32;
 /// A holder would rather read its disk than refer to a host with this much more load than its own.
 const HOST_LOAD_MAX: u32 = 16;
 
@@ -28,6 +26,11 @@ impl Cache {
         let cache = self.clone();
         rpc.serve_with_body(move |caller, request, body| {
             std::future::ready((cache.answer_as_host(caller.node, request, &body), Rope::new()))
+        });
+        let cache = self.clone();
+        rpc.serve(move |caller, sign| {
+            let (nodes, now) = (cache.0.view.map().members.len(), cache.host().now());
+            std::future::ready(cache.0.rosters.borrow_mut().sign(caller.node, &sign, nodes, now))
         });
     }
 
@@ -43,13 +46,17 @@ impl Cache {
         reads + if self.is_saving() { SAVING_LOAD } else { 0 }
     }
 
+    pub(crate) fn stay(&self) -> Stay {
+        self.0.memory.borrow().stay().map_or(Stay::MAX, |stay| Stay(stay * 3 / 4))
+    }
+
     pub(crate) fn offer_for(&self, flight: &Flight) -> Offer {
         Offer {
             flight: flight.serial,
             is_small: flight.urgency.get() == Urgency::Small,
             chunk_time: self.0.pace.borrow().time_for(flight.chunk.bytes()),
             load: self.link_load(&flight.chunk) + (self.0.window.late_bytes() / CHUNK_BYTES_MIN) as u32,
-            stay: self.0.memory.borrow().stay().map_or(Duration::MAX, |stay| stay * 3 / 4),
+            stay: self.stay(),
             busy_peers: self.0.hearsay.borrow().busy_peers(self.host().now()),
         }
     }
@@ -106,11 +113,10 @@ impl Cache {
             offer: &offer,
             may_be_declined: may_be_declined && host.is_none(),
             own_load: load,
-            cluster_nodes: self.0.view.map().members.len(),
             now: self.host().now(),
         };
         match (referrals.assign(&case), host) {
-            (Verdict::Serve, Some(peer)) => Verdict::Refer(Referral { peer, flight: None }),
+            (Verdict::Serve, Some(peer)) => Verdict::Refer(Referral { peer, claim: Claim::Spill }),
             (verdict, _) => verdict,
         }
     }
@@ -121,12 +127,13 @@ impl Cache {
         self.0.memory.borrow_mut().touch(chunk, &bytes, self.host().now());
     }
 
-    async fn answer_as_peer(self, Share { chunk, flight: named }: Share) -> (Option<u32>, Rope) {
-        let copy = self.copy_of(&chunk, |flight| named == Some(flight.serial));
+    async fn answer_as_peer(self, Share { chunk, claim }: Share) -> (Option<u32>, Rope) {
+        let copy =
+            self.copy_of(&chunk, |flight| [Claim::Roster, Claim::Flight(flight.serial)].contains(&claim));
         if chunk.is_valid()
             && let Ok(Some(blocks)) = self.host().timeout(PEER_TIME_MAX, copy).await
         {
-            if named.is_none() {
+            if claim == Claim::Spill {
                 self.note_served(&chunk);
             }
             return (Some(self.link_load(&chunk)), self.body_of(blocks));

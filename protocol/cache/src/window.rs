@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 
-use larkfs_base::{MIB, NodeId, SegmentId};
+use larkfs_base::{KIB, MIB, NodeId, Segment};
 use larkfs_host::{Class, Signal};
 
 use crate::flight::{Flight, Progress, Urgency};
@@ -20,6 +20,10 @@ const SMALL_EXCESS_BYTES_MAX: usize = MIB / 2;
 const LATE_WINDOWS_MAX: usize = 2;
 /// One flight in this many is of the last class that waits, so that it does not starve.
 const TURNS_PER_FAVOUR: u64 = 8;
+/// A segment is taken to be wanted whole once this much of it is read ahead.
+const LONG_RUN_BYTES_MIN: usize = 256 * KIB;
+/// Such a segment is announced while this many flights are still before it, which take a few round trips.
+const NOTICE_FLIGHTS: usize = 10;
 
 #[derive(Clone)]
 pub struct Window(Rc<Shared>);
@@ -45,8 +49,10 @@ struct Line {
 
 /// The waiting flights of one segment. They go in the class of the most urgent of them.
 struct Rows {
-    segment: SegmentId,
+    segment: Segment,
     class: Class,
+    ahead_bytes: usize,
+    is_announced: bool,
     by_block_and_fragment: BTreeMap<(u32, u8), Waiter>,
 }
 
@@ -68,13 +74,21 @@ impl Line {
         if urgency == Urgency::Small {
             return self.small.push_back(waiter);
         }
-        let (segment, class) = (fragment.segment.id, urgency.class());
+        let (segment, class) = (fragment.segment, urgency.class());
         let at = self.segments.iter().position(|rows| rows.segment == segment).unwrap_or_else(|| {
-            self.segments.push_back(Rows { segment, class, by_block_and_fragment: BTreeMap::new() });
+            let by_block_and_fragment = BTreeMap::new();
+            self.segments.push_back(Rows {
+                segment,
+                class,
+                ahead_bytes: 0,
+                is_announced: false,
+                by_block_and_fragment,
+            });
             self.segments.len() - 1
         });
         let rows = &mut self.segments[at];
         rows.class = rows.class.min(class);
+        rows.ahead_bytes += if urgency == Urgency::Ahead { flight.chunk.bytes() } else { 0 };
         rows.by_block_and_fragment.insert((flight.chunk.blocks.start, fragment.index), waiter);
     }
 
@@ -125,7 +139,7 @@ impl Window {
         }
         flight.urgency.set(urgency);
         let (fragment, mut line) = (flight.chunk.fragment, self.0.line.borrow_mut());
-        let Some(at) = line.segments.iter().position(|rows| rows.segment == fragment.segment.id) else {
+        let Some(at) = line.segments.iter().position(|rows| rows.segment == fragment.segment) else {
             return;
         };
         let waiters = &mut line.segments[at].by_block_and_fragment;
@@ -142,6 +156,20 @@ impl Window {
         let bytes = flight.chunk.bytes();
         self.0.flying_bytes.update(|flying| flying + bytes);
         (flight, Seat { window: self.clone(), bytes, blamed: Cell::new(None), is_late: Cell::new(false) })
+    }
+
+    /// The segments that are about to be fetched whole. Each is named once.
+    pub fn upcoming(&self) -> Vec<Segment> {
+        let (mut line, mut found) = (self.0.line.borrow_mut(), Vec::new());
+        let mut flights_before = 0;
+        for rows in line.segments.iter_mut().filter(|rows| rows.ahead_bytes >= LONG_RUN_BYTES_MIN) {
+            let is_near = rows.class == Class::Read || flights_before < NOTICE_FLIGHTS;
+            if is_near && !std::mem::replace(&mut rows.is_announced, true) {
+                found.push(rows.segment);
+            }
+            flights_before += rows.by_block_and_fragment.len();
+        }
+        found
     }
 
     fn choose(&self) -> Option<Rc<Flight>> {

@@ -104,7 +104,14 @@ fn flipped_bits_on_two_disks_are_never_seen() {
 
 /// The first fields of a cache's request, to which a node with bad memory says "here it is".
 #[derive(Serialize, Deserialize)]
-struct Share(Fragment, std::ops::Range<u32>, Option<u64>);
+struct Share(Fragment, std::ops::Range<u32>, Claim);
+
+#[derive(Serialize, Deserialize)]
+enum Claim {
+    Flight(u64),
+    Roster,
+    Spill,
+}
 
 impl Request for Share {
     const METHOD: Method = Method(Service::Cache, 1);
