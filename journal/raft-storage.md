@@ -11,8 +11,8 @@ entries. A restart reads one checkpoint and a few megabytes. (Reasoned; raft-eng
 
 Applied writes wait in memory for the checkpoint, so no commit touches redb. That also lets a leader apply an entry that a majority has synced
 before its *own* disk has, which raft-rs's `RawNode` forbids; we drive its `Raft` directly. In the simulator, with the leader's and one
-follower's disks at 200 ms, a commit still takes under 10 ms. The council is the exception: a seat applies only what its own disk knows to be
-committed, at the cost of a second sync, because it acts on what it has applied.
+follower's disks at 200 ms, a commit still takes under 10 ms. The council was once an exception, at the cost of a second
+sync; `scale.md` says why it no longer is.
 
 ## Torn or damaged?
 A checksum for each record cannot tell a torn last record from a synced one that has since rotted, and cutting off the second kind forgets an

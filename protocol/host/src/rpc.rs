@@ -3,6 +3,7 @@
 //! A call is sent once. If it fails, the peer may or may not have acted on it, or may yet do so. A
 //! node can call itself, which costs no I/O.
 
+mod hail;
 mod relay;
 mod server;
 mod silence;
@@ -21,7 +22,7 @@ use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::server::Server;
+use self::server::{ReplyTo, Server};
 use self::silence::Silences;
 use self::wire::{Envelope, Kind};
 pub use self::wire::{Method, Refusal, Service};
@@ -169,11 +170,7 @@ impl Rpc {
         limit: Duration,
     ) -> Outcome {
         let (node, address) = self.locate(to).ok_or(CallError::Unreachable)?;
-        let call = self.0.next_call.replace(self.0.next_call.get() + 1);
-        let (sender, reply) = oneshot::channel();
-        let waiting = Waiting { rpc: self, key: (address, call), interest: Arc::new(()) };
-        self.0.waiting.borrow_mut().insert(waiting.key, sender);
-
+        let (call, waiting, reply) = self.expect_reply(address);
         let head = self.seal(node, Kind::Call { call, method, class }, request);
         let (began, is_timed) = (self.0.host.now(), body.is_empty() && address != self.0.address);
         self.send(address, class, Message { head, body }, Some(&waiting.interest));
@@ -183,6 +180,13 @@ impl Rpc {
             self.0.silences.replied(self.0.host.now() - began);
         }
         outcome.unwrap_or(Err(CallError::TimedOut))
+    }
+
+    fn expect_reply(&self, from: SocketAddr) -> (u64, Waiting<'_>, oneshot::Receiver<Outcome>) {
+        let call = self.0.next_call.replace(self.0.next_call.get() + 1);
+        let (sender, reply) = oneshot::channel();
+        self.0.waiting.borrow_mut().insert((from, call), sender);
+        (call, Waiting { rpc: self, key: (from, call), interest: Arc::new(()) }, reply)
     }
 
     /// Sends a request whose reply nobody wants.
@@ -212,8 +216,9 @@ impl Rpc {
         let caller = |class| Caller { node: envelope.from, address: from, class };
         match envelope.kind {
             Kind::Call { call, method, class } => {
-                let started = admitted
-                    .and_then(|()| self.start(caller(class), Some(call), method, payload, message.body));
+                let started = admitted.and_then(|()| {
+                    self.start(caller(class), ReplyTo::Call(call), method, payload, message.body)
+                });
                 if let Err(refusal) = started {
                     let head = self.seal(envelope.from, Kind::Refused { call, refusal }, &[]);
                     self.send(from, Class::Control, Message { head, body: Rope::new() }, None);
@@ -222,7 +227,12 @@ impl Rpc {
             Kind::Refused { call, refusal } => self.finish(from, call, Err(refusal.into())),
             _ if admitted.is_err() => {}
             Kind::Cast { method } => {
-                let _unheard = self.start(caller(Class::Control), None, method, payload, message.body);
+                let _unheard =
+                    self.start(caller(Class::Control), ReplyTo::Nobody, method, payload, message.body);
+            }
+            Kind::Hail { call, method } => {
+                let _unheard =
+                    self.start(caller(Class::Control), ReplyTo::Hail(call), method, payload, message.body);
             }
             Kind::Reply { call } => {
                 self.0.silences.heard(from);

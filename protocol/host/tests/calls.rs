@@ -114,3 +114,16 @@ fn a_long_wait_on_a_live_peer_costs_few_probes_and_still_ends_soon_after_its_dea
     world.run_for(Duration::from_millis(1300));
     assert_eq!(outcome.take(), Some(Err(CallError::Silent)));
 }
+
+#[test]
+fn a_hail_needs_no_connection_and_gives_up_on_a_silent_peer() {
+    let (_world, nodes) = three_nodes();
+    let hail = |to| {
+        let rpc = nodes[0].rpc();
+        nodes[0].run(async move { rpc.hail(NodeId(to), &Dawdle(Duration::from_millis(100))).await })
+    };
+    nodes[2].pause();
+    assert_eq!((hail(2), hail(3)), (Some(()), None));
+    let has_sent = |node: &Computer| node.host().meters().read().counters.contains_key("rpc_messages_sent");
+    assert!(!nodes.iter().any(has_sent));
+}

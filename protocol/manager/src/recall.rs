@@ -65,6 +65,12 @@ impl Manager {
     /// Returns once the holder has answered.
     async fn insist(&self, lease: LeaseId, recall: &Recall) -> Vec<Ino> {
         let mut deadline = self.host().now() + self.patience(DEAFNESS_MAX);
+        // A roll call goes to hundreds of nodes, to which a new manager has no connection yet.
+        if recall.tokens.is_empty()
+            && let Some(still_read) = self.view.rpc().hail(lease.node, recall).await
+        {
+            return still_read;
+        }
         loop {
             if let Some(still_read) = self.reach(lease.node, recall).await {
                 return still_read;

@@ -20,7 +20,8 @@ use crate::wire::{Body, Letter, Mail};
 use crate::{Applied, Leader, RaftGroup};
 
 const MAIL_BYTES: usize = MIB;
-const SLOW_SYNC: Duration = Duration::from_secs(1);
+/// A leader commits without its own disk, so only one that has all but stopped is worth an election.
+const SLOW_SYNC: Duration = Duration::from_secs(4);
 const SLOW_SYNC_RATIO: u32 = 8;
 
 pub enum Input {
@@ -158,7 +159,7 @@ impl Node {
 
     /// What an election must allow for each of its syncs.
     pub fn sync_time(&self) -> Duration {
-        self.store.wal.sync_time().max(self.lags.peers_sync_time())
+        self.store.wal.sync_time(self.host().now()).max(self.lags.peers_sync_time())
     }
 
     pub fn send(&self, to: ReplicaId, group: RaftGroup, letter: Letter) {
@@ -204,7 +205,7 @@ impl Node {
                     None => alarms.remove(&group),
                 };
             }
-            self.post();
+            self.post(now);
             self.passed.notify();
         }
     }
@@ -260,8 +261,9 @@ impl Node {
         }
     }
 
-    fn post(&self) {
-        let (stamp, lag, sync_time) = (self.store.stamps.own(), self.lags.own(), self.store.wal.sync_time());
+    fn post(&self, now: Instant) {
+        let (stamp, lag, sync_time) =
+            (self.store.stamps.own(), self.lags.own(), self.store.wal.sync_time(now));
         for (to, letters) in self.outbox.take() {
             let mut letters = letters.into_iter().peekable();
             while letters.peek().is_some() && !self.store.tables.has_failed() {

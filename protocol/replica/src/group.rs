@@ -43,9 +43,8 @@ pub struct Replica {
     log: SharedLog,
     election: Election,
     leading: Option<Leading>,
-    /// Records that are not yet synced, each with the last entry and the commit index as of then.
-    unsynced: VecDeque<(Stamp, Position, u64)>,
-    synced_commit: u64,
+    /// Records that are not yet synced, each with the last entry as of then.
+    unsynced: VecDeque<(Stamp, Position)>,
     /// The stamps at which the ballot, and everything so far, are durable.
     ballot_stamp: Stamp,
     log_stamp: Stamp,
@@ -88,7 +87,6 @@ impl Replica {
             election: Election::default(),
             leading: None,
             unsynced: VecDeque::new(),
-            synced_commit: head.commit,
             ballot_stamp: installed.unwrap_or_default(),
             log_stamp: installed.unwrap_or_default(),
             held: VecDeque::new(),
@@ -205,11 +203,8 @@ impl Replica {
         let ballot = Ballot { term: self.raft.term, vote: self.raft.vote };
         let commit = self.raft.raft_log.committed;
         let new = self.raft.raft_log.unstable_entries();
-        let (voted, committed) = {
-            let head = &self.log.borrow().head;
-            (ballot != head.ballot, commit != head.commit)
-        };
-        if voted || !new.is_empty() || committed && self.group == RaftGroup::Council {
+        let voted = ballot != self.log.borrow().head.ballot;
+        if voted || !new.is_empty() {
             let after = new.first().map_or(self.last().index, |entry| entry.index - 1);
             let entries = new.iter().map(Entry::from_raft).collect();
             let has_entries = !new.is_empty();
@@ -226,7 +221,7 @@ impl Replica {
                 self.election.vote();
             }
             self.unsynced.pop_back_if(|(stamp, ..)| *stamp == self.log_stamp);
-            self.unsynced.push_back((self.log_stamp, last, commit));
+            self.unsynced.push_back((self.log_stamp, last));
         } else {
             self.log.borrow_mut().head.commit = commit;
         }
@@ -269,9 +264,8 @@ impl Replica {
     /// Tells the library what has been synced, and lets go of the letters that waited for it.
     pub fn take_sync(&mut self) {
         let durable = self.node.store.stamps.own();
-        while let Some((_, last, commit)) = self.unsynced.pop_front_if(|(stamp, ..)| *stamp <= durable) {
+        while let Some((_, last)) = self.unsynced.pop_front_if(|(stamp, ..)| *stamp <= durable) {
             self.raft.on_persist_entries(last.index, last.term);
-            self.synced_commit = commit;
         }
         for (stamp, to, letter) in std::mem::take(&mut self.held) {
             if stamp <= durable { self.send(to, letter) } else { self.held.push_back((stamp, to, letter)) }
@@ -291,11 +285,8 @@ impl Replica {
                 .take_if(|_| self.node.store.is_durable(stamp))
                 .map(|_| Progress::Snapshot);
         }
-        // A council member acts on what it has applied, and must not go back on it after a crash.
-        let limit =
-            if self.group == RaftGroup::Council { self.synced_commit } else { self.raft.raft_log.committed };
         let index = self.raft.raft_log.applied + 1;
-        let entry = self.log.borrow().entry(index).filter(|_| index <= limit)?.clone();
+        let entry = self.log.borrow().entry(index).filter(|_| index <= self.raft.raft_log.committed)?.clone();
         let state = self.log.borrow().state.clone()?;
         let mut batch = Batch::default();
         if let Payload::Batch(bytes) = &entry.payload

@@ -144,8 +144,7 @@ impl Replicas {
         self.0.store.log(group)?.borrow().state.clone()
     }
 
-    /// Of the council, what a subscriber has been told stays applied across a power cut. A shard's
-    /// replica may start again from a little earlier.
+    /// What a subscriber is told is committed, but after a power cut this replica may start again from a little earlier.
     pub fn on_apply(&self, group: RaftGroup, subscriber: impl Fn(Applied) + 'static) {
         self.0.on_apply.borrow_mut().push((group, Rc::new(subscriber)));
     }

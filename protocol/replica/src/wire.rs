@@ -21,7 +21,7 @@ pub struct Mail {
     pub stamp: Stamp,
     /// How long the sender's round trips take of late.
     pub lag: Duration,
-    /// How long its last sync took.
+    /// How long its syncs take.
     pub sync_time: Duration,
     pub letters: Vec<(RaftGroup, Letter)>,
 }

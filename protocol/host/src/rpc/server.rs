@@ -7,6 +7,7 @@ use std::rc::Rc;
 use futures::future::LocalBoxFuture;
 use larkfs_base::{Rope, codec};
 
+use super::hail::DATAGRAM_BYTES_MAX;
 use super::wire::Kind;
 use super::{Caller, Method, Refusal, Request, Rpc};
 use crate::Message;
@@ -15,6 +16,13 @@ use crate::Message;
 const SERVING_MAX: usize = 16_384;
 
 type Handler = dyn Fn(Caller, &[u8], Rope) -> Result<LocalBoxFuture<'static, (Vec<u8>, Rope)>, Refusal>;
+
+#[derive(Clone, Copy)]
+pub(super) enum ReplyTo {
+    Nobody,
+    Call(u64),
+    Hail(u64),
+}
 
 #[derive(Default)]
 pub(super) struct Server {
@@ -51,7 +59,7 @@ impl Rpc {
     pub(super) fn start(
         &self,
         caller: Caller,
-        call: Option<u64>,
+        reply_to: ReplyTo,
         method: Method,
         request: &[u8],
         body: Rope,
@@ -66,9 +74,13 @@ impl Rpc {
         self.0.host.spawn(async move {
             let (reply, body) = reply.await;
             rpc.0.server.serving.update(|serving| serving - 1);
-            if let Some(call) = call {
-                let head = rpc.seal(caller.node, Kind::Reply { call }, &reply);
-                rpc.send(caller.address, caller.class, Message { head, body }, None);
+            let (ReplyTo::Call(call) | ReplyTo::Hail(call)) = reply_to else { return };
+            let head = rpc.seal(caller.node, Kind::Reply { call }, &reply);
+            match reply_to {
+                ReplyTo::Hail(_) if head.len() <= DATAGRAM_BYTES_MAX => {
+                    rpc.send_datagram(caller.address, head)
+                }
+                _ => rpc.send(caller.address, caller.class, Message { head, body }, None),
             }
         });
         Ok(())

@@ -50,12 +50,32 @@ pub(super) struct Envelope {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Kind {
-    Call { call: u64, method: Method, class: Class },
-    Reply { call: u64 },
-    Refused { call: u64, refusal: Refusal },
-    Cast { method: Method },
-    Probe { sent: Instant },
-    Echo { sent: Instant },
+    Call {
+        call: u64,
+        method: Method,
+        class: Class,
+    },
+    Reply {
+        call: u64,
+    },
+    Refused {
+        call: u64,
+        refusal: Refusal,
+    },
+    Cast {
+        method: Method,
+    },
+    Probe {
+        sent: Instant,
+    },
+    Echo {
+        sent: Instant,
+    },
+    /// A call whose reply is to be a datagram too.
+    Hail {
+        call: u64,
+        method: Method,
+    },
 }
 
 impl Envelope {

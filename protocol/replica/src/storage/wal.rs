@@ -95,16 +95,19 @@ impl Wal {
         sealed + self.open.borrow().len() > UNSYNCED_BYTES_MAX || self.bytes_since_cut() > FILE_BYTES_MAX
     }
 
-    /// Of the last one.
-    pub fn sync_time(&self) -> Duration {
-        self.sync_time.get()
+    /// Of the last one, or the one under way.
+    pub fn sync_time(&self, now: Instant) -> Duration {
+        self.sync_time.get().max(self.under_way(now))
     }
 
     /// Of the last few seconds, and the one under way.
     pub fn slowest_sync(&self, now: Instant) -> Duration {
         let (slowest, until) = self.slowest_sync.get();
-        let under_way = self.writing_since.get().map_or(Duration::ZERO, |since| now - since);
-        if now < until { slowest.max(under_way) } else { under_way }
+        self.under_way(now).max(if now < until { slowest } else { Duration::ZERO })
+    }
+
+    fn under_way(&self, now: Instant) -> Duration {
+        self.writing_since.get().map_or(Duration::ZERO, |since| now - since)
     }
 
     fn seal(&self) {

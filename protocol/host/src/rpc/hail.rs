@@ -1,0 +1,31 @@
+//! A short call by datagram, for asking hundreds of strangers one thing each.
+//!
+//! An ordinary call to a stranger opens a connection each way, which costs far more than the call.
+
+use std::time::Duration;
+
+use larkfs_base::{NodeId, codec};
+
+use super::wire::Kind;
+use super::{Peer, Request, Rpc};
+
+pub(super) const DATAGRAM_BYTES_MAX: usize = 1200;
+const TRIES: u32 = 3;
+const FIRST_TRY_TIME: Duration = Duration::from_millis(70);
+
+impl Rpc {
+    /// `request` may be acted on more than once. `None` means only that an ordinary call should be tried.
+    pub async fn hail<R: Request>(&self, to: NodeId, request: &R) -> Option<R::Reply> {
+        let (_, address) = self.locate(Peer::Node(to))?;
+        let (call, _waiting, mut reply) = self.expect_reply(address);
+        let head = self.seal(to, Kind::Hail { call, method: R::METHOD }, &codec::encode(request));
+        for tried in (0..TRIES).take_while(|_| head.len() <= DATAGRAM_BYTES_MAX) {
+            self.send_datagram(address, head.clone());
+            let limit = (FIRST_TRY_TIME + self.reply_time()) * (1 << tried);
+            if let Ok(outcome) = self.0.host.timeout(limit, &mut reply).await {
+                return codec::decode(&outcome.ok()?.ok()?.head).ok();
+            }
+        }
+        None
+    }
+}
