@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use larkfs_base::{Instant, LeaseId, NodeId};
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Task};
@@ -131,12 +132,14 @@ impl Local {
         }
     }
 
+    /// The file is also written anew after each scrub: only a start reads it, and would find damage too late.
     async fn remember_contacts(self: Rc<Self>, mut identity: Identity) {
+        let (mut scrubbed, mut is_due) = (self.replicas.scrubbed().notified(), false);
         loop {
             let changed = self.atlas.members_changed().notified();
             self.contacts.learn(&self.view.map());
             let book = self.contacts.book();
-            if book != identity.book || identity.phase != Phase::Member {
+            if is_due || book != identity.book || identity.phase != Phase::Member {
                 let council = book.council.version;
                 let pause = REMEMBER_PAUSE_PER_MEMBER * book.addresses.len() as u32;
                 identity = Identity { book, phase: Phase::Member, ..identity };
@@ -147,7 +150,10 @@ impl Local {
                 let reseated = || self.view.map().council.version > council;
                 let _ = self.host().timeout(pause, self.atlas.members_changed().wait_until(reseated)).await;
             }
-            changed.await;
+            is_due = matches!(select(&mut scrubbed, changed).await, Either::Left(_));
+            if is_due {
+                scrubbed = self.replicas.scrubbed().notified();
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{NodeId, ReplicaId};
+use larkfs_host::Signal;
 use larkfs_host::rpc::Rpc;
 
 use crate::driver::{Input, Node};
@@ -69,6 +70,11 @@ impl Replicas {
     /// Roughly what the groups' state takes of the disk. It may be some seconds old.
     pub fn stored_bytes(&self) -> u64 {
         self.0.store.table_bytes.get()
+    }
+
+    /// Notified after each scrub.
+    pub fn scrubbed(&self) -> &Signal {
+        &self.0.store.scrubbed
     }
 
     pub fn stamps(&self) -> Stamps {

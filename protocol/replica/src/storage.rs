@@ -84,6 +84,8 @@ pub(crate) struct Store {
     pub table_bytes: Cell<u64>,
     /// Of every group that this disk has, or ever had.
     logs: RefCell<BTreeMap<RaftGroup, SharedLog>>,
+    /// Notified after each scrub.
+    pub scrubbed: Signal,
     checkpoints: Checkpoints,
     database: Arc<Database>,
 }
@@ -113,6 +115,7 @@ impl Storage {
             tables,
             stamps: Stamps::default(),
             table_bytes: Cell::new(0),
+            scrubbed: Signal::default(),
             checkpoints: Checkpoints::default(),
             database: Arc::new(database),
         };

@@ -120,6 +120,22 @@ fn the_cluster_is_not_ok_straight_after_a_save_that_is_a_fragment_short() {
     assert_ne!(studio.status(0).health, Verdict::Ok);
 }
 
+/// Found by the simulator: it came to light after a power cut, as one failure too many.
+#[test]
+fn damage_in_files_that_only_a_start_reads_is_mended_before_then() {
+    let studio = Studio::up(12, 3);
+    studio.save(1, "scene", MIB);
+    let (disk, before) = (studio.computers[2].disk(), studio.node(2).view().replica());
+    for file in ["identity", "raft.log.0", "raft.log.1"] {
+        (0..200).for_each(|_| drop(disk.flip_bit(|name| name == file)));
+    }
+    studio.run_for(seconds(7.0 * 3600.0));
+    studio.lose_power(2);
+    studio.restart(2);
+    assert_eq!(studio.node(2).view().replica(), before);
+    studio.assert_holds(2, "scene", MIB);
+}
+
 #[test]
 fn nothing_is_replaced_in_the_first_minutes_after_a_cold_start() {
     let studio = Studio::up(6, 9);

@@ -39,6 +39,11 @@ pub fn check_header(file: &[u8]) -> Result<(), OpenError> {
     }
 }
 
+/// Whether a start could meet this, the `index`th sector of a file, and not take it for damage.
+pub fn is_sound(index: u64, sector: &Sector) -> bool {
+    if index == 0 { *sector == header() } else { label(sector).is_ok() }
+}
+
 pub fn encoded_len(payload_len: usize) -> usize {
     payload_len.div_ceil(PAYLOAD_BYTES) * SECTOR_BYTES
 }

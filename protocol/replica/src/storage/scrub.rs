@@ -1,18 +1,23 @@
-//! Finding damage in the database while the other replicas are still sound.
+//! Finding damage in the database and the log while the other replicas are still sound.
 //!
 //! Nobody reads a follower's tables, so damage there would otherwise come to light only when it had
 //! to lead, or when a power cut made every node read its disk at once.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkfs_base::Bytes;
 use larkfs_host::Lane;
+use larkfs_host::disk::File;
 
+use super::frames::{self, SECTOR_BYTES};
 use super::{SharedLog, Store};
 
 /// Metadata is small, and a workstation that is switched off every night must still get its turn.
 const PERIOD_MAX: Duration = Duration::from_secs(4 * 3600);
 const PAIRS_PER_STEP: usize = 2048;
+const SECTORS_PER_STEP: u64 = 2048;
 const STEP_PAUSE: Duration = Duration::from_millis(20);
 
 impl Store {
@@ -22,8 +27,32 @@ impl Store {
             if let Err(error) = self.scrub().await {
                 return self.tables.fail_database("scrubbing metadata", &error);
             }
+            for file in &self.wal.files {
+                if let Err(error) = self.scrub_log(file).await {
+                    return self.tables.fail("scrubbing the metadata log", &error);
+                }
+            }
             self.host.meters().add("replica_scrubs", 1);
+            self.scrubbed.notify();
         }
+    }
+
+    /// All that the log says is in memory too, so a damaged sector is simply made dead, and blanked.
+    /// This takes turns with the log's writer, and so never sees half of a write.
+    async fn scrub_log(&self, file: &Arc<dyn File>) -> io::Result<()> {
+        for first in (0..).step_by(SECTORS_PER_STEP as usize) {
+            let read = file.clone();
+            let find = move || damaged_sectors(&*read, first, SECTORS_PER_STEP);
+            let Some(damaged) = self.on_log_files(find).await? else { break };
+            if !damaged.is_empty() {
+                tracing::warn!(sectors = damaged.len(), "the metadata log was damaged, and is being mended");
+                self.flush().await;
+                let file = file.clone();
+                self.on_log_files(move || blank(&*file, &damaged)).await?;
+            }
+            self.host.sleep(STEP_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// Walking the tables checks the pages that redb has not cached, and rereading checks the rest.
@@ -54,4 +83,27 @@ impl Store {
             move || picture.with_pairs_after(after.as_deref(), |pairs| Some(pairs.nth(PAIRS_PER_STEP)?.0));
         self.host.blocking(Lane::Upkeep, step).await
     }
+}
+
+/// Among `count` from `first` on. `None` past the end of the file.
+fn damaged_sectors(file: &dyn File, first: u64, count: u64) -> io::Result<Option<Vec<u64>>> {
+    let count = count.min((file.size()? / SECTOR_BYTES as u64).saturating_sub(first));
+    if count == 0 {
+        return Ok(None);
+    }
+    let mut sectors = vec![[0; SECTOR_BYTES]; count as usize];
+    file.read_at(first * SECTOR_BYTES as u64, sectors.as_flattened_mut())?;
+    let damaged = (first..).zip(&sectors).filter(|&(index, sector)| !frames::is_sound(index, sector));
+    Ok(Some(damaged.map(|(index, _)| index).collect()))
+}
+
+/// Spares those that a new frame has been written over since.
+fn blank(file: &dyn File, sectors: &[u64]) -> io::Result<()> {
+    for &index in sectors {
+        if damaged_sectors(file, index, 1)?.is_some_and(|damaged| !damaged.is_empty()) {
+            let sector = if index == 0 { frames::header() } else { [0; SECTOR_BYTES] };
+            file.write_at(index * SECTOR_BYTES as u64, &[&sector])?;
+        }
+    }
+    file.sync()
 }

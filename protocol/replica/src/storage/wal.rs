@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, KIB, MIB, codec};
 use larkfs_host::disk::File;
-use larkfs_host::{Lane, Signal};
+use larkfs_host::{Budget, Lane, Signal};
 use serde::{Deserialize, Serialize};
 
 use super::frames::{self, SECTOR_BYTES};
@@ -35,7 +35,9 @@ pub struct Cut {
 }
 
 pub struct Wal {
-    files: [Arc<dyn File>; 2],
+    pub files: [Arc<dyn File>; 2],
+    /// Lets one job at a time at the files.
+    turn: Budget,
     /// Records of the frame that is still open.
     open: RefCell<Vec<u8>>,
     /// The open frame's file and number, and its offset there.
@@ -60,6 +62,7 @@ impl Wal {
     pub fn new(files: [Arc<dyn File>; 2], start: Cut) -> Wal {
         Wal {
             files,
+            turn: Budget::new(1),
             open: RefCell::default(),
             next: Cell::new(start),
             offset: Cell::new(SECTOR_BYTES as u64),
@@ -146,11 +149,7 @@ impl Store {
             if self.tables.has_failed() {
                 return;
             }
-            match self
-                .host
-                .blocking(Lane::WriteAhead, move || frame.write().map(|()| frame.file.sync()))
-                .await
-            {
+            match self.on_log_files(move || frame.write().map(|()| frame.file.sync())).await {
                 Ok(Ok(())) => {}
                 // A write can be tried again. A sync cannot: the kernel may have dropped the pages.
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {
@@ -171,6 +170,14 @@ impl Store {
             self.stamps.set_own(Stamp(number));
             synced();
         }
+    }
+
+    pub(super) async fn on_log_files<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _turn = self.wal.turn.take(1).await;
+        self.host.blocking(Lane::WriteAhead, job).await
     }
 
     fn next_frame(&self) -> Option<Arc<Frame>> {
