@@ -16,7 +16,7 @@ use crate::gate::Gate;
 use crate::inbound::Inbound;
 use crate::receiver::Receiver;
 use crate::sender::Sender;
-use crate::{Boot, Channel, Event, Local, Urgency, hasten_this_thread, lock, socket};
+use crate::{Boot, Channel, Event, Local, lock, socket};
 
 const SOCKET_EVENTS_PER_TURN_MAX: usize = 256;
 
@@ -119,40 +119,31 @@ impl Threads {
         thread::Builder::new().name("net-datagram".into()).spawn(run)?;
 
         let mut receiver = Receiver::new(hub.local.clone(), control.registry().try_clone()?);
-        spawn(
-            "net-control",
-            Some(Urgency::Control),
-            hub.clone(),
-            control,
-            hear.clone(),
-            move |hub, sockets, events| {
-                let now = Instant::now();
-                for socket in sockets {
-                    match socket.token().into() {
-                        Source::Waker | Source::Datagrams => {}
-                        Source::Listener => gate.listener_ready(now),
-                        Source::Inbound(id) => receiver.ready(id, socket.is_read_closed()),
-                        Source::Outbound(id) => {
-                            hub.control.ready(id, socket.is_readable() || socket.is_error())
-                        }
-                        Source::Stranger(id) => {
-                            let Some(inbound) = gate.ready(id) else { continue };
-                            hub.met(inbound.hello.address, inbound.hello.boot);
-                            if inbound.hello.channel == Channel::Control {
-                                receiver.adopt(inbound, now, events);
-                            } else {
-                                lock(&hub.admitted).push(inbound);
-                                hub.wake_receiver();
-                            }
+        spawn("net-control", hub.clone(), control, hear.clone(), move |hub, sockets, events| {
+            let now = Instant::now();
+            for socket in sockets {
+                match socket.token().into() {
+                    Source::Waker | Source::Datagrams => {}
+                    Source::Listener => gate.listener_ready(now),
+                    Source::Inbound(id) => receiver.ready(id, socket.is_read_closed()),
+                    Source::Outbound(id) => hub.control.ready(id, socket.is_readable() || socket.is_error()),
+                    Source::Stranger(id) => {
+                        let Some(inbound) = gate.ready(id) else { continue };
+                        hub.met(inbound.hello.address, inbound.hello.boot);
+                        if inbound.hello.channel == Channel::Control {
+                            receiver.adopt(inbound, now, events);
+                        } else {
+                            lock(&hub.admitted).push(inbound);
+                            hub.wake_receiver();
                         }
                     }
                 }
-                let next = [hub.control.turn(events), receiver.turn(now, events), gate.turn(now)];
-                next.into_iter().flatten().min()
-            },
-        )?;
+            }
+            let next = [hub.control.turn(events), receiver.turn(now, events), gate.turn(now)];
+            next.into_iter().flatten().min()
+        })?;
 
-        spawn("net-send", None, hub.clone(), send, hear.clone(), |hub, sockets, events| {
+        spawn("net-send", hub.clone(), send, hear.clone(), |hub, sockets, events| {
             for socket in sockets {
                 if let Source::Outbound(id) = socket.token().into() {
                     hub.bulk.ready(id, socket.is_readable() || socket.is_error());
@@ -162,7 +153,7 @@ impl Threads {
         })?;
 
         let mut receiver = Receiver::new(hub.local.clone(), receive.registry().try_clone()?);
-        spawn("net-receive", None, hub, receive, hear, move |hub, sockets, events| {
+        spawn("net-receive", hub, receive, hear, move |hub, sockets, events| {
             let now = Instant::now();
             for socket in sockets {
                 if let Source::Inbound(id) = socket.token().into() {
@@ -179,14 +170,12 @@ impl Threads {
 /// `turn` returns when it wants to be called again if no socket stirs.
 fn spawn(
     name: &str,
-    urgency: Option<Urgency>,
     hub: Arc<Hub>,
     mut poll: Poll,
     hear: impl Fn(Vec<Event>) + Send + 'static,
     mut turn: impl FnMut(&Hub, &Events, &mut Vec<Event>) -> Option<Instant> + Send + 'static,
 ) -> io::Result<()> {
     let run = move || {
-        urgency.into_iter().for_each(hasten_this_thread);
         let mut sockets = Events::with_capacity(SOCKET_EVENTS_PER_TURN_MAX);
         while !hub.local.stopped.load(Ordering::Acquire) {
             let mut events = Vec::new();

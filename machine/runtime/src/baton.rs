@@ -16,7 +16,7 @@ use std::{io, thread};
 
 use larkfs_base::Instant;
 use larkfs_host::{Executor, Host, Machine};
-use larkfs_net::{Urgency, hasten_this_thread};
+use larkfs_net::hasten_this_thread;
 
 use crate::clock::{self, Alarm};
 
@@ -136,7 +136,7 @@ impl Baton<()> {
         let executor = Confined(Executor::new(machine(nudge.clone()), fastrand::u64(..)));
         core.logic.get_or_init(|| Mutex::new(Logic { executor, alarm_at: None }));
         thread::Builder::new().name("alarm".into()).spawn(move || {
-            hasten_this_thread(Urgency::Lease);
+            hasten_this_thread();
             while nudge.0.strong_count() > 0 {
                 alarm.wait();
                 nudge.run();

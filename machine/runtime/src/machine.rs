@@ -9,7 +9,7 @@ use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Class, Job, Lane, Machine, Parcel};
-use larkfs_net::{Event, Network, Threads, Urgency, hasten_this_thread};
+use larkfs_net::{Event, Network, Threads, hasten_this_thread};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::lanes::Lanes;
@@ -27,8 +27,7 @@ pub fn start(
 ) -> io::Result<Baton<Rpc>> {
     let baton = Baton::start(|nudge| {
         let lanes = |on_start: fn(), nudge: Nudge| Lanes::new(on_start, move || nudge.run());
-        let (write_ahead, lanes) =
-            (lanes(|| hasten_this_thread(Urgency::Control), nudge.clone()), lanes(|| (), nudge));
+        let (write_ahead, lanes) = (lanes(hasten_this_thread, nudge.clone()), lanes(|| (), nudge));
         Rc::new(RealMachine { disk, network, write_ahead, lanes })
     })?;
     let baton = baton.map(|(), host| Rpc::new(host, address));
