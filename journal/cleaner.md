@@ -1,0 +1,62 @@
+# The cleaner: which victims, how hard, and when to say ENOSPC
+
+The first section is reconstructed from the code and its commit messages; no figures were kept from then.
+[segment-ownership.md](segment-ownership.md) says why one manager knows exactly what is live in a segment.
+
+## The shape
+- **Deleting needs no copying.** A segment with no pointer left goes on its shard's dead list, in the entry that removed the last.
+- **Orphans are found by the stores,** which ask the shard about each fragment a little after it arrives. The manager answers
+  "dead" only after committing a fence. `lab/sim/planted/free-without-fence.patch` takes the fence out; see [checking.md](checking.md).
+- **One measure for all waste.** A segment's *need* is the share of its disk space that its live bytes would take in a full stripe.
+  Dead bytes, mirrored scraps and narrow stripes are then one case.
+- **One list without a list.** Each manager reports the score of its best victim, hears the cluster's best, and cleans only
+  those within 60% of that. Any node does the copying.
+- **Writers aim short of a store's limit,** because their news is old and a refused put wastes the rest of its stripe.
+
+## Too much copying was not the policy's fault
+**The problem.** Random 64 KiB overwrites with a 90/10 skew, at 85% full, wrote 4.5 bytes for each new one on nodes of 256 MiB. The
+target is 3.5.
+
+**First guess: hot and cold survivors get mixed.** So we modelled one file of 22,000 blocks on disks 90% live, with one job at a time
+and no delays. (The model was a throwaway of sixty lines.)
+
+| Choice of victims | Written per new byte |
+|---|---|
+| Emptiest first | 4.53 |
+| Cost-benefit: (1 - live) / live x age, as built | 2.71 |
+| The same with the square root of age | 2.95 |
+| The same, and a copy inherits its victims' age | 2.93 |
+| The same, and only victims of like age in one job | 2.65 |
+| The same, and only victims copied equally often in one job | 2.64 |
+
+Sorting gains 3%, so we left the policy alone. The loss was in its execution. The cleaner had three speeds, and the middle one
+already filled every worker. It also began 3% short of the limit. That free space, and the copies in flight, came out of the
+10% in which garbage has to ripen.
+
+**Now** the pressure is a number from 0 to 1, as the room falls from 3% to 0.5%. Its cube gives the jobs that the whole cluster should
+have under way, from one for every sixteen nodes to one for each. Shards that have victims share them (`quota.rs`). The room settles
+where the cleaner just keeps up, so it is as small as the load allows. Workers read in slices of 64 KiB, a few at a time.
+
+| One run each, in memory | Three speeds (`7daf7e4`) | Smooth |
+|---|---|---|
+| 24 x 256 MiB, 200 Mbit/s: written per new byte | 4.49 | 3.44 |
+| ... MB/s, and p99 of an fsync | 41, 7.4 s | 36, 12.1 s |
+| 24 x 512 MiB, 1 Gbit/s: written per new byte | 3.35 | 2.86 |
+| ... MB/s, and p99 of an fsync | 235, 1.5 s | 178, 2.2 s |
+
+**The price** is in those second rows. With less room in hand, writers that outrun the cleaner wait for it sooner. We then let urgent
+jobs read ten slices at once instead of four; the figures below include that.
+
+## A benchmark that misled us
+The first run of the peak at 87% gave a save p99 of 4.1 s and a pack p99 of 28 s, and we blamed the three speeds. The commit that
+removed them says so. It was wrong. The overwriter that was meant to go on behind the peak had ended at once, and was reading
+all its data back; and the packs had just taken the disks from 74% to 87% in seconds. With both put right, the old cleaner gave 0.76 s
+and 5.6 s, and the new one 0.90 s and 4.8 s. So the smooth pace is justified by its copying alone. The script now reports how full
+the disks were and what the cleaner copied, so that a run with no cleaning shows.
+
+## ENOSPC
+A save that finds no room waits, which is what slows writers to the cleaner's pace. It fails after 6 s if nothing promises room, and
+after 40 s at most. At first, room on *any* disk counted as a promise. On small disks a stripe may fit nowhere though the mean has
+room, and each save then waited its 40 s. Now only garbage counts, or room that moving slots or returning nodes will bring in reach.
+
+@RESULTS@

@@ -1,0 +1,81 @@
+# Repair: who rebuilds, how fast, and where the room comes from
+
+The first section is reconstructed from the code and its commit messages; no figures were kept from then. The rest was measured
+on an 8-core machine with 24 nodes, unless it says otherwise.
+
+## Each node answers for its own slots
+The starting design gave each segment a keeper. Instead, the node that is given a slot lists the slot's group and restores what
+it lacks. There is no coordinator and nothing on disk, so repair can always start over. The same audit serves a new slot, a reboot
+and an emptied disk. A lost node had sixteen slots, so about sixteen *heirs* rebuild it.
+
+Two things were learned early:
+- A dead segment must be deleted from all its holders at once. Swept one holder at a time, each part was rebuilt from the
+  others as fast as it went.
+- A last fragment that never arrives must be noticed without its writer. So whoever stores a fragment asks the next two
+  holders about theirs, five seconds later. That costs nothing while nothing is written.
+
+## The pace
+**The problem.** Under the peak, with links of 200 Mbit/s, 119 MB took 63 s to rebuild. A workstation holds 80 GB.
+
+**The first guess was wrong.** We took it for a fault of the pacing. It is mostly arithmetic. Rebuilding a byte of an 8+2 stripe moves
+eight. At the peak every reader's link is full, so each of those bytes displaces one of a user's. Users may lose 3%, which is 12 MB/s
+of 400, and so 1.5 MB/s are rebuilt, plus whatever lands on idle links. No pacing can do much better at 24 such nodes.
+
+**What was at fault.** A busy heir rested fifteen times as long as its last fragment had taken. That had three flaws.
+- Most of that time was spent waiting for the slowest source, not using the link.
+- "Busy" meant that any user had touched the node within a second. In a studio that is always so, however idle the links.
+- Each fragment came as a burst of 8 MB, into a switch port that can queue 20 ms.
+
+**Now** (`intake.rs`) an heir asks in slices of 64 KiB, at an even rate. It takes what others leave of 60% of its incoming link. On a
+full link it takes a share: 2.5% of all the cluster's links divided among sixteen heirs, and never over an eighth. It learns the
+link's rate from the most that it has seen arrive, and probes for more every 20 s. A segment with no parity left gets half the link.
+Sources need no pacing, because they already send background bytes last.
+
+@PACE@
+
+**Considered, not built.**
+- *Chains, in which each source adds its part and passes it on.* The same eight bytes cross the wire. It only spreads them, and
+  a chain is as slow as its slowest link.
+- *Rebuilding on nodes whose incoming link is idle,* which then send the heir one byte in eight. At the peak those are the artists'
+  nodes, whose outgoing link is the one that matters most.
+- *Locally repairable codes* would halve the traffic, for another eighth of disk space and a new stripe format.
+
+**At the studio's size (predicted, not measured).** 600 nodes, 10 GbE, 80 GB lost. Each heir rebuilds 5 GB and so pulls 40 GB.
+
+| Limit | Rate | Time |
+|---|---|---|
+| An heir that reads flat out all the while | 1/8 of its link, 156 MB/s | 4.3 min |
+| An heir with an idle link | 60% of it, 750 MB/s | 53 s, if it has a core to spare |
+| A source that saves flat out (about 160 sources, 4 GB each) | 1/32 of its link, 39 MB/s | 1.7 min |
+
+So the rebuild takes about as long as the five minutes for which a node is waited for. It uses 0.3% of the cluster's links, and
+slows sixteen nodes by an eighth. With 1 GbE, multiply the times by ten. Small files cost a round trip and an fsync for each
+fragment, eight at a time; the cleaner's repacking keeps their number down.
+
+## The room
+**The problem.** On the simulator's cramped disks (8 MiB, five to nine nodes), 10 seeds of 1,500 never became fully redundant again.
+We expected one cause. There were six, and one of our cures made a seventh.
+
+| What happened | Cure |
+|---|---|
+| A disk with much to rebuild looked the emptiest, so writers filled it first. | What it *owes* counts as used, from the moment that the audit has listed it. |
+| One node had no room, others had, and no stripe's worth of them could take a copy. | The council moves one of its slots. |
+| The council slept, because a report of no room is not a change of the map. | It looks every 2 s. |
+| Copies came out narrower than their victims, and ate the reserve. | A copy is refused if it would take more room than it frees. |
+| A save was confirmed although a disk had refused its fragment as full. | That stripe is given up and placed again. |
+| Deleted files kept their space for ten minutes from the *delete*, for a node that had long been dead. | The ten minutes run from its death. |
+| With owed room counted as used, the cleaner found none to copy into. Repair then took the last of the reserve, and a fifth of the disks was garbage that could never be collected. | The cleaner may borrow owed room. Repair takes the reserve only if it can then finish. |
+
+The last is the lesson: "redundancy before cleaning" sounds right, and deadlocks, because cleaning is where the room comes from.
+
+@SEEDS@
+
+The sweeps also found that a group with three disks *replaced by empty ones* waited for them for ever. Heirs now wait only for
+nodes that could still return.
+
+**A cluster in steady use is always nearly full,** since the cleaner leaves garbage until it needs the room. At 85% live the disks
+are 94% used, and a slot is another 6%, so an heir often cannot take it at once. It then rewrites whole segments onto other disks
+(`cleaner/relieve.rs`), which also drops their garbage. Meanwhile status says that nodes lack room.
+
+**Not done.** No room is kept beforehand for a node that may die. In a large cluster the reserve covers it. In a small one, a
+cluster that is fuller than (N - 1)/N stays degraded after a loss, and says so, until files are deleted.
