@@ -75,7 +75,8 @@ nodes that could still return.
 
 **A cluster in steady use is always nearly full,** since the cleaner leaves garbage until it needs the room. At 85% live the disks
 are 94% used, and a slot is another 6%, so an heir often cannot take it at once. It then rewrites whole segments onto other disks
-(`cleaner/relieve.rs`), which also drops their garbage. Meanwhile status says that nodes lack room.
+(`cleaner/relieve.rs`), at the same pace, which also drops their garbage. Status says that room is being made, and asks for
+files to be deleted only if the live data no longer fits.
 
 **Not done.** No room is kept beforehand for a node that may die. In a large cluster the reserve covers it. In a small one, a
 cluster that is fuller than (N - 1)/N stays degraded after a loss, and says so, until files are deleted.

@@ -1,8 +1,4 @@
 //! A manager's side of compaction: deciding when, and handing jobs to other nodes.
-//!
-//! Each manager reports the score of its best victim, and hears the best in the cluster with its lease
-//! renewals. It cleans only victims that come near that. So the cluster cleans much as one cleaner with one
-//! list would, though nobody has such a list.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -19,15 +15,9 @@ use rand::seq::IteratorRandom;
 use crate::Cleaner;
 use crate::copy::{COPY_TIME_MAX, Copy, CopyError};
 use crate::pressure::{Pressure, copying_room_bytes};
-use crate::quota::Quota;
+use crate::quota::{Quota, SCORE_UNITS};
 use crate::survey::{Survey, Victim, disk_bytes};
 
-/// How near the cluster's best score a victim must come.
-const NEAR_THE_BEST: f64 = 0.6;
-/// A manager that has held back for this long in a dire shortage stops waiting for those with better
-/// victims, who may be unable to clean them.
-const HOLDING_BACK_MAX: Duration = Duration::from_secs(8);
-const SCORE_UNITS: f64 = 100.0;
 const PRESSED_POLL: Duration = Duration::from_millis(200);
 const EASY_POLL: Duration = Duration::from_secs(1);
 /// The pause between surveys grows with the table, so that they take a small share of a core.
@@ -43,7 +33,7 @@ impl Cleaner {
         let mut changed = manager.segments_changed().notified();
         let mut jobs = FuturesUnordered::new();
         let mut busy: BTreeSet<SegmentId> = BTreeSet::new();
-        let (mut quota, mut running, mut last_unhindered) = (Quota::default(), 0, host.now());
+        let (mut quota, mut running) = (Quota::new(view), 0);
         loop {
             let pressure = Pressure::now(view);
             let poll = if pressure.is_easy() { EASY_POLL } else { PRESSED_POLL };
@@ -55,29 +45,21 @@ impl Cleaner {
                 next_survey = host.now() + poll + SURVEY_PAUSE_PER_SEGMENT * survey.segments as u32;
             }
 
-            let now = host.wall_clock();
-            if !pressure.is_dire() {
-                last_unhindered = host.now();
-            }
-            let bar = match host.now() - last_unhindered < HOLDING_BACK_MAX {
-                true => f64::from(view.cluster_garbage().best_score) / SCORE_UNITS * NEAR_THE_BEST,
-                false => 0.0,
-            };
-
             // Copies take room before they free any, so those under way must fit in what there is.
             let room = copying_room_bytes(view);
             survey.job_bytes = (room / 4).min(SEGMENT_BYTES_MAX);
+            let bar = quota.bar(pressure);
             let is_contending = running > 0 || self.next_job(&survey, &busy, pressure, bar).is_some();
-            let allowed = quota.jobs(view, pressure, running, is_contending);
+            let allowed = quota.jobs(pressure, running, is_contending);
             while jobs.len() < allowed.min((room / survey.job_bytes.max(1)).max(1))
                 && let Some(job) = self.next_job(&survey, &busy, pressure, bar)
             {
                 busy.extend(job.iter().map(|victim| victim.usage.segment.id));
                 jobs.push(self.run_job(&manager, job, pressure));
-                last_unhindered = host.now();
+                quota.note_job();
             }
             running = jobs.len();
-            let best = survey.job(&busy, |_| true).map_or(0.0, |job| job[0].score(now));
+            let best = survey.job(&busy, |_| true).map_or(0.0, |job| job[0].score(host.wall_clock()));
             let garbage = Garbage {
                 bytes: survey.garbage_bytes,
                 best_score: (best * SCORE_UNITS) as u32,

@@ -2,8 +2,9 @@
 //!
 //! A segment belongs to one shard, whose manager knows exactly what is live in it. So each manager deletes
 //! its own dead segments (`reap`), and chooses which of its partly dead ones to compact (`survey`,
-//! `compact`), while any node may do the copying (`copy`). Stores find what nobody ever committed by asking
-//! the managers about what they hold (`sweep`, `fence`).
+//! `compact`) and how many (`pressure`, `quota`), while any node may do the copying (`copy`).
+//! A node that has no room for a repair rewrites segments elsewhere (`relieve`). Stores find what nobody
+//! ever committed by asking the managers about what they hold (`sweep`, `fence`).
 //!
 //! A fragment is deleted only on a shard's committed word that nothing points to its segment and nothing
 //! ever will. All else here is a hint, and any step may be repeated or abandoned.

@@ -1,4 +1,8 @@
-//! One shard's part of the cluster's cleaning.
+//! One shard's part of the cluster's cleaning: which victims, and how many jobs.
+//!
+//! Each manager reports the score of its best victim, and hears the best in the cluster with its lease
+//! renewals. It cleans only victims that come near that. So the cluster cleans much as one cleaner with one
+//! list would, though nobody has such a list.
 //!
 //! The pressure says how many jobs the cluster should have under way. Shards that have a job to do say so in
 //! their reports, and each takes an equal part. That is seldom a whole number, so it is kept on average: a
@@ -11,23 +15,58 @@ use larkfs_map::View;
 
 use crate::pressure::Pressure;
 
+/// How near the cluster's best score a victim must come.
+const NEAR_THE_BEST: f64 = 0.6;
+/// A manager that has held back for this long in a dire shortage stops waiting for those with better
+/// victims, who may be unable to clean them.
+const HOLDING_BACK_MAX: Duration = Duration::from_secs(8);
+/// Scores are reported as whole numbers of these.
+pub const SCORE_UNITS: f64 = 100.0;
 const JOBS_MAX: f64 = 24.0;
 /// A job that was held up for long does not stop the next for longer still.
 const OVERDRAFT_JOB_SECONDS_MAX: f64 = 4.0;
 /// By then, those that began to contend at the same moment have heard of one another.
 const NEWS_TIME: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub struct Quota {
+    view: View,
+    last_unhindered: Instant,
     reckoned_at: Instant,
     overdraft_job_seconds: f64,
     contending_since: Option<Instant>,
 }
 
 impl Quota {
-    /// How many jobs the shard may have now. It has had `running` since it last asked.
-    pub fn jobs(&mut self, view: &View, pressure: Pressure, running: usize, is_contending: bool) -> usize {
+    pub fn new(view: &View) -> Quota {
         let now = view.host().now();
+        Quota {
+            view: view.clone(),
+            last_unhindered: now,
+            reckoned_at: now,
+            overdraft_job_seconds: 0.0,
+            contending_since: None,
+        }
+    }
+
+    /// The least score that a victim must have.
+    pub fn bar(&mut self, pressure: Pressure) -> f64 {
+        let now = self.view.host().now();
+        if !pressure.is_dire() {
+            self.last_unhindered = now;
+        }
+        match now - self.last_unhindered < HOLDING_BACK_MAX {
+            true => f64::from(self.view.cluster_garbage().best_score) / SCORE_UNITS * NEAR_THE_BEST,
+            false => 0.0,
+        }
+    }
+
+    pub fn note_job(&mut self) {
+        self.last_unhindered = self.view.host().now();
+    }
+
+    /// How many jobs the shard may have now. It has had `running` since it last asked.
+    pub fn jobs(&mut self, pressure: Pressure, running: usize, is_contending: bool) -> usize {
+        let (view, now) = (&self.view, self.view.host().now());
         let in_all = pressure.jobs_per_node() * view.map().members.len() as f64;
         let due = (in_all / f64::from(view.cluster_garbage().contenders.max(1))).min(JOBS_MAX);
         let seconds = (now - std::mem::replace(&mut self.reckoned_at, now)).as_secs_f64();

@@ -52,12 +52,8 @@ impl Cleaner {
             if view.cluster_space().used_bytes >= Purpose::Upkeep.limit_bytes(view.cluster_space()) {
                 continue;
             }
-            let _place = self.0.copying.take(1).await;
-            let mut is_rewritten = false;
-            for segment in [segment].into_iter().chain(self.draw_own_segment()) {
-                is_rewritten = is_rewritten
-                    || matches!(host.timeout(COPY_TIME_MAX, self.rewrite(segment)).await, Ok(Some(_)));
-            }
+            let is_rewritten =
+                self.rewrite(&repair, segment).await.is_some() || self.rewrite_any(&repair).await.is_some();
             match is_rewritten {
                 true => host.meters().add("cleaner_segments_rewritten", 1),
                 false => host.sleep(PAUSE_AFTER_FAILURE).await,
@@ -65,19 +61,29 @@ impl Cleaner {
         }
     }
 
-    fn draw_own_segment(&self) -> Option<Segment> {
+    async fn rewrite_any(&self, repair: &Repair) -> Option<Segment> {
         let (store, host) = (&self.0.store, self.0.view.host());
         let group = host.random(|random| store.groups().into_iter().choose(random))?;
         let fragments = store.list(group, None, LIST_PAGE_FRAGMENTS);
-        host.random(|random| fragments.into_iter().choose(random)).map(|fragment| fragment.segment)
+        let fragment = host.random(|random| fragments.into_iter().choose(random))?;
+        self.rewrite(repair, fragment.segment).await
     }
 
-    async fn rewrite(&self, segment: Segment) -> Option<Segment> {
-        let shard = segment.shard;
+    async fn rewrite(&self, repair: &Repair, segment: Segment) -> Option<Segment> {
+        let (view, host) = (&self.0.view, self.0.view.host());
         let ask = |complaint| AskLiveSpans { segment, complaint };
-        let spans = self.0.managers.router().call(shard, ask).await.ok()?;
-        let space = self.0.view.cluster_space();
-        let disk_bytes_max = disk_bytes(segment) + space.usable_bytes.saturating_sub(space.used_bytes);
-        self.copy(Copy { shard, spans, disk_bytes_max, class: Class::Background }).await
+        let spans = host
+            .timeout(COPY_TIME_MAX, self.0.managers.router().call(segment.shard, ask))
+            .await
+            .ok()?
+            .ok()?;
+        let bytes = spans.iter().map(|span| span.len as usize).sum();
+        let disk_bytes_max = disk_bytes(segment) + Purpose::User.room_bytes(view.cluster_space());
+        let copy = Copy { shard: segment.shard, spans, disk_bytes_max, class: Class::Background };
+        let copying = async {
+            let _place = self.0.copying.take(1).await;
+            host.timeout(COPY_TIME_MAX, self.copy(copy)).await.ok()?
+        };
+        repair.paced(bytes, copying).await
     }
 }

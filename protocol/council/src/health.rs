@@ -44,6 +44,9 @@ pub struct Health {
 pub struct Progress {
     fragments_missing: u64,
     nodes_without_room: Vec<NodeId>,
+    /// Of all nodes: what users may fill, and what is used by anything but garbage.
+    usable_bytes: u64,
+    live_bytes: u64,
     /// Those whose disks are full short of their capacity.
     nodes_squeezed: Vec<NodeId>,
     pub are_shards_managed: bool,
@@ -70,20 +73,25 @@ impl Progress {
         let mut progress = Progress {
             fragments_missing: 0,
             nodes_without_room: Vec::new(),
+            usable_bytes: 0,
+            live_bytes: 0,
             nodes_squeezed: Vec::new(),
             are_shards_managed: true,
             are_shards_settled: true,
             are_managers_in_place: true,
             is_planned,
         };
-        let (mut managed, mut settled) = (0, 0);
+        let (mut managed, mut settled, mut garbage_bytes) = (0, 0, 0u64);
         // A node that has not yet seen a lease end or begin may have fragments to check on.
         let newest_lease = map.members.values().map(|member| member.lease_epoch).max().unwrap_or(0);
         for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
-            let Space { capacity_bytes, used_bytes, .. } = report.space;
+            let Space { capacity_bytes, usable_bytes, used_bytes, .. } = report.space;
+            progress.usable_bytes = progress.usable_bytes.saturating_add(usable_bytes);
+            progress.live_bytes = progress.live_bytes.saturating_add(used_bytes);
+            garbage_bytes = garbage_bytes.saturating_add(report.garbage.bytes);
             let is_shrunk = report.is_store_open && capacity_bytes < map.members[node].capacity_bytes;
             if is_shrunk && used_bytes >= capacity_bytes {
                 progress.nodes_squeezed.push(*node);
@@ -95,6 +103,7 @@ impl Progress {
                 settled += report.shards_managed.saturating_sub(report.shards_moving) as usize;
             }
         }
+        progress.live_bytes = progress.live_bytes.saturating_sub(garbage_bytes);
         progress.are_shards_managed = managed >= map.shards.len();
         progress.are_shards_settled = settled >= map.shards.len();
         progress
@@ -110,10 +119,13 @@ impl Health {
         }
         if !progress.nodes_without_room.is_empty() {
             let nodes = names(map, &progress.nodes_without_room);
-            health.raise(
-                Verdict::Full,
-                format!("no room to rebuild in, so delete files or add nodes: {nodes}"),
-            );
+            match progress.live_bytes < progress.usable_bytes {
+                true => health.raise(Verdict::Degraded, format!("room is being made to rebuild in: {nodes}")),
+                false => health.raise(
+                    Verdict::Full,
+                    format!("no room to rebuild in, so delete files or add nodes: {nodes}"),
+                ),
+            }
         }
         if !progress.are_shards_settled || !progress.are_managers_in_place {
             health.raise(Verdict::Settling, "manager duties are moving");
