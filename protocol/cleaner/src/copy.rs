@@ -16,7 +16,7 @@ use larkfs_manager::{Failure, Manager};
 use larkfs_meta::{Redirect, Refusal};
 use larkfs_repair::{fetch, slices};
 use larkfs_shard::{Move, Obstacle};
-use larkfs_stripe::{Blocks, Fragment, locate};
+use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment, locate};
 use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
@@ -24,9 +24,10 @@ use crate::Cleaner;
 /// Each holds up to a few segments' worth of memory.
 pub const JOBS_PER_NODE_MAX: usize = 2;
 pub const COPY_TIME_MAX: Duration = Duration::from_secs(60);
-/// Few and short, so that they make no queue at the worker's switch port for users' saves to wait in.
-const READS_AT_ONCE: usize = 4;
-const URGENT_READS_AT_ONCE: usize = 10;
+const READS_AT_ONCE: usize = 8;
+/// What a worker takes of its incoming link even if its user wants all of it; and when writers are about to wait.
+const LINK_SHARE: f64 = 1.0 / 8.0;
+const URGENT_LINK_SHARE: f64 = 0.5;
 /// Live runs with no more than this between them are read together.
 const GAP_BLOCKS_MAX: u32 = 4;
 
@@ -130,9 +131,13 @@ impl Cleaner {
             runs.into_iter().flat_map(|(fragment, run)| slices(run).map(move |it| (fragment, it))).collect();
         // Row by row, so that those in the air come from different nodes.
         slices.sort_by_key(|(fragment, blocks)| (fragment.segment.id, blocks.start));
+        let share = if class == Class::Background { LINK_SHARE } else { URGENT_LINK_SHARE };
+        let (view, intake) = (&self.0.view, self.0.repair.intake());
         stream::iter(slices)
-            .map(|(fragment, blocks)| fetch(&self.0.view, fragment, blocks, class))
-            .buffer_unordered(if class == Class::Background { READS_AT_ONCE } else { URGENT_READS_AT_ONCE })
+            .map(|(fragment, blocks)| {
+                intake.admit(blocks.len() * BLOCK_BYTES, share, fetch(view, fragment, blocks, class))
+            })
+            .buffer_unordered(READS_AT_ONCE)
             .map_ok(|blocks| ((blocks.fragment(), blocks.range().start), blocks))
             .filter_map(async |run| run.ok())
             .collect()

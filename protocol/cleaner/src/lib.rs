@@ -37,6 +37,7 @@ pub struct Cleaner(Rc<Shared>);
 struct Shared {
     view: View,
     store: Store,
+    repair: Repair,
     log: Log,
     managers: Managers,
     /// Copy jobs that this node is doing.
@@ -49,6 +50,7 @@ impl Cleaner {
         let cleaner = Cleaner(Rc::new(Shared {
             view: view.clone(),
             store: store.clone(),
+            repair: repair.clone(),
             log: log.clone(),
             managers: managers.clone(),
             copying: Budget::new(copy::JOBS_PER_NODE_MAX),
@@ -57,8 +59,8 @@ impl Cleaner {
         cleaner.serve_copies();
         cleaner.serve_fates();
         cleaner.serve_live_spans();
-        view.host().spawn(cleaner.clone().relieve(repair.clone()));
-        view.host().spawn(cleaner.clone().sweep(repair.clone()));
+        view.host().spawn(cleaner.clone().relieve());
+        view.host().spawn(cleaner.clone().sweep());
         view.host().spawn(cleaner.follow_managers());
     }
 

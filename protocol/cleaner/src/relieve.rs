@@ -10,7 +10,6 @@ use larkfs_base::{Segment, Span};
 use larkfs_host::Class;
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::Redirect;
-use larkfs_repair::Repair;
 use larkfs_store::{LIST_PAGE_FRAGMENTS, Purpose};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -44,16 +43,15 @@ impl Cleaner {
         );
     }
 
-    pub(crate) async fn relieve(self, repair: Repair) {
+    pub(crate) async fn relieve(self) {
         let (view, host) = (&self.0.view, self.0.view.host());
         loop {
-            let segment = repair.next_without_room().await.segment;
+            let segment = self.0.repair.next_without_room().await.segment;
             // It wins no space, so it is of no use where the reserve is gone throughout.
             if view.cluster_space().used_bytes >= Purpose::Upkeep.limit_bytes(view.cluster_space()) {
                 continue;
             }
-            let is_rewritten =
-                self.rewrite(&repair, segment).await.is_some() || self.rewrite_any(&repair).await.is_some();
+            let is_rewritten = self.rewrite(segment).await.is_some() || self.rewrite_any().await.is_some();
             match is_rewritten {
                 true => host.meters().add("cleaner_segments_rewritten", 1),
                 false => host.sleep(PAUSE_AFTER_FAILURE).await,
@@ -61,15 +59,15 @@ impl Cleaner {
         }
     }
 
-    async fn rewrite_any(&self, repair: &Repair) -> Option<Segment> {
+    async fn rewrite_any(&self) -> Option<Segment> {
         let (store, host) = (&self.0.store, self.0.view.host());
         let group = host.random(|random| store.groups().into_iter().choose(random))?;
         let fragments = store.list(group, None, LIST_PAGE_FRAGMENTS);
         let fragment = host.random(|random| fragments.into_iter().choose(random))?;
-        self.rewrite(repair, fragment.segment).await
+        self.rewrite(fragment.segment).await
     }
 
-    async fn rewrite(&self, repair: &Repair, segment: Segment) -> Option<Segment> {
+    async fn rewrite(&self, segment: Segment) -> Option<Segment> {
         let (view, host) = (&self.0.view, self.0.view.host());
         let ask = |complaint| AskLiveSpans { segment, complaint };
         let spans = host
@@ -77,13 +75,9 @@ impl Cleaner {
             .await
             .ok()?
             .ok()?;
-        let bytes = spans.iter().map(|span| span.len as usize).sum();
         let disk_bytes_max = disk_bytes(segment) + Purpose::User.room_bytes(view.cluster_space());
         let copy = Copy { shard: segment.shard, spans, disk_bytes_max, class: Class::Background };
-        let copying = async {
-            let _place = self.0.copying.take(1).await;
-            host.timeout(COPY_TIME_MAX, self.copy(copy)).await.ok()?
-        };
-        repair.paced(bytes, copying).await
+        let _place = self.0.copying.take(1).await;
+        host.timeout(COPY_TIME_MAX, self.copy(copy)).await.ok()?
     }
 }

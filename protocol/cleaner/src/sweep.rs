@@ -14,7 +14,6 @@ use futures::future::{join, select};
 use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
-use larkfs_repair::Repair;
 use larkfs_shard::Fate;
 use larkfs_store::LIST_PAGE_FRAGMENTS;
 use larkfs_stripe::Fragment;
@@ -56,12 +55,12 @@ impl Unvetted {
 }
 
 impl Cleaner {
-    pub(crate) async fn sweep(self, repair: Repair) {
+    pub(crate) async fn sweep(self) {
         let unvetted = Rc::new(Unvetted::default());
         let arrivals = unvetted.clone();
         self.0.store.on_stored(move |fragment| arrivals.add(fragment));
         let strays = unvetted.clone();
-        repair.on_unclaimed(move |fragment| strays.add(fragment));
+        self.0.repair.on_unclaimed(move |fragment| strays.add(fragment));
         join(self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted)).await;
     }
 

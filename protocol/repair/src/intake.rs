@@ -1,4 +1,4 @@
-//! How much of this node's incoming link its repairs may take.
+//! How much of this node's incoming link its repairs and cleaning may take.
 //!
 //! A sender puts background bytes last, but a switch cannot, and rebuilding one byte pulls in eight. So the
 //! node that rebuilds asks at an even rate: for what others leave unused of the link, and at least for a
@@ -48,7 +48,7 @@ struct Sample {
 }
 
 impl Intake {
-    pub fn new(view: &View) -> Intake {
+    pub(crate) fn new(view: &View) -> Intake {
         let state = State::new(view.host().now(), view.rpc().received_bytes());
         Intake { view: view.clone(), turn: Budget::new(1), state: RefCell::new(state) }
     }

@@ -34,6 +34,7 @@ use larkfs_store::{Reminders, Store};
 use larkfs_stripe::Fragment;
 
 pub use crate::fetch::{FetchError, fetch, slices};
+pub use crate::intake::Intake;
 
 /// The time that the scrub takes to read a large store once, unless it is told otherwise.
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -47,7 +48,7 @@ struct Shared {
     store: Store,
     /// Bytes of fragments that are being restored.
     restoring: Budget,
-    intake: intake::Intake,
+    intake: Intake,
     audits: Budget,
     reminders: Reminders,
     shortage: room::Shortage,
@@ -60,7 +61,7 @@ impl Repair {
             view: view.clone(),
             store: store.clone(),
             restoring: Budget::new(mend::RESTORING_BYTES_MAX),
-            intake: intake::Intake::new(view),
+            intake: Intake::new(view),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
             reminders: Reminders::start(view),
             shortage: room::Shortage::default(),
@@ -73,6 +74,11 @@ impl Repair {
         host.spawn(repair.clone().shed_strays());
         host.spawn(repair.clone().scrub(scrub_period));
         repair
+    }
+
+    /// The pace of all that this node pulls in for upkeep.
+    pub fn intake(&self) -> &Intake {
+        &self.0.intake
     }
 
     /// Calls `subscriber` for each fragment that may have died while its slot was another node's. Managers tell

@@ -71,9 +71,10 @@ impl Repair {
     async fn gather(&self, Want { need, fragment }: Want) -> Result<Blocks, FetchError> {
         let view = &self.0.view;
         let sources = if need == Need::Copy { 1 } else { fragment.segment.layout.data_fragments() };
+        let routine_share = (SHARE_PER_MEMBER * view.map().members.len() as f64).clamp(SHARE_MIN, SHARE_MAX);
         let (class, share) = match need {
             Need::Pressing => (Class::Read, PRESSING_SHARE),
-            _ => (Class::Background, self.routine_share()),
+            _ => (Class::Background, routine_share),
         };
         self.0.store.pay_for_upkeep(fragment.bytes() * sources).await;
         let slices = slices(0..fragment.blocks()).map(|blocks| {
@@ -81,15 +82,6 @@ impl Repair {
             self.0.intake.admit(bytes, share, fetch(view, fragment, blocks, class))
         });
         try_join_all(slices).await?.into_iter().reduce(Blocks::joined).ok_or(FetchError::TooLittle)
-    }
-
-    /// Runs `work`, which pulls in about `bytes` to restore redundancy, at the pace of this node's other repairs.
-    pub async fn paced<T>(&self, bytes: usize, work: impl Future<Output = T>) -> T {
-        self.0.intake.admit(bytes, self.routine_share(), work).await
-    }
-
-    fn routine_share(&self) -> f64 {
-        (SHARE_PER_MEMBER * self.0.view.map().members.len() as f64).clamp(SHARE_MIN, SHARE_MAX)
     }
 
     pub(crate) async fn mend_suspects(self) {
