@@ -27,7 +27,7 @@ of 400, and so 1.5 MB/s are rebuilt, plus whatever lands on idle links. No pacin
 - Each fragment came as a burst of 8 MB, into a switch port that can queue 20 ms.
 
 **Now** (`intake.rs`) an heir asks in slices of 64 KiB, at an even rate. It takes what others leave of 60% of its incoming link. On a
-full link it takes a share: 2.5% of all the cluster's links divided among sixteen heirs, and never over an eighth. It learns the
+full link it takes a share: 2% of all the cluster's links divided among sixteen heirs, and never over an eighth. It learns the
 link's rate from the most that it has seen arrive, and probes for more every 20 s. A segment with no parity left gets half the link.
 Sources need no pacing, because they already send background bytes last.
 

@@ -15,8 +15,8 @@ use crate::{FetchError, Repair, fetch, slices};
 /// Each needs up to eight times its size in memory while it is rebuilt.
 pub const RESTORING_BYTES_MAX: usize = 2 * MIB;
 const RESTORES_AT_ONCE: usize = 8;
-/// About sixteen nodes rebuild a lost one. This share of a busy link each makes 2.5% of all the cluster's links,
-const SHARE_PER_MEMBER: f64 = 0.025 / 16.0;
+/// About sixteen nodes rebuild a lost one. This share of a busy link each makes 2% of all the cluster's links,
+const SHARE_PER_MEMBER: f64 = 0.02 / 16.0;
 /// but no user is slowed by more than this.
 const SHARE_MAX: f64 = 1.0 / 8.0;
 const SHARE_MIN: f64 = 1.0 / 32.0;
