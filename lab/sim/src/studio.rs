@@ -133,6 +133,10 @@ impl Studio {
     pub fn stop_cleanly(&mut self, index: usize, pause: Duration) {
         let station = &mut self.stations[index];
         let State::Up { node, .. } = &station.state else { return };
+        // It may have lost power since the last tick.
+        if !station.computer.is_running() {
+            return;
+        }
         let node = node.clone();
         station.down_since = Some(self.world.now());
         station.state =
