@@ -15,7 +15,6 @@ use crate::Cache;
 use crate::calls::{Answer, Fetch, Referral, Share, Terms};
 use crate::chunk::Chunk;
 use crate::flight::{Failure, Flight, Progress, Urgency};
-use crate::sources::Drawn;
 use crate::window::Seat;
 
 /// A silent node fails a call much sooner, and parity stands in for a slow one sooner still.
@@ -58,13 +57,15 @@ impl Cache {
         let began = self.host().now();
         let is_cheap_to_rebuild = self.is_cheap_to_rebuild(&flight.chunk);
         flight.may_be_declined.update(|may| may && is_cheap_to_rebuild);
+        let source = seat.as_ref().and_then(|_| self.0.sources.borrow_mut().choose(flight.chunk.fragment));
         let mut trip = pin!(async {
             match &seat {
-                Some(seat) => self.fetch(&flight, seat).await,
+                Some(seat) => self.fetch(&flight, seat, source).await,
                 None => self.load(&flight).await.map(Some),
             }
         });
-        let patience = self.0.pace.borrow().patience(is_cheap_to_rebuild);
+        // A source is often waiting for its own copy, and parity would then only come on top of it.
+        let patience = self.0.pace.borrow().patience(is_cheap_to_rebuild && source.is_none());
         let outcome = match self.host().timeout(patience, &mut trip).await {
             Ok(outcome) => outcome,
             Err(TimedOut) => {
@@ -104,17 +105,22 @@ impl Cache {
 
     /// `None` if the holder declines, or the chunk has come some other way. While a slot moves, the
     /// fragment may be with either of its nodes.
-    async fn fetch(&self, flight: &Flight, seat: &Seat) -> Result<Option<Blocks>, Failure> {
-        let failed = match self.draw(flight).await {
-            Drawn::Blocks(blocks) => return Ok(Some(blocks)),
-            Drawn::FailedBy(_) if flight.is_over() => return Ok(None),
-            Drawn::FailedBy(source) => Some(source),
-            Drawn::NoSource => None,
-        };
+    async fn fetch(
+        &self,
+        flight: &Flight,
+        seat: &Seat,
+        source: Option<NodeId>,
+    ) -> Result<Option<Blocks>, Failure> {
+        if let Some(source) = source {
+            let drawn = self.draw(source, flight).await;
+            if drawn.is_some() || flight.is_over() {
+                return Ok(drawn);
+            }
+        }
         let mut failure = Failure::Absent;
         for holder in holders(self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?) {
             let outcome = match self.0.view.is_responsive(holder) {
-                true => self.fetch_from(holder, flight, seat, failed).await,
+                true => self.fetch_from(holder, flight, seat, source).await,
                 false => Err(Failure::Unreachable),
             };
             match outcome {

@@ -36,12 +36,6 @@ struct Signed {
     turn: usize,
 }
 
-pub enum Drawn {
-    Blocks(Blocks),
-    NoSource,
-    FailedBy(NodeId),
-}
-
 impl Sources {
     /// False if it has just been done.
     fn note_signing(&mut self, segment: SegmentId, now: Instant) -> bool {
@@ -58,8 +52,9 @@ impl Sources {
         self.signed.iter_mut().find(|signed| signed.segment == segment)
     }
 
-    /// `None` on the holders' turn: they stand in for each source that is lacking.
-    fn begin(&mut self, Fragment { segment, index }: Fragment) -> Option<NodeId> {
+    /// The source to [draw](Cache::draw) a chunk from. `None` on the holders' turn: they stand in for each
+    /// source that is lacking.
+    pub fn choose(&mut self, Fragment { segment, index }: Fragment) -> Option<NodeId> {
         let is_data = usize::from(index) < segment.layout.data_fragments();
         let signed = self.signed.iter_mut().find(|signed| is_data && signed.segment == segment.id)?;
         signed.turn = (signed.turn + 1) % SHARES;
@@ -98,12 +93,10 @@ impl Cache {
         }
     }
 
-    pub(crate) async fn draw(&self, flight: &Flight) -> Drawn {
-        let fragment = flight.chunk.fragment;
-        let Some(peer) = self.0.sources.borrow_mut().begin(fragment) else { return Drawn::NoSource };
+    pub(crate) async fn draw(&self, peer: NodeId, flight: &Flight) -> Option<Blocks> {
         let shared = self.follow(Referral { peer, claim: Claim::Roster }, flight).await;
         let is_still_good = shared.as_ref().is_some_and(|&(_, load)| load < SAVING_LOAD);
-        self.0.sources.borrow_mut().end(fragment.segment.id, peer, is_still_good);
-        shared.map_or(Drawn::FailedBy(peer), |(blocks, _)| Drawn::Blocks(blocks))
+        self.0.sources.borrow_mut().end(flight.chunk.fragment.segment.id, peer, is_still_good);
+        shared.map(|(blocks, _)| blocks)
     }
 }
