@@ -101,8 +101,9 @@ pub fn ask<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<T> {
     stream.set_read_timeout(Some(if is_quick { STATUS_LIMIT } else { ANSWER_LIMIT }))?;
     // A node that refuses us may do so before reading.
     let _ = write_line(&stream, request);
-    let answer: Result<T, String> = read_line(&stream).with_context(|| {
-        format!("the node of {shown} does not answer; is it paused, or of another version?")
+    let answer: Result<T, String> = read_line(&stream).map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => anyhow!("the node of {shown} does not answer; is it paused?"),
+        _ => anyhow!("the node of {shown} has stopped, or is of another version than this command ({error})"),
     })?;
     answer.map_err(|why| anyhow!(why))
 }

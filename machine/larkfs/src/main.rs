@@ -18,6 +18,7 @@ mod node;
 mod options;
 mod units;
 
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -65,7 +66,10 @@ fn main() -> ExitCode {
     let command = config_file::arguments(Arguments::command()).map(|all| Arguments::parse_from(all).command);
     let failure = if matches!(command, Ok(Command::Operate(_))) { Exit::Unknown as u8 } else { 1 };
     ExitCode::from(command.and_then(run).map(|exit| exit as u8).unwrap_or_else(|error| {
-        eprintln!("larkfs: {error:#}");
+        // As in `larkfs nodes | head`, which needs no comment.
+        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+            eprintln!("larkfs: {error:#}");
+        }
         failure
     }))
 }
@@ -85,7 +89,7 @@ fn run(command: Command) -> Result<Exit> {
 fn start_logging() {
     let level = std::env::var("LARKFS_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
     tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(io::stderr)
         .log_internal_errors(false)
         .with_target(level > Level::INFO)
         .with_max_level(level)

@@ -77,6 +77,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
             }
             News::Unmounted => {
+                tracing::warn!("somebody has unmounted the file system");
                 mount = None;
                 break Ok(());
             }

@@ -64,7 +64,7 @@ pub fn drain(via: &Via, wanted: &str, cancel: bool) -> Result<()> {
     bar.finish_and_clear();
     via.print(&node, |node| {
         format!(
-            "{} holds nothing, and may be switched off; to retire it, then run `larkfs forget {}`",
+            "{} holds nothing, and may be switched off. To retire it, stop it and run `larkfs forget {}`",
             node.name, node.id
         )
     })
