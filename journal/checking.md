@@ -44,14 +44,46 @@ I also found these holes, and closed them:
 |---|---|---|---|
 | One host | Two winners of one `rename` | Linux answers by itself if both names lead to one inode | 670b355 |
 | Eight machines | `link` failed with `ESTALE` | See [mount.md](mount.md) | 670b355 |
-| One host, once in 1.2 million calls | Two winners of one `rename`, during a failover | Probably a file moved there and back between the manager's two looks, and taken for two links. 9cf4e5c would have hidden it | 957ab48 |
+| One host, once in 1.2 million calls | Two winners of one `rename`, during a failover | Most likely (it never came again) a file moved there and back between the manager's two looks, and taken for two links. 9cf4e5c would have hidden it | 957ab48 |
+| The simulator, once it no longer excused damaged metadata | After a blackout with two nodes missing, the cluster did not start | The scrub read neither the identity file nor the log's header, so their damage showed only at a start, as a third failure | 42db331 |
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
 
-The checker was wrong twice. It blamed a node for a mapping made before that node crashed. And the drill that fills a disk did not sync
-the filler's removal, so a later power cut brought it back.
+The checks were wrong too, five times. Each cure was read or proposed by someone else.
+- A node was blamed for a mapping made before it crashed; and a watcher went on using the dead mount's directory.
+- The drill that fills a disk did not sync the filler's removal, so a later power cut brought it back.
+- The simulator freed space from a node that then halted on its bad disk, and asked a computer with no power to stop cleanly.
+
+A call in doubt could at first take effect at any later time. After 75 faults under a load of renames, the search had not ended in five
+minutes. Now doubt ends after 30 s and 50 later changes. That is stricter, and the same record takes 2 s.
 
 ## Long runs
-The figures follow once the code is final.
+### On one host
+Each is `larkfs-lab check` with the options shown, on eight cores that other work kept busy.
+
+| Code | Options | Faults | Calls | Violations |
+|---|---|---|---|---|
+| c4e51d0 | `--rounds 3 --nodes 7 --keep 400 --file-kib 1024` | 66 | 1,203,466 | 2: the second pair of winners, and the `SIGBUS` |
+| c4e51d0 | `--rounds 10 --nodes 5 --pause-ms 3`, nine kinds of fault | 90 | 688,744 | 0 |
+| 8ce7fd7 | `--rounds 3 --nodes 12 --file-kib 20000`, nine kinds | 27 | 136,181 | 1, the checker's own |
+| 8ce7fd7 | `--rounds 5 --capacity 32MiB --keep 450 --may-fill`, nine kinds; 87% full at the end | 45 | 204,248 | 0 |
+| After a79932e | `--rounds 3 --nodes 7 --fault-seconds 45`, eight kinds; 7,868 segments compacted | 24 | 879,350 | 0 |
+| After a79932e | `--rounds 3 --nodes 5 --file-kib 512` | 66 | 385,809 | 14, all the checker's own |
+
+### On separate machines
+Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
+
+| Code | Faults | Calls | Result |
+|---|---|---|---|
+| Before 3a37dc9 | Power loss and partitions | 124,218 | No loss, no stale read; longest call 2.1 s. One violation: `link` gave `ESTALE` |
+| 4688fe0 | 19 in five and a half minutes | 483,783 | No violation, and no call failed. `fsck` clean, status "ok" |
+
+The second run had two cores a machine, on Linux 6.18 and 7.3. Its faults were six power losses of single machines (two at once, one
+silent, one with the disk wiped), two of all eight (once with two machines 20 s late), seven partitions (one way, partial, 3 to 5 and 4 to 4),
+a pause, a lossy link, a disk of 20 operations a second, and a clock set a day ahead and back.
+The longest call on a spared machine was 1.8 to 2.1 s for most single faults, and 3.1 s when one machine could send but not hear.
+
+The machines' clocks differed by up to 12 ms. I measured that ten times a second, moved all records to one clock, and judged with
+`--skew-ms 3`. So anything that was stale for less than 3 ms would have gone unseen.
 
 ## What is still not checked
 - Torn writes within a block, and single failed calls on a disk that then carries on, happen only in the simulator.
