@@ -49,6 +49,8 @@ fn decide(draft: &mut Draft, address: SocketAddr, request: &Enrol) -> Admission 
             let repeated = at_address.find(|&(&node, _)| draft.dossier(node).process == request.process);
             match repeated.map(|(&node, _)| node) {
                 Some(node) => return admitted(draft, node),
+                // A commit that the machine made under its old name must not land after those under its new one.
+                None if oust(draft, address, None) => return Admission::Wait,
                 None => {
                     let node = draft.number_new_node();
                     return begin_lease(draft, node, Incarnation(1), address, request);
@@ -86,6 +88,20 @@ fn decide(draft: &mut Draft, address: SocketAddr, request: &Enrol) -> Admission 
     begin_lease(draft, node, incarnation, address, request)
 }
 
+/// Begins to end the leases of the nodes at `address`, but for `heir`. Returns whether any has yet to end.
+fn oust(draft: &mut Draft, address: SocketAddr, heir: Option<NodeId>) -> bool {
+    let others = draft.map().members.iter().filter(|&(&node, member)| {
+        member.address == address && Some(node) != heir && member.lease_state != LeaseState::Ended
+    });
+    let others: Vec<NodeId> = others.map(|(&node, _)| node).collect();
+    for &node in &others {
+        if draft.map().is_up(node) {
+            draft.edit_member(node, |member| member.lease_state = LeaseState::Ending);
+        }
+    }
+    !others.is_empty()
+}
+
 fn begin_lease(
     draft: &mut Draft,
     node: NodeId,
@@ -94,11 +110,7 @@ fn begin_lease(
     request: &Enrol,
 ) -> Admission {
     // The disk that was at this address must be given no more duties, or one machine would get two in a set.
-    let at_address = draft.map().members.iter().filter(|(_, member)| member.address == address);
-    let ousted = at_address.map(|(&other, _)| other).find(|&other| other != node && draft.map().is_up(other));
-    if let Some(ousted) = ousted {
-        draft.edit_member(ousted, |member| member.lease_state = LeaseState::Ending);
-    }
+    oust(draft, address, Some(node));
     let label = |text: &String| text.chars().take(LABEL_CHARS_MAX).collect();
     let standing = match draft.map().members.get(&node).map(|member| member.standing) {
         None | Some(Standing::Lost) => Standing::Joining,

@@ -64,6 +64,17 @@ fn an_emptied_disk_is_a_new_node_and_the_old_one_is_replaced_at_once() {
     }
 }
 
+/// Found by the simulator: the old node's last commit landed on top of what the new one had written since.
+#[test]
+fn a_machine_with_an_emptied_disk_starts_only_once_its_old_lease_has_ended() {
+    let studio = Studio::up(13, 5);
+    let old = studio.map(3).lease_of(studio.id(3)).unwrap();
+    studio.kill(3);
+    studio.computers[3].disk().wipe();
+    studio.restart(3);
+    assert!(studio.map(3).has_ended(old));
+}
+
 #[test]
 fn an_old_copy_of_a_disk_returns_as_a_new_incarnation() {
     for (count, rank) in [(3, 0), (3, 2), (8, 0), (8, 4)] {
