@@ -34,6 +34,16 @@ const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(20);
 /// Each gives its fragment's index, and whether it was stored.
 type Puts = FuturesUnordered<LocalBoxFuture<'static, (usize, bool)>>;
 
+/// A stripe on its way to its stores. Fragments go by their indexes.
+struct Attempt {
+    puts: Puts,
+    unstored: Vec<usize>,
+    spare: Option<usize>,
+    began: Instant,
+    /// What the first half of the stripe took, which the rest are judged by.
+    typical: Option<Duration>,
+}
+
 impl Log {
     /// Returns whether the segment is saved. `failures` counts earlier attempts, and adds patience.
     pub(crate) async fn spread(
@@ -49,59 +59,66 @@ impl Log {
             self.0.peers.borrow_mut().of(node).note_sent(Fragment { segment, index: 0 }.bytes());
         }
         let fragments = self.encode(segment, data.clone()).await;
-        let began = host.now();
         let spare = self.spare(segment, &placement, class);
         let class_of = |index| if Some(index) == spare { Class::Spare } else { class };
-        let mut puts: Puts = (0..)
-            .zip(fragments)
-            .map(|(index, blocks)| self.put(&placement, blocks, class_of(index)))
-            .collect();
-
-        let mut unstored: Vec<usize> = (0..placement.nodes.len()).collect();
-        let (mut failed, mut typical, mut deadline) = (0, None, began + PUT_TIME_MAX);
-        // A copy replaces a segment that has all its parity, so it must have all of its own.
-        let may_lack = usize::from(placement.purpose == Purpose::User);
-        let is_full = |node| !self.0.peers.borrow().get(node).has_room(placement.purpose, 1);
-        while unstored.len() > may_lack && failed <= may_lack {
-            match host.until(deadline, puts.next()).await {
-                Ok(Some((index, true))) => {
-                    unstored.retain(|&other| other != index);
-                    let took = host.now() - began;
-                    if typical.is_none() && unstored.len() <= placement.nodes.len().div_ceil(2) {
-                        // Our own disk's answer says nothing of how long the wire takes.
-                        let is_own = placement.nodes[index] == self.0.view.me() && unstored.len() > 1;
-                        let patience = (PATIENCE_MIN + took * PATIENCE_FACTOR) * (1 << failures.min(6));
-                        (typical, deadline) =
-                            if is_own { (None, deadline) } else { (Some(took), host.now() + patience) };
-                    }
-                    if Some(index) != spare {
-                        self.note_time(placement.nodes[index], began, typical.unwrap_or(took));
-                    }
-                }
-                // A disk that is full could not rebuild the fragment either, so the stripe would stay short of it.
-                Ok(Some((index, false))) if is_full(placement.nodes[index]) => break,
-                Ok(Some((_, false))) => failed += 1,
-                Ok(None) | Err(_) => {
-                    host.meters().add("log_stripes_timed_out", 1);
-                    let mut peers = self.0.peers.borrow_mut();
-                    unstored.iter().for_each(|&index| peers.of(placement.nodes[index]).shun(host.now()));
-                    break;
-                }
-            }
-        }
-        if unstored.len() > may_lack {
+        let mut attempt = Attempt {
+            puts: (0..).zip(fragments).map(|(index, it)| self.put(&placement, it, class_of(index))).collect(),
+            unstored: (0..placement.nodes.len()).collect(),
+            spare,
+            began: host.now(),
+            typical: None,
+        };
+        if !self.wait_for_enough(&mut attempt, &placement, failures).await {
             // Nobody was told of this segment, so its writer may clear it up. The sweep gets what this misses.
             for (fragment, &node) in Fragment::all_of(segment).zip(&placement.nodes) {
                 self.0.view.rpc().cast(node, &Delete(vec![fragment]));
             }
             return false;
         }
+        let Attempt { puts, unstored, began, typical, .. } = attempt;
         if let Some(&last) = unstored.first() {
             let fragment = Fragment { segment, index: last as u8 };
             let timing = (Some(last) != spare).then(|| (began, typical.unwrap_or(host.now() - began)));
             host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, timing));
         }
         true
+    }
+
+    /// Returns false once the stripe is not worth waiting for.
+    async fn wait_for_enough(&self, attempt: &mut Attempt, placement: &Placement, failures: u32) -> bool {
+        let (host, nodes) = (self.0.view.host(), &placement.nodes);
+        let Attempt { ref mut puts, ref mut unstored, ref mut typical, spare, began } = *attempt;
+        // A copy replaces a segment that has all its parity, so it must have all of its own.
+        let may_lack = usize::from(placement.purpose == Purpose::User);
+        let (mut failed, mut deadline) = (0, began + PUT_TIME_MAX);
+        while unstored.len() > may_lack && failed <= may_lack {
+            let Ok(Some((index, is_stored))) = host.until(deadline, puts.next()).await else {
+                host.meters().add("log_stripes_timed_out", 1);
+                let mut peers = self.0.peers.borrow_mut();
+                unstored.iter().for_each(|&index| peers.of(nodes[index]).shun(host.now()));
+                return false;
+            };
+            if !is_stored {
+                // A disk that is full could not rebuild the fragment either, so the stripe would stay short of it.
+                if !self.0.peers.borrow().get(nodes[index]).has_room(placement.purpose, 1) {
+                    return false;
+                }
+                failed += 1;
+                continue;
+            }
+            unstored.retain(|&other| other != index);
+            let took = host.now() - began;
+            // Our own disk's answer says nothing of how long the wire takes.
+            let is_telling = nodes[index] != self.0.view.me() || unstored.len() <= 1;
+            if typical.is_none() && is_telling && unstored.len() <= nodes.len().div_ceil(2) {
+                *typical = Some(took);
+                deadline = host.now() + (PATIENCE_MIN + took * PATIENCE_FACTOR) * (1 << failures.min(6));
+            }
+            if Some(index) != spare {
+                self.note_time(nodes[index], began, typical.unwrap_or(took));
+            }
+        }
+        unstored.len() <= may_lack
     }
 
     /// The fragment to send last, if any: the last parity that has to cross the wire.
