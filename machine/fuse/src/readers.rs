@@ -2,11 +2,15 @@
 //!
 //! Each runs its request under the baton, and writes the reply itself if no waiting was needed. They
 //! never wait for the cluster, so more than one is of use only for copying bytes on several cores.
+//!
+//! Most of a small request's time goes to waking two threads: ours, and then the caller's. So while
+//! requests follow each other closely, a thread watches for the next for a moment before it sleeps.
 
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::{io, thread};
+use std::time::{Duration, Instant};
+use std::{io, iter, thread};
 
 use larkfs_runtime::Baton;
 use rustix::io::Errno;
@@ -16,6 +20,12 @@ use crate::wire::Device;
 use crate::wire::abi::op;
 
 const THREADS_MAX: usize = 4;
+/// About what a request costs when both threads sleep.
+const LINGER_TIME: Duration = Duration::from_micros(100);
+/// Lingering is futile if the caller is slow, or is waiting for this very core. After this many
+/// requests without a catch, it is only tried now and then.
+const MISSES_MAX: u32 = 3;
+const REQUESTS_PER_TRIAL: u32 = 64;
 
 struct Readers {
     device: Arc<Device>,
@@ -43,9 +53,22 @@ impl Readers {
         Ok(())
     }
 
+    /// Returns whether a request came. It does not yield: a busy machine would keep the core for milliseconds.
+    fn linger(&self) -> bool {
+        let began = Instant::now();
+        iter::repeat_with(|| self.device.has_request())
+            .take_while(|_| began.elapsed() < LINGER_TIME)
+            .any(|came| came)
+    }
+
     fn serve(self: Arc<Self>) {
-        let mut buffer = Vec::new();
+        let (mut buffer, mut misses) = (Vec::new(), 0u32);
         let errno = loop {
+            let lingers = misses < MISSES_MAX || misses.is_multiple_of(REQUESTS_PER_TRIAL);
+            // A request that is there already says nothing of whether lingering pays.
+            if !(lingers && self.device.has_request()) {
+                misses = if lingers && self.linger() { 0 } else { misses.wrapping_add(1) };
+            }
             let request = match self.device.receive(&mut buffer) {
                 Ok(request) => request,
                 Err(errno) => break errno,
