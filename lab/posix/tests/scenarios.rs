@@ -50,6 +50,12 @@ fn long_runs_pass() {
 
 #[test]
 #[ignore = "takes many minutes"]
+fn a_huge_directory_works() {
+    run("huge");
+}
+
+#[test]
+#[ignore = "takes many minutes"]
 fn everything_works_through_failovers() {
     ["names", "data", "corners", "programs", "suites"].into_iter().for_each(run_through_failovers);
 }
