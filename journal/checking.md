@@ -48,10 +48,11 @@ I also found these holes, and closed them:
 | The simulator, once it no longer excused damaged metadata | After a blackout with two nodes missing, the cluster did not start | The scrub read neither the identity file nor the log's header, so their damage showed only at a start, as a third failure | 42db331 |
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
 
-The checks were wrong too, five times. Each cure was read or proposed by someone else.
+The checks were wrong too, six times. Each cure was read or proposed by someone else.
 - A node was blamed for a mapping made before it crashed; and a watcher went on using the dead mount's directory.
 - The drill that fills a disk did not sync the filler's removal, so a later power cut brought it back.
 - The simulator freed space from a node that then halted on its bad disk, and asked a computer with no power to stop cleanly.
+- The last walk of the directories met one twice, because an interrupted move landed in the middle of it. Two walks must now agree.
 
 A call in doubt could at first take effect at any later time. After 75 faults under a load of renames, the search had not ended in five
 minutes. Now doubt ends after 30 s and 50 later changes. That is stricter, and the same record takes 2 s.

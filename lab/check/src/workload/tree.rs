@@ -8,6 +8,7 @@ pub(super) const DIRS: [&str; 5] = ["tree", "tree/p", "tree/q", "tree/r", "tree/
 const NEST: &str = "nest";
 /// A walk that races with moves can meet a directory more than once.
 const WALK_STEPS_MAX: usize = 16;
+const REWALKS_MAX: usize = 4;
 
 /// Losing a race is no failure.
 fn raced<T>(outcome: Result<T, Fault>) -> Result<Option<T>, Fault> {
@@ -65,7 +66,14 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     }
 
     pub(super) async fn audit_tree(&self) -> Result<Reply, Fault> {
-        let paths = self.walk().await?;
+        // A move that was left in doubt may land in the middle of a walk, so two in a row must agree.
+        let mut paths = self.walk().await?;
+        for _ in 0..REWALKS_MAX {
+            let earlier = std::mem::replace(&mut paths, self.walk().await?);
+            if earlier == paths {
+                break;
+            }
+        }
         let is_once = |dir: &&str| paths.iter().filter(|path| last_name(path) == last_name(dir)).count() == 1;
         Ok(match DIRS.iter().all(is_once) {
             true => Reply::Done,
