@@ -284,3 +284,20 @@ fn a_node_whose_disk_others_have_filled_is_named_and_not_taken_for_one_that_is_s
     assert_eq!((status.health, status.capacity_bytes), (Verdict::Ok, 5 * studio.capacity_bytes));
     assert!(status.concerns[0].contains("filled the disk of: ws5"), "{status:?}");
 }
+
+#[test]
+fn a_failover_on_disks_that_are_all_slow_costs_a_few_syncs() {
+    const SYNC_S: f64 = 1.5;
+    for seed in 0..6 {
+        let studio = Studio::up(seed, 12);
+        let root = larkfs_base::Ino::ROOT.shard();
+        let manager = studio.index_of(studio.map(0).shard(root).unwrap().replicas[0].node);
+        let writer = (manager + 1) % 12;
+        [manager, writer].into_iter().for_each(|node| studio.save(node, &format!("from {node}"), 100));
+        studio.computers.iter().for_each(|computer| computer.set_disk_latency(seconds(SYNC_S)));
+        let took = studio.stopwatch();
+        studio.kill(manager);
+        studio.save(writer, "after", 0);
+        assert!(took() < seconds(8.0 * SYNC_S), "{:?}", took());
+    }
+}
