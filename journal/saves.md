@@ -1,0 +1,121 @@
+# Where a save's time goes at the peak
+
+The wait of the slowest 1% of saves is the number that matters most. Unless it says otherwise, a figure is of 24 nodes at
+1 Gbit/s with 5 MB saves, where wire time is 50 ms. That setting is the hard one: at 200 Mbit/s the wire hides everything else.
+
+```
+scripts/bench-peak --link 1gbit --save-size 5MB --pack-size 200MB --seconds 10 --pack-budget 1.6GB    # "the 1 Gbit peak"
+scripts/bench-peak                                                                                    # 200 Mbit/s
+```
+
+## The steps
+A save by rename has four steps in a row, each with one `fsync`. A save by overwrite has the first three, with a truncation for the create.
+
+| Step | Mean, ms | What it waits for |
+|---|---|---|
+| create | 5.5 | client → manager → two of four followers, `fsync` → manager → client |
+| write, encode | 3 + 1.7 | copying; now mostly behind the next step (`fragments.md`) |
+| fragments | 48 | 42 for eight fragments on the writer's link; then the queue at a store's port, and its `fsync` |
+| commit | 5.5 | as create |
+| rename | 5.5 | as create |
+
+The lookup before the create, and the `close` after the `fsync`, send nothing. **No round can go without breaking a promise.**
+Create and rename must be durable and visible when they return, and the pointer must follow the data. A truncation could wait in the
+write buffer, but the slowest saves are those by rename, so the p99 would not move. With disks modelled at 2 ms a sync and 500 MB/s
+(`--disk 2 500`), the median was 78 to 80 ms, against 71 in the calmest run without: the four syncs, and no more.
+
+## The queue at a reader's port
+At first a round to the manager took 8 ms, and 16 in the slowest saves. Two nodes in three are readers. What they have asked for waits at
+their switch port, and a switch cannot tell a commit from a texture. A round crosses such a port up to three times, and a save has
+three rounds. Only the reader can shorten that queue, by asking for less at once.
+
+| Reader's window, in time on its link | Mean save, ms | Read, MB/s |
+|---|---|---|
+| 8 ms | 84.1 | 1,628 |
+| 4 ms | 73.6 | 1,537 |
+| 3 ms | 70.5 | 1,485 |
+| 2 ms | 67.7 | 1,351 |
+
+These were switched every 3 s in one running peak, on a busy host. Then 8 and 4 were run alternately on a calm machine:
+
+| | Save p99 / wire | Pack p99 / wire |
+|---|---|---|
+| 8 ms (`fac8cb6`) | 2.28, 2.10, 2.13 | 1.48, 1.44, 1.46 |
+| 4 ms | 1.71, 1.69, 1.67 | 1.53, 1.52, 1.61 |
+
+We took 4 ms, and only while a node is receiving saves (`faf23c8`): a fifth off the save p99, for 5% on packs. Below 4, each
+millisecond costs readers as much as it gives to writers, or more.
+
+## The writer's own link
+A writer also serves its fragments to readers. Three things keep its save ahead. Each was switched off in turn in one running peak,
+on a busy host, for 6 to 8 s; "slowest" is the slowest save in that time.
+
+| Switched off | 1 Gbit/s: mean, slowest, ms | 200 Mbit/s: mean, slowest, ms |
+|---|---|---|
+| nothing | 80, 117 | 425, 505 |
+| the pacer, leaving it to TCP (`transport.md`) | 83, 145 | 462, 569 |
+| sending one parity last, as a spare | 87, 124 | |
+| keeping one parity on the writer's own disk | 89, 113 | |
+| both of those | 87, 119 | 436, 562 |
+
+With the spare and its own parity, a save waits for eight fragments and not ten.
+Giving reads a third of their share of a saving link gained 1 ms and cost readers 6%, so we did not.
+
+## A dead node, and a slow one
+A stripe needs all but one, so a silent store costs a save nothing but its spare. Only a save whose manager died waits, for the failover.
+
+Each row adds its options to `scripts/bench-peak --seconds 20 --fault-at 5`, at 200 Mbit/s, on disk, on a busy host, at `5893793` or just before.
+
+| Options | Save p99, s | Slowest save in the 10 s after, s | Pack p99 / wire |
+|---|---|---|---|
+| `--fault none` | 0.486, 0.524 | 0.488, 0.574 | 1.63, 1.72 |
+| `--fault cut`, with `--victim` idle, reader, writer (16 s) | 0.510, 0.509, 0.485 | 0.544, 0.516, 0.487 | 1.64, 1.63, 1.54 |
+| `--fault slow-link` | 0.508, 0.541, 0.568 | 0.517, 0.557, 0.621 | 1.86, 1.83, 1.77 |
+| `--disk 2 500` | 0.494 | | 1.66 |
+| `--disk 2 500 --fault slow-disk` | 0.571, 0.512, 0.494 | 0.640, 0.514, 0.515 | 1.57, 1.65, 1.59 |
+
+In those cuts no save seems to have needed the victim's duties. Two earlier ones each had a save of 1.24 s. We traced one, and its fragments
+were on time, so it had waited for a manager. At 1 Gbit/s, one run, the slowest save after a cut took 109 ms. A slow disk there gave a p99
+of 96, 99 and 96 ms, against 96, 100 and 99 without; a slow link 92, 120 and 98, against 102, 87 and 106 (`752ab5c`, the 1 Gbit peak with `--fault-at 3`).
+
+**One miss is known.** A slow node that is *also a writer's manager* keeps its duties unless its round trips pass 16 ms. At 100 Mbit/s
+among links of 1 Gbit/s they do not, but its full link adds about 6 ms to each of six crossings. One run of three at `752ab5c` had a p99
+of 120 ms against 87, with create and rename at 20 ms each. Shorter writes on a full link (`b0b9ecb`) cut that link's queue from about 85 kB
+to 50. A lower threshold was not tried: an ordinary reader's round trips are 2 to 4 ms, and every handover recalls tokens.
+
+## CPU
+At the 1 Gbit peak the nodes use about 6 CPU seconds for each GB read or saved. The profile is flat: 60% is the kernel, and 23 of
+those points are the lab's own routers and shapers. Encryption is 5%. What costs is waking threads, so we tried to wake fewer.
+
+| Change | Effect | |
+|---|---|---|
+| A reader's chunk leaves in one write, not four, and on the thread that produced it | 12 to 20% less CPU at 200 Mbit/s, 9% at 100, 6% at 1,000 | kept (`44721c2`) |
+| Those long writes on a full link too | 3% less, but the longer queue above | dropped (`b0b9ecb`) |
+| The pacer looks every 2 ms on slow links | none | dropped |
+| mimalloc | none, and 15 MB more on a writer | dropped |
+| mimalloc for small objects only | 1 to 3% less | dropped |
+| Huge pages for the heap | none at the peak | dropped |
+
+With the studio's real sizes and uncapped links, 24 nodes fill a host of 32 cores: 4.1, 5.9 and 5.0 GB/s, at 6.0, 4.3 and 4.1 CPU seconds a GB
+in the nodes, with a save p99 of 0.31 to 0.34 s (`752ab5c`; the command is in `fragments.md`).
+
+One client's cold read runs at about 1.5 GB/s, where the limit is one thread's copy through FUSE followed by the program's own check. But a
+node's *first* 256 MB came at 0.2 to 1.1 GB/s, while its cache touched memory for the first time, which is slow in a virtual machine. Huge pages
+gave too little to be worth their cost to idle nodes.
+
+## Wrong guesses
+- **TCP's slow start.** Each flow from a writer to a store is idle most of the time, so we expected every fragment to start from a small
+  window. With `tcp_slow_start_after_idle` off, the p99 was 1.90 to 2.30 against 2.10 to 2.28: no change. Round trips are too short for it
+  to matter. Reno, BBR and a longer retransmission timer changed nothing either.
+- **The allocator** is 10% of the profile, but another is no quicker. That time seems to be cache misses, which land on whoever
+  touches the memory first.
+- **The first figure was 4.2 times wire time,** with ten of sixteen cores apparently spare. Compilers at idle priority were running in other
+  sessions, and Linux's autogroups rank sessions equally. The same program gave 2.3 once it had priority over them.
+- **Two runs in a row cannot compare CPU on a shared host.** One binary took 7.5 and 18 s/GB minutes apart, and for a while Reno seemed a third
+  cheaper than CUBIC. The allocators were compared by running four clusters at once on the same cores.
+
+Rows that say "switched" came from throwaway builds that read their constants from a file. To repeat one, change the constant and run the peak.
+
+## What is left
+A manager on a node that is not reading would make each round 2 or 3 ms shorter, and switches that honour a priority marking would
+remove the readers' queue from it altogether. Neither was built: the first moves leaders whenever a render starts, and the lab's links have one queue.
