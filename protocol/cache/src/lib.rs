@@ -126,6 +126,11 @@ impl Cache {
         if !span.is_within_segment() || span.segment.len as usize > SEGMENT_BYTES_MAX {
             return Err(ReadError::Gone);
         }
+        if class != Class::Background
+            && let Some(all) = self.read_resident(span)
+        {
+            return Ok(all);
+        }
         let (urgency, grid_bytes) = match class {
             Class::Background => (Urgency::Background, self.0.pace.borrow().chunk_bytes()),
             _ if span.len as usize <= SMALL_READ_BYTES_MAX => (Urgency::Small, CHUNK_BYTES_MAX),
@@ -151,6 +156,23 @@ impl Cache {
         let mut all = Rope::new();
         try_join_all(parts).await?.into_iter().for_each(|part| all.append(part));
         Ok(all)
+    }
+
+    /// Hits are most reads, and run under the node's one lock, so they skip all that waiting needs.
+    fn read_resident(&self, span: Span) -> Option<Rope> {
+        let (now, mut all) = (self.host().now(), Rope::new());
+        let chunks = || chunks_of(span, CHUNK_BYTES_MAX);
+        chunks().for_each(|(chunk, bytes)| self.0.memory.borrow().append_to(&mut all, &chunk, &bytes));
+        if all.len() != span.len as usize {
+            return None;
+        }
+        for (chunk, bytes) in chunks() {
+            self.note_demand(&chunk);
+            self.0.memory.borrow_mut().touch(&chunk, &bytes, now);
+        }
+        self.host().meters().add("cache_hit_bytes", span.len.into());
+        self.grant_wishes();
+        Some(all)
     }
 
     /// Tells it how much more memory the machine could spare, or, if negative, how much it wants back.

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use larkfs_base::Instant;
-use larkfs_stripe::Blocks;
+use larkfs_base::{Instant, Rope};
+use larkfs_stripe::{BLOCK_BYTES, Blocks};
 
 use crate::chunk::{Address, CHUNK_BYTES_MAX, Chunk};
 
@@ -109,6 +109,14 @@ impl Memory {
         let near = self.entries.range(chunk.surroundings()).map(|(_, entry)| entry.blocks.range());
         near.fold(chunk.blocks.start, |next, range| if range.contains(&next) { range.end } else { next })
             >= chunk.blocks.end
+    }
+
+    /// Appends what it has of `bytes` of the chunk's fragment, in order.
+    pub fn append_to(&self, all: &mut Rope, chunk: &Chunk, bytes: &Range<usize>) {
+        let near = self.entries.range(chunk.surroundings()).map(|(_, entry)| &entry.blocks);
+        for blocks in near.filter(|blocks| blocks.range().end > chunk.blocks.start) {
+            all.append(blocks.bytes(bytes.start..bytes.end.min(blocks.range().end as usize * BLOCK_BYTES)));
+        }
     }
 
     /// Notes that `bytes` of the chunk's fragment were wanted.
