@@ -10,6 +10,7 @@ use larkfs_base::{Instant, NodeId, SEGMENT_BYTES_MAX, Segment, SegmentId, Span};
 use larkfs_log::full_width;
 use larkfs_manager::Manager;
 use larkfs_map::{Garbage, Standing};
+use larkfs_store::Purpose;
 use rand::seq::IteratorRandom;
 
 use crate::Cleaner;
@@ -104,6 +105,7 @@ impl Cleaner {
             shard: manager.shard(),
             spans: live_spans(manager, job.iter().map(|it| it.usage.segment)),
             disk_bytes_max: job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1,
+            purpose: Purpose::Upkeep,
             class: pressure.class(),
         };
         let mut outcome = Err(CopyError::Busy);

@@ -16,6 +16,7 @@ use larkfs_manager::{Failure, Manager};
 use larkfs_meta::{Redirect, Refusal};
 use larkfs_repair::{fetch, slices};
 use larkfs_shard::{Move, Obstacle};
+use larkfs_store::Purpose;
 use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment, locate};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,7 @@ pub struct Copy {
     pub spans: Vec<Span>,
     /// A stripe comes out narrower where nodes are down or full, and might then cost more than it wins.
     pub disk_bytes_max: u64,
+    pub purpose: Purpose,
     pub class: Class,
 }
 
@@ -83,7 +85,10 @@ impl Cleaner {
         );
     }
 
-    pub(crate) async fn copy(&self, Copy { shard, spans, disk_bytes_max, class }: Copy) -> Option<Segment> {
+    pub(crate) async fn copy(
+        &self,
+        Copy { shard, spans, disk_bytes_max, purpose, class }: Copy,
+    ) -> Option<Segment> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
         let is_valid =
             |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
@@ -104,7 +109,7 @@ impl Cleaner {
             return None;
         }
 
-        let saved = self.0.log.save_copy(shard, data, disk_bytes_max, class).await;
+        let saved = self.0.log.save_copy(purpose, shard, data, disk_bytes_max, class).await;
         let saved =
             saved.inspect_err(|error| tracing::debug!(%error, bytes, "could not save a copy")).ok()?;
         let whole = Span::whole(saved.segment());

@@ -47,8 +47,7 @@ impl Cleaner {
         let (view, host) = (&self.0.view, self.0.view.host());
         loop {
             let segment = self.0.repair.next_without_room().await.segment;
-            // It wins no space, so it is of no use where the reserve is gone throughout.
-            if view.cluster_space().used_bytes >= Purpose::Upkeep.limit_bytes(view.cluster_space()) {
+            if Purpose::Relief.room_bytes(view.cluster_space()) == 0 {
                 continue;
             }
             let is_rewritten = self.rewrite(segment).await.is_some() || self.rewrite_any().await.is_some();
@@ -76,7 +75,13 @@ impl Cleaner {
             .ok()?
             .ok()?;
         let disk_bytes_max = disk_bytes(segment) + Purpose::User.room_bytes(view.cluster_space());
-        let copy = Copy { shard: segment.shard, spans, disk_bytes_max, class: Class::Background };
+        let copy = Copy {
+            shard: segment.shard,
+            spans,
+            disk_bytes_max,
+            purpose: Purpose::Relief,
+            class: Class::Background,
+        };
         let _place = self.0.copying.take(1).await;
         host.timeout(COPY_TIME_MAX, self.copy(copy)).await.ok()?
     }

@@ -93,12 +93,13 @@ impl Log {
     /// disks' reserve, takes at most `disk_bytes_max` of them, and does not wait for room.
     pub async fn save_copy(
         &self,
+        purpose: Purpose,
         shard: ShardId,
         data: Rope,
         disk_bytes_max: u64,
         class: Class,
     ) -> Result<Saved, SaveError> {
-        self.save_for(Purpose::Upkeep, shard, data, disk_bytes_max, class).await
+        self.save_for(purpose, shard, data, disk_bytes_max, class).await
     }
 
     /// Those that this node's saves are going round because they have lately been slow.
@@ -118,7 +119,7 @@ impl Log {
         let (view, host) = (&self.0.view, self.0.view.host());
         let began = host.now();
         let line = match purpose {
-            Purpose::Upkeep => &self.0.copies,
+            Purpose::Upkeep | Purpose::Relief => &self.0.copies,
             Purpose::User if data.len() < SHORT_BYTES => &self.0.short,
             Purpose::User => &self.0.long,
         };
@@ -158,7 +159,7 @@ impl Log {
                 meters.add("log_saved_bytes", bytes as u64);
                 meters.observe("log_save_time", took);
             }
-            Purpose::Upkeep => meters.add("log_copied_bytes", bytes as u64),
+            Purpose::Upkeep | Purpose::Relief => meters.add("log_copied_bytes", bytes as u64),
         }
     }
 }

@@ -123,7 +123,7 @@ impl Log {
             (1..=width).find(|&it| disk_bytes_for(bytes, it) <= disk_bytes_max).ok_or(Unplaced::Full)?;
         let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
         // Narrow stripes take more space. The cleaner may use them, since it is what relieves the fullest disks.
-        let may_narrow = mean_fill < CROWDED_FILL || purpose == Purpose::Upkeep || self.is_hindered_by_few();
+        let may_narrow = mean_fill < CROWDED_FILL || purpose != Purpose::User || self.is_hindered_by_few();
         let (placement, full) = {
             let mut peers = self.0.peers.borrow_mut();
             peers.of(view.me()).note_space(now, view.report().space);

@@ -61,7 +61,7 @@ impl Log {
 
     /// Notes that a save found no room, and fails unless it should wait for some.
     pub(crate) fn note_full(&self, purpose: Purpose, waiting_since: Instant) -> Result<(), SaveError> {
-        if purpose == Purpose::Upkeep {
+        if purpose != Purpose::User {
             return Err(SaveError::NoSpace);
         }
         let (view, now) = (&self.0.view, self.0.view.host().now());

@@ -35,6 +35,13 @@ pub struct Space {
     pub crowded_bytes: u64,
 }
 
+impl Space {
+    /// How far repair may fill it. The other half of the reserve is the cleaner's, which needs room to make room.
+    pub fn repair_limit_bytes(self) -> u64 {
+        self.usable_bytes.midpoint(self.capacity_bytes)
+    }
+}
+
 impl std::iter::Sum for Space {
     fn sum<I: Iterator<Item = Space>>(parts: I) -> Space {
         parts.fold(Space::default(), |all, part| Space {

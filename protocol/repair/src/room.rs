@@ -44,8 +44,8 @@ impl Repair {
             return true;
         }
         let space = store.space();
-        let [users, all] = [Purpose::User, Purpose::Upkeep].map(|purpose| purpose.limit_bytes(space));
-        let can_finish = space.used_bytes <= if is_overdue { all } else { users.midpoint(all) };
+        let purpose = if is_overdue { Purpose::Upkeep } else { Purpose::Relief };
+        let can_finish = space.used_bytes <= purpose.limit_bytes(space);
         // A damaged copy gives its room back.
         (can_finish || store.has(fragment)) && store.has_room(fragment, Purpose::Upkeep)
     }

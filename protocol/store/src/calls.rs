@@ -21,8 +21,10 @@ pub struct Put {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     User,
-    /// Cleaning and repair, which alone may use the reserve.
+    /// Cleaning, and restoring a fragment. These may use all of the reserve.
     Upkeep,
+    /// Moving data off a node that has no room. It wins no space, and may use only half of the reserve.
+    Relief,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

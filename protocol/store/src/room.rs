@@ -33,6 +33,7 @@ impl Purpose {
     pub fn limit_bytes(self, space: Space) -> u64 {
         match self {
             Purpose::User => space.usable_bytes + reserve_bytes(space) / 3,
+            Purpose::Relief => space.repair_limit_bytes(),
             Purpose::Upkeep => without_metadata(space.capacity_bytes),
         }
     }
@@ -41,7 +42,7 @@ impl Purpose {
     /// be what has to make room for the rest of that debt.
     pub fn taken_bytes(self, space: Space) -> u64 {
         match self {
-            Purpose::User => space.used_bytes,
+            Purpose::User | Purpose::Relief => space.used_bytes,
             Purpose::Upkeep => space.used_bytes.saturating_sub(space.owed_bytes),
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use larkfs_base::{KIB, MIB, ShardId};
 use larkfs_host::Class;
 use larkfs_log::{LowestPending, SaveError};
+use larkfs_store::Purpose;
 use larkfs_world::DiskFaults;
 
 use crate::rig::{Rig, contents, id, seconds};
@@ -114,7 +115,9 @@ fn a_cleaners_copy_is_not_saved_until_it_has_all_its_parity() {
         rig.nodes[2].computer.disk().set_faults(DiskFaults { sync_errors: 1.0, ..DiskFaults::default() });
         let log = rig.nodes[0].log.clone();
         let copy = async move {
-            log.save_copy(ShardId(0), contents(MIB).into(), u64::MAX, Class::Read).await.unwrap()
+            log.save_copy(Purpose::Upkeep, ShardId(0), contents(MIB).into(), u64::MAX, Class::Read)
+                .await
+                .unwrap()
         };
         let copy = rig.nodes[0].computer.spawn(copy);
         rig.run_for(seconds(5));
@@ -133,7 +136,9 @@ fn a_cleaners_copy_is_refused_rather_than_made_so_narrow_that_it_costs_space() {
     rig.switch_off(2);
     let copy = |disk_bytes_max: usize| {
         let (log, data) = (rig.nodes[0].log.clone(), contents(MIB).into());
-        let copy = async move { log.save_copy(ShardId(0), data, disk_bytes_max as u64, Class::Read).await };
+        let copy = async move {
+            log.save_copy(Purpose::Upkeep, ShardId(0), data, disk_bytes_max as u64, Class::Read).await
+        };
         rig.nodes[0].computer.run(copy).map(|saved| saved.segment().layout.fragments())
     };
     assert_eq!((copy(2 * MIB), copy(3 * MIB)), (Err(SaveError::NoSpace), Ok(4)));
