@@ -207,17 +207,20 @@ fn overwrites_go_on_at_85_percent_full_while_nodes_crash_and_nothing_is_lost_or_
             Blocks::create(&studio, studio.node(0).client().statfs().total_bytes as usize * 85 / 100);
         let writing =
             studio.computers[0].spawn(blocks.clone().overwrite_at_random(studio.node(0).client(), 2));
+        let mut has_compacted = false;
         for turn in 0..40 {
             if studio.run_until(seconds(3.0), || writing.is_ready()) {
                 break;
             }
+            // A node's meters go with its power.
+            has_compacted |= studio.count("cleaner_segments_compacted") > 0;
             studio.lose_power(1 + turn % 6);
             studio.run_for(seconds(0.5));
             studio.restart(1 + turn % 6);
             studio.node(1 + turn % 6);
         }
         assert!(studio.run_until(seconds(600.0), || writing.is_ready()));
-        assert!(studio.count("cleaner_segments_compacted") > 0);
+        assert!(has_compacted || studio.count("cleaner_segments_compacted") > 0);
         blocks.check_on(&studio, 3);
 
         on(&studio, 0, async |client| client.release(open(&client, "blocks", Access::Truncate).await));
