@@ -74,7 +74,10 @@ impl Cleaner {
             .await
             .ok()?
             .ok()?;
-        let disk_bytes_max = disk_bytes(segment) + Purpose::User.room_bytes(view.cluster_space());
+        // It may have to be narrower to go round this node, which is paid for out of the users' room.
+        let space = view.cluster_space();
+        let disk_bytes_max =
+            disk_bytes(segment) + Purpose::User.limit_bytes(space).saturating_sub(space.used_bytes);
         let copy = Copy {
             shard: segment.shard,
             spans,

@@ -114,11 +114,13 @@ impl Chair {
         // Just after a power cut, a node that is away is most likely still booting.
         let lost_after = self.local.settings.lost_after;
         let is_cold = self.local.restarted_at.is_some_and(|started| now - started < lost_after);
+        let (full, overfull) = short_of_room(draft.map(), &self.local.seat.reports());
         let absences = Absences {
+            full,
+            overfull,
             noticed: if is_cold { BTreeSet::new() } else { plans.away_for(URGENT_AFTER, now) },
             prolonged: plans.away_for(UNSEATED_AFTER, now),
             are_survived: progress.are_shards_managed,
-            ..short_of_room(draft.map(), &self.local.seat.reports())
         };
         declare_lost(draft, plans.away_for(lost_after, now));
 
@@ -224,22 +226,18 @@ fn welcome(draft: &mut Draft, reports: &BTreeMap<NodeId, Filed>) -> bool {
     !joining.is_empty()
 }
 
-/// Which nodes have no room for one more slot of average size, and whose repair is stuck.
-fn short_of_room(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>) -> Absences {
+/// The nodes that have no room for one more slot of average size, and those of them whose repair is stuck.
+fn short_of_room(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>) -> (Vec<NodeId>, BTreeSet<NodeId>) {
     let used = reports.values().map(|filed| filed.report.space).sum::<Space>().used_bytes;
     let slot_bytes = used / map.groups.iter().map(|group| group.slots.len() as u64).sum::<u64>().max(1);
-    let those = |limit: fn(Space) -> u64| -> Vec<NodeId> {
-        let is_full = |Report { space, repair_lacks_room, is_store_open, .. }: Report| {
-            repair_lacks_room || is_store_open && space.used_bytes.saturating_add(slot_bytes) > limit(space)
-        };
-        reports.iter().filter(|(_, filed)| is_full(filed.report)).map(|(&node, _)| node).collect()
+    let is_full = |Report { space, repair_lacks_room, .. }: Report| {
+        repair_lacks_room
+            || space.capacity_bytes > 0 && space.used_bytes.saturating_add(slot_bytes) > space.usable_bytes
     };
-    Absences {
-        full: those(|space| space.usable_bytes),
-        brimming: those(Space::repair_limit_bytes),
-        overfull: those(|_| u64::MAX).into_iter().collect(),
-        ..Absences::default()
-    }
+    let those = |is: &dyn Fn(Report) -> bool| -> Vec<NodeId> {
+        reports.iter().filter(|(_, filed)| is(filed.report)).map(|(&node, _)| node).collect()
+    };
+    (those(&is_full), those(&|report| report.repair_lacks_room).into_iter().collect())
 }
 
 /// The nodes whose machine is up with another disk. The address alone may have been handed to another machine.

@@ -100,14 +100,15 @@ fn relieve(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &m
         if !absences.overfull.contains(&heir) {
             continue;
         }
-        let may_go_back =
-            map.is_up(from) && standing(map, from) == Standing::Serving && !absences.overfull.contains(&from);
-        let full = if may_go_back { &absences.full[..] } else { &[] };
-        let barred = [&previous_holders(group), full].concat();
-        if let Some(node) = take_with_room(absences, spread, &holders(group), &barred) {
+        if let Some(node) =
+            spread.take(&holders(group), &[&previous_holders(group)[..], &absences.full].concat())
+        {
             spread.remove(heir);
             group.slots[place].node = node;
-        } else if may_go_back {
+        } else if map.is_up(from)
+            && standing(map, from) == Standing::Serving
+            && !absences.overfull.contains(&from)
+        {
             hand_on(map, absences, spread, group, place);
         }
     }
@@ -121,25 +122,13 @@ fn unburden(map: &ClusterMap, absences: &Absences, spread: &mut Spread, groups: 
     }
     for group in groups.iter_mut().filter(|group| is_whole(map, group)) {
         if let Some(place) = group.slot_of(node)
-            && let Some(heir) = take_with_room(absences, spread, &holders(group), &[])
+            && let Some(heir) = spread.take(&holders(group), &absences.full)
         {
             spread.remove(node);
             group.slots[place] = Slot { node: heir, previous: Some(node) };
             return;
         }
     }
-}
-
-/// For a move that restores redundancy, and so may eat into the heir's reserve if it has to.
-fn take_with_room(
-    absences: &Absences,
-    spread: &mut Spread,
-    others: &[NodeId],
-    barred: &[NodeId],
-) -> Option<NodeId> {
-    [&absences.full, &absences.brimming]
-        .into_iter()
-        .find_map(|full| spread.take(others, &[barred, full].concat()))
 }
 
 fn is_whole(map: &ClusterMap, group: &Group) -> bool {
@@ -179,7 +168,7 @@ fn hand_on(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &m
     let mut others = holders(group);
     others.remove(place);
     let barred = [previous_holders(group), vec![slot.node]].concat();
-    let with_room = take_with_room(absences, spread, &others, &barred);
+    let with_room = spread.take(&others, &[&barred[..], &absences.full].concat());
     if let Some(node) = with_room.or_else(|| spread.take(&others, &barred)) {
         spread.remove(slot.node);
         group.slots[place] = Slot { node, previous: slot.previous.or(Some(slot.node)) };

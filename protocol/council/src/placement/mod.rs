@@ -29,8 +29,6 @@ pub struct Absences {
     pub are_survived: bool,
     /// Nodes that are up, but whose disks could not take another slot.
     pub full: Vec<NodeId>,
-    /// Those of them that could not take one even in the part of the reserve that is for repair.
-    pub brimming: Vec<NodeId>,
     /// Those of them that cannot even fill the slots that they have been given.
     pub overfull: BTreeSet<NodeId>,
 }

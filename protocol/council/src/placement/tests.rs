@@ -253,8 +253,8 @@ fn a_replacement_for_a_node_that_is_not_yet_lost_widens_no_group() {
 #[test]
 fn a_node_with_no_room_to_restore_in_gives_up_one_slot_at_a_time_to_a_node_that_has_room() {
     let (mut map, stuck, roomy) = (settled(cluster_of(7)), NodeId(2), NodeId(5));
-    let full: Vec<_> = map.members.keys().copied().filter(|&node| node != roomy).collect();
-    let absences = Absences { brimming: full.clone(), full, overfull: [stuck].into(), ..Absences::default() };
+    let full = map.members.keys().copied().filter(|&node| node != roomy).collect();
+    let absences = Absences { full, overfull: [stuck].into(), ..Absences::default() };
     for _ in 0..2 {
         groups::plan(&map, &absences, Scope::Mend, true).into_iter().for_each(|edit| map.apply(edit));
     }
@@ -285,15 +285,4 @@ fn heirs_do_not_wait_for_ever_for_three_disks_that_were_replaced() {
     assert!(to_be_removed(&map, gone.clone()).is_empty());
     take_down(&mut map, NodeId(7), Standing::Lost);
     assert_eq!(to_be_removed(&map, gone.clone()), gone);
-}
-
-#[test]
-fn a_stuck_heir_hands_its_slot_to_a_node_that_has_room_only_in_its_reserve() {
-    let mut map = settled(cluster_of(7));
-    let (lost, stuck) = (NodeId(8), map.groups[0].slots[0].node);
-    map.groups[0].slots[0].previous = Some(lost);
-    let full = map.members.keys().copied().collect();
-    let absences = Absences { full, brimming: vec![stuck], overfull: [stuck].into(), ..Absences::default() };
-    groups::plan(&map, &absences, Scope::Mend, true).into_iter().for_each(|edit| map.apply(edit));
-    assert!(map.groups[0].slots[0].node != stuck && map.groups[0].slots[0].previous == Some(lost));
 }
