@@ -17,7 +17,11 @@ const LOAD_MAX: f64 = 0.6;
 const LOAD_WHILE_PROBING: f64 = 1.5;
 /// A probe goes on while each sample beats the best by this much.
 const PROBE_GAIN_MIN: f64 = 1.15;
-const PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// One that fails may have been unlucky, so the pause grows by doubling; unless others were filling the link.
+const PROBE_PAUSE_MIN: Duration = Duration::from_millis(250);
+const PROBE_PAUSE_MAX: Duration = Duration::from_secs(20);
+/// Of the newest sample, in the mean of others' traffic. That comes in bursts, which must not pass for a full link.
+const SAMPLE_WEIGHT: f64 = 0.3;
 const SAMPLE_TIME: Duration = Duration::from_millis(250);
 /// So a link that has become slower is noticed, by the next repair at the latest.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -33,8 +37,9 @@ pub struct Intake {
 
 struct State {
     link_bytes_per_second: f64,
-    others_bytes_per_second: f64,
+    others_bytes_per_second: Option<f64>,
     next_probe: Instant,
+    probe_pause: Duration,
     /// When all that has been asked for is paid for.
     paid_at: Instant,
     sample: Sample,
@@ -71,8 +76,9 @@ impl State {
     fn new(now: Instant, received_bytes: u64) -> State {
         State {
             link_bytes_per_second: BYTES_PER_SECOND_AT_FIRST,
-            others_bytes_per_second: f64::INFINITY,
+            others_bytes_per_second: None,
             next_probe: now,
+            probe_pause: PROBE_PAUSE_MIN,
             paid_at: now,
             sample: Sample { began: now, received_bytes_before: received_bytes, own_bytes: 0 },
         }
@@ -85,7 +91,8 @@ impl State {
             _ => {}
         }
         let load = if now >= self.next_probe { LOAD_WHILE_PROBING } else { LOAD_MAX };
-        let unused = self.link_bytes_per_second * load - self.others_bytes_per_second;
+        let unused =
+            self.others_bytes_per_second.map_or(0.0, |others| self.link_bytes_per_second * load - others);
         let rate = unused.max(self.link_bytes_per_second * share);
         let late = (now - self.paid_at).min(CATCH_UP_TIME_MAX);
         self.paid_at = now + Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(late);
@@ -95,11 +102,19 @@ impl State {
         let next = Sample { began: now, received_bytes_before: received_bytes, own_bytes: 0 };
         let Sample { began, received_bytes_before, own_bytes } = std::mem::replace(&mut self.sample, next);
         let (seconds, bytes) = ((now - began).as_secs_f64(), received_bytes - received_bytes_before);
-        let has_probed = began >= self.next_probe && self.others_bytes_per_second.is_finite();
-        if has_probed && (bytes as f64 / seconds) < self.link_bytes_per_second * PROBE_GAIN_MIN {
-            self.next_probe = now + PROBE_INTERVAL;
+        let gain = bytes as f64 / seconds / self.link_bytes_per_second;
+        let has_probed = began >= self.next_probe && self.others_bytes_per_second.is_some();
+        self.link_bytes_per_second *= gain.max(1.0);
+        let others = bytes.saturating_sub(own_bytes) as f64 / seconds;
+        let mean = self.others_bytes_per_second.get_or_insert(others);
+        *mean += (others - *mean) * SAMPLE_WEIGHT;
+
+        if gain >= PROBE_GAIN_MIN {
+            self.probe_pause = PROBE_PAUSE_MIN;
+        } else if has_probed {
+            let is_full = *mean >= self.link_bytes_per_second * LOAD_MAX;
+            self.next_probe = now + if is_full { PROBE_PAUSE_MAX } else { self.probe_pause };
+            self.probe_pause = (self.probe_pause * 2).min(PROBE_PAUSE_MAX);
         }
-        self.link_bytes_per_second = self.link_bytes_per_second.max(bytes as f64 / seconds);
-        self.others_bytes_per_second = bytes.saturating_sub(own_bytes) as f64 / seconds;
     }
 }

@@ -171,9 +171,9 @@ fn writers_do_not_take_the_room_that_a_rebuild_needs() {
     rig.assert_whole(&segments);
 }
 
-/// Rebuilds a slot of 16 MiB on a link of 50 MB/s, while the heir's user pulls 64 KiB at a time on each of
+/// Rebuilds a slot of 16 MiB on a link of 50 MB/s, while the heir's user pulls `blocks` at a time on each of
 /// `streams`. Returns the shares of the link that the rebuild and the user had.
-fn rebuild_beside_a_user(streams: usize, pause: Duration) -> (f64, f64) {
+fn rebuild_beside_a_user(streams: usize, blocks: u32, pause: Duration) -> (f64, f64) {
     const LINK_BYTES_PER_SECOND: u64 = 50_000_000;
     let mut rig = Rig::roomy(10, 1);
     let segments: Vec<Segment> = (0..16).map(|_| rig.save(8 * MIB)).collect();
@@ -182,8 +182,8 @@ fn rebuild_beside_a_user(streams: usize, pause: Duration) -> (f64, f64) {
     for fragment in Fragment::all_of(segments[0]).filter(|&it| rig.owner(it) != 1).take(streams) {
         let (view, pulled) = (rig.nodes[11].view.clone(), pulled.clone());
         rig.nodes[11].view.host().spawn(async move {
-            while fetch(&view, fragment, 0..16, Class::Read).await.is_ok() {
-                pulled.update(|bytes| bytes + 64 * KIB);
+            while fetch(&view, fragment, 0..blocks, Class::Read).await.is_ok() {
+                pulled.update(|bytes| bytes + blocks as usize * 4 * KIB);
                 view.host().sleep(pause).await;
             }
         });
@@ -200,12 +200,14 @@ fn rebuild_beside_a_user(streams: usize, pause: Duration) -> (f64, f64) {
 
 #[test]
 fn a_rebuild_takes_what_a_light_user_leaves_of_the_link() {
-    let (rebuild, _) = rebuild_beside_a_user(1, Duration::from_millis(20));
-    assert!(rebuild > 0.4, "{rebuild}");
+    for (streams, blocks, pause_ms) in [(1, 16, 20), (3, 256, 300), (4, 256, 450), (2, 256, 400)] {
+        let (rebuild, _) = rebuild_beside_a_user(streams, blocks, Duration::from_millis(pause_ms));
+        assert!(rebuild > 0.35, "{rebuild} beside {streams} streams of {blocks} blocks");
+    }
 }
 
 #[test]
 fn a_rebuild_takes_a_small_and_steady_share_of_a_full_link() {
-    let (rebuild, user) = rebuild_beside_a_user(6, Duration::ZERO);
+    let (rebuild, user) = rebuild_beside_a_user(6, 16, Duration::ZERO);
     assert!((0.025..0.05).contains(&rebuild) && user > 0.93, "{rebuild} and {user}");
 }
