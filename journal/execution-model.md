@@ -28,7 +28,7 @@ whose logic is stuck cannot answer recalls, and so ought to lose its lease.
 ## Silence instead of timeouts
 A first sketch gave each kind of call a tuned timeout. No value fits: a fragment may rightly take a second on a full link, while a
 save may lose only 500 ms to a dead node. So a call that has waited 70 ms sends a probe by datagram, and fails when four in a
-row go unanswered, after about 350 ms. Every caller gets that for nothing, and its own time limit can be generous. Two
+row go unanswered, after about 350 ms (later when all replies are slow: `scale.md`). Every caller gets that for nothing, and its own time limit can be generous. Two
 details came from thinking through the faults that we must survive:
 - Probes are counted rather than timed, or a node that was itself paused would condemn every peer on waking.
 - Only replies and echoes count as signs of life. Counting any message would keep a one-way cut from ever being noticed.

@@ -1,0 +1,115 @@
+# A thousand nodes: what broke, and what it predicts
+
+`scripts/scale` reproduces every figure. "Quiet" is an otherwise idle VM of 32 cores and 128 GB with one virtual disk. Each row is
+one run unless it says otherwise, because a run takes minutes of the whole machine. The peak has 1 MB saves and 32 MB packs.
+
+A thousand nodes on one host are a thousand *overloaded* workstations: 30 nodes to a core, hundreds of threads waiting to run, and one
+disk on which a sync takes 0.5 to 2 s. The speeds say little about a studio. The run tests whether overload feeds on itself. It did, four ways.
+
+## 1. The seats starved
+The first peak at 600 nodes (24 shared cores, disks in memory) collapsed: 44,808 lease lapses, 3 leases lost, 4,494 elections, and
+readers 33 s in one `open`. A seat needs 7% of a core, and a fair scheduler gave it one share among dozens. Its socket then queued two
+seconds of renewals, so each answer was too old to use, and holders asked twice as often. The same thread also did the handshakes.
+A seat on a render node that is rendering would meet the same.
+
+Datagrams now have a thread of their own, which takes a stream in batches. It, the timers' thread and the write-ahead log's run at
+nice -15 (`net/urgency.rs`). Lapses in the peak at 1,000 nodes went to 0 or 1. This needs root, which the service has.
+Options that were not built: a longer lease (it lengthens every failover); real-time priority (a flood could take a core from the
+artist); answering renewals outside the node's one lock (a node whose logic is stuck should lose its lease).
+
+**A wrong step.** Raising the thread of control messages too looked like a clear gain, and `7ae601e` has it. But an ordinary thread that
+holds the node's lock then waits so long for a core that the lease threads stall behind it. The next commit took it out.
+
+| Control thread | 1,000 nodes, quiet: MB/s (peak; with deaths) | 750 nodes, 24 cores: lapses (peak; with deaths) |
+|---|---|---|
+| ordinary (kept) | 697; 988 | 0; 0 |
+| nice -10 | 1,399; 1,690 | 14; 26,010 |
+
+Lending priority to the lock's holder might give both. It was not built: the allocator has a lock too, and we cannot lend to that.
+
+## 2. Probes fed on the delay that they caused
+Every call that had waited 70 ms probed its peer, and again each 70 ms. When all calls were slow, the datagram and timer threads
+took 42% of the host. A call now probes less as it ages, and as the node's recent replies get slower (`rpc/silence.rs`). Those threads
+fell to 24%. With the first changes of the next section, false silences fell from 5,049 to 299, and the peak rose from 398 to 697 MB/s.
+The cost: a peer that dies under a call which
+has already waited a second is noticed in up to 1.3 s, not 0.35 s. A new call on a calm cluster is as quick as before.
+
+## 3. Every "this node is slow" test was absolute
+Each was meant to move duties off one bad machine. When all are slow, moving a shard only adds syncs, a roll call and a crowd of new connections.
+
+| Test | Was | Is |
+|---|---|---|
+| a leader's round trips lag | any shard, by followers' last word however old | shards in use, by fresh word; a stand-in stays 20 s |
+| a leader's disk is slow | one sync over 1 s | over 4 s, and 8 times its peers' (it commits without its own disk) |
+| a ballot has failed | 0.4 s | plus six syncs, as lately measured |
+| a leader or its followers are gone | no mail for about 1 s | that if probes fail too; else 3 s |
+| a holder is deaf to recalls | 3 s | plus eight recent reply times |
+
+Elections in a peak with two deaths, at 1,000 nodes: 1,060 (`9097698`), 227 (`785f7d2`), 17 (`db594d6`). The two dead nodes led about nine groups.
+
+## 4. A roll call opened a thousand connections
+A new manager must hear from everyone on its roll, and knows none of them. Two handshakes for each of 500 readers, on a thirtieth of a
+core, made a failover take 10.9 s at 750 nodes. The roll call now goes by datagram first (`rpc/hail.rs`): 2.7 s.
+
+The council also synced each commit twice, so that a seat could never go back on a map. Nothing needed that: a restarted seat grants
+nothing by its own old map (`leases.md`), and the model in `lab/model` restarts seats at the first version. It was removed.
+
+## Measured
+On the quiet machine at `db594d6`, on its disk unless it says otherwise.
+
+| Target | Measured |
+|---|---|
+| 1,000 nodes usable in 2 minutes | 12.7 s (11.1 to 17.4 in five runs, at this and earlier commits) |
+| Idle: 30 MB, 16 threads, 0.3% of a core | 3.6 MB of its own (13 MB with the program), 10 threads, 0.08%, guard included (`9097698`) |
+| An idle seat: 10% of a core | 7.4% at 1,000 (`9097698`), 6.7% at 600 with links |
+| Idle traffic | a node sends 2.0 kB/s, a seat 234 kB/s, at 600 |
+| Cold start of 1,000 in 2 minutes | every mount took a write after 53.6 s (52.9 s at `9097698`) |
+| Ten nodes of one stripe lost in turn, at 1,000 | each repaired in 4.2 to 8.5 s (`larkfs forget` in place of the wait); 200 of 200 files right; `fsck` clean |
+| 666 readers of one block at once | 2 queries and 2 fetches each; no node sent it more than 4 times (`9097698`) |
+
+The peak, while a manager whose token all readers hold is killed, and then the council's leader. In every run no healthy node lost its
+lease, no spared node had an error, and `larkfs-lab check` found nothing.
+
+| Nodes | Links | Disks | Manager's file can be changed | Leader's lease ended | Elections | Save p99 | MB/s |
+|---|---|---|---|---|---|---|---|
+| 600 | 100 Mbit/s | shared disk | 1.5 s | 2.7 s | 13 | 3.8 s | 762 |
+| 1,000 | loopback | memory | 2.7 s | **5.8 s** | 18 | 1.4 s | 1,101 |
+| 1,000 | loopback | shared disk | **20.8 s** | **7.0 s** | 17 | 10.8 s | 933 |
+
+**The bold figures miss the 5 s target.** The leader's times include asking an overloaded node for its status. A failover and the first change
+after it are five or six syncs in a row: the simulator takes 8 to 9 s with syncs of 1.5 s. On the shared disk most syncs took 0.5 to 2 s, and 250
+writers keep it so whatever we save. That explains half of the 20.8 s, which came three times running; we have not found the other half.
+In a test of that disk alone, under 800 writers, I/O priority cut a log's sync from 59 to 48 ms, and `O_DIRECT` from 78 to 36. Neither was built.
+
+| Metadata, for each of five replicas | Keys and values |
+|---|---|
+| an empty file with a name of 20 bytes | 148 B |
+| a file of 213 bytes, kept in its inode | 472 B |
+| a file of one short segment | 340 B |
+| each further segment | 208 B, and for each of its ten fragments 128 B on a store's disk |
+
+## Predicted, not measured
+**1,000 nodes, 200 TB, 500 million files.** Assume that four files in five are tiny, and that the rest have a segment each beside the 24
+million full ones. Keys and values come to 230 GB. With five replicas and the tree's slack, that is about 1.8 GB on each node's disk, and 57 MB
+to move with a shard. Each node indexes 240,000 fragments of full segments and up to a million of short ones, at 56 bytes each in a B-tree: 20 to 100 MB
+of memory. That is the only memory that grows with the data. A restart reads the cell tables of 250 GB, which are 240 MB.
+
+**600 workstations on 10 GbE, at 20 GB/s.**
+
+| | From | Comes to |
+|---|---|---|
+| CPU | 8 s for each GB at 24 nodes, 18 s at 192 on a full host | 0.3 to 0.6 of a core on the mean node |
+| Mean link | 20 GB/s over 600 | 33 MB/s each way, 3% of a link; 50 MB/s into each reader |
+| Busiest link | the busiest sender sent 3.2 to 4.5 times the mean, at 600 to 1,000 nodes | 150 MB/s, 12% of a link |
+| A seat | measured at 600 | 7% of a core and 0.23 MB/s, whatever the load |
+| Connections | 840 sockets a node in the peak at 600 | at most 2,400 |
+
+So 20 GB/s should hold, with about five times to spare on the busiest node. The limit that we cannot see from here is the switches. Reads take
+no account of racks, so nearly every byte crosses the core: 12 Gbit/s each way for each switch of 48. With all 400 readers at wire
+speed (480 GB/s), the uplinks would be full long before any node.
+
+**At 10,000 nodes,** in the order in which things break:
+1. At 4,096 nodes a seat's table of datagram peers is full, and each renewal starts to cost an extra round trip. That is a constant.
+2. A seat needs three quarters of a core, under its node's one lock. Renewals would have to be gathered by deputies, one to a rack.
+3. A cold start has every node fetch a map of about 2.5 MB from five seats: 25 GB. Nodes would have to fetch it from each other.
+4. The managers of the top directories have everybody on their rolls, and would pass the bound of 2,048 connections.
