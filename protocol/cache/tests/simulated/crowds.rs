@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkfs_base::{KIB, MIB};
+use larkfs_base::{Bytes, KIB, MIB};
 
 use crate::studio::{File, Studio};
 
@@ -69,4 +69,50 @@ fn nobody_sends_a_block_more_than_ten_times_to_four_hundred_readers() {
 #[test]
 fn with_no_memory_anywhere_a_read_still_takes_at_most_three_requests() {
     assert!(four_hundred_read_one_block(64 * KIB, 0).1 <= 3.0);
+}
+
+#[test]
+fn where_referred_copies_are_usually_gone_a_read_still_takes_at_most_three_requests() {
+    let (studio, len) = (Studio::new(4, 10, 400, |_| 600 * KIB), 64 * KIB);
+    let (file, readers) = (studio.publish(4 * MIB), &studio.nodes[10..]);
+    // What a node has just saved pushes its older bytes out, though it has promised them to others.
+    let own = [(); 2].map(|()| studio.publish(400 * KIB).segments[0]);
+    studio.set_links(1000);
+    let mut requests_max = 0;
+    for reader in readers {
+        reader.read(&file, 0..len).unwrap();
+        requests_max = requests_max.max(reader.count("rpc_messages_sent"));
+        own.iter().for_each(|&segment| reader.cache.offer(segment, Bytes::from(vec![0; 400 * KIB]).into()));
+    }
+    let (gone, copies) = (studio.total("cache_failed_referrals"), studio.busiest_sender_bytes() / len as u64);
+    println!("{gone} copies gone, at most {requests_max} requests; the busiest sent it {copies} times");
+    assert!(gone > 200 && requests_max <= 3);
+}
+
+#[test]
+fn those_who_follow_others_through_a_pack_hardly_trouble_its_holders() {
+    let studio = Studio::new(6, HOLDERS, 12, |_| 64 * MIB);
+    let files = [studio.publish(24 * MIB)];
+    studio.set_links(200);
+    studio.load(HOLDERS..HOLDERS + 8, &files);
+    let asked_of_holders =
+        || studio.total("cache_referrals") + studio.total("cache_holder_bytes") / (64 << 10);
+    let before = asked_of_holders();
+    studio.load(HOLDERS + 8..HOLDERS + 12, &files);
+    let chunks = 4 * 24 * 16;
+    assert!(asked_of_holders() - before < chunks / 10, "{} of {chunks}", asked_of_holders() - before);
+}
+
+#[test]
+fn readers_who_load_the_same_files_in_opposite_orders_do_not_wait_for_each_other_for_long() {
+    let studio = Studio::new(7, HOLDERS, 16, |_| 64 * MIB);
+    let (first, second) = (pack(&studio, 4), pack(&studio, 4));
+    studio.set_links(200);
+    let loads = studio.nodes[HOLDERS..].iter().enumerate().flat_map(|(index, node)| {
+        let order = if index % 2 == 0 { [&first, &second] } else { [&second, &first] };
+        order.map(|files| node.start_loading(files))
+    });
+    let to_wire = studio.finish(loads.collect()).div_duration_f64(Duration::from_millis(1280));
+    println!("{to_wire:.2} times wire time in opposite orders");
+    assert!(to_wire <= 2.0);
 }
