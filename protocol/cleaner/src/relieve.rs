@@ -47,7 +47,7 @@ impl Cleaner {
         let (view, host) = (&self.0.view, self.0.view.host());
         loop {
             let segment = self.0.repair.next_without_room().await.segment;
-            if Purpose::Relief.room_bytes(view.cluster_space()) == 0 {
+            if view.cluster_space().used_bytes >= self.relief_purpose().limit_bytes(view.cluster_space()) {
                 continue;
             }
             let is_rewritten = self.rewrite(segment).await.is_some() || self.rewrite_any().await.is_some();
@@ -56,6 +56,11 @@ impl Cleaner {
                 false => host.sleep(PAUSE_AFTER_FAILURE).await,
             }
         }
+    }
+
+    /// Half of each reserve is left to the cleaner, unless it has nothing to clean.
+    fn relief_purpose(&self) -> Purpose {
+        if self.0.view.cluster_garbage().bytes > 0 { Purpose::Relief } else { Purpose::Upkeep }
     }
 
     async fn rewrite_any(&self) -> Option<Segment> {
@@ -82,7 +87,7 @@ impl Cleaner {
             shard: segment.shard,
             spans,
             disk_bytes_max,
-            purpose: Purpose::Relief,
+            purpose: self.relief_purpose(),
             class: Class::Background,
         };
         let _place = self.0.copying.take(1).await;
