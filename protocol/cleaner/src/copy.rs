@@ -28,7 +28,7 @@ pub const COPY_TIME_MAX: Duration = Duration::from_secs(60);
 const READS_AT_ONCE: usize = 8;
 /// What a worker takes of its incoming link even if its user wants all of it; and when writers are about to wait.
 const LINK_SHARE: f64 = 1.0 / 8.0;
-const URGENT_LINK_SHARE: f64 = 0.5;
+const URGENT_LINK_SHARE: f64 = 1.0 / 4.0;
 /// Live runs with no more than this between them are read together.
 const GAP_BLOCKS_MAX: u32 = 4;
 
