@@ -24,7 +24,7 @@ type Undo = Box<dyn FnOnce(&mut Studio)>;
 pub(crate) struct Nemesis {
     undos: Vec<(Duration, Undo)>,
     /// The one station whose stored data may be destroyed in this run.
-    victim: Option<usize>,
+    pub victim: Option<usize>,
     /// Copies of the disks from a while ago.
     backups: Vec<DiskImage>,
     drained: Option<NodeId>,

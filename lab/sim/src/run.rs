@@ -94,7 +94,7 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
             return Err(format!("{unhealthy}, {:.0}% full", studio.fullness() * 100.0));
         }
         studio.count("repairs_that_needed_room", 1);
-        make_room(studio, released)?;
+        make_room(studio, &nemesis, released)?;
         studio
             .tick_until(released.saturating_sub(studio.world.now()), |studio| studio.fullness() < FULL / 2.0);
         wait_for_health(studio, "freeing space")?;
@@ -109,7 +109,7 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
         }
         lose_any_two(studio)
     } else if may_fill(&studio.scenario) {
-        make_room(studio, released)
+        make_room(studio, &nemesis, released)
     } else {
         Ok(())
     }
@@ -137,9 +137,9 @@ fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
 
 /// Deleting must work on a full cluster, and writing must then resume by itself. Until `released`,
 /// a node that is gone may have the files open.
-fn make_room(studio: &mut Studio, released: Duration) -> Result<(), String> {
-    // A node with a bad disk may halt at any time, and take its client with it.
-    let sound = studio.up().into_iter().find(|&index| !studio.stations[index].has_bad_disk);
+fn make_room(studio: &mut Studio, nemesis: &Nemesis, released: Duration) -> Result<(), String> {
+    // A node with a damaged disk may halt at any time, and take its client with it.
+    let sound = studio.up().into_iter().find(|&index| Some(index) != nemesis.victim);
     let index = sound.ok_or("no sound node is up")?;
     let (client, computer) =
         (studio.client(index).ok_or("no node is up")?, studio.stations[index].computer.clone());
