@@ -1,0 +1,92 @@
+# Small files
+
+A scene has thousands of layers of a few hundred bytes, behind search paths full of misses. Almost none of the time goes
+to bytes. It goes to round trips: to a manager, and between the kernel and the node.
+
+```
+scripts/bench-small-files --rig RIG --systems larkfs,moosefs creates tree
+scripts/bench-small-files --nodes 96 --link 200mbit frames "frames --size 100KB" "frames --size 4KiB"
+```
+Clusters have 12 nodes with uncapped links unless it says otherwise, on one disk. Every file is read back and checked.
+A range is over three runs, with the systems in turn.
+
+## Walking a tree
+Files of up to 4 KiB live in their inode, a listing brings its inodes along, and a walk lists subdirectories ahead of
+itself (`client/foresight.rs`). So a cold walk asks about once for each directory, and a repeat asks nothing.
+
+On a busy host (84be50d, one run) the cold walk of 5,000 files took 4.0 s, and 20.4 s on MooseFS.
+
+### What is left is the kernel
+At first the repeat took nearly as long as the cold walk (1.6 to 1.9 s against 1.8 to 2.2 s), with nothing on the network. A
+trace shows four requests that the caller waits for in each file: open, two reads and the flush. Each cost about 80 µs,
+nearly all of it in waking two idle cores.
+
+| Option | |
+| --- | --- |
+| `FOPEN_NOFLUSH` on read-only opens | Saves one of the four. But the flush is how we hear that a `close` has released `fcntl` locks. Not built. |
+| Read through the page cache | Gives torn reads (page-cache.md). |
+| Poll for the next request, yielding the core | Written, and dropped unmeasured: on a busy machine a yield can lose the core for milliseconds. |
+| **Poll for 100 µs, for as long as that catches requests** | Chosen (`fuse/readers.rs`). |
+
+One open, two reads and a close, in µs: the median of 15 batches of 500, with the builds side by side and in turn, on 8 cores of a
+busy host.
+
+| | sleeping (6f0f55a) | first try | kept (84be50d) |
+| --- | --- | --- | --- |
+| cores otherwise idle, or running idle-priority work | 607 | 157 | 157 |
+| the node's processor time for that | 171 | 138 | 141 |
+| a busy loop on every core | 125 | 152 | 129 |
+
+I expected polling to cost processor time. It saves some, because sleeping and being woken cost more. On full cores the caller
+tends to share our core, where polling only delays it. The first try did not notice, because it counted a request that was already
+queued as a catch.
+
+### What the kernel's timeouts are worth
+Without them the mount would be simpler, and exact even across a sleep (mount.md). A quiet 8-core machine, data in memory:
+
+| | a3321ae: 50 ms, assuming a prompt caller | 6f0f55a: 50 ms, assuming nothing | 6f0f55a with no timeouts |
+| --- | --- | --- | --- |
+| cold walk (s) | 1.68, 2.19, 1.81 | 1.59, 2.38, 2.06 | 8.32, 9.61, 8.27 |
+| cold search (s) | 3.42, 3.94, 4.26 | 3.10, 4.30, 3.79 | 11.6, 15.0, 11.7 |
+| `bench fresh`: saving 4 KiB that another node has open, p50 (ms) | 0.59, 1.11, 0.76 | 1.36, 2.10, 1.39 | 1.55, 1.91, 1.54 |
+| `bench republish`: overwriting what 11 nodes have open, p50 (ms) | 3.9, 5.4, 5.2 | 6.5, 8.7, 6.6 | 6.0, 8.0, 7.0 |
+
+So following each reply costs nothing that shows, and doing without timeouts would cost a factor of four, and lose to MooseFS.
+The last two rows are the price of following growth: one more round of recalls in a save of a file that is open elsewhere.
+
+## Durable creates
+A create is two Raft entries, one for the name and one for the bytes, and each is on three disks before its answer. The
+first cannot wait for the second, because a name must be durable and visible when `open` returns (client-writes.md).
+
+Creates of 4 KiB a second, with `fsync`, each client in its own directory. A quiet 32-core machine, at 6f0f55a:
+
+| clients | larkfs | MooseFS |
+| --- | --- | --- |
+| 1 | 326 to 344 | 299 to 314 |
+| 4 | 839 to 917 | 1,020 to 1,240 |
+| 12 | 1,790 to 1,900 | 2,520 to 3,300 |
+
+One client is a little ahead. Twelve get 5.5 times as much, not 12, and are behind MooseFS. Nothing in larkfs is shared between
+them but the host: a create makes ten syncs, on five nodes that here have one disk, and MooseFS's chunkservers make none. That this is
+the limit is reasoned; it has not been measured on separate machines.
+
+## One directory for all
+96 nodes at 200 Mbit/s save 20 frames each, back to back. The same machine and commit:
+
+| frame | p99 in separate directories (ms) | p99 in one (ms) | ratio |
+| --- | --- | --- | --- |
+| 1 MB | 216 to 264 | 156 to 177 | 0.59 to 0.82 |
+| 100 kB | 97 to 134 | 64 to 86 | 0.55 to 0.85 |
+| 4 KiB | 66 to 75 | 123 to 127 | 1.68 to 1.90 |
+
+One directory does well because nothing in it is locked: changes follow each other into Raft, and share its syncs. That sharing is
+probably why it even wins here, where all nodes have one disk. No writer holds the listing, so none is recalled.
+
+At 4 KiB the target of 2 is only just met, and the median is four times as long (92 ms against 23). Those bytes are in the inode, so
+they cross the manager's link four more times, and 96 such files need 63 ms of it. A writer that sees a crowd could put them in
+segments instead. That was drafted and not kept: it is a guess about the directory in the write path, it makes every later read of such
+a file cost a fetch, and at 10 Gbit/s the 63 ms are 1.3.
+
+## A million names
+Five nodes made 1,000,000 empty files in one directory in 1,055 s, and one of them listed it in 5.4 s (a3321ae, 8 cores, one
+run). The kernel locks a directory for each create, so a node makes one at a time however many threads it has.
