@@ -48,11 +48,13 @@ I also found these holes, and closed them:
 | The simulator, once it no longer excused damaged metadata | After a blackout with two nodes missing, the cluster did not start | The scrub read neither the identity file nor the log's header, so their damage showed only at a start, as a third failure | 42db331 |
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
 
-The checks were wrong too, six times. Each cure was read or proposed by someone else.
+The checks were wrong too, seven times. Each cure was read or proposed by someone else.
 - A node was blamed for a mapping made before it crashed; and a watcher went on using the dead mount's directory.
 - The drill that fills a disk did not sync the filler's removal, so a later power cut brought it back.
 - The simulator freed space from a node that then halted on its bad disk, and asked a computer with no power to stop cleanly.
 - The last walk of the directories met one twice, because an interrupted move landed in the middle of it. Two walks must now agree.
+- The drills killed two nodes 33 s after flipping bits on a third, whose scrub takes 30 s or more. That is three losses, and a read rightly
+  waited. They now allow two scrubs, as the simulator does.
 
 A call in doubt could at first take effect at any later time. After 75 faults under a load of renames, the search had not ended in five
 minutes. Now doubt ends after 30 s and 50 later changes. That is stricter, and the same record takes 2 s.
@@ -69,6 +71,8 @@ Each is `larkfs-lab check` with the options shown, on eight cores that other wor
 | 8ce7fd7 | `--rounds 5 --capacity 32MiB --keep 450 --may-fill`, nine kinds; 87% full at the end | 45 | 204,248 | 0 |
 | After a79932e | `--rounds 3 --nodes 7 --fault-seconds 45`, eight kinds; 7,868 segments compacted | 24 | 879,350 | 0 |
 | After a79932e | `--rounds 3 --nodes 5 --file-kib 512` | 66 | 385,809 | 14, all the checker's own |
+| 1f6f6cc | `--rounds 6 --file-kib 256 --pause-ms 4`, empty and old disks among six kinds | 36 | 183,816 | 0 |
+| 1f6f6cc | `--rounds 3 --nodes 11 --file-kib 20000`, ten kinds | 30 | 254,045 | 2, the read that waited for three lost nodes |
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.

@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use larkfs_check::{Event, History, Recording};
+use larkfs_check::{Event, History, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Link, Options, Scope};
 
 use super::drill::{Drill, Struck};
@@ -147,6 +147,7 @@ impl Local {
             print_cleaning(cluster)?;
             finish(vec![start("make-room", 0)?]).context("writing did not resume after space was freed")?;
         }
+        wait_for_scrubs(struck);
         cluster.wait_ready().context("after healing, the cluster never became healthy")?;
 
         // "Ok" means that any two nodes may go.
@@ -157,6 +158,17 @@ impl Local {
         ensure!(fsck["unreadable"] == 0, "fsck says {fsck}");
         nodes[1..3].iter().try_for_each(|node| node.kill(Scope::WithGuard))?;
         finish(vec![start("read-back", nodes[0].index())?]).context("with two nodes down")
+    }
+}
+
+/// Damage that nobody has met yet is one more lost node. As in the simulator, a scrub has two periods
+/// to find it; a fault at the damaged node starts them again.
+fn wait_for_scrubs(struck: &[Struck]) {
+    let damaged: Vec<_> =
+        struck.iter().filter(|run| run.drill == Drill::BitFlips).map(|run| run.victims[0]).collect();
+    if let Some(last) = struck.iter().rfind(|run| run.victims.iter().any(|node| damaged.contains(node))) {
+        let since = Duration::from_nanos(PosixMount::wall_clock().saturating_sub(last.during.end));
+        sleep(Duration::from_secs((2 * SCRUB_PERIOD_SECONDS).into()).saturating_sub(since));
     }
 }
 
