@@ -1,0 +1,93 @@
+# Failover: what one failure costs, and the bugs that the search for it found
+
+## What one failure costs
+`scripts/bench-failover --probe --seconds 30 --fault-at 5`, at adfa678. Medians, with ranges. The victim leads the council, manages and stores.
+It has also used a directory in every shard, so each must wait for its lease: the worst case. "All shards" is the time from the fault until another
+node has made a file in every shard. The victim is given up 12 s after its lease ends, and repair then runs under the peak.
+
+**96 nodes, 50 Mbit/s, 2 MB saves, 16 MB packs, disks in memory.** Six runs each, three clusters side by side on 32 cores. That host was short of CPU:
+the runs with no fault reach only 80% of the links, and their probe alone takes 1.9 s.
+
+| Fault | MB/s before repair | MB/s afterwards | Longest call, s | All shards, s |
+|---|---|---|---|---|
+| none | 318 (275-355) | 302 (263-364) | 1.3 (0.9-1.9) | 1.9 (1.7-2.4) |
+| kill | 310 (277-357) | 302 (233-353) | 1.9 (1.3-3.4) | 3.5 (2.7-4.9) |
+| silent cut | 315 (292-355) | 300 (250-361) | 2.1 (1.3-4.2) | 3.3 (2.8-4.3) |
+
+At 96 nodes the lost 9 MB are rebuilt in 3 s, so the second column is mostly after the repair. Status then says "settling", with the data safe, until about
+45 s after the node was given up. I did not find out why.
+
+**Other victims and cuts.** 24 nodes, one run each, disks in memory, at a3321ae. No errors. With no fault the longest call was 0.62 s.
+
+| Fault | Victim | Longest call, s | Slowest save in the next 10 s | All shards, s |
+|---|---|---|---|---|
+| kill | reader | 0.78 | 0.53 | |
+| pause | writer | 0.75 | 0.53 | 1.9 |
+| can receive but not send | reader | 0.83 | 0.60 | 1.8 |
+| can send but not receive | writer | 0.82 | 0.54 | 2.8 |
+| cut from a third of the nodes | writer | 0.52 | 0.54 | 1.1 |
+
+The time is the lease's: 2 s from the last renewal, and 1 s more for a node that can still send ([leases.md](leases.md)). A call waits that long only if it changes
+something that the victim holds a token on, or is in a shard that it both managed and used. Others lose at most the 350 ms that it takes to find a node silent.
+
+In one run, saves took 0.85 s instead of 0.45 in the two seconds after the victim was given up. The likely cause is that its groups get new versions then, and stores
+refuse stripes that are in flight under the old ones. It happens once for each lost node, so I left it.
+
+## Bugs found
+Each has a named test. Those marked * were not run against the code as it was; the others were, and failed.
+
+| Found by | What went wrong | Fix | Test |
+|---|---|---|---|
+| seed 1001451 | A rename across shards said "done" and moved nothing. It had seen one file under both names and took them for two links; the file had been moved there and back between its reads. Reading the first name twice was meant to rule that out. | An answer that rests on two names holds both, as a transaction. | `renames_that_succeed_add_up_to_where_the_file_is` |
+| seed 5000659, three chosen faults | **A shard lost its majority for good to one bad disk.** Two dead incarnations of one node were half of its four voters: live voters had been let go on an old map, and a successor voted before its dead predecessor had left. | A dead voter leaves before its successor votes. A live one stays while no other is spare. | `a_disk_that_is_lost_again_at_any_step_…`, `a_voter_that_answers_is_not_let_go_…` |
+| seed 1004605 | An old disk rejoined unnoticed. See below. | Wait for every peer, for 12 s. | `an_old_disk_waits_for_the_only_nodes_that_can_tell` |
+| 3 seeds in 10,000 | A shard stayed a replica short for ever. A replica that had been dropped in a later term than its leader's refused every snapshot, and had no way to say why. | It takes the snapshot and keeps its ballot. | `a_replica_that_was_dropped_in_a_later_term_…` |
+| seed 1670 | Status said "ok" 94 ms after a save whose last fragment had been refused. | The first missing fragment starts a renewal, which carries the report. | `the_cluster_is_not_ok_straight_after_…` * |
+| seed 2071196, 1 in 100,000 | A machine rejoined with an emptied disk while its old lease lived. The old node's last, unsaved commit landed on top of the new one's. | It joins only once that lease has ended. | `a_machine_with_an_emptied_disk_starts_only_…` |
+| seeds with flipped bits | Only a start read the identity file and the log's spare sectors, so damage there came to light after a power cut, as one failure too many. | The scrub rewrites them. | `damage_in_files_that_only_a_start_reads_…` * |
+| tiny bounds | A stripe stayed a fragment short while status said "ok". Its owner had given up while too few others were at hand, and was not told when one came back. | A fragment that comes back reminds every owner. | `a_fragment_that_is_handed_in_sends_…` |
+| faults ten times as dense | One machine, emptied three times, left three dark slots in a group, which then never counted as rebuilt. Each new identity had been given a new slot. | Only a whole group is widened. | `a_group_is_not_widened_while_…` |
+| tiny bounds | In a huge directory, `create` on a paused node failed though it had made the file. The file's shard had not heard of its creator, and had deleted it after an unlink. The kernel then made it again. | The creator joins that shard's roll when the file is prepared. | `a_file_made_in_a_huge_directory_…` * |
+| reading | **`ftruncate` under a lost lock cut the next holder's saved writes.** Writes were bound to the lock's lease, and changes of size were not. | They are bound too, and fail with the descriptor. | `a_truncation_under_a_lost_lock_…` |
+| reading | A file unlinked before its creator was answered was deleted while open. | The creator counts as told of it. | `a_file_that_is_unlinked_before_…` |
+| reading | Truncating a file of a million extents made one Raft entry that no message could carry. Far fewer would hold up five nodes. (Reasoned; the test has 30,000.) | In steps of 2,048 from the end. | `a_file_of_very_many_extents_…` * |
+| reading | After a night away, a node's next short absence counted as over ten minutes, and lost it its open, deleted files. | Absences are counted by lease. | `a_night_away_…` * |
+| reading | A machine that was off was given up at once if a newer one was handed its address, even in an outage. | The name must match too. | `a_machine_that_is_off_…` * |
+
+One more wrong answer in 100,000 was the checker's: an interrupted rename landed in the middle of its walk of the tree.
+
+Seeds are those of the commit at the time: any change to the protocol or the workload gives a seed another history.
+
+## Reaching what the ordinary seeds cannot
+A seed lasts seconds, on 5 to 12 nodes, with files of at most 1 MiB. Besides the ordinary sweeps:
+
+| Variation | Seeds | Found, besides trouble with full disks |
+|---|---|---|
+| 11 to 23 nodes, with long outages of many | 2,000 | nothing |
+| a fault every 100 or 250 ms | 4,000 | the dark slots |
+| only old disks, partitions and two nodes down | 3,000 | the lost majority; no old disk went unnoticed |
+| some thirty bounds made tiny: pages of 3 names, huge directories of 5, rolls left after 150 ms | about 4,500, then 6,000 | the double `create`; then the stripe that stayed short |
+
+The first two were temporary edits to `Scenario::draw`. [checking.md](checking.md) has the run of 100,000.
+
+Tiny bounds (`lab/sim/shrunk/run`) were the best value. Reading the code had shown the race in a huge directory, and I had judged it
+too rare to matter. The simulator hit it in about one seed of 600.
+
+## An old disk cannot always be told
+A replica acknowledges an entry to its leader alone. If its disk is then wound back to less than one renewal earlier, that leader is the
+only witness. With two of five replicas silent, such a disk looks just like a sound one after a power cut, which must be allowed to start.
+
+| Option | Cost | |
+|---|---|---|
+| A majority of the council vouches; peers are asked once | Missed 1 seed in 10,000 | as it was |
+| The council witnesses each stamp before it is acknowledged | A round trip in every commit, and the council on the data path | rejected |
+| The replica sits out only those groups that have a silent peer | The stamp at the start must then outlive a second crash, in a new record | rejected |
+| **The node waits for all its peers, for at most 12 s** | A node that restarts while a peer is down starts 12 s later | chosen |
+
+What is left needs three faults at once: a copy taken moments before the crash, put back, and every witness out of reach for 12 s more.
+
+## A flaky simulated test
+`nothing_is_replaced_in_the_first_minutes_after_a_cold_start` was once reported to fail only at times, which would mean that the
+simulator leaks chance. I found no leak. Thirty runs of it in fresh threads gave one digest, and it passes on seeds 0 to 99. Another 250 seeds of
+the simulator, 100 of them with blackouts and torn writes, each gave the same output in two processes. The likeliest cause is that the code
+changed between the two runs; that is not known.
