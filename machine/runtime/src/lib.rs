@@ -7,7 +7,6 @@ mod baton;
 mod clock;
 mod directory;
 mod lanes;
-mod lock;
 mod machine;
 pub mod memory;
 
