@@ -23,9 +23,14 @@ const FRESH: Duration = Duration::from_millis(500);
 const CAUGHT_UP_ENTRIES: u64 = 1024;
 /// Proposals are held back for at most this long while the leadership passes.
 const TRANSFER_TIME_MAX: Duration = Duration::from_millis(300);
+/// And for these of the successor: its vote for itself, and the one under way.
+const TRANSFER_SYNCS: u32 = 2;
 const TRANSFER_RETRY: Duration = Duration::from_secs(3);
 /// A new leader is left to settle in before it yields to one that is merely preferred.
 const TENURE_MIN: Duration = Duration::from_secs(1);
+/// Passing a group on stops it for several syncs, so on slow disks its users get at least as many first.
+const TENURE_SYNCS: u32 = 10;
+const TENURE_MAX: Duration = Duration::from_secs(15);
 /// Before one that is not the preferred leader yields because it lags.
 const STAND_IN_TENURE_MIN: Duration = Duration::from_secs(20);
 
@@ -228,7 +233,8 @@ impl Replica {
                 && leading.followers.get(&voter).is_some_and(|follower| follower.willing)
                 && self.has_caught_up(voter, now)
         };
-        let has_settled_in = must_go || now - leading.since >= TENURE_MIN;
+        let tenure = (self.node.sync_time() * TENURE_SYNCS).clamp(TENURE_MIN, TENURE_MAX);
+        let has_settled_in = must_go || now - leading.since >= tenure;
         // The first to answer is not the best, and would only have to pass the group on again.
         let may_yet_answer = |voter: &ReplicaId| {
             !self.is_fresh(*voter, now) && leading.followers.get(voter).is_some_and(Follower::may_yet_answer)
@@ -248,6 +254,8 @@ impl Replica {
         let to = raft_id(transfer.to);
         if applied == last && self.raft.prs().get(to).is_some_and(|progress| progress.matched == last) {
             transfer.asked = true;
+            // Proposing again before its request for votes has come would make it depose us and then lose.
+            transfer.deadline = transfer.deadline + self.node.lags.peers_sync_time() * TRANSFER_SYNCS;
             self.node.host().meters().add("replica_transfers", 1);
             // The successor must know of every commit, or it may decline to stand.
             let successor = transfer.to;
