@@ -64,7 +64,8 @@ inode, a name that was new, and a name that was gone.
 The usual sign is the thread's next request, which is free. Failing that, `/proc` shows it asleep, gone, or 10 ms of processor
 time further on. Until then the grant is live. An inode that exists can be expired at once, which voids replies on their way.
 One that the reply is about to create cannot, so that recall waits for the caller. A name waits at the gate, which holds up
-only this machine's walks of that directory. A node that is cut off takes back what is live just before its lease lapses.
+only this machine's walks of that directory. A node that is cut off takes back what is live just before its lease lapses
+(no scenario forces that case).
 
 Two assumptions are left. A thread that has been blocked in the kernel for 200 ms is taken to be in its next call: it may be
 waiting for a directory whose holder waits at the gate, and `/proc` does not tell the two apart. And a node that is *stopped*

@@ -14,7 +14,22 @@ A range is over three runs, with the systems in turn.
 Files of up to 4 KiB live in their inode, a listing brings its inodes along, and a walk lists subdirectories ahead of
 itself (`client/foresight.rs`). So a cold walk asks about once for each directory, and a repeat asks nothing.
 
-On a busy host (84be50d, one run) the cold walk of 5,000 files took 4.0 s, and 20.4 s on MooseFS.
+5,000 files in 250 directories, at 84be50d, on 8 cores of a very busy host. The three figures are three runs.
+
+| seconds | larkfs | MooseFS | ratio |
+| --- | --- | --- | --- |
+| cold walk and read | 3.98, 2.36, 1.97 | 20.4, 14.1, 14.0 | 5.1, 6.0, 7.1 |
+| again | 1.16, 1.24, 0.82 | 7.18, 2.33, 5.59 | 6.2, 1.9, 6.8 |
+| cold, by name and behind two misses each | 5.76, 5.64, 3.03 | 25.4, 11.9, 21.0 | 4.4, 2.1, 6.9 |
+| again | 2.99, 2.62, 1.91 | 10.8, 3.70, 13.9 | 3.6, 1.4, 7.3 |
+
+A busy host probably flatters us, since MooseFS waits for more wake-ups. On a quiet 32-core machine its cold walk took 4.6 to 5.5 s.
+Ours was not measured there. Before the polling below it took 1.6 to 2.4 s on a quiet 8-core one, which would be only 2 to 3 times as fast.
+
+In those runs the walking node sent 1,136 to 1,258 TCP segments in the cold walk, and 8, 2 and 0 in the repeat. In the repeated search it
+sent 283, 0 and 26, and then 332, 4 and 2 in as long a time with nobody using it: it is a manager and a store too. Counting the client's own
+calls to managers instead (`bench tree --counter`, with `larkfs meters`; five nodes, one run) gave 259 for the cold walk, 574 for the cold
+search, and none for either repeat.
 
 ### What is left is the kernel
 At first the repeat took nearly as long as the cold walk (1.6 to 1.9 s against 1.8 to 2.2 s), with nothing on the network. A
@@ -69,6 +84,9 @@ Creates of 4 KiB a second, with `fsync`, each client in its own directory. A qui
 One client is a little ahead. Twelve get 5.5 times as much, not 12, and are behind MooseFS. Nothing in larkfs is shared between
 them but the host: a create makes ten syncs, on five nodes that here have one disk, and MooseFS's chunkservers make none. That this is
 the limit is reasoned; it has not been measured on separate machines.
+
+Ceph made 38 to 40 a second from one client on the busy host, where larkfs and MooseFS had made 119 to 135 half an hour earlier
+(two runs each). Gluster was not run.
 
 ## One directory for all
 96 nodes at 200 Mbit/s save 20 frames each, back to back. The same machine and commit:
