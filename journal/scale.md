@@ -25,7 +25,10 @@ holds the node's lock then waits so long for a core that the lease threads stall
 | ordinary (kept) | 697; 988 | 0; 0 |
 | nice -10 | 1,399; 1,690 | 14; 26,010 |
 
-Lending priority to the lock's holder might give both. It was not built: the allocator has a lock too, and we cannot lend to that.
+**Not wholly cured.** Of nine peaks with deaths since the datagram thread, at 600 to 1,000 nodes, one cost one healthy node its lease (600 nodes on 24
+cores that other work shared; its logs were not kept). We suspect the same lock. In `e1ca789` the lease threads do not queue for it, and lend
+their priority to its holder. With 200 nodes on four cores, alternately, renewals over 65 ms were 51 and 485 without it, and 32 and 30 with it. But
+the host was noisy, no run lost a lease either way, and the cost to a save was not measured, so it was taken out again. It is the next thing to try.
 
 ## 2. Probes fed on the delay that they caused
 Every call that had waited 70 ms probed its peer, and again each 70 ms. When all calls were slow, the datagram and timer threads
@@ -67,19 +70,35 @@ On the quiet machine at `db594d6`, on its disk unless it says otherwise.
 | Ten nodes of one stripe lost in turn, at 1,000 | each repaired in 4.2 to 8.5 s (`larkfs forget` in place of the wait); 200 of 200 files right; `fsck` clean |
 | 666 readers of one block at once | 2 queries and 2 fetches each; no node sent it more than 4 times (`9097698`) |
 
-The peak, while a manager whose token all readers hold is killed, and then the council's leader. In every run no healthy node lost its
-lease, no spared node had an error, and `larkfs-lab check` found nothing.
+The peak, while a manager whose token all readers hold is killed, and then the council's leader. No spared node had an error, and
+`larkfs-lab check` found nothing. Only in the last row (`112191b`, not the quiet machine) did a healthy node lose its lease.
 
 | Nodes | Links | Disks | Manager's file can be changed | Leader's lease ended | Elections | Save p99 | MB/s |
 |---|---|---|---|---|---|---|---|
 | 600 | 100 Mbit/s | shared disk | 1.5 s | 2.7 s | 13 | 3.8 s | 762 |
 | 1,000 | loopback | memory | 2.7 s | **5.8 s** | 18 | 1.4 s | 1,101 |
 | 1,000 | loopback | shared disk | **20.8 s** | **7.0 s** | 17 | 10.8 s | 933 |
+| 600, on 24 shared cores | loopback | memory | 2.9 s | 1.8 s | 27 | 1.4 s | 1,161 |
 
-**The bold figures miss the 5 s target.** The leader's times include asking an overloaded node for its status. A failover and the first change
+**The bold figures miss the 5 s target.** The leader's times, but for the last, include asking an overloaded node for its status. A failover and the first change
 after it are five or six syncs in a row: the simulator takes 8 to 9 s with syncs of 1.5 s. On the shared disk most syncs took 0.5 to 2 s, and 250
-writers keep it so whatever we save. That explains half of the 20.8 s, which came three times running; we have not found the other half.
+writers keep it so whatever we save. That explains half of the 20.8 s. The same simulation later took 27 s, and showed a likely other half: the
+new leader passed the shard on to the preferred one, gave up before the successor's slow sync, and was deposed by its late ballot. The large run has
+not been repeated since that was found.
 In a test of that disk alone, under 800 writers, I/O priority cut a log's sync from 59 to 48 ms, and `O_DIRECT` from 78 to 36. Neither was built.
+
+Metadata grows with the nodes until the processors are shared out (`112191b`, 24 shared cores, disks in memory; one file at a time on each node).
+Other work on those cores hid how full they were.
+
+| Nodes | 6 | 12 | 24 | 48 | 96 |
+|---|---|---|---|---|---|
+| Empty files a second | 1,801 | 3,856 | 7,519 | 9,286 | 12,707 |
+
+**3.86 million empty files, not ten.** Three nodes on a VM of eight cores, a third of whose time was stolen, made 3,000 a second, and time ran
+out (`7ae601e`). That is a third of a millisecond of CPU on each replica for each file, and we have not looked for where it goes. Each node took 140 MB of memory,
+the same at 1.4 million files as at the end, and 226 B of disk for each file. A restart took 7.2 s straight after the load, and then 0.14 and 0.12 s
+(0.11 s when empty). After a manager was killed its file could be saved in 0.01 s, three times. When empty that took 1.8 s, most likely because
+the victim had just used the shard, and its lease had to end.
 
 | Metadata, for each of five replicas | Keys and values |
 |---|---|
