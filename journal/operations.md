@@ -30,14 +30,38 @@ Every command had a test, and each of these still got past them. They were found
 | The log told of a death, and never of the return or the recovery. | Only warnings had been written. | Joins, stops, returns and each change of verdict. |
 | The dashboard showed a save's p50 and p99 as the same 524 ms. | Buckets doubled. | Four buckets to a doubling. |
 
+A drill found another. A node whose disk others had filled reported a capacity of zero, which also stood for "my store is not open
+yet". Its reports were ignored, and the cluster stayed `settling` for ever. A report now says which it is.
+
 Reading found two more. A `--join` name that could not be looked up stopped a node that had been a member for years, so retiring the
 first machine would have kept all the others from their next boot. And "data safe" was derived from the verdict, so a full cluster
 with a node down was called safe.
 
+## Do the limits hold?
+`scripts/bench-limits`, on twelve nodes with their disks in memory. One run at each commit; the worst node.
+
+| | Setting | At a3321ae | At be80b0b |
+|---|---|---|---|
+| Memory, idle | | 12 MiB | 13 MiB |
+| Memory, at a peak with 50 MB saves | `--cache 256MiB` | 350 MiB | 332 MiB |
+| Memory, 32 writers on one node | | | 429 MiB |
+| Disk, filled with large files | `--capacity 1024MiB` | 991 MiB | 989 MiB |
+| Received while rebuilding, headers included | `--background-rate 10MB` | 10.1 MB/s | 10.8 MB/s |
+
+Disk did not hold for small files, and no test had asked. Files of up to 4 KiB live in their inodes, and only fragments were counted:
+33,000 of them put 146 MiB on nodes of 64 MiB, while `df` showed nothing used. We weighed three ways to count metadata, and built the last.
+
+- The database file's size costs nothing to learn, but hardly falls. A cluster that had filled would refuse creates for ever.
+- redb's own statistics are exact, but read every page.
+- Each checkpoint sees the old and new value of every row that it writes, so it keeps a running total for each table. That is an
+  estimate of the file, by a guess at how full pages are. What exceeds 1% of the capacity, and 4 MiB, counts as used.
+
+Creates stop when the cluster as a whole is full. Shards are not placed by disk size, so one small disk can still overrun.
+
 ## Only the council's leader logs the cluster's events
 Every node sees every change of the map, and could log it. Then the machine in front of you would always have the story, but one death
 would be 600 lines in a central log, and a morning's switching-on 360,000. So the leader logs them, once. The price is that the story
-moves with the leadership. (Reasoned; only this side was built.)
+moves with the leadership, and a new leader that finds all well says nothing, so a recovery can go unlogged. (Reasoned; only this side was built.)
 
 ## Not built: accepting a loss
 With three disks of one group or shard gone for good, the cluster says `unavailable` for ever, and the affected files wait. Forcing a
