@@ -5,6 +5,19 @@
 It has also used a directory in every shard, so each must wait for its lease: the worst case. "All shards" is the time from the fault until another
 node has made a file in every shard. The victim is given up 12 s after its lease ends, and repair then runs under the peak.
 
+**24 nodes, 200 Mbit/s, 8 MB saves, 64 MB packs, on disk,** alone on a machine of 8 cores. Five runs each, and three of the clean stop. No run had an error.
+
+| Fault | MB/s before repair | MB/s during repair | Repair of 80-86 MB, s | Longest call, s | Slowest save in the next 10 s | All shards, s |
+|---|---|---|---|---|---|---|
+| none | 403 (392-404) | 403 (398-407) | | 0.49 (0.47-0.74) | 0.51 (0.50-0.53) | 0.18 (0.09-0.27) |
+| kill | 399 (395-404) | 380 (375-381) | 17 (16-18) | 0.84 (0.73-1.05) | 0.53 (0.51-0.56) | 2.0 (2.0-2.1) |
+| silent cut | 399 (396-402) | 379 (372-382) | 17 (16-18) | 0.77 (0.75-2.3) | 0.53 (0.50-2.3) | 1.9 (1.8-2.0) |
+| clean stop | 382 (376-384) | 384 (376-388) | 19 (18-19) | 0.69 (0.66-0.81) | 0.53 (0.51-0.55) | 0.34 (0.32-0.39) |
+
+A death costs 1.2% of throughput before repair and 5.8% during it, where 1/N + 3% allows 7.2%. The worst single run lost 7.7%. A clean stop adds 20 ms to
+the slowest save and 160 ms to the probe. Its longest call is 200 ms longer, anywhere in the run; the first column is 5% down, and I do not know why.
+The clean stops were run after the others, not in turn with them.
+
 **96 nodes, 50 Mbit/s, 2 MB saves, 16 MB packs, disks in memory.** Six runs each, three clusters side by side on 32 cores. That host was short of CPU:
 the runs with no fault reach only 80% of the links, and their probe alone takes 1.9 s.
 
@@ -13,6 +26,17 @@ the runs with no fault reach only 80% of the links, and their probe alone takes 
 | none | 318 (275-355) | 302 (263-364) | 1.3 (0.9-1.9) | 1.9 (1.7-2.4) |
 | kill | 310 (277-357) | 302 (233-353) | 1.9 (1.3-3.4) | 3.5 (2.7-4.9) |
 | silent cut | 315 (292-355) | 300 (250-361) | 2.1 (1.3-4.2) | 3.3 (2.8-4.3) |
+
+The same, one cluster at a time on 16 cores of a busy host; each run is shown. No run at 96 nodes had an error. The allowance is 4%.
+
+| Fault | MB/s before repair | MB/s afterwards | Longest call, s | Slowest save in the next 10 s | All shards, s |
+|---|---|---|---|---|---|
+| none | 371 | 371 | 0.97 | 0.73 | 0.78 |
+| kill | 373, 371 | 366, 366 | 1.6, 1.7 | 1.7, 1.7 | 2.3, 2.2 |
+| silent cut | 371, 371 | 364, 366 | 2.1, 1.7 | 2.5, 1.7 | 2.4, 2.2 |
+| clean stop | 368 | 371 | 0.98 | 0.68 | 1.6 |
+
+The clean stop misses its 200 ms in the probe, though not in the peak. There the victim has 384 rolls to leave while the probe changes every shard.
 
 At 96 nodes the lost 9 MB are rebuilt in 3 s, so the second column is mostly after the repair. Status then says "settling", with the data safe, until about
 45 s after the node was given up. I did not find out why.
@@ -27,8 +51,10 @@ At 96 nodes the lost 9 MB are rebuilt in 3 s, so the second column is mostly aft
 | can send but not receive | writer | 0.82 | 0.54 | 2.8 |
 | cut from a third of the nodes | writer | 0.52 | 0.54 | 1.1 |
 
+At adfa678, on disk, the deaf writer cost one call 2.9 s, and the paused one 0.96 s.
+
 The time is the lease's: 2 s from the last renewal, and 1 s more for a node that can still send ([leases.md](leases.md)). A call waits that long only if it changes
-something that the victim holds a token on, or is in a shard that it both managed and used. Others lose at most the 350 ms that it takes to find a node silent.
+something that the victim holds a token on, or is in a shard that it both managed and used. Others lose about the 350 ms that it takes to find a node silent.
 
 In one run, saves took 0.85 s instead of 0.45 in the two seconds after the victim was given up. The likely cause is that its groups get new versions then, and stores
 refuse stripes that are in flight under the old ones. It happens once for each lost node, so I left it.
@@ -67,8 +93,9 @@ A seed lasts seconds, on 5 to 12 nodes, with files of at most 1 MiB. Besides the
 | a fault every 100 or 250 ms | 4,000 | the dark slots |
 | only old disks, partitions and two nodes down | 3,000 | the lost majority; no old disk went unnoticed |
 | some thirty bounds made tiny: pages of 3 names, huge directories of 5, rolls left after 150 ms | about 4,500, then 6,000 | the double `create`; then the stripe that stayed short |
+| tiny bounds again, at c55b569 | 3,000 | no failure of any kind |
 
-The first two were temporary edits to `Scenario::draw`. [checking.md](checking.md) has the run of 100,000.
+The first two were temporary edits to `Scenario::draw`.
 
 Tiny bounds (`lab/sim/shrunk/run`) were the best value. Reading the code had shown the race in a huge directory, and I had judged it
 too rare to matter. The simulator hit it in about one seed of 600.
