@@ -88,7 +88,13 @@ impl Drill {
         }
     }
 
-    pub fn run(self, cluster: &Cluster, recording: &Recording, span: Duration) -> Result<Struck> {
+    pub fn run(
+        self,
+        cluster: &Cluster,
+        recording: &Recording,
+        span: Duration,
+        earlier: &[Struck],
+    ) -> Result<Struck> {
         // A save survives the loss of one disk, so the last loss must have been made good.
         if self.destroys() {
             cluster.wait_healthy()?;
@@ -100,12 +106,17 @@ impl Drill {
                 .sort_by_cached_key(|node| !node.status().is_ok_and(|it| it["node"] == it["council_leader"]));
         }
         let (victims, others) = nodes.split_at(self.victims(nodes.len()));
+        // A start is promised with two nodes missing, and a disk that has not been made good yet is one.
+        let is_one_missing = self == Drill::Blackout
+            && earlier.iter().any(|run| run.drill.destroys())
+            && victims[0].status()?["health"] != "ok";
+        let late = if is_one_missing { 1 } else { fastrand::usize(1..=2) };
         let (from, indexes) = (PosixMount::wall_clock(), indexes(victims));
         eprintln!("{:9.3} {self:?} {indexes:?} for {span:.1?}", (from / 1_000_000 % 3_600_000) as f64 / 1e3);
 
         let outcome = self.strike(victims, others).and_then(|()| {
             sleep(span);
-            self.undo(cluster, victims)
+            self.undo(cluster, victims, late)
         });
         let until = PosixMount::wall_clock();
         for (&node, &kind) in
@@ -164,7 +175,8 @@ impl Drill {
         }
     }
 
-    fn undo(self, cluster: &Cluster, victims: &[Node]) -> larkfs_cluster::Result<()> {
+    /// After a blackout, the others must start without the `late` ones.
+    fn undo(self, cluster: &Cluster, victims: &[Node], late: usize) -> larkfs_cluster::Result<()> {
         let node = victims[0];
         match self {
             Drill::Pause | Drill::Suspend => return node.resume(),
@@ -179,7 +191,7 @@ impl Drill {
             }
             Drill::Blackout => {
                 victims.iter().try_for_each(|node| node.volume()?.restore_power())?;
-                let early = &victims[fastrand::usize(1..=2)..];
+                let early = &victims[late..];
                 for node in early {
                     node.start()?;
                     sleep(POWER_ON_GAP_MAX.mul_f64(fastrand::f64()));

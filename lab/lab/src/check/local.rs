@@ -136,7 +136,9 @@ impl Local {
             let vary = |span: Duration| if round == 0 { span } else { span.mul_f64(fastrand::f64()) };
             for drill in &drills {
                 sleep(vary(BETWEEN_DRILLS));
-                struck.push(drill.run(cluster, &faults, vary(Duration::from_secs(self.fault_seconds)))?);
+                let run =
+                    drill.run(cluster, &faults, vary(Duration::from_secs(self.fault_seconds)), struck)?;
+                struck.push(run);
             }
             fastrand::shuffle(&mut drills);
         }
