@@ -37,7 +37,26 @@ I also found these holes, and closed them:
   or node gone for good. Each node now gets ext4 on a loop device; shutting that down without a flush is a real loss of unsynced writes.
 
 ## Can they fail?
-`lab/sim/planted/run --mounts` plants eight bugs, one at a time.
+`lab/sim/planted/run --mounts` plants eight bugs, one at a time. These figures are from 4688fe0. The simulator stops at about ten
+failures, and uses only the faults that each patch names; the first failing seed must pass without the bug.
+
+| Bug | Simulator: runs that failed | First complaint | On real mounts |
+|---|---|---|---|
+| A store replies before its fsync | 17 of 17 | The audit never ends | After a blackout, a call never returns |
+| A recall skips one holder | 17 of 17 | `FsyncSaves` | `FsyncSaves` |
+| A new manager does not wait for its roll | 11 of 583 | `Namespace` | `Namespace` |
+| An old disk votes | 15 of 19 | A replica lacks what it acknowledged | The same |
+| A commit is applied twice | 11 of 30 | `NoErrors` | `Appends` |
+| Checksums are skipped | 16 of 21 | `CloseSaves` | `CloseSaves` |
+| A segment is freed without the fence | 10 of 894 | The audit never ends | `NoErrors`, and calls that never return |
+| The guard drops no pages | It has no guard | | `Mappings` |
+
+The old disk is caught by a counter in larkfs itself, before any client has seen a wrong answer.
+
+At first the real mounts missed four of these, and "caught" a fifth only because a starved cluster never settled. One miss was the
+checker's fault: a watcher reopened its file every 0.3 s, and so stalled on a paused node before the lease had ended. The others needed
+aim: a load of appends, more cuts, or faults that outlast the cleaner's 8 s. The patches' headers now give those options.
+So a short run of the drills is weak evidence about narrow races. The simulator is the better net for those.
 
 ## What the histories found
 | Found on | What a program saw | Cause | Cured by |
@@ -48,13 +67,15 @@ I also found these holes, and closed them:
 | The simulator, once it no longer excused damaged metadata | After a blackout with two nodes missing, the cluster did not start | The scrub read neither the identity file nor the log's header, so their damage showed only at a start, as a third failure | 42db331 |
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
 
-The checks were wrong too, seven times. Each cure was read or proposed by someone else.
+The checks were wrong too. Each cure was read or proposed by someone else.
 - A node was blamed for a mapping made before it crashed; and a watcher went on using the dead mount's directory.
 - The drill that fills a disk did not sync the filler's removal, so a later power cut brought it back.
 - The simulator freed space from a node that then halted on its bad disk, and asked a computer with no power to stop cleanly.
 - The last walk of the directories met one twice, because an interrupted move landed in the middle of it. Two walks must now agree.
 - The drills killed two nodes 33 s after flipping bits on a third, whose scrub takes 30 s or more. That is three losses, and a read rightly
   waited. They now allow two scrubs, as the simulator does.
+- A drill wiped one seat of the council, cut all power 0.35 s later, held back two more seats, and waited for a mount. It now holds back one.
+- My cure for the halting node refused every node whose disk had once been full, and so sometimes found none.
 
 A call in doubt could at first take effect at any later time. After 75 faults under a load of renames, the search had not ended in five
 minutes. Now doubt ends after 30 s and 50 later changes. That is stricter, and the same record takes 2 s.
@@ -73,6 +94,13 @@ Each is `larkfs-lab check` with the options shown, on eight cores that other wor
 | After a79932e | `--rounds 3 --nodes 5 --file-kib 512` | 66 | 385,809 | 14, all the checker's own |
 | 1f6f6cc | `--rounds 6 --file-kib 256 --pause-ms 4`, empty and old disks among six kinds | 36 | 183,816 | 0 |
 | 1f6f6cc | `--rounds 3 --nodes 11 --file-kib 20000`, ten kinds | 30 | 254,045 | 2, the read that waited for three lost nodes |
+| c840108 | `--rounds 2 --nodes 7 --keep 200 --file-kib 1024` | 36 | 311,383 | No wrong answer, but it ended at the blackout that held back too many |
+| c840108 | `--rounds 3 --fault-seconds 14 --workers 6`, three kinds | 9 | 72,655 | 0 |
+| c840108 | `--rounds 4 --capacity 32MiB --keep 450 --may-fill`, nine kinds; 90% full at the end | 36 | 151,953 | 0 |
+
+On full disks the limit of 5 s does not hold: with one node cut off, a call on another took 19 s. Writers are paced there by design,
+but I did not find out which calls those were. On roomy disks most single faults cost 2 to 4 s on these busy cores. The worst were 6.7 s
+and 10 s, in runs that overloaded them, and where faults came before the last had been recovered from.
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
@@ -81,13 +109,14 @@ Eight virtual machines, each running a node and `larkfs-lab check record`. A pow
 |---|---|---|---|
 | Before 3a37dc9 | Power loss and partitions | 124,218 | No loss, no stale read; longest call 2.1 s. One violation: `link` gave `ESTALE` |
 | 4688fe0 | 19 in five and a half minutes | 483,783 | No violation, and no call failed. `fsck` clean, status "ok" |
+| c840108 | The same 19 | 508,184 | The same |
 
-The second run had two cores a machine, on Linux 6.18 and 7.3. Its faults were six power losses of single machines (two at once, one
+The later runs had two cores a machine, on Linux 6.18 and 7.3. Their faults were six power losses of single machines (two at once, one
 silent, one with the disk wiped), two of all eight (once with two machines 20 s late), seven partitions (one way, partial, 3 to 5 and 4 to 4),
 a pause, a lossy link, a disk of 20 operations a second, and a clock set a day ahead and back.
-The longest call on a spared machine was 1.8 to 2.1 s for most single faults, and 3.1 s when one machine could send but not hear.
+The longest call on a spared machine was 1.7 to 2.3 s for a death, a cut, a pause or the lossy link, and 3.0 to 3.1 s when one machine could send but not hear.
 
-The machines' clocks differed by up to 12 ms. I measured that ten times a second, moved all records to one clock, and judged with
+The machines' clocks differed by up to 17 ms. I measured that ten times a second, moved all records to one clock, and judged with
 `--skew-ms 3`. So anything that was stale for less than 3 ms would have gone unseen.
 
 ## What is still not checked
