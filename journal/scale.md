@@ -25,7 +25,7 @@ holds the node's lock then waits so long for a core that the lease threads stall
 | ordinary (kept) | 697; 988 | 0; 0 |
 | nice -10 | 1,399; 1,690 | 14; 26,010 |
 
-**Not wholly cured.** Of nine peaks with deaths since the datagram thread, at 600 to 1,000 nodes, one cost one healthy node its lease (600 nodes on 24
+**Not wholly cured.** Of ten peaks with deaths since the datagram thread, at 600 to 1,000 nodes, one cost one healthy node its lease (600 nodes on 24
 cores that other work shared; its logs were not kept). We suspect the same lock. In `e1ca789` the lease threads do not queue for it, and lend
 their priority to its holder. With 200 nodes on four cores, alternately, renewals over 65 ms were 51 and 485 without it, and 32 and 30 with it. But
 the host was noisy, no run lost a lease either way, and the cost to a save was not measured, so it was taken out again. It is the next thing to try.
@@ -84,7 +84,7 @@ The peak, while a manager whose token all readers hold is killed, and then the c
 after it are five or six syncs in a row: the simulator takes 8 to 9 s with syncs of 1.5 s. On the shared disk most syncs took 0.5 to 2 s, and 250
 writers keep it so whatever we save. That explains half of the 20.8 s. The same simulation later took 27 s, and showed a likely other half: the
 new leader passed the shard on to the preferred one, gave up before the successor's slow sync, and was deposed by its late ballot. The large run has
-not been repeated since that was found.
+not been repeated on disk since `be80b0b` cured that.
 In a test of that disk alone, under 800 writers, I/O priority cut a log's sync from 59 to 48 ms, and `O_DIRECT` from 78 to 36. Neither was built.
 
 Metadata grows with the nodes until the processors are shared out (`112191b`, 24 shared cores, disks in memory; one file at a time on each node).
