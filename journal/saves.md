@@ -8,6 +8,33 @@ scripts/bench-peak --link 1gbit --save-size 5MB --pack-size 200MB --seconds 10 -
 scripts/bench-peak                                                                                    # 200 Mbit/s
 ```
 
+## Where it stands
+`c840108` and the baseline were run alternately on one quiet machine, on disk, and each peer once. No run had an error or a wrong byte.
+
+| p99 / wire | 1 Gbit/s: save | pack | 200 Mbit/s: save | pack |
+|---|---|---|---|---|
+| larkfs | 1.76, 1.82, 1.78 | 1.48, 1.51, 1.42 | 1.19, 1.17, 1.21 | 1.89, 1.55, 1.59 |
+| the baseline | 2.54, 2.22, 2.42 | 2.09, 1.97, 1.98 | 1.42, 1.44, 1.44 | 2.25, 2.27, 2.18 |
+| MooseFS | 14.5 | 2.8 | 6.9 | 3.3 |
+| Gluster | 4.2 | 27.7 | 3.5 | 21.2 |
+| Ceph | 7.6 | 6.5 | 5.3 | 8.8 |
+| one server | 23.9 | 23.0 | 11.0 | 19.0 |
+
+| One client, uncapped | Write and `fsync`, MB/s | Host's CPU s/GB | Cold read, MB/s | Host's CPU s/GB |
+|---|---|---|---|---|
+| larkfs | 1,175, 1,212, 1,077 | 3.4 to 3.8 | 1,084, 1,044, 953 | 3.1 to 3.4 |
+| MooseFS | 584, 600, 578 | 9.8 to 10.3 | 690, 697, 692 | 4.2 |
+
+```
+scripts/bench-peers RIG SYSTEM...
+scripts/bench-peers RIG SYSTEM... --link 1gbit --save-size 5MB --pack-size 200MB --seconds 20 --pack-budget 3GB
+scripts/bench-peers RIG SYSTEM... --stream --nodes 12
+```
+
+The one server's run at 200 Mbit/s shared the machine with both of MooseFS's. Two aims are missed: 1.5 times wire time at 1 Gbit/s, and a cold
+read of 1.2 GB/s. The save p99 at 1 Gbit/s is also no better than the 1.7 measured below, before the short first segment and later changes to
+the readers' window, though packs are quicker. Those runs were shorter and went through the lab's router, not the rig; we did not separate the causes.
+
 ## The steps
 A save by rename has four steps in a row, each with one `fsync`. A save by overwrite has the first three, with a truncation for the create.
 
