@@ -35,7 +35,8 @@ already filled every worker. It also began 3% short of the limit. That free spac
 
 **Now** the pressure is a number from 0 to 1, as the room falls from 3% to 0.5%. Its cube gives the jobs that the whole cluster should
 have under way, from one for every sixteen nodes to one for each. Shards that have victims share them (`quota.rs`). The room settles
-where the cleaner just keeps up, so it is as small as the load allows. Workers read in slices of 64 KiB, a few at a time.
+where the cleaner just keeps up, so it is as small as the load allows. Workers read at repair's even pace ([repair.md](repair.md)): an
+eighth of a link that their own user wants, or a quarter when writers are about to wait.
 
 | One run each, in memory | Three speeds (`7daf7e4`) | Smooth |
 |---|---|---|
@@ -44,8 +45,8 @@ where the cleaner just keeps up, so it is as small as the load allows. Workers r
 | 24 x 512 MiB, 1 Gbit/s: written per new byte | 3.35 | 2.86 |
 | ... MB/s, and p99 of an fsync | 235, 1.5 s | 178, 2.2 s |
 
-**The price** is in those second rows. With less room in hand, writers that outrun the cleaner wait for it sooner. We then let urgent
-jobs read ten slices at once instead of four; the figures below include that.
+**The price** is in those second rows. With less room in hand, writers that outrun the cleaner wait for it sooner. Those runs had
+no pace on the workers' links yet. It came later, for the peak's sake, and cost the overwrites more: see the results.
 
 ## A benchmark that misled us
 The first run of the peak at 87% gave a save p99 of 4.1 s and a pack p99 of 28 s, and we blamed the three speeds. The commit that

@@ -29,9 +29,25 @@ of 400, and so 1.5 MB/s are rebuilt, plus whatever lands on idle links. No pacin
 **Now** (`intake.rs`) an heir asks in slices of 64 KiB, at an even rate. It takes what others leave of 60% of its incoming link. On a
 full link it takes a share: 2% of all the cluster's links divided among sixteen heirs, and never over an eighth. It learns the
 link's rate from the most that it has seen arrive, and probes for more every 20 s. A segment with no parity left gets half the link.
-Sources need no pacing, because they already send background bytes last.
+Cleaning jobs read through the same pace. Sources need no pacing, because they already send background bytes last.
 
-@PACE@
+| `scripts/bench-peak --fault cut --seconds 50` | Lost | Rebuilt in | Survivors meanwhile (MB/s) |
+|---|---|---|---|
+| No fault | | | @NONE@ |
+| Resting fifteen times as long (`a3321ae`, in memory) | 119 MB | 63 s | 373 |
+| Even pace, share of 3% (in memory) | 125 MB | 49 s | 370 |
+| Share of 2.5% | 124-127 MB | 32, 53 s | 375, 374 |
+| Share of 2% (chosen) | 121-126 MB | @TIMES@ | @DURING@ |
+
+The peak lasts for the first 26 s of each repair, and whatever is left then goes on idle links. The allowance at 24 nodes is 1/24 + 3%,
+or 7.2%. **We are at that limit, not clear of it.** The death alone costs 1 to 2%, and repair about 5% whatever the share. So the
+share is not what matters most. Our guess, not tested, is the heirs that are not reading: they go as fast as their sources allow.
+
+**On lightly used links** (`bench-space death --fill 0.5 --link 1gbit --overwrite-rate 40MB --capacity 512MiB`) the old pace took 28 s
+for 288 MB, and the new one 22 s for 366 MB. That was far less than we had hoped. The first estimator gave up for 20 s after one
+unlucky probe, which a test with bursty traffic showed (11% of the link, now 45%). On real nodes, fifteen heirs then finished within
+9 s, and one still waited out those 20 s: others' traffic was near the first guess of the link's rate, and passed for a full link.
+That is left as it is. It delays a rebuild of minutes by 20 s at a time.
 
 **Considered, not built.**
 - *Chains, in which each source adds its part and passes it on.* The same eight bytes cross the wire. It only spreads them, and
@@ -68,7 +84,21 @@ We expected one cause. There were six, and one of our cures made a seventh.
 
 The last is the lesson: "redundancy before cleaning" sounds right, and deadlocks, because cleaning is where the room comes from.
 
-@SEEDS@
+| `larkfs-lab sim --cramped` | Seeds | Never redundant again |
+|---|---|---|
+| Before | 1,500 | 10 |
+| With the first three cures | 2,500 | 3 |
+| With all of the table | 4,000 | 0 |
+| The same, within a general run of 100,000 | about 14,600 | 3 |
+| Slots may also move into an heir's reserve (`a52f538`, undone) | under 1,500 | at least 4 |
+| As it is now: rewrites leave the cleaner half of each reserve, if there is garbage | 4,000 | 1 |
+
+The last two tried to cure those three. Moving slots into reserves made each heir the next to lack room. The last cures the causes
+that we traced, but these counts cannot show that it is better.
+
+**Still open.** In the one seed left (72416 at `ca4b684`, 83% full), moves to relieve a node and moves to even out the number of slots
+chased each other, and 24 fragments were still missing after two minutes. Nothing was lost. The council counts slots and not bytes,
+and that is what should change. We have seen this only on disks so small that one fragment is 6% of them.
 
 The sweeps also found that a group with three disks *replaced by empty ones* waited for them for ever. Heirs now wait only for
 nodes that could still return.
