@@ -6,7 +6,8 @@ The first section is reconstructed from the code and its commit messages; no fig
 ## The shape
 - **Deleting needs no copying.** A segment with no pointer left goes on its shard's dead list, in the entry that removed the last.
 - **Orphans are found by the stores,** which ask the shard about each fragment a little after it arrives. The manager answers
-  "dead" only after committing a fence. `lab/sim/planted/free-without-fence.patch` takes the fence out; see [checking.md](checking.md).
+  "dead" only after committing a fence. `lab/sim/planted/free-without-fence.patch` takes the fence out. The simulator
+  catches it in about one run in a hundred, and so do drills on real nodes whose faults last 14 s. Shorter ones did not.
 - **One measure for all waste.** A segment's *need* is the share of its disk space that its live bytes would take in a full stripe.
   Dead bytes, mirrored scraps and narrow stripes are then one case.
 - **One list without a list.** Each manager reports the score of its best victim, hears the cluster's best, and cleans only
@@ -60,4 +61,29 @@ A save that finds no room waits, which is what slows writers to the cleaner's pa
 after 40 s at most. At first, room on *any* disk counted as a promise. On small disks a stripe may fit nowhere though the mean has
 room, and each save then waited its 40 s. Now only garbage counts, or room that moving slots or returning nodes will bring in reach.
 
-@RESULTS@
+## Results
+By `scripts/bench-space`, with 24 nodes on 8 cores and every byte checked. Each figure is one run; they were taken from `43d9b3e`
+to `bc5f6ac`. The overwrites and most peaks ran on a disk, and the rest in memory.
+
+| Case | Nodes | Measured | Target |
+|---|---|---|---|
+| `churn`, 87% against 30%, three turnovers, 1 Gbit/s | 1 GiB | 338 and 344 against 334 MB/s | 80% |
+| ... save p99 | | 0.26 and 0.25 against 0.26 s | 1.5 times |
+| ... written per new byte | | 1.00, 1.01 | 1.2 |
+| `peak`, 87% against 30%, 200 Mbit/s: save p99 | 512 MiB | 0.58 to 0.65 against 0.54 to 0.57 s | 1.5 times |
+| ... pack p99 | | **5.9 to 9.7 against 5.2 to 6.9 s** | 1.5 times: **missed** |
+| `overwrite` at 85%, three turnovers, 1 Gbit/s | 512 MiB | 3.14 (3.29 in the last third); 146 MB/s; longest fsync 8.8 s; no ENOSPC | 3.5 |
+| `fill`: full at ENOSPC; share of what `df` offered | 1 GiB | 95.8%; 99.6% | 92% |
+| ... 98% of the space back after | | 6.9 s | 60 s |
+| `death` at 85%, overwrites going on, 1 Gbit/s | 1 GiB | whole again in 25 s, nothing lost | completes |
+| `fill` on disks of 256 MiB, 512 MiB and 1 GiB | | 94.1% full; each disk 89 to 97% used | even |
+| `grow` from 12 nodes at 85% to 24 | 512 MiB | in 44 s; old disks 43 to 56% used, new 38 to 50% | their share |
+| `scraps`: 9,600 files of 32 KiB | 1 GiB | 3.39 bytes of disk per byte, and 1.27 a minute later | repacked |
+| `creep`: 96,000 small files come and go on 12 nodes | 1 GiB | from the 48,000th on, 92 to 94 MB of memory and 8 MB of disk a node | flat |
+| `squeeze`: all 8 disks filled by something else | | ENOSPC after 6.3 s; reads and deletes work; writes 0.9 s after it lets go | resumes |
+
+**The miss.** Behind the peak, the script overwrites 8 MB a second, in the readers' mounts, so that the cleaner has to copy: about 1 GB
+a run at 87%, and 0.2 GB at 30%. Saves hardly notice. The slowest pack loads do: 9.0 and 9.1 s in the last two runs,
+against 5.9 s. Pacing the workers
+did not cure it, nor did halving their urgent share, nor disks in memory. So our guess, that a few readers were doing most of the
+copying, was probably wrong. Not yet looked into: the copies' puts, which no receiver paces, and how a reader's window reacts to them.

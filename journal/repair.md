@@ -33,11 +33,11 @@ Cleaning jobs read through the same pace. Sources need no pacing, because they a
 
 | `scripts/bench-peak --fault cut --seconds 50` | Lost | Rebuilt in | Survivors meanwhile (MB/s) |
 |---|---|---|---|
-| No fault | | | @NONE@ |
+| No fault | | | 399, 399, 404 |
 | Resting fifteen times as long (`a3321ae`, in memory) | 119 MB | 63 s | 373 |
 | Even pace, share of 3% (in memory) | 125 MB | 49 s | 370 |
 | Share of 2.5% | 124-127 MB | 32, 53 s | 375, 374 |
-| Share of 2% (chosen) | 121-126 MB | @TIMES@ | @DURING@ |
+| Share of 2% (chosen) | 121-126 MB | 32, 34, 34, 34 s | 373, 376, 372, 376 |
 
 The peak lasts for the first 26 s of each repair, and whatever is left then goes on idle links. The allowance at 24 nodes is 1/24 + 3%,
 or 7.2%. **We are at that limit, not clear of it.** The death alone costs 1 to 2%, and repair about 5% whatever the share. So the
@@ -92,11 +92,12 @@ The last is the lesson: "redundancy before cleaning" sounds right, and deadlocks
 | The same, within a general run of 100,000 | about 14,600 | 3 |
 | Slots may also move into an heir's reserve (`a52f538`, undone) | under 1,500 | at least 4 |
 | As it is now: rewrites leave the cleaner half of each reserve, if there is garbage | 4,000 | 1 |
+| The same, within a general run of 100,000 | about 14,600 | 1 |
 
-The last two tried to cure those three. Moving slots into reserves made each heir the next to lack room. The last cures the causes
+The last two changes tried to cure those three. Moving slots into reserves made each heir the next to lack room. The last cures the causes
 that we traced, but these counts cannot show that it is better.
 
-**Still open.** In the one seed left (72416 at `ca4b684`, 83% full), moves to relieve a node and moves to even out the number of slots
+**Still open.** Seed 2086242 at `c840108` stays two fragments short at 92% full. In the other (72416 at `ca4b684`, 83% full), moves to relieve a node and moves to even out the number of slots
 chased each other, and 24 fragments were still missing after two minutes. Nothing was lost. The council counts slots and not bytes,
 and that is what should change. We have seen this only on disks so small that one fragment is 6% of them.
 
