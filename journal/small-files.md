@@ -25,6 +25,7 @@ itself (`client/foresight.rs`). So a cold walk asks about once for each director
 
 A busy host probably flatters us, since MooseFS waits for more wake-ups. On a quiet 32-core machine its cold walk took 4.6 to 5.5 s.
 Ours was not measured there. Before the polling below it took 1.6 to 2.4 s on a quiet 8-core one, which would be only 2 to 3 times as fast.
+One later pair of runs there, when the machine under it was losing time to others, gave 7.3 s without polling and 10.4 s with it.
 
 In those runs the walking node sent 1,136 to 1,258 TCP segments in the cold walk, and 8, 2 and 0 in the repeat. In the repeated search it
 sent 283, 0 and 26, and then 332, 4 and 2 in as long a time with nobody using it: it is a manager and a store too. Counting the client's own
@@ -85,6 +86,7 @@ One client is a little ahead. Twelve get 5.5 times as much, not 12, and are behi
 them but the host: a create makes ten syncs, on five nodes that here have one disk, and MooseFS's chunkservers make none. That this is
 the limit is reasoned; it has not been measured on separate machines.
 
+On 8 cores of the busy host, at 84be50d, one client made 220, 320 and 211 a second, against MooseFS's 231, 197 and 211.
 Ceph made 38 to 40 a second from one client on the busy host, where larkfs and MooseFS had made 119 to 135 half an hour earlier
 (two runs each). Gluster was not run.
 
@@ -108,3 +110,15 @@ a file cost a fetch, and at 10 Gbit/s the 63 ms are 1.3.
 ## A million names
 Five nodes made 1,000,000 empty files in one directory in 1,055 s, and one of them listed it in 5.4 s (a3321ae, 8 cores, one
 run). The kernel locks a directory for each create, so a node makes one at a time however many threads it has.
+
+## The long runs
+`make test-long` passed as a whole just before 84be50d, with the first try at polling. It was one run of 46 minutes with its
+build, on 8 shared cores, with data in memory.
+
+| | |
+| --- | --- |
+| fsx, 8 files of 125,000 operations on one mount | 1,334 s |
+| a million names | 2,345 s, listed in 3.3 s |
+| Blender with a node killed | the same picture |
+| dbench on three nodes | no error |
+| the short scenarios, pjdfstest and the programs, through 42 kills and pauses | all pass |
