@@ -43,7 +43,7 @@ pub use crate::handshake::{HandshakeError, PROTOCOL_VERSION, greet};
 pub use crate::keys::{KeyError, Keys};
 use crate::threads::Hub;
 pub use crate::threads::Threads;
-pub use crate::urgency::hasten_this_thread;
+pub use crate::urgency::{Loan, hasten_this_thread, is_this_thread_hastened};
 
 #[derive(Debug)]
 pub enum Event {

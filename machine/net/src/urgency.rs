@@ -5,14 +5,47 @@
 //! leases and commits depend on, which do little, ask to go first. No others may: an ordinary thread that holds a lock
 //! would then wait so long for its turn that these would stall behind it.
 
+use std::cell::Cell;
+
+use rustix::process::{Pid, getpriority_process, setpriority_process};
+
 /// Worth 28 ordinary threads. Not real-time, since a flood of datagrams must not take a core from the user.
 const NICE: i32 = -15;
 /// A short slice brings a thread's turn forward without enlarging its share. Since Linux 6.12.
 const SLICE_NANOS: u64 = 300_000;
 
+thread_local! {
+    static IS_HASTENED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn is_this_thread_hastened() -> bool {
+    IS_HASTENED.get()
+}
+
+/// Hastens another thread of this process, until it is dropped.
+pub struct Loan {
+    thread: Pid,
+    own_nice: i32,
+}
+
+impl Loan {
+    /// `None` if the thread is hastened already, or may not be.
+    pub fn to(thread: Pid) -> Option<Loan> {
+        let own_nice = getpriority_process(Some(thread)).ok().filter(|&nice| nice > NICE)?;
+        setpriority_process(Some(thread), NICE).ok().map(|()| Loan { thread, own_nice })
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        let _may_have_ended = setpriority_process(Some(self.thread), self.own_nice);
+    }
+}
+
 /// Without the right to raise its priority, the thread only asks for short slices. Threads that it starts are ordinary.
 #[expect(unsafe_code)]
 pub fn hasten_this_thread() {
+    IS_HASTENED.set(true);
     let ask = |sched_nice| {
         let wanted = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
@@ -27,5 +60,5 @@ pub fn hasten_this_thread() {
         // SAFETY: the kernel only reads `wanted`, which states its own size.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wanted, 0) == 0 }
     };
-    let _may_stay_ordinary = ask(NICE) || rustix::process::getpriority_process(None).is_ok_and(ask);
+    let _may_stay_ordinary = ask(NICE) || getpriority_process(None).is_ok_and(ask);
 }

@@ -19,6 +19,7 @@ use larkfs_host::{Executor, Host, Machine};
 use larkfs_net::hasten_this_thread;
 
 use crate::clock::{self, Alarm};
+use crate::lock::Lock;
 
 type Deferred = Box<dyn FnOnce() + Send>;
 
@@ -57,14 +58,14 @@ struct Logic {
 
 struct Core {
     /// Set once, before anybody else can see it.
-    logic: OnceLock<Mutex<Logic>>,
+    logic: OnceLock<Lock<Logic>>,
     alarm: Arc<Alarm>,
 }
 
 impl Core {
     fn turn<R>(&self, work: impl FnOnce(&Host) -> R) -> R {
         assert!(!is_held(), "a task tried to take the baton that it runs under");
-        let mut logic = self.logic.wait().lock().expect("a panic in the logic ends the node");
+        let mut logic = self.logic.wait().take();
         DEFERRED.set(Some(Vec::new()));
         let executor = &logic.executor.0;
         let result = work(executor.host());
@@ -134,7 +135,7 @@ impl Baton<()> {
         let core = Arc::new(Core { logic: OnceLock::new(), alarm: alarm.clone() });
         let nudge = Nudge(Arc::downgrade(&core));
         let executor = Confined(Executor::new(machine(nudge.clone()), fastrand::u64(..)));
-        core.logic.get_or_init(|| Mutex::new(Logic { executor, alarm_at: None }));
+        core.logic.get_or_init(|| Lock::new(Logic { executor, alarm_at: None }));
         thread::Builder::new().name("alarm".into()).spawn(move || {
             hasten_this_thread();
             while nudge.0.strong_count() > 0 {

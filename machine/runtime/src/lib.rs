@@ -7,6 +7,7 @@ mod baton;
 mod clock;
 mod directory;
 mod lanes;
+mod lock;
 mod machine;
 pub mod memory;
 
