@@ -25,17 +25,20 @@ holds the node's lock then waits so long for a core that the lease threads stall
 | ordinary (kept) | 697; 988 | 0; 0 |
 | nice -10 | 1,399; 1,690 | 14; 26,010 |
 
-**Not wholly cured.** Of eleven peaks with deaths since the datagram thread, at 600 to 1,000 nodes, two cost one healthy node its lease. Both were on 24
+**The lock again.** Of eleven peaks with deaths since the datagram thread, at 600 to 1,000 nodes, two cost one healthy node its lease. Both were on 24
 cores that other work shared; none of the seven on the quiet machine did. Where the logs were kept, it was a seat, and in both the chair had changed
-five times or more. We suspect the same lock, held by a starved thread through a round of the chair's planning. In `e1ca789` the lease threads do not queue
-for the lock, and lend their priority to its holder. With 200 nodes on four noisy cores:
+five times or more. We suspect the same lock, held by a starved thread through a round of the chair's planning. So the lease threads no longer queue
+for the lock, and lend their priority to its holder (`runtime/lock.rs`; `baacf0c` is without it). The allocator's lock gets no such loan.
 
-| | Renewals over 65 ms (two peaks; one with deaths) | New chairs after the old one's death |
+| | Plain mutex | With the loan (kept) |
 |---|---|---|
-| plain mutex (kept) | 51, 485; 676 | 4 |
-| `e1ca789` | 32, 30; 109 | 1 |
+| 200 nodes on four cores: renewals over 65 ms, in three peaks | 51, 485, 676 | 32, 30, 109 |
+| 1,000 nodes on 24 cores, two deaths: leases lost; new chairs; elections | 1; 5; 334 | 0; 2; 42 |
+| The same: MB/s; longest call | 422; 15 s | 361; 28 s |
+| 24 nodes at 200 Mbit/s, side by side: save p99 over wire time | 1.17, 1.23 | 1.20, 1.25 |
+| The same: pack p99 | 1.64, 1.73 | 1.57, 1.54 |
 
-It looks right, but came too late to be run at 1,000 nodes or to have its cost to a save measured, so it was taken out again. It is the next thing to do.
+One clean run at 1,000 does not prove a cure for something that struck one run in five.
 
 ## 2. Probes fed on the delay that they caused
 Every call that had waited 70 ms probed its peer, and again each 70 ms. When all calls were slow, the datagram and timer threads
@@ -78,7 +81,8 @@ On the quiet machine at `db594d6`, on its disk unless it says otherwise.
 | 666 readers of one block at once | 2 queries and 2 fetches each; no node sent it more than 4 times (`9097698`) |
 
 The peak, while a manager whose token all readers hold is killed, and then the council's leader. No spared node had an error, and
-`larkfs-lab check` found nothing. In the last two rows (`112191b` and `90ede43`, not the quiet machine) **one healthy node lost its lease**.
+`larkfs-lab check` found nothing. The rows on shared cores are later (`112191b`, `90ede43`, and with the loan of priority).
+In the first two of them **one healthy node lost its lease**.
 
 | Nodes | Links | Disks | Manager's file can be changed | Leader's lease ended | Elections | Save p99 | MB/s |
 |---|---|---|---|---|---|---|---|
@@ -87,8 +91,9 @@ The peak, while a manager whose token all readers hold is killed, and then the c
 | 1,000 | loopback | shared disk | **20.8 s** | **7.0 s** | 17 | 10.8 s | 933 |
 | 600, on 24 shared cores | loopback | memory | 2.9 s | 1.8 s | 27 | 1.4 s | 1,161 |
 | 1,000, on 24 shared cores | loopback | memory | 4.3 s | 1.9 s | 334 | 8.0 s | 422 |
+| the same, with the loan | loopback | memory | 3.2 s | 2.2 s | 42 | 4.1 s | 361 |
 
-**The bold figures miss the 5 s target.** The leader's times, but for the last two, include asking an overloaded node for its status. A failover and the first change
+**The bold figures miss the 5 s target.** The leader's times, on the quiet machine, include asking an overloaded node for its status. A failover and the first change
 after it are five or six syncs in a row: the simulator takes 8 to 9 s with syncs of 1.5 s. On the shared disk most syncs took 0.5 to 2 s, and 250
 writers keep it so whatever we save. That explains half of the 20.8 s. The same simulation later took 27 s, and showed a likely other half: the
 new leader passed the shard on to the preferred one, gave up before the successor's slow sync, and was deposed by its late ballot. The large run has
