@@ -106,11 +106,27 @@ At 8fa9390, on 8 or 16 cores of a busy host, disks in memory unless said. The pe
 While the host was busier, earlier builds with rosters gave up to 1.48 for the crowd and 4.3 for the 1 MiB file. Cached reads were 66 to 77% at
 worst until a hit got a path of its own, which skips all that waiting needs.
 
+## Growth
+A quiet 32-core VM, on disk, d868a7d, three rounds; the three smallest clusters ran side by side.
+`scripts/bench-peers RIG larkfs --link 100mbit --save-size 4MB --pack-size 32MB --nodes N`.
+
+| Nodes | MB/s | median, of linear | save p99, s | pack p99, s (wire: 2.56) |
+|---|---|---|---|---|
+| 12 | 103, 103, 104 | | 0.53, 0.49, 0.52 | 4.2, 3.7, 3.6 |
+| 24 | 198, 196, 198 | 96% | 0.50, 0.52, 0.53 | 4.0, 4.0, 4.0 |
+| 48 | 384, 383, 384 | 93% | 0.52, 0.52, 0.52 | 4.5, 4.3, 4.4 |
+| 96 | 759, 752, 753 | 91% | 0.51, 0.51, 0.51 | 4.8, 4.8, 4.9 |
+| 192 | 1,382, 1,429, 1,433 | **86%** | **0.93**, 0.62, 0.60 | 5.5, 5.5, 7.2 |
+
+The 90% is missed at 192, and one round's saves grew by more than half. Before rosters (faf23c8, one run) it was 1,283 MB/s, with the
+nodes using 23 cores; CPU is the likely limit still, but was not recorded here. About 6 points are lost by arithmetic: at 12 nodes a twelfth of
+what a node reads is on its own disk.
+
 ## Known and left
-- **A reader takes its best rate ever for the link's**, and sizes chunks by it. Where its downlink is faster than its sources' uplinks,
-  chunks and window grow too large, and never shrink. With only uplinks capped, the simulator's copy gave a pack p99 of 1.9 to 2.7.
-  Twelve separate machines so capped slowed from 244 to 170 MB/s over three peaks; this is the likely cause, but it was not proved.
-  With both directions capped, three peaks in a row did not slow in that copy. A studio that mixes link speeds would meet this.
+- **Twelve separate machines with only their uplinks capped slowed over three peaks in a row**, from 244 to 170 MB/s. Forty-eight did not.
+  The cause is unknown. I blamed chunk sizes, which follow a reader's best rate ever and so only grow. That was wrong: with chunks pinned
+  at 64 KiB the machines gave 253, 203 and 184. In the simulator's copy three peaks did not slow, but with only uplinks capped pack
+  p99 was 1.9 to 2.7 times wire time, against 1.4 to 1.5. A studio that mixes link speeds may meet this.
 - A reader's own fragments are neither kept nor lent out while it reads, so 1/N of a re-read comes from its own disk. Below ten nodes that misses the 90%.
 - Until a cache has had to drop something, it promises its copies for 10 s. At 1 Gbit/s about 1.5% of chunks then miss, and cost a second request.
 - If referred copies are always gone, the holder sends every copy itself: 400 of 400 in the test.
