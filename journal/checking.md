@@ -97,10 +97,40 @@ Each is `larkfs-lab check` with the options shown, on eight cores that other wor
 | c840108 | `--rounds 2 --nodes 7 --keep 200 --file-kib 1024` | 36 | 311,383 | No wrong answer, but it ended at the blackout that held back too many |
 | c840108 | `--rounds 3 --fault-seconds 14 --workers 6`, three kinds | 9 | 72,655 | 0 |
 | c840108 | `--rounds 4 --capacity 32MiB --keep 450 --may-fill`, nine kinds; 90% full at the end | 36 | 151,953 | 0 |
+| b1d5d71 | The three runs of the last check, below | 132 | 866,289 | 0 |
 
-On full disks the limit of 5 s does not hold: with one node cut off, a call on another took 19 s. Writers are paced there by design,
-but I did not find out which calls those were. On roomy disks most single faults cost 2 to 4 s on these busy cores. The worst were 6.7 s
-and 10 s, in runs that overloaded them, and where faults came before the last had been recovered from.
+### The last check, on b448f7d
+```
+larkfs-lab check --rounds 3 --nodes 7 --keep 200 --file-kib 1024
+larkfs-lab check --rounds 4 --capacity 32MiB --keep 450 --may-fill \
+    --faults kill,pause,cut,two-down,power-loss,blackout,full-disk,disk-errors,partition
+larkfs-lab check --rounds 3 --nodes 11 --workers 2 --pause-ms 30 --keep 20 --file-kib 20000 \
+    --faults kill,pause,cut,two-down,partial-cut,blackout,bit-flips,slow-link,stalled-disk,full-disk
+```
+Each ran once: 132 faults of all 22 kinds, and 1,227,472 calls. The second ended 85% full. All three returned to "ok", and then read
+everything back with two nodes down. 1,135 calls failed, each on a crashed node, for a lost lock, or for want of space.
+
+| Rule | Answers checked | Violations |
+|---|---|---|
+| `FsyncSaves` | 1,210,321 | 0 |
+| `CloseSaves` | 1,070,229 | 0 |
+| `Mappings` | 229,786 | 0 |
+| `OwnWrites` | 6,964 | 0 |
+| `WriteOrder` | 79,297 | 0 |
+| `RightBytes` | 685,896 | 0 |
+| `Appends` | 3,312,427 | 0 |
+| `Namespace` | 327,656 | 0 |
+| `Attributes` | 260,917 | 0 |
+| `OpenFiles` | 8,897 | 0 |
+| `Locks` | 5,680 | 0 |
+| `NoErrors` | 460,065 | 0 |
+| `Progress` | 27 | 0 |
+
+Times are not judged here, but they are printed, and two are worse than we would like:
+- **On nearly full disks the limit of 5 s does not hold.** With one node paused or cut off, a call on another took up to 18 s (19 s in
+  an earlier run), and with one disk filled by others 25 s (32 s). Writers are paced there by design, but I did not find out which calls those were.
+- With room, one dead, paused or cut-off node cost at most 4.7 s, and mostly about 2. But one link slowed to 2 Mbit/s held a call on another
+  node for 6.8 s, in the run with files of up to 20 MB. Earlier runs that overloaded the cores saw 6.7 s for a clean stop and 10 s for a cut.
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
