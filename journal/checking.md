@@ -132,6 +132,21 @@ Times are not judged here, but they are printed, and two are worse than we would
 - With room, one dead, paused or cut-off node cost at most 4.7 s, and mostly about 2. But one link slowed to 2 Mbit/s held a call on another
   node for 6.8 s, in the run with files of up to 20 MB. Earlier runs that overloaded the cores saw 6.7 s for a clean stop and 10 s for a cut.
 
+### A hundred thousand seeds
+`larkfs-lab sim --seed 2000000 --runs 100000`, the same seeds each time. It takes about twelve hours of one core.
+
+| Code | Seeds that failed | |
+|---|---|---|
+| 9acbb4f | 10 | One wrong answer (adfa678), three repairs stuck on full disks, and six faults of the checks', listed above |
+| c840108 | 1 | Seed 2086242 |
+| b448f7d | 1 | Seed 2086242 |
+
+**So the run is not yet clean.** In that seed five disks of 8 MiB are 92% full, and two fragments are never rebuilt because no copy fits. Nothing is lost,
+no answer is wrong, and `larkfs status` asks for room. It is still a broken promise of progress ([repair.md](repair.md)).
+
+The last run made 151 million calls under 864,053 faults. It ended 114,254 leases, gave up on 3.0 million Raft leaders, rebuilt 3.1 million
+fragments, and compacted 3.9 million segments.
+
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
 

@@ -136,8 +136,8 @@ gave too little to be worth their cost to idle nodes.
   to matter. Reno, BBR and a longer retransmission timer changed nothing either.
 - **The allocator** is 10% of the profile, but another is no quicker. That time seems to be cache misses, which land on whoever
   touches the memory first.
-- **The first figure was 4.2 times wire time,** with ten of sixteen cores apparently spare. Compilers at idle priority were running in other
-  sessions, and Linux's autogroups rank sessions equally. The same program gave 2.3 once it had priority over them.
+- **The first figure was 4.2 times wire time,** with ten of sixteen cores apparently spare. Compilers at idle priority were running from other
+  terminals, and Linux's autogroups rank terminals equally. The same program gave 2.3 once it had priority over them.
 - **Two runs in a row cannot compare CPU on a shared host.** One binary took 7.5 and 18 s/GB minutes apart, and for a while Reno seemed a third
   cheaper than CUBIC. The allocators were compared by running four clusters at once on the same cores.
 

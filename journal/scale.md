@@ -96,8 +96,8 @@ In the first two of them **one healthy node lost its lease**.
 **The bold figures miss the 5 s target.** The leader's times, on the quiet machine, include asking an overloaded node for its status. A failover and the first change
 after it are five or six syncs in a row: the simulator takes 8 to 9 s with syncs of 1.5 s. On the shared disk most syncs took 0.5 to 2 s, and 250
 writers keep it so whatever we save. That explains half of the 20.8 s. The same simulation later took 27 s, and showed a likely other half: the
-new leader passed the shard on to the preferred one, gave up before the successor's slow sync, and was deposed by its late ballot. The large run has
-not been repeated on disk since `be80b0b` cured that.
+new leader passed the shard on to the preferred one, gave up before the successor's slow sync, and was deposed by its late ballot. Since `be80b0b` cured that,
+one more run on the quiet machine's disk (`703f7be`) gave **13.1 s and 10.9 s**, with 26 elections, no healthy node's lease lost, and nothing found by the check.
 In a test of that disk alone, under 800 writers, I/O priority cut a log's sync from 59 to 48 ms, and `O_DIRECT` from 78 to 36. Neither was built.
 
 Metadata grows with the nodes until the processors are shared out (`112191b`, 24 shared cores, disks in memory; one file at a time on each node).

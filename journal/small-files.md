@@ -23,8 +23,8 @@ itself (`client/foresight.rs`). So a cold walk asks about once for each director
 | cold, by name and behind two misses each | 5.76, 5.64, 3.03 | 25.4, 11.9, 21.0 | 4.4, 2.1, 6.9 |
 | again | 2.99, 2.62, 1.91 | 10.8, 3.70, 13.9 | 3.6, 1.4, 7.3 |
 
-A busy host probably flatters us, since MooseFS waits for more wake-ups. On a quiet 32-core machine its cold walk took 4.6 to 5.5 s.
-Ours was not measured there. Before the polling below it took 1.6 to 2.4 s on a quiet 8-core one, which would be only 2 to 3 times as fast.
+A busy host flatters us, since MooseFS waits for more wake-ups. On a quiet 32-core machine (`703f7be`, two runs) the cold walk took 1.11 and 1.13 s
+against MooseFS's 4.2 and 5.1, and the cold search 1.86 and 1.81 against 6.6 and 8.5. Before the polling below, the walk took 1.6 to 2.4 s on a quiet 8-core machine.
 One later pair of runs there, when the machine under it was losing time to others, gave 7.3 s without polling and 10.4 s with it.
 
 In those runs the walking node sent 1,136 to 1,258 TCP segments in the cold walk, and 8, 2 and 0 in the repeat. In the repeated search it
