@@ -1,0 +1,28 @@
+"""What the benchmark scripts share: where the programs are, how they are run, and how figures are printed."""
+import json
+import os
+import subprocess
+from pathlib import Path
+
+PROGRAMS = Path(os.environ.get("PROGRAMS") or Path(__file__).resolve().parent.parent / "target/release")
+LAB = PROGRAMS / "larkfs-lab"
+# Exported, so that the lab or a rig starts the same build as the one that is asked for its status.
+LARKFS = os.environ.setdefault("LARKFS", str(PROGRAMS / "larkfs"))
+
+
+def run(*words, env=None, check=True):
+    """Returns what the command printed. With `check` off, one that fails but has printed its findings will do."""
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True, env=os.environ | (env or {}))
+    if done.returncode and (check or not done.stdout):
+        raise SystemExit(done.stderr + done.stdout)
+    return done.stdout
+
+
+def ask(*words):
+    """For a command that prints JSON, and says there what went wrong: a status, or a benchmark's figures."""
+    return json.loads(run(*words, check=False))
+
+
+def report(figures):
+    rounded = {name: round(value, 3) if isinstance(value, float) else value for name, value in figures.items()}
+    print(json.dumps(rounded), flush=True)
