@@ -14,7 +14,9 @@ use crate::Manager;
 
 impl Manager {
     pub(crate) async fn call_roll(self: Rc<Self>, roll: Vec<LeaseId>) {
+        tracing::debug!(group = %self.leader.group(), leases = roll.len(), "calling the roll");
         self.recall(roll.into_iter().map(|lease| (lease, Vec::new())).collect()).await;
+        tracing::debug!(group = %self.leader.group(), "called the roll");
         self.roll_called.set(true);
         self.unblocked.notify();
     }

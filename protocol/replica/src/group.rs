@@ -218,6 +218,7 @@ impl Replica {
                 self.ballot_stamp = self.log_stamp;
             }
             if voted && ballot.vote != raft::INVALID_ID {
+                tracing::debug!(group = %self.group, ballot.term, "voted");
                 self.election.vote();
             }
             self.unsynced.pop_back_if(|(stamp, ..)| *stamp == self.log_stamp);

@@ -73,7 +73,7 @@ impl Chair {
             return WATCH_PAUSE_MAX;
         }
 
-        let (mut soonest, mut stepped, mut ended) = (TERM, false, false);
+        let (mut soonest, mut stepped) = (TERM, Vec::new());
         for (index, (&lease, state)) in request.leases.iter().zip(states).enumerate() {
             let counts = |testimony: &&Testimony| state == LeaseState::Ending || testimony.is_council_steady;
             let mut times: Vec<_> =
@@ -85,13 +85,17 @@ impl Chair {
             if !time_left.is_zero() {
                 soonest = soonest.min(time_left);
             } else if self.step(lease, state) {
-                stepped = true;
-                ended |= state == LeaseState::Ending;
+                stepped.push((lease.node, state));
             }
         }
-        if stepped && self.commit().await.is_some() {
-            if ended {
-                self.news.notify();
+        if !stepped.is_empty() && self.commit().await.is_some() {
+            for (node, state) in stepped {
+                if state == LeaseState::Live {
+                    tracing::debug!(%node, "a lease is ending");
+                } else {
+                    tracing::debug!(%node, "a lease has ended");
+                    self.news.notify();
+                }
             }
             return Duration::ZERO;
         }

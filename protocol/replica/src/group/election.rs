@@ -188,6 +188,7 @@ impl Replica {
     pub(super) fn lose_leader(&mut self) {
         let doubt = self.election.doubt.take().unwrap_or_default();
         if let Some(leader) = self.leader_hint() {
+            tracing::debug!(group = %self.group, "gave up on the leader");
             self.election.lost_leader = Some(leader);
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }

@@ -257,6 +257,7 @@ impl Replica {
             // Proposing again before its request for votes has come would make it depose us and then lose.
             transfer.deadline = transfer.deadline + self.node.lags.peers_sync_time() * TRANSFER_SYNCS;
             self.node.host().meters().add("replica_transfers", 1);
+            tracing::debug!(group = %self.group, "passing the leadership on");
             // The successor must know of every commit, or it may decline to stand.
             let successor = transfer.to;
             self.send_heartbeat(successor);
