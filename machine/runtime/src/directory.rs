@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use larkfs_host::disk::{Disk, DiskSpace, File};
+use larkfs_net::Loan;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
@@ -137,7 +138,10 @@ impl File for DataFile {
         )?)
     }
 
+    /// A sync sleeps several times. The kernel wakes it by handing it one of a few places in the disk's queue,
+    /// so while it then waits for a processor, the disk stands idle and every other sync waits too.
     fn sync(&self) -> io::Result<()> {
+        let _hastened = Loan::to(rustix::thread::gettid());
         self.0.sync_data()
     }
 }
