@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Mark, Run};
-use crate::{Fault, Label};
+use crate::doors::Door;
+use crate::{Fault, Grip, Label};
 
 pub type Nanos = u64;
 /// One descriptor, from open to close.
@@ -21,6 +23,10 @@ pub enum Shared {
     Ledger(u8),
     /// All nodes append.
     Log(u8),
+    /// Each node stores to its own pages, through a mapping.
+    Canvas,
+    /// The node of this number saves over all of it.
+    Sheet(u8),
 }
 
 /// One of two names that files are moved between.
@@ -44,7 +50,7 @@ pub enum Call {
         session: Session,
         close: bool,
     },
-    /// Gives `Runs` for a ledger, or `Records` up to its end for a log.
+    /// Gives `Records` up to the end of a log, or `Runs` for any other file.
     Read {
         file: Shared,
         cell: u64,
@@ -59,6 +65,12 @@ pub enum Call {
     },
     Size {
         file: Shared,
+    },
+
+    /// Replaces all of a sheet's contents in place, and closes it.
+    Rewrite {
+        sheet: u8,
+        mark: Mark,
     },
 
     /// Gives a closed file the name, by `rename` or `link`, or makes an empty one with `O_EXCL`.
@@ -99,6 +111,28 @@ pub enum Call {
         counter: u8,
     },
 
+    /// Takes, changes or gives up a lock on some bytes.
+    Grip {
+        session: Session,
+        bytes: Range<u64>,
+        grip: Grip,
+        wait: bool,
+    },
+    /// A read, which must fail if the session has lost a lock.
+    Confirm {
+        session: Session,
+    },
+
+    /// Lets a stranger in, or shuts them out.
+    Permit {
+        door: Door,
+        admitted: bool,
+    },
+    /// As that stranger.
+    Knock {
+        door: Door,
+    },
+
     Label {
         label: Label,
         mark: Mark,
@@ -132,6 +166,8 @@ pub enum Reply {
     Runs(Vec<Run>),
     Records(Vec<Mark>),
     Holds(Mark),
+    /// A lock was in the way, or a permission was lacking.
+    Denied,
     /// Bytes that nobody wrote there.
     Garbage(String),
     /// A state of the namespace that no order of calls explains.
@@ -153,6 +189,17 @@ impl Event {
     /// Whether it failed, other than by finding a name absent or taken.
     pub fn is_error(&self) -> bool {
         !matches!(self.fault(), None | Some(Fault::NotFound | Fault::Exists))
+    }
+
+    /// Whether it stores data, or must first save what its node has written.
+    pub fn needs_room(&self) -> bool {
+        use Call::*;
+        match &self.call {
+            Write { .. } | Save { .. } | Rewrite { .. } | Keep { .. } | Publish { .. } => true,
+            Read { file, .. } => matches!(file, Shared::Log(_) | Shared::Canvas),
+            Step(what) => what.starts_with("write"),
+            _ => false,
+        }
     }
 
     pub(crate) fn is_done(&self) -> bool {
@@ -217,11 +264,16 @@ pub struct History {
 }
 
 impl History {
+    /// Such a cluster slows the calls that need room, by design and with no fault at all.
+    pub fn ran_out_of_space(&self) -> bool {
+        self.events.iter().any(|event| event.fault() == Some(&Fault::NoSpace))
+    }
+
     /// Of the `chosen` that returned, leaving out those that wait for other clients or dawdle on purpose.
     pub fn longest_call(&self, chosen: impl Fn(&Event) -> bool) -> Option<&Event> {
         let is_timed = |event: &&Event| match &event.call {
             Call::Step(what) => !UNHURRIED_STEPS.contains(&what.as_str()),
-            call => !matches!(call, Call::Swap { .. } | Call::Audit),
+            call => !matches!(call, Call::Swap { .. } | Call::Grip { wait: true, .. } | Call::Audit),
         };
         let returned = self.events.iter().filter(|event| event.reply.is_some() && chosen(event));
         returned.filter(is_timed).max_by_key(|event| event.ended - event.began)

@@ -5,6 +5,7 @@
 //! Nothing here knows how larkfs works, or shares code with it.
 
 mod content;
+mod doors;
 mod history;
 mod mapping;
 mod mount;
@@ -14,7 +15,7 @@ mod rules;
 mod workload;
 
 pub use history::{Call, Event, History, Line, Nanos, Outage, OutageKind, Reply};
-pub use mount::{Access, Fault, Label, LockKind, Mount};
+pub use mount::{Access, Fault, Grip, Label, LockKind, Mount};
 pub use posix::PosixMount;
 pub use recorder::Recording;
 pub use rules::{Promise, Report, Violation, check};

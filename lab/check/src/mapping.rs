@@ -9,7 +9,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 
 use crate::Fault;
 
@@ -22,11 +22,11 @@ pub struct MappedPage {
 }
 
 impl MappedPage {
-    pub fn new(file: &File, offset: u64) -> Result<MappedPage, Fault> {
+    pub fn new(file: &File, offset: u64, protection: ProtFlags) -> Result<MappedPage, Fault> {
         let copy = memfd_create("page", MemfdFlags::CLOEXEC)?;
         // SAFETY: the kernel chooses the address, and no reference into the mapping is ever made.
         let address =
-            unsafe { mmap(std::ptr::null_mut(), LENGTH, ProtFlags::READ, MapFlags::SHARED, file, offset) }?;
+            unsafe { mmap(std::ptr::null_mut(), LENGTH, protection, MapFlags::SHARED, file, offset) }?;
         Ok(MappedPage { address, copy })
     }
 
@@ -40,6 +40,21 @@ impl MappedPage {
             }
             last = next;
         }
+    }
+
+    /// By way of the kernel too. A page that cannot be had would be `SIGBUS`, as only a dead node may cause.
+    pub fn store(&self, at: usize, bytes: &[u8]) -> Result<(), Fault> {
+        assert!(at + bytes.len() <= LENGTH);
+        rustix::io::pwrite(&self.copy, bytes, 0)?;
+        // SAFETY: the range is inside this mapping, and only the kernel writes it.
+        let copied =
+            unsafe { nix::libc::pread(self.copy.as_raw_fd(), self.address.byte_add(at), bytes.len(), 0) };
+        if copied == bytes.len() as isize { Ok(()) } else { Err(Fault::Disconnected) }
+    }
+
+    pub fn sync(&self) -> Result<(), Fault> {
+        // SAFETY: the range is this mapping's own.
+        Ok(unsafe { msync(self.address, LENGTH, MsyncFlags::SYNC) }?)
     }
 
     /// The kernel does the copying, so that a dead node gives an error instead of `SIGBUS`.

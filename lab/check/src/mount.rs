@@ -1,5 +1,6 @@
 //! The calls that a workload makes, on paths below its own directory.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub enum Access {
     Read,
     /// Reading too.
     Write,
+    /// With `O_DSYNC`.
+    WriteThrough,
     Truncate,
     Append,
     /// With `O_EXCL`.
@@ -41,6 +44,14 @@ pub enum Access {
 pub enum LockKind {
     Flock,
     Fcntl,
+}
+
+/// How a range of bytes is held.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grip {
+    Free,
+    Shared,
+    Exclusive,
 }
 
 /// An attribute that can hold a number.
@@ -77,6 +88,10 @@ pub trait Mount {
     async fn close(&self, file: Self::File) -> Result<(), Fault>;
     /// Exclusive, over the whole file, until it is closed.
     async fn lock(&self, file: &Self::File, kind: LockKind, wait: bool) -> Result<(), Fault>;
+    async fn unlock(&self, file: &Self::File, kind: LockKind) -> Result<(), Fault>;
+    /// A lock that belongs to this descriptor. False if another is in the way.
+    async fn grip(&self, file: &Self::File, bytes: Range<u64>, grip: Grip, wait: bool)
+    -> Result<bool, Fault>;
     async fn set_label(&self, file: &Self::File, label: Label, value: u64) -> Result<(), Fault>;
     async fn label(&self, file: &Self::File, label: Label) -> Result<u64, Fault>;
 

@@ -3,16 +3,19 @@
 use std::cell::RefCell;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{IntoRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
 use rustix::fs::{
     self, AtFlags, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags,
 };
 use rustix::io::Errno;
 
-use crate::{Access, Fault, Label, LockKind, Mount, Nanos};
+use crate::{Access, Fault, Grip, Label, LockKind, Mount, Nanos};
 
 /// Its calls block. Paths are taken from an open directory, so that while a node is being remounted
 /// they fail, instead of finding the bare mount point.
@@ -45,7 +48,7 @@ impl PosixMount {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as Nanos)
     }
 
-    fn within<T>(&self, call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T>) -> Result<T, Fault> {
+    pub(crate) fn within<T>(&self, call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T>) -> Result<T, Fault> {
         Ok(call(self.dir.borrow().as_ref().ok_or(Fault::Disconnected)?)?)
     }
 }
@@ -72,6 +75,7 @@ impl Mount for PosixMount {
         let flags = match access {
             Access::Read => OFlags::RDONLY,
             Access::Write => OFlags::RDWR,
+            Access::WriteThrough => OFlags::RDWR | OFlags::DSYNC,
             Access::Truncate => OFlags::RDWR | OFlags::TRUNC,
             Access::Append => OFlags::RDWR | OFlags::APPEND,
             Access::Create => OFlags::RDWR | OFlags::CREATE | OFlags::EXCL,
@@ -121,6 +125,33 @@ impl Mount for PosixMount {
             LockKind::Flock => fs::flock(file, how),
             LockKind::Fcntl => fs::fcntl_lock(file, how),
         }?)
+    }
+
+    async fn unlock(&self, file: &File, kind: LockKind) -> Result<(), Fault> {
+        Ok(match kind {
+            LockKind::Flock => fs::flock(file, FlockOperation::Unlock),
+            LockKind::Fcntl => fs::fcntl_lock(file, FlockOperation::Unlock),
+        }?)
+    }
+
+    async fn grip(&self, file: &File, bytes: Range<u64>, grip: Grip, wait: bool) -> Result<bool, Fault> {
+        let kind = match grip {
+            Grip::Free => libc::F_UNLCK,
+            Grip::Shared => libc::F_RDLCK,
+            Grip::Exclusive => libc::F_WRLCK,
+        };
+        let lock = libc::flock {
+            l_type: kind as _,
+            l_whence: libc::SEEK_SET as _,
+            l_start: bytes.start as _,
+            l_len: (bytes.end - bytes.start) as _,
+            l_pid: 0,
+        };
+        match fcntl(file, if wait { FcntlArg::F_OFD_SETLKW(&lock) } else { FcntlArg::F_OFD_SETLK(&lock) }) {
+            Ok(_) => Ok(true),
+            Err(nix::Error::EAGAIN) if !wait => Ok(false),
+            Err(errno) => Err(Errno::from_raw_os_error(errno as i32).into()),
+        }
     }
 
     async fn set_label(&self, file: &File, label: Label, value: u64) -> Result<(), Fault> {

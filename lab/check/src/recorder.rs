@@ -36,7 +36,12 @@ impl Recording {
 
     /// Lays out the workload's files in `dir`, which must be empty. Once for the whole cluster.
     pub fn prepare(&self, dir: &Path, plan: Plan) -> Result<(), Fault> {
-        block_on(self.worker(dir, plan, 0).prepare())
+        let worker = self.worker(dir, plan, 0);
+        block_on(async {
+            worker.prepare().await?;
+            worker.prepare_canvas().await?;
+            worker.prepare_doors().await
+        })
     }
 
     /// Runs one node's workers until `is_over`.
@@ -49,9 +54,10 @@ impl Recording {
         });
     }
 
-    /// Watches the kernel's caches on one node until `is_over`.
+    /// Watches and uses the kernel's caches on one node until `is_over`.
     pub fn watch(&self, dir: &Path, plan: Plan, node: usize, is_over: impl Fn() -> bool + Sync) {
         thread::scope(|scope| {
+            scope.spawn(|| block_on(self.worker(dir, plan, node).meddle(&is_over)));
             for sight in Sight::ALL {
                 let is_over = &is_over;
                 scope.spawn(move || block_on(self.worker(dir, plan, node).watch(sight, is_over)));
@@ -65,7 +71,13 @@ impl Recording {
     }
 
     pub fn audit(&self, dir: &Path, plan: Plan, node: usize) {
-        block_on(self.worker(dir, plan, node).audit());
+        let worker = self.worker(dir, plan, node);
+        block_on(async {
+            worker.audit().await;
+            // A failure of either is in the record.
+            drop(worker.audit_canvas().await);
+            drop(worker.audit_doors().await);
+        });
     }
 
     pub fn save_once_more(&self, dir: &Path, plan: Plan, node: usize) {

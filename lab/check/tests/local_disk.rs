@@ -29,8 +29,8 @@ fn a_local_disk_breaks_no_promise() {
     thread::scope(|scope| {
         scope.spawn(|| recording.work(&dir, plan, 0, is_over));
         for _ in 0..3 {
-            // Names and whole files are safe to race on.
-            let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1], ..plan };
+            // Names, whole files and locks of descriptors are safe to race on.
+            let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1, 1, 0], ..plan };
             let (recording, dir) = (&recording, &dir);
             scope.spawn(move || recording.work(dir, names_only, 0, is_over));
         }
@@ -39,5 +39,5 @@ fn a_local_disk_breaks_no_promise() {
 
     let report = check(&History::merge(Recording::read(&record).unwrap(), 0));
     assert!(report.violations.is_empty(), "{}", report.violations[0]);
-    assert!(report.checked[&Promise::Namespace] > 100);
+    assert!(report.checked[&Promise::Namespace] > 100 && report.checked[&Promise::RangeLocks] > 100);
 }

@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, stderr};
 use std::num::NonZero;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use larkfs_sim::{Harm, Scenario, Tally, Verdict, run_seeds};
@@ -28,6 +29,9 @@ pub struct Sim {
     /// Skip the seeds whose disks are roomy
     #[arg(long)]
     cramped: bool,
+    /// Strike once, late and for this long, and hold the other nodes' calls to 5 s
+    #[arg(long, value_name = "SECONDS", conflicts_with = "faults")]
+    lone_fault: Option<u64>,
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
@@ -46,7 +50,11 @@ impl Sim {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
         let scenarios = seeds.take(self.runs).map(|seed| {
             let drawn = Scenario { fuzzed: self.fuzz, ..Scenario::draw(seed) };
-            if self.faults.is_empty() { drawn } else { drawn.with_harms(&self.faults) }
+            match self.lone_fault {
+                Some(seconds) => drawn.with_lone_fault(Duration::from_secs(seconds)),
+                None if self.faults.is_empty() => drawn,
+                None => drawn.with_harms(&self.faults),
+            }
         });
         let threads = self.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let tally = run_seeds(scenarios, threads, |scenario, verdict, tally| {

@@ -1,11 +1,12 @@
 //! Paths and descriptors over a node's client, as Linux would make them.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, Timestamp};
-use larkfs_check::{Access, Fault, Label, LockKind, Mount, Nanos};
+use larkfs_check::{Access, Fault, Grip, Label, LockKind, Mount, Nanos};
 use larkfs_client::{
     self as client, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named, NewInode,
     Place, Refusal, SetAttr, XattrMode,
@@ -31,6 +32,13 @@ pub(crate) struct OpenFile {
     handle: Handle,
     access: Access,
     lock_owner: Cell<Option<LockOwner>>,
+}
+
+impl OpenFile {
+    fn owner(&self, kind: LockKind) -> LockOwner {
+        let family = if kind == LockKind::Flock { LockFamily::Flock } else { LockFamily::Fcntl };
+        LockOwner { family, id: self.handle.0 }
+    }
 }
 
 impl Drop for OpenFile {
@@ -121,7 +129,7 @@ impl SimulatedMount {
         let (dir, name) = self.parent(path, cached).await?;
         let how = match access {
             Access::Read => client::Access::Read,
-            Access::Write | Access::Append => client::Access::Write,
+            Access::Write | Access::WriteThrough | Access::Append => client::Access::Write,
             Access::Truncate => client::Access::Truncate,
             Access::Create => {
                 let (named, handle) = self.client.create(dir, name, new_inode(Kind::File)).await?;
@@ -165,7 +173,7 @@ impl Mount for SimulatedMount {
         let place = if file.access == Access::Append { Place::End } else { Place::At(offset) };
         self.client.write(file.handle, place, bytes.into()).await.map_err(fault)?;
         self.kernel.drop_stat(file.ino);
-        Ok(())
+        if file.access == Access::WriteThrough { self.fsync(file).await } else { Ok(()) }
     }
 
     async fn truncate(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {
@@ -188,11 +196,26 @@ impl Mount for SimulatedMount {
     }
 
     async fn lock(&self, file: &OpenFile, kind: LockKind, wait: bool) -> Result<(), Fault> {
-        let family = if kind == LockKind::Flock { LockFamily::Flock } else { LockFamily::Fcntl };
-        let owner = LockOwner { family, id: file.handle.0 };
+        let owner = file.owner(kind);
         file.lock_owner.set(Some(owner));
         let lock = Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 };
         self.client.lock(file.handle, lock, wait).await.map_err(fault)
+    }
+
+    async fn unlock(&self, file: &OpenFile, kind: LockKind) -> Result<(), Fault> {
+        self.client.unlock(file.handle, file.owner(kind), 0..u64::MAX).await.map_err(fault)
+    }
+
+    async fn grip(&self, file: &OpenFile, range: Range<u64>, grip: Grip, wait: bool) -> Result<bool, Fault> {
+        let (owner, exclusive) = (file.owner(LockKind::Fcntl), grip == Grip::Exclusive);
+        let outcome = match grip {
+            Grip::Free => self.client.unlock(file.handle, owner, range).await,
+            _ => self.client.lock(file.handle, Lock { owner, range, exclusive, pid: 1 }, wait).await,
+        };
+        match outcome {
+            Err(Error::Refused(Refusal::Locked)) if !wait => Ok(false),
+            outcome => outcome.map(|()| true).map_err(fault),
+        }
     }
 
     async fn set_label(&self, file: &OpenFile, label: Label, value: u64) -> Result<(), Fault> {

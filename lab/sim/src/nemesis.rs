@@ -12,7 +12,7 @@ use crate::studio::{State, Studio};
 
 /// On both sides of a lease's term, and of the time that it takes to end one.
 const SPANS_MILLIS: [u64; 6] = [100, 700, 1500, 2500, 4000, 7000];
-const LONE_FAULT_SPAN: Duration = Duration::from_secs(8);
+const UNDRAIN_TIME_MAX: Duration = Duration::from_secs(8);
 const AIM_TIME_MAX: Duration = Duration::from_millis(300);
 /// About how long a save takes when all is well.
 const CHANGE_TIME: Duration = Duration::from_millis(6);
@@ -63,7 +63,7 @@ impl Nemesis {
         let Some(node) = self.drained.take() else { return };
         for _ in 0..UNDRAIN_TRIES {
             let Some(ruling) = studio.petition(Petition::Drain { node, draining: false }) else { continue };
-            studio.tick_until(LONE_FAULT_SPAN, |_| ruling.is_ready());
+            studio.tick_until(UNDRAIN_TIME_MAX, |_| ruling.is_ready());
             if ruling.take() == Some(true) {
                 return;
             }
@@ -87,7 +87,7 @@ impl Nemesis {
         }
         let span = Duration::from_millis(SPANS_MILLIS[studio.random.usize(..SPANS_MILLIS.len())]);
         let span = if studio.scenario.lone_fault {
-            LONE_FAULT_SPAN
+            studio.scenario.lone_fault_span
         } else {
             span.mul_f64(0.75 + studio.random.f64() / 2.0) * studio.scenario.stretch
         };

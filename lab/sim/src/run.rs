@@ -153,7 +153,7 @@ pub(crate) fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
     studio.is_working.set(true);
     (0..studio.stations.len()).for_each(|index| studio.start_workers(index));
     let (start, gap) = (studio.world.now(), studio.scenario.gap);
-    let mut next = start + Duration::from_millis(studio.random.u64(500..2000));
+    let mut next = start + studio.scenario.calm + Duration::from_millis(studio.random.u64(500..2000));
     nemesis.back_up(studio);
     studio.invite_latecomers(studio.scenario.duration);
     while studio.world.now() < start + studio.scenario.duration {
@@ -167,8 +167,11 @@ pub(crate) fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
             if studio.random.u8(..3) == 0 {
                 nemesis.back_up(studio);
             }
-            let pause =
-                if studio.scenario.lone_fault { STAGE_LIMIT } else { gap.mul_f64(2.0 * studio.random.f64()) };
+            let pause = if studio.scenario.lone_fault {
+                studio.scenario.duration
+            } else {
+                gap.mul_f64(2.0 * studio.random.f64())
+            };
             next = studio.world.now() + pause;
         }
     }
@@ -249,7 +252,9 @@ fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
 
 fn check_stalls(history: &History, report: &mut Report) {
     let Some(fault) = history.outages.first() else { return };
-    if let Some(worst) = history.longest_call(|event| event.node != fault.node)
+    let is_full = history.ran_out_of_space();
+    if let Some(worst) =
+        history.longest_call(|call| call.node != fault.node && !(is_full && call.needs_room()))
         && Duration::from_nanos(worst.ended - worst.began) > STALL_MAX
     {
         report.fail(

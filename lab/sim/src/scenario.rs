@@ -9,6 +9,8 @@ use larkfs_world::Weather;
 
 /// Of a plan's mix. The shares after these are drawn last, so that older seeds keep their other choices.
 const FIRST_SHARES: usize = 9;
+const LONE_HARMS: [Harm; 4] = [Harm::Kill, Harm::PowerLoss, Harm::Isolation, Harm::Pause];
+const LONE_FAULT_SPAN: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
@@ -68,6 +70,9 @@ pub struct Scenario {
     pub harms: Vec<Harm>,
     /// Set if there is only one fault, on a sound network: then no other node may wait for long.
     pub lone_fault: bool,
+    pub lone_fault_span: Duration,
+    /// How much longer the load runs before the first fault.
+    pub calm: Duration,
     /// The mean time between faults.
     pub gap: Duration,
     pub duration: Duration,
@@ -101,6 +106,25 @@ impl Scenario {
         Scenario { harms: harms.to_vec(), lone_fault: false, ..self }
     }
 
+    /// One fault, which strikes when the load would have ended, and so when cramped disks have filled.
+    pub fn with_lone_fault(self, span: Duration) -> Scenario {
+        let drawn = LONE_HARMS[self.seed as usize % LONE_HARMS.len()];
+        // From comfortable to overfull.
+        let keepsakes = self.plan.keepsakes * (3 + self.seed as usize % 7) / 10;
+        Scenario {
+            harms: vec![drawn],
+            lone_fault: true,
+            lone_fault_span: span,
+            calm: self.duration,
+            duration: self.duration + span + LONE_FAULT_SPAN,
+            weather: Weather::default(),
+            drains: false,
+            plan: Plan { nodes: self.plan.nodes - self.latecomers, keepsakes, ..self.plan },
+            latecomers: 0,
+            ..self
+        }
+    }
+
     pub fn draw(seed: u64) -> Scenario {
         let random = &mut fastrand::Rng::with_seed(seed ^ 0x5ce0_a210);
         let (millis, lone_fault) = (Duration::from_millis, random.u8(..8) == 0);
@@ -123,7 +147,7 @@ impl Scenario {
             plan.mix[7] = plan.mix.iter().sum();
         }
         let harms = match lone_fault {
-            true => vec![one_of(random, &[Harm::Kill, Harm::PowerLoss, Harm::Isolation, Harm::Pause])],
+            true => vec![one_of(random, &LONE_HARMS)],
             false => (0..random.usize(1..=5)).map(|_| one_of(random, &Harm::ALL)).collect(),
         };
         let rough = Weather {
@@ -138,6 +162,8 @@ impl Scenario {
             plan,
             harms,
             lone_fault,
+            lone_fault_span: LONE_FAULT_SPAN,
+            calm: Duration::ZERO,
             gap: millis(one_of(random, &[500, 1500, 3000])),
             duration: millis(random.u64(8_000..16_000)),
             weather: if lone_fault || random.bool() { Weather::default() } else { rough },

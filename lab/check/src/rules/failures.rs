@@ -3,10 +3,12 @@
 use super::{Promise, Report};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
-/// How long after a node is back it may still learn that it lost a lock.
-const LOCK_NEWS_TIME: Nanos = 15_000_000_000;
+/// How long after a node is back it may still learn that it lost a lock, or a file.
+pub(super) const LOCK_NEWS_TIME: Nanos = 15_000_000_000;
 /// How long after a node is back a worker may still try a descriptor from before the crash.
 const OLD_DESCRIPTOR_TIME: Nanos = 2_000_000_000;
+/// A node that is away for longer loses the deleted files that it has open.
+const OPEN_FILES_KEPT: Nanos = 600_000_000_000;
 
 pub(super) fn check(history: &History, report: &mut Report) {
     for event in &history.events {
@@ -24,7 +26,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
                     report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
                 }
             }
-            Some(Reply::Done | Reply::Size(_)) => report.count(Promise::NoErrors),
+            Some(Reply::Done | Reply::Denied | Reply::Size(_)) => report.count(Promise::NoErrors),
             None => {
                 let crashed =
                     |outage: &Outage| outage.kind == OutageKind::Crash && outage.until >= event.began;
@@ -64,7 +66,14 @@ fn is_an_answer(call: &Call, fault: &Fault) -> bool {
 }
 
 fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
-    let is_under_lock = matches!(event.call, Call::Swap { .. } | Call::Peek { .. });
+    let is_under_lock = matches!(
+        event.call,
+        Call::Swap { .. } | Call::Peek { .. } | Call::Grip { .. } | Call::Confirm { .. }
+    );
+    let may_be_deleted = match &event.call {
+        Call::Step(what) => what == "read an open scene",
+        call => matches!(call, Call::Reread { .. } | Call::Keep { .. } | Call::Fetch { .. }),
+    };
     outage.from <= event.ended
         && match (outage.kind, fault) {
             (OutageKind::Crash, Fault::Disconnected) => {
@@ -74,6 +83,10 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
             // Through a real mount, a lost lock is an I/O error.
             (_, Fault::LockLost | Fault::Other(_)) if is_under_lock => {
                 event.began <= outage.until.saturating_add(LOCK_NEWS_TIME)
+            }
+            (OutageKind::Absence, Fault::Refused(_)) if may_be_deleted => {
+                event.ended.min(outage.until) - outage.from > OPEN_FILES_KEPT
+                    && event.began <= outage.until.saturating_add(LOCK_NEWS_TIME)
             }
             (OutageKind::Crash, Fault::Other(_)) => match event.call {
                 Call::Touch { mapped_at, .. } => mapped_at <= outage.until,

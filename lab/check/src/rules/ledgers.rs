@@ -16,10 +16,13 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     for event in &history.events {
         match (&event.call, &event.reply) {
             (&Call::Read { file: file @ Shared::Ledger(_), cell, cells }, Some(Reply::Runs(runs))) => {
-                // What lies past the end of the file must be as unwritten as a hole.
-                let short = cells.saturating_sub(runs.iter().map(|run| run.cells).sum());
-                let runs = runs.iter().copied().chain([Run { mark: Mark::BLANK, cells: short }]);
-                check_read(event, file, cell, runs.filter(|run| run.cells > 0).collect(), writes, report);
+                check_read(event, file, cell, padded(runs, cells), writes, report);
+            }
+            (&Call::Read { file: file @ Shared::Canvas, cell, cells }, Some(Reply::Runs(runs))) => {
+                report.count(Promise::Stores);
+                let mut found = Report::default();
+                check_read(event, file, cell, padded(runs, cells), writes, &mut found);
+                found.violations.into_iter().for_each(|broken| report.fail(Promise::Stores, broken.evidence));
             }
             (&Call::Touch { file, cell, mapped_at, .. }, Some(Reply::Runs(runs)))
                 if is_guarded(history, event, mapped_at) =>
@@ -32,6 +35,13 @@ pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
             _ => {}
         }
     }
+}
+
+/// What lies past the end of the file must be as unwritten as a hole.
+fn padded(runs: &[Run], cells: u64) -> Vec<Run> {
+    let short = cells.saturating_sub(runs.iter().map(|run| run.cells).sum());
+    let runs = runs.iter().copied().chain([Run { mark: Mark::BLANK, cells: short }]);
+    runs.filter(|run| run.cells > 0).collect()
 }
 
 fn check_read(read: &Event, file: Shared, first: u64, runs: Vec<Run>, writes: &Writes, report: &mut Report) {

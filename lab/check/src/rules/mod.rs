@@ -6,7 +6,9 @@ mod keepsakes;
 mod ledgers;
 mod logs;
 mod orderings;
+mod ranges;
 mod registers;
+mod sheets;
 #[cfg(test)]
 mod tests;
 mod writes;
@@ -14,7 +16,10 @@ mod writes;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::{Event, History};
+use crate::{Event, History, Nanos};
+
+/// For how long a call in doubt may still take effect: "a little later".
+const DOUBT_TIME: Nanos = 30_000_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -24,6 +29,10 @@ pub enum Promise {
     CloseSaves,
     /// What was saved, or written on the same node, is in every later look through a mapping.
     Mappings,
+    /// Stores to a shared mapping are saved by `msync`, `fsync` and `close`, and read like any write.
+    Stores,
+    /// A file that was saved over, in place, shows the new contents and nothing of the old.
+    Rewrites,
     /// A node reads its own writes before they are saved.
     OwnWrites,
     /// A reader sees a prefix of each client's writes, and never less than was seen before.
@@ -36,10 +45,14 @@ pub enum Promise {
     Namespace,
     /// The same for changes of attributes.
     Attributes,
+    /// A right that was given or taken away, by mode, owner or ACL, is so on every node at once.
+    Permissions,
     /// An open file stays readable and unchanged, whatever becomes of its name.
     OpenFiles,
     /// No write made under a lock succeeds if another holder has come between.
     Locks,
+    /// Locks on ranges of bytes conflict when they should, and only then.
+    RangeLocks,
     /// Calls fail only on a node that crashed, or for a lock that an absent node lost.
     NoErrors,
     /// After healing, every call returns and every node can read and save.
@@ -85,6 +98,8 @@ pub fn check(history: &History) -> Report {
     let writes = writes::Writes::gather(history);
     ledgers::check(history, &writes, &mut report);
     logs::check(history, &writes, &mut report);
+    sheets::check(history, &mut report);
+    ranges::check(history, &mut report);
     registers::check(history, &mut report);
     keepsakes::check(history, &mut report);
     failures::check(history, &mut report);

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::DOUBT_TIME;
 use crate::Nanos;
 
 /// Bit `i` stands for the call in seat `i`.
 type Seats = u128;
 
-/// A call in doubt may take effect "a little later": until this much time has passed, and this many
-/// later changes have been made. Without an end, a long history would be too slow to search.
-const DOUBT_TIME: Nanos = 30_000_000_000;
+/// A call stays in doubt until its time has passed, and this many later changes have been made.
+/// Without an end, a long history would be too slow to search.
 const DOUBT_CHANGES: usize = 50;
 
 pub(super) struct Operation<E> {

@@ -1,4 +1,4 @@
-//! Pairs of names, labels, and counters under locks: each must behave as if its calls took turns.
+//! Pairs of names, labels, permissions, and counters under locks: each must behave as if its calls took turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,8 +9,10 @@ use crate::history::Place;
 use crate::{Call, Event, Fault, History, Reply};
 
 const CALLS_SHOWN: usize = 12;
+/// The state of a door that admits the stranger.
+const OPEN: Mark = Mark(1);
 
-/// What is behind each name of a pair. A counter or label uses the first, and starts as `None`.
+/// What is behind each name of a pair. A counter, label or door uses the first, and starts as `None`.
 type State = [Option<Mark>; 2];
 
 enum Step {
@@ -18,6 +20,7 @@ enum Step {
     Move { from: usize, replace: bool },
     Remove { side: usize },
     Swap { seen: Option<Mark>, mark: Mark },
+    Set { mark: Option<Mark> },
     Holds { side: usize, mark: Option<Mark> },
     Present { side: usize, size: Option<u64> },
     Impossible,
@@ -35,6 +38,7 @@ impl Effect for Step {
             }
             Step::Remove { side } => state[side].take().is_some(),
             Step::Swap { seen, mark } => state[0].replace(mark) == seen,
+            Step::Set { mark } => return Some([mark, None]),
             Step::Holds { side, mark } => state[side] == mark,
             Step::Present { side, size } => {
                 state[side].is_some_and(|mark| size.is_none_or(|size| size == mark.bytes()))
@@ -60,13 +64,20 @@ fn interpret(event: &Event) -> Option<((Promise, u8), Step)> {
             let Some(Reply::Holds(mark)) = event.reply else { return None };
             return Some(((Promise::Locks, counter), Step::Holds { side: 0, mark: written(mark) }));
         }
-        Call::Label { .. } if event.fault() == Some(&Fault::NoSpace) => return None,
+        Call::Label { .. } | Call::Permit { .. } if event.fault() == Some(&Fault::NoSpace) => return None,
         Call::Label { label, mark } => {
             return Some(((Promise::Attributes, label as u8), Step::Put { side: 0, mark, replace: true }));
         }
         Call::ReadLabel { label } => {
             let Some(Reply::Holds(mark)) = event.reply else { return None };
             return Some(((Promise::Attributes, label as u8), Step::Holds { side: 0, mark: written(mark) }));
+        }
+        Call::Permit { door, admitted } => {
+            return Some(((Promise::Permissions, door as u8), Step::Set { mark: admitted.then_some(OPEN) }));
+        }
+        Call::Knock { door } if event.reply.is_some() && event.fault().is_none() => {
+            let mark = event.is_done().then_some(OPEN);
+            return Some(((Promise::Permissions, door as u8), Step::Holds { side: 0, mark }));
         }
         Call::Publish { to: at, .. } | Call::Move { from: at, .. } | Call::Remove { at } => at,
         Call::Load { at } | Call::Exists { at } => at,

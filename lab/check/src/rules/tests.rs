@@ -2,8 +2,9 @@
 
 use super::{Promise, check};
 use crate::content::{Mark, Run};
+use crate::doors::Door;
 use crate::history::{Place, Shared};
-use crate::{Call, Event, Fault, History, Label, Outage, OutageKind, Reply};
+use crate::{Call, Event, Fault, Grip, History, Label, Outage, OutageKind, Reply};
 
 const LEDGER: Shared = Shared::Ledger(0);
 const LOG: Shared = Shared::Log(0);
@@ -214,4 +215,76 @@ fn only_a_crashed_node_may_fail_or_hang() {
     assert_eq!(broken(&step(1, failed())), [Promise::NoErrors]);
     assert_eq!(broken(&step(1, None)), [Promise::Progress]);
     assert_eq!(check(&History::default()).violations[0].promise, Promise::Progress);
+}
+
+#[test]
+fn a_lost_store_to_a_mapping_is_caught() {
+    let read = |mark| {
+        let runs = Some(Reply::Runs(vec![Run { mark, cells: 1 }]));
+        (1, Call::Read { file: Shared::Canvas, cell: 0, cells: 1 }, runs)
+    };
+    let store = write(Shared::Canvas, 0, A);
+    assert_eq!(broken(&[store.clone(), read(NONE), save(false), read(A)]), []);
+    assert_eq!(broken(&[store, save(false), read(NONE)]), [Promise::Stores]);
+}
+
+#[test]
+fn a_rewritten_file_that_is_old_empty_or_too_long_is_caught() {
+    let rewrite = |node, mark, reply| (node, Call::Rewrite { sheet: 0, mark }, reply);
+    let then = |second: Step, marks: &[Mark]| {
+        let runs = Some(Reply::Runs(marks.iter().map(|&mark| Run { mark, cells: 1 }).collect()));
+        broken(&[
+            rewrite(0, A, DONE),
+            second,
+            (1, Call::Read { file: Shared::Sheet(0), cell: 0, cells: 9 }, runs),
+        ])
+    };
+    assert_eq!(then(rewrite(0, B, DONE), &[B]), []);
+    for wrong in [&[A][..], &[], &[B, A], &[B, NONE]] {
+        assert_eq!(then(rewrite(0, B, DONE), wrong), [Promise::Rewrites]);
+    }
+    assert_eq!(then(rewrite(DOOMED, B, None), &[]), []);
+    assert_eq!(then(rewrite(DOOMED, B, None), &[Mark(7)]), [Promise::Rewrites]);
+}
+
+#[test]
+fn a_stranger_who_is_let_in_or_shut_out_too_late_is_caught() {
+    let door = Door::Acl;
+    let permit = |admitted| (0, Call::Permit { door, admitted }, DONE);
+    let knock = |admitted: bool| (1, Call::Knock { door }, Some(admitted.into()));
+    assert_eq!(broken(&[knock(false), permit(true), knock(true), permit(false), knock(false)]), []);
+    assert_eq!(broken(&[permit(true), knock(false)]), [Promise::Permissions]);
+    assert_eq!(broken(&[permit(true), permit(false), knock(true)]), [Promise::Permissions]);
+}
+
+#[test]
+fn range_locks_that_overlap_or_are_refused_for_nothing_are_caught() {
+    use Grip::*;
+    let grip = |node: usize, bytes, grip, granted: bool| {
+        (node, Call::Grip { session: node as u64, bytes, grip, wait: false }, Some(granted.into()))
+    };
+    let confirm = |node: usize| (node, Call::Confirm { session: node as u64 }, DONE);
+    let then = |rest: &[Step]| {
+        let first = [grip(0, 0..4, Exclusive, true), grip(0, 0..1, Free, true), grip(0, 1..2, Shared, true)];
+        broken(&[&first, rest, &[confirm(1), confirm(0)]].concat())
+    };
+    assert_eq!(then(&[grip(1, 0..2, Shared, true), grip(1, 1..2, Exclusive, false)]), []);
+    assert_eq!(then(&[grip(1, 1..2, Exclusive, true)]), [Promise::RangeLocks]);
+    assert_eq!(then(&[grip(1, 3..5, Shared, true)]), [Promise::RangeLocks]);
+    assert_eq!(then(&[grip(1, 0..2, Shared, false)]), [Promise::RangeLocks]);
+    assert_eq!(then(&[grip(1, 4..5, Exclusive, false)]), [Promise::RangeLocks]);
+}
+
+#[test]
+fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
+    let is_clean = |seconds: u64, reply: Reply| {
+        let until = seconds * 1_000_000_000;
+        let event = |call, reply| Event { node: 0, call, began: until, ended: until + 5, reply };
+        let events = vec![event(Call::Reread { mark: A }, Some(reply)), event(Call::Audit, DONE)];
+        let outages = vec![Outage { node: 0, kind: OutageKind::Absence, from: 0, until }];
+        check(&History { events, outages, may_fill: false }).violations.is_empty()
+    };
+    let stale = || Reply::Failed(Fault::Refused("stale".into()));
+    assert!(is_clean(601, stale()) && is_clean(601, Reply::Holds(A)));
+    assert!(!is_clean(599, stale()) && !is_clean(601, Reply::Holds(NONE)));
 }

@@ -39,6 +39,11 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             if self.one_in(3) {
                 self.linger().await;
             }
+            // Unlocking saves too, so the next holder need not wait for the `close`.
+            if self.one_in(2) {
+                self.mount.unlock(&file, KINDS[usize::from(counter)]).await?;
+                self.linger().await;
+            }
             self.mount.close(file).await
         };
         self.record(Call::Swap { counter, seen, mark }, swap).await.map(drop)

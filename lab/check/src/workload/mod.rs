@@ -1,11 +1,15 @@
 //! What the clients do: a random mix of steps on a few files that all nodes fight over.
 
+mod canvas;
 mod counters;
 mod held;
 mod keepsakes;
 mod labels;
+mod permissions;
+mod ranges;
 mod scenes;
 mod shared;
+mod sheets;
 mod tree;
 mod watchers;
 
@@ -34,12 +38,12 @@ pub struct Plan {
     /// About how many files are kept.
     pub keepsakes: usize,
     /// How often each kind of step is taken: ledger writes, ledger reads, appends, log reads, scene
-    /// changes, scene reads, counters, keepsakes, directories, labels and held scenes.
-    pub mix: [u32; 11],
+    /// changes, scene reads, counters, keepsakes, directories, labels, held scenes, range locks and sheets.
+    pub mix: [u32; 13],
 }
 
 impl Plan {
-    pub const EVEN_MIX: [u32; 11] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1, 1];
+    pub const EVEN_MIX: [u32; 13] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1, 1, 1, 2];
 }
 
 pub struct Worker<M: Mount, N> {
@@ -68,7 +72,9 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         for dir in [&scenes::DIRS[..], &keepsakes::DIRS, &tree::DIRS].concat() {
             self.mount.mkdir(dir).await?;
         }
-        for path in shared::paths().chain(counters::paths()) {
+        for path in
+            shared::paths().chain(counters::paths()).chain(sheets::paths()).chain([ranges::PATH.into()])
+        {
             self.mount.close(self.mount.open(&path, Access::Create).await?).await?;
         }
         self.prepare_labels().await
@@ -111,7 +117,9 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             (7, _) => self.tend_keepsakes().await,
             (8, _) => self.shuffle_directories().await,
             (9, _) => self.use_label().await,
-            _ => self.hold_a_scene(held).await,
+            (10, _) => self.hold_a_scene(held).await,
+            (11, _) => self.lock_ranges().await,
+            _ => self.use_sheet(rank, readers).await,
         }
     }
 
@@ -120,6 +128,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         let audit = async {
             self.mount.attach().await?;
             self.audit_shared().await?;
+            self.audit_sheets().await?;
             self.audit_scenes().await?;
             self.audit_counters().await?;
             self.audit_labels().await?;
@@ -241,6 +250,12 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
 impl From<()> for Reply {
     fn from((): ()) -> Reply {
         Reply::Done
+    }
+}
+
+impl From<bool> for Reply {
+    fn from(is_granted: bool) -> Reply {
+        if is_granted { Reply::Done } else { Reply::Denied }
     }
 }
 

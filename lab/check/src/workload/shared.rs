@@ -22,6 +22,8 @@ pub(super) fn path(file: Shared) -> String {
     match file {
         Shared::Ledger(number) => format!("{}/ledger{number}", super::scenes::DIRS[usize::from(number)]),
         Shared::Log(number) => format!("log{number}"),
+        Shared::Canvas => "a/canvas".into(),
+        Shared::Sheet(number) => format!("b/sheet{number}"),
     }
 }
 
@@ -46,7 +48,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             let mark = self.fresh_mark(lane * CELL_BYTES);
             (lane * self.node as u64 + self.below(lane - mark.cells() + 1), mark)
         };
-        self.write_session(Shared::Ledger(ledger), Access::Write, place).await
+        let access = if self.one_in(6) { Access::WriteThrough } else { Access::Write };
+        self.write_session(Shared::Ledger(ledger), access, place).await
     }
 
     pub(super) async fn append(&self) -> Result<(), Fault> {
@@ -67,7 +70,15 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         for _ in 0..=self.below(5) {
             let (cell, mark) = place();
             let write = self.mount.write(&open, cell * CELL_BYTES, mark.fill(cell));
-            self.record(Call::Write { file, session, cell, mark }, write).await?;
+            let call = Call::Write { file, session, cell, mark };
+            if access == Access::WriteThrough {
+                // If it fails, nobody can tell whether the bytes were taken first.
+                let (pending, saved) = (self.begin(call), write.await);
+                self.end(pending, self.mount.now(), Ok(Reply::Done))?;
+                self.record(Call::Save { session, close: false }, async { saved }).await?;
+            } else {
+                self.record(call, write).await?;
+            }
             match self.below(6) {
                 0 | 1 => {
                     drop(self.record(Call::Save { session, close: false }, self.mount.fsync(&open)).await?)
@@ -80,7 +91,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         self.record(Call::Save { session, close: true }, self.mount.close(open)).await.map(drop)
     }
 
-    async fn reader<'a>(
+    pub(super) async fn reader<'a>(
         &self,
         file: Shared,
         readers: &'a mut Readers<M::File>,
@@ -92,7 +103,13 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         })
     }
 
-    async fn read_cells(&self, file: Shared, open: &M::File, cell: u64, cells: u64) -> Result<(), Fault> {
+    pub(super) async fn read_cells(
+        &self,
+        file: Shared,
+        open: &M::File,
+        cell: u64,
+        cells: u64,
+    ) -> Result<(), Fault> {
         let read = async {
             let bytes = self.mount.read(open, cell * CELL_BYTES, (cells * CELL_BYTES) as usize).await?;
             Ok(content::runs(&bytes, cell).map_or_else(Reply::Garbage, Reply::Runs))

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use rustix::mm::ProtFlags;
+
 use super::shared::{self, LANE_CELLS};
 use super::{REATTACH_PAUSE, Worker, labels, scenes};
 use crate::content::{self, CELL_BYTES};
@@ -16,19 +18,31 @@ use crate::{Access, Call, Fault, Label, Line, Mount, PosixMount, Reply};
 const WATCH_TIMES: [Duration; 4] = [SHORT, SHORT, SHORT, Duration::from_secs(12)];
 const SHORT: Duration = Duration::from_millis(300);
 const LOOK_GAP_MEAN: Duration = Duration::from_millis(20);
+const MEDDLING_PAUSE: Duration = Duration::from_millis(150);
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Sight {
     Page,
     Time,
     Name,
+    Door,
 }
 
 impl Sight {
-    pub const ALL: [Sight; 3] = [Sight::Page, Sight::Time, Sight::Name];
+    pub const ALL: [Sight; 4] = [Sight::Page, Sight::Time, Sight::Name, Sight::Door];
 }
 
 impl<N: Fn(Line)> Worker<PosixMount, N> {
+    /// Makes the changes that only a kernel can: stores to a mapping, and permissions that it enforces.
+    pub(crate) async fn meddle(&self, is_over: impl Fn() -> bool) {
+        while !is_over() {
+            self.mount.sleep(MEDDLING_PAUSE).await;
+            if self.mount.attach().await.is_ok() && self.paint().await.is_ok() {
+                drop(self.turn_a_key().await);
+            }
+        }
+    }
+
     pub(crate) async fn watch(&self, sight: Sight, is_over: impl Fn() -> bool) {
         while !is_over() {
             // Each time, because a watch of a page can outlast its mount without ever failing.
@@ -55,11 +69,16 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
                 let look = async || self.record(Call::Exists { at }, self.mount.stat(&path)).await.map(drop);
                 self.keep_looking(is_over, look).await
             }
+            Sight::Door => {
+                let door = self.any_door();
+                self.keep_looking(is_over, async || self.knock(door).await).await
+            }
         }
     }
 
     async fn watch_page(&self, is_over: impl Fn() -> bool) -> Result<(), Fault> {
-        let file = Shared::Ledger(self.below(LANE_CELLS.len() as u64) as u8);
+        let ledger = Shared::Ledger(self.below(LANE_CELLS.len() as u64) as u8);
+        let file = if self.one_in(4) { Shared::Canvas } else { ledger };
         let mapped_at = self.mount.now();
         let open = self.must("open to map", self.mount.open(&shared::path(file), Access::Read)).await?;
         let pages = self.must("measure to map", self.mount.size(&open)).await? / PAGE_BYTES;
@@ -67,7 +86,7 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
             return Ok(());
         }
         let offset = self.below(pages) * PAGE_BYTES;
-        let page = self.must("map", async { MappedPage::new(&open, offset) }).await?;
+        let page = self.must("map", async { MappedPage::new(&open, offset, ProtFlags::READ) }).await?;
         let cell = offset.div_ceil(CELL_BYTES);
         let cells = (offset + PAGE_BYTES) / CELL_BYTES - cell;
         let read = async || {

@@ -66,7 +66,7 @@ impl Drill {
         matches!(self, Drill::BitFlips | Drill::OldDisk | Drill::Wipe | Drill::GoneForGood)
     }
 
-    fn victims(self, nodes: usize) -> usize {
+    pub fn victims(self, nodes: usize) -> usize {
         match self {
             Drill::TwoDown | Drill::Partition => 2,
             Drill::ThreeDown | Drill::PartialCut => 3,

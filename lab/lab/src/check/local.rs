@@ -46,6 +46,9 @@ pub struct Local {
     /// Accept "no space" as an answer, for disks that are meant to fill
     #[arg(long)]
     may_fill: bool,
+    /// Fail if a fault of one node holds a call on another for longer. Only for a host with cores to spare
+    #[arg(long)]
+    stall_seconds: Option<f64>,
     #[command(flatten)]
     load: Load,
 }
@@ -101,22 +104,29 @@ impl Local {
         let mut records: Vec<PathBuf> = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
         let history = History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) };
-        self.print_stalls(&history, struck);
-        super::judge(&history)
+        let timely = self.judge_stalls(&history, struck);
+        super::judge(&history).and(timely)
     }
 
-    /// Not judged: on a busy host, times prove nothing.
-    fn print_stalls(&self, history: &History, struck: &[Struck]) {
+    fn judge_stalls(&self, history: &History, struck: &[Struck]) -> Result<()> {
         println!("The longest call on a node that was spared:");
+        let (mut too_slow, is_full) = (Vec::new(), history.ran_out_of_space());
         for &drill in &self.faults {
             let is_spared = |event: &Event| {
                 let mut runs = struck.iter().filter(|run| run.drill == drill);
                 runs.any(|run| run.during.contains(&event.began) && !run.victims.contains(&event.node))
             };
-            if let Some(call) = history.longest_call(is_spared) {
-                println!("  {:12} {:>8.2} s", format!("{drill:?}"), (call.ended - call.began) as f64 / 1e9);
+            let Some(call) = history.longest_call(is_spared) else { continue };
+            let seconds = |call: &Event| (call.ended - call.began) as f64 / 1e9;
+            println!("  {:12} {:>8.2} s  {:.100}", format!("{drill:?}"), seconds(call), call.to_string());
+            let judged = history.longest_call(|call| is_spared(call) && !(is_full && call.needs_room()));
+            let is_late = judged.zip(self.stall_seconds).is_some_and(|(call, max)| seconds(call) > max);
+            if is_late && drill.victims(self.nodes.into()) == 1 {
+                too_slow.push(drill);
             }
         }
+        ensure!(too_slow.is_empty(), "these faults stalled other nodes for too long: {too_slow:?}");
+        Ok(())
     }
 
     fn drill(&self, cluster: &Cluster, dir: &Path, struck: &mut Vec<Struck>) -> Result<()> {

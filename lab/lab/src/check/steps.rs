@@ -81,7 +81,7 @@ pub struct Load {
     #[arg(long, default_value_t = 60)]
     pub keep: usize,
     /// The shares of ledger writes, ledger reads, appends, log reads, scene changes, scene reads,
-    /// counters, keepsakes, directories, labels and held scenes
+    /// counters, keepsakes, directories, labels, held scenes, range locks and sheets. Those left out are 0
     #[arg(long, value_delimiter = ',', default_values_t = Plan::EVEN_MIX)]
     pub mix: Vec<u32>,
 }
@@ -109,7 +109,7 @@ impl Recorder {
             pause: Duration::from_millis(self.load.pause_ms),
             file_bytes_max: self.load.file_kib << 10,
             keepsakes: self.load.keep,
-            mix: self.load.mix[..].try_into().context("--mix takes a share for each kind of step")?,
+            mix: std::array::from_fn(|kind| self.load.mix.get(kind).copied().unwrap_or(0)),
         };
         anyhow::ensure!(self.node < self.nodes, "--node must be below --nodes");
         let recording = Recording::append_to(&self.out).with_context(|| self.out.display().to_string())?;
