@@ -24,12 +24,13 @@ test: lint
 	@scripts/setup tests
 	scripts/test
 
-# A million fsx operations, a million names in one directory, and Blender.
+# A million fsx operations, a million names in one directory, Blender, the larger models and the slow drills.
 test-long:
 	@scripts/setup long-tests
 	cargo build --release --workspace
 	cargo test --release -p larkfs-posix -- --ignored --nocapture
 	cargo test --release -p larkfs-model -- --ignored --nocapture
+	cargo test --release -p larkfs-lab --test check -- --ignored
 
 lint: setup
 	cargo fmt --all --check

@@ -261,6 +261,12 @@ impl Node<'_> {
         self.end(Scope::NodeOnly, Signal::TERM)
     }
 
+    /// Returns once the node holds nothing.
+    pub fn drain(&self) -> Result<()> {
+        let (id, mut command) = (format!("n{}", self.status()?["node"]), self.command(self.cluster.binary()));
+        run_with(command.args(["drain", &id]).arg(self.mount()), "", READY_LIMIT).map(drop)
+    }
+
     fn end(&self, scope: Scope, signal: Signal) -> Result<()> {
         let processes = self.processes(scope)?;
         processes.iter().for_each(|process| process.signal(signal));

@@ -52,6 +52,20 @@ impl Volume {
         run(Command::new("fsfreeze").arg("--unfreeze").arg(&self.root)).map(drop)
     }
 
+    /// Of the whole device, so that nothing in it shows when it is put back.
+    pub fn take_snapshot(&self) -> Result<()> {
+        self.stall()?;
+        let copied = run(Command::new("cp").arg("--sparse=always").args([self.image(), self.snapshot()]));
+        self.unstall().and(copied.map(drop))
+    }
+
+    /// Once its node has ended.
+    pub fn roll_back(&self) -> Result<()> {
+        self.unmount()?;
+        fs::rename(self.snapshot(), self.image()).at(&self.snapshot())?;
+        self.mount()
+    }
+
     /// Takes all free space, as another program might.
     pub fn fill(&self) -> Result<()> {
         let filler = File::create(self.filler()).at(&self.filler())?;
@@ -90,6 +104,10 @@ impl Volume {
 
     fn image(&self) -> PathBuf {
         self.root.with_extension("img")
+    }
+
+    fn snapshot(&self) -> PathBuf {
+        self.root.with_extension("snapshot")
     }
 
     fn filler(&self) -> PathBuf {

@@ -1,4 +1,4 @@
-//! Every drill once, on real processes and mounts, with the record judged against the promises.
+//! The drills, on real processes and mounts, with the record judged against the promises.
 
 use std::process::Command;
 use std::sync::Mutex;
@@ -54,4 +54,20 @@ fn a_death_on_full_disks_with_the_cleaner_running_breaks_no_promise() {
     let report =
         drill("pause,kill,pause", &["--capacity=16MiB", "--file-kib=4096", "--keep=100", "--may-fill"]);
     assert!(!report.contains(" 0 segments were compacted"), "{report}");
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn flickering_power_old_images_and_retirements_break_no_promise() {
+    if may(&["losetup", "--find"], "loop devices") && may(&["unshare", "--mount", "true"], "mounts") {
+        drill("flicker,old-image,retire", &["--rounds=3"]);
+    }
+}
+
+#[test]
+#[ignore = "takes over twenty minutes"]
+fn a_node_that_is_away_keeps_its_deleted_files_for_ten_minutes_and_never_misreads_them() {
+    for span in ["--fault-seconds=570", "--fault-seconds=640"] {
+        drill("pause", &[span, "--file-kib=512", "--mix=1,1,0,0,3,2,1,2,1,1,6,1,1"]);
+    }
 }

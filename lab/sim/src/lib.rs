@@ -16,3 +16,4 @@ mod studio;
 pub use batch::{Tally, run_seeds};
 pub use run::{Verdict, run};
 pub use scenario::{Harm, Scenario};
+pub use studio::SIGNS_OF_FORGETTING;

@@ -171,6 +171,7 @@ impl Nemesis {
     fn harm_disk(&mut self, studio: &mut Studio, harm: Harm, computer: Computer, span: Duration) {
         let (index, disk) = (computer.index(), computer.disk().clone());
         studio.stations[index].has_bad_disk |= !matches!(harm, Harm::EmptyDisk | Harm::OldDisk);
+        studio.stations[index].has_old_disk |= harm == Harm::OldDisk;
         match harm {
             Harm::FullDisk => {
                 disk.set_capacity(disk.used_bytes());

@@ -15,6 +15,8 @@ use crate::Scenario;
 use crate::kernel::GreedyKernel;
 use crate::mount::SimulatedMount;
 
+/// A node recovers from these by itself, which would hide a missing sync from the clients.
+pub const SIGNS_OF_FORGETTING: [&str; 2] = ["council_disks_erased", "replica_forgot_entries"];
 /// A crash may have happened this long before it is noticed.
 const NOTICE_TIME_MAX: Duration = Duration::from_millis(400);
 pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(20);
@@ -40,6 +42,8 @@ pub(crate) struct Station {
     pub state: State,
     /// Whether a fault has touched its disk, so that the node may halt or refuse it.
     pub has_bad_disk: bool,
+    /// Whether its disk was put back from a copy.
+    pub has_old_disk: bool,
     /// The process's host, for reading its meters after it has gone.
     host: Host,
     down_since: Option<Duration>,
@@ -63,7 +67,14 @@ impl Studio {
             computer.set_link_rate(scenario.link_bits_per_second);
             let is_late = computer.index() + scenario.latecomers >= scenario.plan.nodes;
             let state = State::Down { until: if is_late { Duration::MAX } else { Duration::ZERO } };
-            Station { host: computer.host(), computer, state, has_bad_disk: false, down_since: None }
+            Station {
+                host: computer.host(),
+                computer,
+                state,
+                has_bad_disk: false,
+                has_old_disk: false,
+                down_since: None,
+            }
         };
         let mut studio = Studio {
             scenario: scenario.clone(),
@@ -89,7 +100,11 @@ impl Studio {
     }
 
     pub fn collect_meters(&mut self, index: usize) {
+        let Station { has_bad_disk, has_old_disk, .. } = self.stations[index];
         for (name, amount) in self.stations[index].host.meters().read().counters {
+            if SIGNS_OF_FORGETTING.contains(&name) && !has_bad_disk && !has_old_disk {
+                self.complaints.push(format!("the sound disk of node {index} forgot a promise: {name}"));
+            }
             self.count(name, amount);
         }
     }

@@ -7,11 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use larkfs_check::{Line, Nanos, Outage, OutageKind, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Scope};
+use larkfs_sim::SIGNS_OF_FORGETTING;
 
 /// Long enough for every node to have saved something.
 const A_WHILE: Duration = Duration::from_millis(2500);
 const SLOW_LINK: Link = Link::BitsPerSecond(2_000_000);
 const BITS_FLIPPED: usize = 300;
+const FLICKERS: usize = 3;
 const POWER_ON_GAP_MAX: Duration = Duration::from_millis(700);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -38,16 +40,23 @@ pub enum Drill {
     PowerLoss,
     /// All do. They return in any order, and one or two of them late
     Blackout,
+    /// A blackout, and then more while they are starting again
+    Flicker,
     /// Every read, write and sync fails under a running node
     DiskErrors,
     StalledDisk,
     /// Something else fills a node's disk
     FullDisk,
     BitFlips,
+    /// Its files are put back from a backup
     OldDisk,
+    /// Its whole device is, from a snapshot of a moment ago
+    OldImage,
     Wipe,
     /// The others must return to "ok" without it. A new node then takes its place
     GoneForGood,
+    /// A node is drained, and its disk is then emptied
+    Retire,
 }
 
 impl Drill {
@@ -58,19 +67,20 @@ impl Drill {
 
     pub fn needs_volumes(self) -> bool {
         use Drill::*;
-        matches!(self, PowerLoss | Blackout | DiskErrors | StalledDisk | FullDisk)
+        matches!(self, PowerLoss | Blackout | Flicker | DiskErrors | StalledDisk | FullDisk | OldImage)
     }
 
     /// Whether it can destroy what a node has synced.
     fn destroys(self) -> bool {
-        matches!(self, Drill::BitFlips | Drill::OldDisk | Drill::Wipe | Drill::GoneForGood)
+        use Drill::*;
+        matches!(self, BitFlips | OldDisk | OldImage | Wipe | GoneForGood | Retire)
     }
 
     pub fn victims(self, nodes: usize) -> usize {
         match self {
             Drill::TwoDown | Drill::Partition => 2,
             Drill::ThreeDown | Drill::PartialCut => 3,
-            Drill::KillAll | Drill::Blackout => nodes,
+            Drill::KillAll | Drill::Blackout | Drill::Flicker => nodes,
             _ => 1,
         }
     }
@@ -83,8 +93,10 @@ impl Drill {
             Calm | FullDisk | BitFlips => &[],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
             Suspend => &[Absence, GuardFrozen],
-            Kill | KillLeader | CleanStop | DiskErrors | OldDisk | Wipe | GoneForGood => &[Crash],
-            TwoDown | ThreeDown | KillAll | PowerLoss | Blackout => &[Crash, GuardKilled],
+            Kill | KillLeader | CleanStop | DiskErrors | OldDisk | OldImage | Wipe | GoneForGood | Retire => {
+                &[Crash]
+            }
+            TwoDown | ThreeDown | KillAll | PowerLoss | Blackout | Flicker => &[Crash, GuardKilled],
         }
     }
 
@@ -125,16 +137,18 @@ impl Drill {
             recording.note(Line::Outage(Outage { node, kind, from, until }));
         }
         outcome?;
+        let struck = Struck { drill: self, victims: indexes, during: from..until };
         for node in &nodes {
             ensure!(node.pid().is_some(), "node {} ended by itself", node.index());
-            let lost = &node.ask("meters")?["counters"]["replica_lost_entries"];
-            ensure!(
-                lost.is_null(),
-                "node {} took part without entries that it had acknowledged",
-                node.index()
-            );
+            let (index, counters) = (node.index(), &node.ask("meters")?["counters"]);
+            let lost = &counters["replica_lost_entries"];
+            ensure!(lost.is_null(), "node {index} took part without entries that it had acknowledged");
+            let is_sound = !(earlier.iter().chain([&struck]))
+                .any(|run| matches!(run.drill, Drill::OldDisk | Drill::OldImage) && run.victims == [index]);
+            let forgot = SIGNS_OF_FORGETTING.iter().find(|&&sign| is_sound && !counters[sign].is_null());
+            ensure!(forgot.is_none(), "the sound disk of node {index} forgot a promise: {forgot:?}");
         }
-        Ok(Struck { drill: self, victims: indexes, during: from..until })
+        Ok(struck)
     }
 
     fn strike(self, victims: &[Node], others: &[Node]) -> larkfs_cluster::Result<()> {
@@ -154,6 +168,17 @@ impl Drill {
                 }
                 victims.iter().try_for_each(|node| node.kill(Scope::WithGuard))
             }
+            Drill::Flicker => {
+                for _ in 0..FLICKERS {
+                    Drill::Blackout.strike(victims, others)?;
+                    victims.iter().try_for_each(|node| node.volume()?.restore_power())?;
+                    victims.iter().try_for_each(Node::start)?;
+                    // Mostly early, while they read their logs and hold elections.
+                    sleep(A_WHILE.mul_f64(fastrand::f64().powi(2)));
+                }
+                Drill::Blackout.strike(victims, others)
+            }
+            Drill::Retire => node.drain().and_then(|()| node.stop()).and_then(|()| node.wipe()),
             Drill::Cut => node.cut(&Cut::default()),
             Drill::OneWayCut => {
                 let direction = if fastrand::bool() { Direction::Outgoing } else { Direction::Incoming };
@@ -170,6 +195,11 @@ impl Drill {
                 node.pause(Scope::NodeOnly).and_then(|()| node.copy_disk()).and_then(|()| node.resume())?;
                 sleep(A_WHILE);
                 node.kill(Scope::NodeOnly).and_then(|()| node.restore_disk())
+            }
+            Drill::OldImage => {
+                node.volume()?.take_snapshot()?;
+                sleep(A_WHILE.mul_f64(fastrand::f64().powi(4)));
+                node.kill(Scope::NodeOnly).and_then(|()| node.volume()?.roll_back())
             }
             Drill::Wipe => node.kill(Scope::NodeOnly).and_then(|()| node.wipe()),
         }
@@ -189,6 +219,7 @@ impl Drill {
                 node.kill(Scope::NodeOnly)?;
                 node.volume()?.restore_power()?;
             }
+            Drill::Flicker => victims.iter().try_for_each(|node| node.volume()?.restore_power())?,
             Drill::Blackout => {
                 victims.iter().try_for_each(|node| node.volume()?.restore_power())?;
                 let early = &victims[late..];
