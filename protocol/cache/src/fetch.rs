@@ -202,6 +202,7 @@ impl Cache {
         urgency: Urgency,
         limit: Duration,
     ) -> Result<(R::Reply, Rope), CallError> {
+        self.host().meters().add("cache_requests", 1);
         self.0.view.rpc().call_with_body(to, urgency.class(), request, Rope::new(), limit).await
     }
 
