@@ -241,12 +241,19 @@ impl Replica {
     }
 
     /// An acknowledgement or a vote waits for the sync that makes it true. A leader's words wait only for its term.
+    ///
+    /// A trial vote promises nothing. Nor does a request for votes, since only a synced log stands. So the candidate's
+    /// own vote is synced while the others are, and if it wins first, it says nothing until that is done.
     fn send_messages(&mut self) {
         for message in std::mem::take(&mut self.raft.msgs) {
             let Some(body) = Body::from_raft(&message) else { continue };
             let to = replica_id(message.to);
-            let is_free = body.is_from_leader() || matches!(body, Body::Alive { .. });
-            let stamp = if is_free { self.ballot_stamp } else { self.log_stamp };
+            let (stamp, is_free) = match body {
+                Body::AskVote { .. } | Body::Vote { trial: true, .. } => (Stamp::default(), true),
+                Body::Alive { .. } => (self.ballot_stamp, true),
+                _ if body.is_from_leader() => (self.ballot_stamp, true),
+                _ => (self.log_stamp, false),
+            };
             match body {
                 Body::Append { .. } | Body::Heartbeat { .. } => self.await_follower(to),
                 Body::Vote { granted: true, trial, .. } => self.give_candidate_time(trial),

@@ -127,9 +127,7 @@ impl Replica {
     }
 
     pub(super) fn accept_take_over(&mut self) -> bool {
-        // A lone voter wins at once, which the library allows only with a synced log.
-        let accepted = !self.node.handing_over.get()
-            && (self.is_synced() || self.log.borrow().head.members.voters.len() > 1);
+        let accepted = !self.node.handing_over.get() && self.is_synced();
         if accepted {
             self.election.take_over_by = Some(self.now() + TAKE_OVER_TIME + self.ballot_syncs_time());
         }

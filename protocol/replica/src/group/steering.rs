@@ -221,7 +221,9 @@ impl Replica {
         let must_go = !self.is_willing() || !self.node.is_live(me);
         let better: Vec<_> = match must_go {
             true => wanted.iter().chain(&members.voters).copied().filter(|&it| it != me).collect(),
-            false => wanted.iter().copied().take_while(|&it| it != me).collect(),
+            false if !wanted.contains(&me) => wanted.to_vec(),
+            // One stand-in is as good as another, and each new term costs a roll call.
+            false => wanted.first().copied().filter(|&it| it != me).into_iter().collect(),
         };
         let mut better =
             better.into_iter().filter(|&it| members.voters.contains(&it) && self.node.is_live(it)).peekable();

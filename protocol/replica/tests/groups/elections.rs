@@ -1,5 +1,7 @@
 //! Who leads, and how soon.
 
+use std::time::Duration;
+
 use larkfs_replica::{Batch, Deposed, RaftGroup, Read};
 
 use crate::cluster::{Cluster, SHARD, batch, everything, ms};
@@ -167,4 +169,42 @@ fn disks_that_are_all_slow_move_no_leader_and_need_one_ballot() {
     cluster.declare(0, false);
     cluster.wait(ms(4000), || leader_node(&cluster).is_some());
     assert_eq!(cluster.leader(SHARD).unwrap().1.term(), term + 1);
+}
+
+#[test]
+fn an_election_costs_one_sync_for_all_the_votes_and_one_for_the_first_entry() {
+    const SEEDS: u32 = 8;
+    let sync = ms(1000);
+    let election_time = |seed: u32| {
+        let mut cluster = Cluster::new(seed.into(), 5);
+        cluster.found(SHARD, &[0, 1, 2, 3, 4]);
+        cluster.settle(SHARD, ms(5000));
+        cluster.computers.iter().for_each(|computer| computer.set_disk_latency(sync));
+        cluster.write(SHARD, batch("key", "value"));
+        cluster.world.run_for(sync * 5);
+        cluster.computers[0].lose_power();
+        cluster.declare(0, false);
+        let began = cluster.world.now();
+        cluster.wait(sync * 10, || leader_node(&cluster).is_some());
+        cluster.world.now() - began
+    };
+    let mean = (0..SEEDS).map(election_time).sum::<Duration>() / SEEDS;
+    assert!(mean < sync * 11 / 4, "{mean:?}");
+}
+
+#[test]
+fn a_stand_in_keeps_the_group_until_the_preferred_leader_is_back() {
+    let mut cluster = Cluster::with_shard(5, 5);
+    cluster.write(SHARD, batch("key", "value"));
+    for node in [0, 1] {
+        cluster.computers[node].lose_power();
+        cluster.declare(node, false);
+    }
+    cluster.wait(ms(1000), || leader_node(&cluster) == Some(2));
+    for (node, leader) in [(1, 2), (0, 0)] {
+        cluster.restart(node);
+        cluster.declare(node, true);
+        cluster.world.run_for(ms(20_000));
+        assert_eq!(leader_node(&cluster), Some(leader));
+    }
 }
