@@ -1,16 +1,15 @@
 //! A manager's side of compaction: deciding when, and handing jobs to other nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use larkfs_base::{Instant, NodeId, SEGMENT_BYTES_MAX, Segment, SegmentId, Span};
-use larkfs_log::full_width;
+use larkfs_log::{Rewrite, full_width};
 use larkfs_manager::Manager;
 use larkfs_map::{Garbage, Standing};
-use larkfs_store::Purpose;
 use rand::seq::IteratorRandom;
 
 use crate::Cleaner;
@@ -24,6 +23,8 @@ const EASY_POLL: Duration = Duration::from_secs(1);
 /// The pause between surveys grows with the table, so that they take a small share of a core.
 const SURVEY_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+/// Victims whose copy fits nowhere stand back for this long, or the best would bar the way for all the rest.
+const REST_WITHOUT_ROOM: Duration = Duration::from_secs(2);
 const SPANS_PER_JOB_MAX: usize = 2048;
 const WORKERS_TRIED_MAX: usize = 4;
 
@@ -34,6 +35,7 @@ impl Cleaner {
         let mut changed = manager.segments_changed().notified();
         let mut jobs = FuturesUnordered::new();
         let mut busy: BTreeSet<SegmentId> = BTreeSet::new();
+        let mut resting: VecDeque<(Instant, Vec<SegmentId>)> = VecDeque::new();
         let (mut quota, mut running) = (Quota::new(view), 0);
         loop {
             let pressure = Pressure::now(view);
@@ -44,6 +46,10 @@ impl Cleaner {
             if is_stale && host.now() >= next_survey {
                 (survey, is_stale) = (Survey::take(host, &manager, full_width(&view.map())).await, false);
                 next_survey = host.now() + poll + SURVEY_PAUSE_PER_SEGMENT * survey.segments as u32;
+            }
+
+            while let Some((_, rested)) = resting.pop_front_if(|(until, _)| *until <= host.now()) {
+                busy.retain(|id| !rested.contains(id));
             }
 
             // Copies take room before they free any, so those under way must fit in what there is.
@@ -69,8 +75,11 @@ impl Cleaner {
             self.report_garbage(|all| _ = all.insert(manager.shard(), garbage));
 
             if !jobs.is_empty() {
-                if let Ok(Some(done)) = host.timeout(poll, jobs.next()).await {
-                    busy.retain(|id| !done.contains(id));
+                if let Ok(Some((done, lacks_room))) = host.timeout(poll, jobs.next()).await {
+                    match lacks_room {
+                        true => resting.push_back((host.now() + REST_WITHOUT_ROOM, done.clone())),
+                        false => busy.retain(|id| !done.contains(id)),
+                    }
                     survey.forget(&done);
                     is_stale = true;
                 }
@@ -98,16 +107,20 @@ impl Cleaner {
         good_ones.or_else(|| survey.job(busy, |_| true).filter(|job| job[0].score(now) >= bar))
     }
 
-    /// Returns the victims, once they may be chosen again.
-    async fn run_job(&self, manager: &Manager, job: Vec<Victim>, pressure: Pressure) -> Vec<SegmentId> {
+    /// Returns the victims, and whether their copy found no room.
+    async fn run_job(
+        &self,
+        manager: &Manager,
+        job: Vec<Victim>,
+        pressure: Pressure,
+    ) -> (Vec<SegmentId>, bool) {
         let (view, host) = (&self.0.view, self.0.view.host());
-        let copy = Copy {
-            shard: manager.shard(),
-            spans: live_spans(manager, job.iter().map(|it| it.usage.segment)),
-            disk_bytes_max: job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1,
-            purpose: Purpose::Upkeep,
-            class: pressure.class(),
-        };
+        let spans = live_spans(manager, job.iter().map(|it| it.usage.segment));
+        // The spans may have left some out.
+        let victims: BTreeSet<Segment> = spans.iter().map(|span| span.segment).collect();
+        let disk_bytes_max = job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1;
+        let rewrite = Rewrite { victims: victims.into_iter().collect(), disk_bytes_max, avoid: None };
+        let copy = Copy { shard: manager.shard(), spans, rewrite, class: pressure.class() };
         let mut outcome = Err(CopyError::Busy);
         for _ in 0..WORKERS_TRIED_MAX {
             if outcome == Err(CopyError::Busy) && !copy.spans.is_empty() {
@@ -118,10 +131,10 @@ impl Cleaner {
         tracing::debug!(shard = %copy.shard, victims = job.len(), ?pressure, ?outcome, "compacted");
         match outcome {
             Ok(_) => host.meters().add("cleaner_segments_compacted", job.len() as u64),
-            Err(CopyError::Busy) => host.sleep(PRESSED_POLL).await,
+            Err(CopyError::Busy | CopyError::NoRoom) => host.sleep(PRESSED_POLL).await,
             Err(CopyError::Failed) => host.sleep(PAUSE_AFTER_FAILURE).await,
         }
-        job.iter().map(|victim| victim.usage.segment.id).collect()
+        (job.iter().map(|victim| victim.usage.segment.id).collect(), outcome == Err(CopyError::NoRoom))
     }
 
     fn draw_worker(&self) -> NodeId {

@@ -12,11 +12,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use larkfs_base::{Rope, SEGMENT_BYTES_MAX, Segment, ShardId, Span};
 use larkfs_host::Class;
 use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_log::Rewrite;
 use larkfs_manager::{Failure, Manager};
 use larkfs_meta::{Redirect, Refusal};
 use larkfs_repair::{fetch, slices};
 use larkfs_shard::{Move, Obstacle};
-use larkfs_store::Purpose;
 use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment, locate};
 use serde::{Deserialize, Serialize};
 
@@ -37,15 +37,14 @@ const GAP_BLOCKS_MAX: u32 = 4;
 pub struct Copy {
     pub shard: ShardId,
     pub spans: Vec<Span>,
-    /// A stripe comes out narrower where nodes are down or full, and might then cost more than it wins.
-    pub disk_bytes_max: u64,
-    pub purpose: Purpose,
+    pub rewrite: Rewrite,
     pub class: Class,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyError {
     Busy,
+    NoRoom,
     Failed,
 }
 
@@ -75,7 +74,7 @@ impl Cleaner {
             async move {
                 let _place = cleaner.0.copying.try_take(1).ok_or(CopyError::Busy)?;
                 let copied = cleaner.0.view.host().timeout(COPY_TIME_MAX, cleaner.copy(copy)).await;
-                copied.ok().flatten().ok_or(CopyError::Failed)
+                copied.unwrap_or(Err(CopyError::Failed))
             }
         });
         let host = self.0.view.host().clone();
@@ -87,13 +86,16 @@ impl Cleaner {
 
     pub(crate) async fn copy(
         &self,
-        Copy { shard, spans, disk_bytes_max, purpose, class }: Copy,
-    ) -> Option<Segment> {
+        Copy { shard, spans, mut rewrite, class }: Copy,
+    ) -> Result<Segment, CopyError> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
         let is_valid =
             |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
         if !(1..=SEGMENT_BYTES_MAX).contains(&bytes) || !spans.iter().all(is_valid) {
-            return None;
+            return Err(CopyError::Failed);
+        }
+        if !self.0.log.can_place(bytes, &rewrite) {
+            return Err(CopyError::NoRoom);
         }
         self.0.store.pay_for_upkeep(2 * bytes).await;
         // A victim that cannot be read, most likely because it has just died, does not hold up the others.
@@ -103,20 +105,24 @@ impl Cleaner {
             if let Some(bytes) = bytes_of(span, &runs) {
                 copied.push((span, data.len() as u32));
                 data.append(bytes);
+            } else {
+                rewrite.victims.retain(|&victim| victim != span.segment);
             }
         }
         if data.is_empty() {
-            return None;
+            return Err(CopyError::Failed);
         }
 
-        let saved = self.0.log.save_copy(purpose, shard, data, disk_bytes_max, class).await;
         let saved =
-            saved.inspect_err(|error| tracing::debug!(%error, bytes, "could not save a copy")).ok()?;
+            self.0.log.save_copy(shard, data, &rewrite, class).await.map_err(|_| CopyError::NoRoom)?;
         let whole = Span::whole(saved.segment());
         let moves: Vec<Move> =
             copied.iter().map(|&(from, at)| Move { from, to: whole.slice(at, from.len) }).collect();
         let request = |complaint| Relocate { shard, moves: moves.clone(), complaint };
-        self.0.managers.router().call(shard, request).await.ok()?.then_some(saved.segment())
+        match self.0.managers.router().call(shard, request).await {
+            Ok(true) => Ok(saved.segment()),
+            _ => Err(CopyError::Failed),
+        }
     }
 
     async fn read_runs(&self, spans: &[Span], class: Class) -> BTreeMap<(Fragment, u32), Blocks> {

@@ -6,7 +6,7 @@
 
 use larkfs_host::Class;
 use larkfs_map::View;
-use larkfs_store::Purpose;
+use larkfs_store::room_for_upkeep;
 
 /// Room for users, in thousandths of the capacity, at which the pressure begins and at which it is whole.
 const BEGINS_AT_PERMILLE: u64 = 30;
@@ -56,5 +56,5 @@ impl Pressure {
 
 /// The data that one shard's jobs may have under way: a part of all that is free, reserve included.
 pub fn copying_room_bytes(view: &View) -> usize {
-    (Purpose::Upkeep.room_bytes(view.cluster_space()) / 4) as usize
+    (room_for_upkeep(view.cluster_space()) / 4) as usize
 }

@@ -1,16 +1,20 @@
-//! Restoring a segment's parity when the disk that lacks a fragment of it has no room.
+//! Making room for a repair, by moving segments off this node's disk.
 //!
-//! The node rewrites the whole segment, as a compaction of one victim. The copy goes to disks that do have
-//! room, and once the original is dead there is nothing left to repair. If there is no room for that copy
-//! either, any other of its segments will do, since each leaves room for the repair behind.
+//! The first choice is the segment that lacks a fragment, since there is then nothing left to repair. But any
+//! other will do. A copy that takes more space than its original is the last resort, and the only one for a
+//! slot that is vacant.
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use larkfs_base::{Segment, Span};
 use larkfs_host::Class;
 use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_log::Rewrite;
 use larkfs_meta::Redirect;
-use larkfs_store::{LIST_PAGE_FRAGMENTS, Purpose};
+use larkfs_repair::Plea;
+use larkfs_store::{LIST_PAGE_FRAGMENTS, room_for_users};
+use larkfs_stripe::Fragment;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +23,8 @@ use crate::compact::live_spans;
 use crate::copy::{COPY_TIME_MAX, Copy};
 use crate::survey::disk_bytes;
 
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+const CANDIDATES_PER_GROUP: usize = 4;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct AskLiveSpans {
@@ -44,53 +49,64 @@ impl Cleaner {
     }
 
     pub(crate) async fn relieve(self) {
-        let (view, host) = (&self.0.view, self.0.view.host());
-        loop {
-            let segment = self.0.repair.next_without_room().await.segment;
-            if view.cluster_space().used_bytes >= self.relief_purpose().limit_bytes(view.cluster_space()) {
-                continue;
-            }
-            let is_rewritten = self.rewrite(segment).await.is_some() || self.rewrite_any().await.is_some();
-            match is_rewritten {
-                true => host.meters().add("cleaner_segments_rewritten", 1),
-                false => host.sleep(PAUSE_AFTER_FAILURE).await,
+        let (mut pleas, host) = (self.0.repair.pleas(), self.0.view.host());
+        while let Some(Plea { fragment, answer }) = pleas.next().await {
+            let is_made = !answer.is_canceled() && self.make_room_for(fragment).await;
+            if answer.send(is_made).is_ok() && !is_made {
+                host.sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
     }
 
-    /// Half of each reserve is left to the cleaner, unless it has nothing to clean.
-    fn relief_purpose(&self) -> Purpose {
-        if self.0.view.cluster_garbage().bytes > 0 { Purpose::Relief } else { Purpose::Upkeep }
-    }
-
-    async fn rewrite_any(&self) -> Option<Segment> {
-        let (store, host) = (&self.0.store, self.0.view.host());
-        let group = host.random(|random| store.groups().into_iter().choose(random))?;
-        let fragments = store.list(group, None, LIST_PAGE_FRAGMENTS);
-        let fragment = host.random(|random| fragments.into_iter().choose(random))?;
-        self.rewrite(fragment.segment).await
-    }
-
-    async fn rewrite(&self, segment: Segment) -> Option<Segment> {
-        let (view, host) = (&self.0.view, self.0.view.host());
-        let ask = |complaint| AskLiveSpans { segment, complaint };
-        let spans = host
-            .timeout(COPY_TIME_MAX, self.0.managers.router().call(segment.shard, ask))
-            .await
-            .ok()?
-            .ok()?;
-        // It may have to be narrower to go round this node, which is paid for out of the users' room.
-        let space = view.cluster_space();
-        let disk_bytes_max =
-            disk_bytes(segment) + Purpose::User.limit_bytes(space).saturating_sub(space.used_bytes);
-        let copy = Copy {
-            shard: segment.shard,
-            spans,
-            disk_bytes_max,
-            purpose: self.relief_purpose(),
-            class: Class::Background,
+    async fn make_room_for(&self, wanted: Fragment) -> bool {
+        let (view, store) = (&self.0.view, &self.0.store);
+        let avoid = store.owns(wanted).then_some(view.me());
+        let rewrite = |segment, growth_bytes: u64| Rewrite {
+            victims: vec![segment],
+            disk_bytes_max: disk_bytes(segment) + growth_bytes,
+            avoid,
         };
-        let _place = self.0.copying.take(1).await;
-        host.timeout(COPY_TIME_MAX, self.copy(copy)).await.ok()?
+        if avoid.is_some() {
+            if store.has_room_to_restore(wanted) {
+                return true;
+            }
+            for segment in [wanted.segment].into_iter().chain(self.draw_candidates()) {
+                if self.rewrite(rewrite(segment, 0)).await {
+                    return true;
+                }
+            }
+        }
+        self.rewrite(rewrite(wanted.segment, room_for_users(view.cluster_space()))).await
+    }
+
+    fn draw_candidates(&self) -> Vec<Segment> {
+        let (store, host) = (&self.0.store, self.0.view.host());
+        let mut drawn = Vec::new();
+        for group in store.groups() {
+            let own = store.list(group, None, LIST_PAGE_FRAGMENTS).into_iter().map(|it| it.segment);
+            drawn.extend(host.random(|random| own.choose_multiple(random, CANDIDATES_PER_GROUP)));
+        }
+        drawn
+    }
+
+    async fn rewrite(&self, rewrite: Rewrite) -> bool {
+        let (host, segment) = (self.0.view.host(), rewrite.victims[0]);
+        let rewriting = async {
+            let ask = |complaint| AskLiveSpans { segment, complaint };
+            let spans = self.0.managers.router().call(segment.shard, ask).await.ok()?;
+            let _place = self.0.copying.take(1).await;
+            self.copy(Copy {
+                shard: segment.shard,
+                spans,
+                rewrite: rewrite.clone(),
+                class: Class::Background,
+            })
+            .await
+            .ok()
+        };
+        let is_rewritten = self.0.log.can_place(segment.len as usize, &rewrite)
+            && matches!(host.timeout(COPY_TIME_MAX, rewriting).await, Ok(Some(_)));
+        host.meters().add("cleaner_segments_rewritten", is_rewritten.into());
+        is_rewritten
     }
 }

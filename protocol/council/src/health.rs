@@ -182,7 +182,7 @@ impl Health {
         );
         count(
             Verdict::Degraded,
-            slots().filter(|slot| is_lost(slot.node)).count() + orphaned_shards.count(),
+            slots().filter(|slot| !slot.is_vacant() && is_lost(slot.node)).count() + orphaned_shards.count(),
             "duties of lost nodes have found no other node: add one",
         );
         count(

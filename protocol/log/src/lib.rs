@@ -6,6 +6,7 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `place`, `peers` | where a segment goes |
+//! | `rewrite` | what a copy may count on getting back |
 //! | `spread` | sending its fragments, and how many to wait for |
 //! | `ids` | naming it, so that an orphan can be told from a save under way |
 //! | `space` | waiting for room, and failing without it |
@@ -13,6 +14,7 @@
 mod ids;
 mod peers;
 mod place;
+mod rewrite;
 mod space;
 mod spread;
 
@@ -23,13 +25,14 @@ use std::time::Duration;
 use larkfs_base::{KIB, MIB, NodeId, Rope, SEGMENT_BYTES_MAX, ShardId};
 use larkfs_host::{Budget, Class};
 use larkfs_map::View;
-use larkfs_store::{Purpose, Reminders};
+use larkfs_store::Reminders;
 
 use crate::ids::Ids;
 pub use crate::ids::{LowestPending, Saved};
 use crate::peers::Peers;
 use crate::place::{OwnGroups, Unplaced};
 pub use crate::place::{disk_bytes_for, full_width};
+pub use crate::rewrite::Rewrite;
 pub use crate::space::UserSpace;
 
 /// Data on its way out. Saves are let in by arrival, so that a file's first segments finish first.
@@ -86,20 +89,24 @@ impl Log {
     /// Saves 1 to [`SEGMENT_BYTES_MAX`] bytes as a segment that `shard` may point to. It waits out faults
     /// for as long as they last. If it is dropped midway, it leaves only garbage, which the cleaner clears.
     pub async fn save(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
-        self.save_for(Purpose::User, shard, data, u64::MAX, class).await
+        self.save_for(None, shard, data, class).await
     }
 
     /// The same for the cleaner, but it returns only once *all* fragments are on disk. It may use the
-    /// disks' reserve, takes at most `disk_bytes_max` of them, and does not wait for room.
+    /// disks' reserve, and does not wait for room.
     pub async fn save_copy(
         &self,
-        purpose: Purpose,
         shard: ShardId,
         data: Rope,
-        disk_bytes_max: u64,
+        rewrite: &Rewrite,
         class: Class,
     ) -> Result<Saved, SaveError> {
-        self.save_for(purpose, shard, data, disk_bytes_max, class).await
+        self.save_for(Some(rewrite), shard, data, class).await
+    }
+
+    /// Whether a copy of so many bytes seems to fit anywhere, which is worth knowing before they are read.
+    pub fn can_place(&self, bytes: usize, rewrite: &Rewrite) -> bool {
+        self.place(bytes, Some(rewrite)).is_ok()
     }
 
     /// Those that this node's saves are going round because they have lately been slow.
@@ -109,29 +116,28 @@ impl Log {
 
     async fn save_for(
         &self,
-        purpose: Purpose,
+        rewrite: Option<&Rewrite>,
         shard: ShardId,
         data: Rope,
-        disk_bytes_max: u64,
         class: Class,
     ) -> Result<Saved, SaveError> {
         assert!((1..=SEGMENT_BYTES_MAX).contains(&data.len()), "a segment of {} bytes", data.len());
         let (view, host) = (&self.0.view, self.0.view.host());
         let began = host.now();
-        let line = match purpose {
-            Purpose::Upkeep | Purpose::Relief => &self.0.copies,
-            Purpose::User if data.len() < SHORT_BYTES => &self.0.short,
-            Purpose::User => &self.0.long,
+        let line = match rewrite {
+            Some(_) => &self.0.copies,
+            None if data.len() < SHORT_BYTES => &self.0.short,
+            None => &self.0.long,
         };
         let _turn = line.take(data.len()).await;
         let (mut failures, mut first_without_room) = (0, None);
         loop {
             let lease = view.lease_changed().wait_for(|| view.lease()).await.id;
-            match self.place(data.len(), purpose, disk_bytes_max) {
+            match self.place(data.len(), rewrite) {
                 Ok(placement) => {
                     let saved = self.0.ids.issue(lease, shard, &placement, data.len());
                     if self.spread(saved.segment(), placement, &data, class, failures).await {
-                        self.note_saved(purpose, data.len(), host.now() - began);
+                        self.note_saved(rewrite, data.len(), host.now() - began);
                         return Ok(saved);
                     }
                     host.meters().add("log_abandoned_stripes", 1);
@@ -140,9 +146,8 @@ impl Log {
                     return Err(SaveError::TooFewNodes);
                 }
                 Err(Unplaced::NoGroups | Unplaced::TooManyDown) => view.map_wanted().notify(),
-                Err(Unplaced::Full) => {
-                    self.note_full(purpose, *first_without_room.get_or_insert(host.now()))?
-                }
+                Err(Unplaced::Full) if rewrite.is_some() => return Err(SaveError::NoSpace),
+                Err(Unplaced::Full) => self.note_full(*first_without_room.get_or_insert(host.now()))?,
             }
             if failures > 0 {
                 host.sleep(host.jitter((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX))).await;
@@ -151,15 +156,15 @@ impl Log {
         }
     }
 
-    fn note_saved(&self, purpose: Purpose, bytes: usize, took: Duration) {
+    fn note_saved(&self, rewrite: Option<&Rewrite>, bytes: usize, took: Duration) {
         let meters = self.0.view.host().meters();
-        match purpose {
-            Purpose::User => {
+        match rewrite {
+            None => {
                 self.0.shortage.set(None);
                 meters.add("log_saved_bytes", bytes as u64);
                 meters.observe("log_save_time", took);
             }
-            Purpose::Upkeep | Purpose::Relief => meters.add("log_copied_bytes", bytes as u64),
+            Some(_) => meters.add("log_copied_bytes", bytes as u64),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, NodeId};
 use larkfs_map::Space;
-use larkfs_store::Purpose;
+use larkfs_store::{Refund, admits_upkeep};
 
 const FILL_MEMORY: Duration = Duration::from_secs(20);
 
@@ -22,6 +22,8 @@ pub struct Peers(BTreeMap<NodeId, Peer>);
 pub struct Peer {
     space: Option<(Instant, Space)>,
     asked_at: Option<Instant>,
+    /// Whether the last that was heard of it is that it was too full for a put.
+    pub has_refused: bool,
     shunned_until: Instant,
     /// Smoothed: how many doublings its puts take longer than the others of their stripes.
     lateness: f64,
@@ -50,8 +52,13 @@ impl Peer {
         self.space.filter(|&(heard, _)| now - heard < FILL_MEMORY).map(|(_, space)| fill(space))
     }
 
-    pub fn has_room(&self, purpose: Purpose, bytes: u64) -> bool {
-        self.space.is_none_or(|(_, it)| bytes <= purpose.room_bytes(it))
+    /// For a user's fragment, or for that of a copy which brings it `refund`.
+    pub fn has_room(&self, bytes: u64, refund: Option<Refund>) -> bool {
+        let fits = |space: Space| match refund {
+            Some(refund) => admits_upkeep(space, bytes, refund),
+            None => bytes <= space.usable_bytes.saturating_sub(space.used_bytes),
+        };
+        !self.has_refused && self.space.is_none_or(|(_, space)| fits(space))
     }
 
     /// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.
@@ -73,20 +80,13 @@ impl Peer {
     }
 
     pub fn note_space(&mut self, now: Instant, space: Space) {
-        self.space = Some((now, space));
+        (self.space, self.has_refused) = (Some((now, space)), false);
     }
 
     /// Counts a put at once, so that stripes placed before its reply do not all pick the same nodes.
     pub fn note_sent(&mut self, bytes: usize) {
         if let Some((_, space)) = &mut self.space {
             space.used_bytes = space.used_bytes.saturating_add(bytes as u64);
-        }
-    }
-
-    /// For when it refuses a put that its figures had room for.
-    pub fn note_full(&mut self, purpose: Purpose) {
-        if let Some((_, space)) = &mut self.space {
-            space.used_bytes = space.used_bytes.saturating_add(purpose.room_bytes(*space));
         }
     }
 

@@ -5,17 +5,18 @@
 //! widest stripe wins, and of those the cheapest. Chance is mixed in, so that writers do not all agree.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{GroupId, Instant, KIB, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Group, Standing, View};
-use larkfs_store::{Measure, Purpose, footprint};
+use larkfs_store::{Measure, Purpose, Refund, footprint};
 use larkfs_stripe::BLOCK_BYTES;
 use rand::Rng;
 
-use crate::Log;
 use crate::peers::{self, Peers};
+use crate::{Log, Rewrite};
 
 /// A stripe is made narrower rather than have fragments shorter than this.
 const FRAGMENT_BYTES_MIN: usize = 64 * KIB;
@@ -81,7 +82,9 @@ struct Chooser<'a> {
     own_groups: &'a [GroupId],
     peers: &'a Peers,
     now: Instant,
-    purpose: Purpose,
+    bytes: usize,
+    rewrite: Option<&'a Rewrite>,
+    refunds: BTreeMap<NodeId, Refund>,
     fragments_wanted: usize,
     /// Any narrower, and it would take more of the disks than it may.
     fragments_min: usize,
@@ -94,7 +97,7 @@ struct Chooser<'a> {
 
 /// Data fragments in the widest stripe that the cluster's groups allow.
 pub fn full_width(map: &ClusterMap) -> usize {
-    let slots = map.groups.first().map_or(0, |group| group.slots.len());
+    let slots = map.groups.first().map_or(0, |group| group.nodes().count());
     slots.saturating_sub(PARITY_FRAGMENTS).min(usize::from(map.data_fragments_max)).max(1)
 }
 
@@ -111,19 +114,15 @@ pub fn disk_bytes_for(bytes: usize, full_width: usize) -> u64 {
 }
 
 impl Log {
-    pub(crate) fn place(
-        &self,
-        bytes: usize,
-        purpose: Purpose,
-        disk_bytes_max: u64,
-    ) -> Result<Placement, Unplaced> {
+    pub(crate) fn place(&self, bytes: usize, rewrite: Option<&Rewrite>) -> Result<Placement, Unplaced> {
+        let disk_bytes_max = rewrite.map_or(u64::MAX, |it| it.disk_bytes_max);
         let (view, map) = (&self.0.view, self.0.view.map());
         let (width, fragment_bytes) = cut(bytes, full_width(&map));
         let width_min =
             (1..=width).find(|&it| disk_bytes_for(bytes, it) <= disk_bytes_max).ok_or(Unplaced::Full)?;
         let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
         // Narrow stripes take more space. The cleaner may use them, since it is what relieves the fullest disks.
-        let may_narrow = mean_fill < CROWDED_FILL || purpose != Purpose::User || self.is_hindered_by_few();
+        let may_narrow = mean_fill < CROWDED_FILL || rewrite.is_some() || self.is_hindered_by_few();
         let (placement, full) = {
             let mut peers = self.0.peers.borrow_mut();
             peers.of(view.me()).note_space(now, view.report().space);
@@ -136,7 +135,9 @@ impl Log {
                 own_groups: &own_groups,
                 peers: &peers,
                 now,
-                purpose,
+                bytes,
+                rewrite,
+                refunds: rewrite.map(|it| it.refunds(&map)).unwrap_or_default(),
                 fragments_wanted,
                 fragments_min: width_min + PARITY_FRAGMENTS,
                 fragment_bytes,
@@ -150,7 +151,7 @@ impl Log {
         if let Some(group) = placement.as_ref().ok().and_then(|it| map.group(it.group))
             && mean_fill > CROWDED_FILL
         {
-            group.slots.iter().for_each(|slot| self.refresh_fill(slot.node, CROWDED_NEWS_AGE_MAX));
+            group.nodes().for_each(|node| self.refresh_fill(node, CROWDED_NEWS_AGE_MAX));
         }
         placement
     }
@@ -186,7 +187,7 @@ impl OwnGroups {
 }
 
 impl Chooser<'_> {
-    /// A few of the writer's own groups, and then any.
+    /// A few of the writer's own groups, then any, and at last the one that must have room for a copy.
     fn draw_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
         let draw = |count: usize, wanted: usize| {
             self.view
@@ -197,7 +198,8 @@ impl Chooser<'_> {
         let own_wanted = if self.prefers_own_disk() { OWN_GROUPS_DRAWN } else { 0 };
         let own = draw(self.own_groups.len(), own_wanted).map(|index| self.own_groups[index]);
         let any = draw(self.map.groups.len(), GROUPS_TRIED_MAX).map(|index| GroupId(index as u32));
-        own.chain(any).filter_map(|id| Some((id, self.map.group(id)?)))
+        let victims = self.rewrite.and_then(|it| it.victims.first()).map(|victim| victim.group);
+        own.chain(any).chain(victims).filter_map(|id| Some((id, self.map.group(id)?)))
     }
 
     fn choose(&self) -> Result<Placement, Unplaced> {
@@ -220,6 +222,7 @@ impl Chooser<'_> {
 
     fn offer(&self, id: GroupId, group: &Group) -> Result<Offer, Unplaced> {
         let mut ranked: Vec<(Fitness, f64, usize)> = (group.slots.iter().enumerate().take(Layout::SLOTS_MAX))
+            .filter(|(_, member)| !member.is_vacant())
             .map(|(slot, member)| (self.fitness(member.node), self.cost(member.node), slot))
             .collect();
         ranked.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
@@ -234,13 +237,19 @@ impl Chooser<'_> {
             return Err(Unplaced::Full);
         }
         // Only a user's narrowest stripe may include a member that is down: it is saved without it.
-        if count(Fitness::Slow) < NARROWEST - usize::from(self.purpose == Purpose::User)
-            || ranked.len() < NARROWEST
+        if count(Fitness::Slow) < NARROWEST - usize::from(self.rewrite.is_none()) || ranked.len() < NARROWEST
         {
             return Err(Unplaced::TooManyDown);
         }
         let fewest = count(Fitness::Slow).min(least).max(NARROWEST);
         ranked.truncate(count(Fitness::Good).max(fewest).min(self.fragments_wanted));
+        let fragment_bytes = cut(self.bytes, ranked.len() - PARITY_FRAGMENTS).1;
+        let lacks_room = |&(fitness, _, slot): &(Fitness, f64, usize)| {
+            fitness != Fitness::Down && !self.has_room(group.slots[slot].node, fragment_bytes)
+        };
+        if fragment_bytes > self.fragment_bytes && ranked.iter().any(lacks_room) {
+            return Err(Unplaced::Full);
+        }
 
         let slots = ranked.iter().fold(0, |slots, &(_, _, slot)| slots | 1 << slot);
         // The ring ends with parity, which reads seldom need. That goes to a member that is unfit, or else to
@@ -253,8 +262,8 @@ impl Chooser<'_> {
         let first = ((last + 1) % Layout::SLOTS_MAX) as u8;
         let layout = Layout::new(slots, first).ok_or(Unplaced::TooManyDown)?;
         let nodes = layout.slots().map(|slot| group.slots[slot].node).collect();
-        let placement =
-            Placement { group: id, group_version: group.version, layout, purpose: self.purpose, nodes };
+        let purpose = self.rewrite.map_or(Purpose::User, |it| Purpose::Replacing(it.victims.clone()));
+        let placement = Placement { group: id, group_version: group.version, layout, purpose, nodes };
         let all_remote = own_slot.is_none() || !self.prefers_own_disk();
         Ok(Offer { fitness, all_remote, cost: ranked.iter().map(|member| member.1).sum(), placement })
     }
@@ -264,8 +273,7 @@ impl Chooser<'_> {
         let is_serving = self.map.members.get(&node).is_some_and(|it| it.standing == Standing::Serving);
         if !self.view.is_responsive(node) {
             Fitness::Down
-        } else if !peer.has_room(self.purpose, self.fragment_bytes) {
-            self.full.borrow_mut().push(node);
+        } else if !self.has_room(node, self.fragment_bytes) {
             Fitness::Full
         } else if !is_serving
             || peer.is_shunned(self.now)
@@ -276,6 +284,13 @@ impl Chooser<'_> {
         } else {
             Fitness::Good
         }
+    }
+
+    fn has_room(&self, node: NodeId, bytes: u64) -> bool {
+        let refund = self.rewrite.map(|_| self.refunds.get(&node).copied().unwrap_or_default());
+        let has_room = self.peers.get(node).has_room(bytes, refund);
+        self.full.borrow_mut().extend((!has_room).then_some(node));
+        has_room && self.rewrite.is_none_or(|it| it.avoid != Some(node))
     }
 
     /// How much fuller than the mean a node is. A difference counts for more the nearer the disks are to

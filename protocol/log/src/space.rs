@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use larkfs_base::{Instant, SEGMENT_BYTES_MAX};
-use larkfs_store::Purpose;
 
 use crate::{Log, SaveError, disk_bytes_for, full_width};
 
@@ -60,10 +59,7 @@ impl Log {
     }
 
     /// Notes that a save found no room, and fails unless it should wait for some.
-    pub(crate) fn note_full(&self, purpose: Purpose, waiting_since: Instant) -> Result<(), SaveError> {
-        if purpose != Purpose::User {
-            return Err(SaveError::NoSpace);
-        }
+    pub(crate) fn note_full(&self, waiting_since: Instant) -> Result<(), SaveError> {
         let (view, now) = (&self.0.view, self.0.view.host().now());
         let mut shortage = self.shortage().unwrap_or(Shortage { first: now, last: now, hopeful: now });
         shortage.last = now;
@@ -90,7 +86,8 @@ impl Log {
         let (view, map) = (&self.0.view, self.0.view.map());
         let mut slots = map.groups.iter().flat_map(|group| &group.slots);
         view.cluster_garbage().bytes > view.cluster_space().capacity_bytes / 200
-            || self.has_room_elsewhere() && slots.any(|slot| slot.previous.is_some() || !map.is_up(slot.node))
+            || self.has_room_elsewhere()
+                && slots.any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node))
     }
 
     fn has_room_elsewhere(&self) -> bool {

@@ -100,7 +100,7 @@ impl Log {
             };
             if !is_stored {
                 // A disk that is full could not rebuild the fragment either, so the stripe would stay short of it.
-                if !self.0.peers.borrow().get(nodes[index]).has_room(placement.purpose, 1) {
+                if self.0.peers.borrow().get(nodes[index]).has_refused {
                     return false;
                 }
                 failed += 1;
@@ -143,7 +143,7 @@ impl Log {
         blocks: Blocks,
         class: Class,
     ) -> LocalBoxFuture<'static, (usize, bool)> {
-        let Placement { group_version, purpose, .. } = *placement;
+        let (group_version, purpose) = (placement.group_version, placement.purpose.clone());
         let put = Put { fragment: blocks.fragment(), group_version, purpose };
         let index = usize::from(put.fragment.index);
         let (log, node) = (self.clone(), placement.nodes[index]);
@@ -162,7 +162,7 @@ impl Log {
                 Err(PutError::Stale(_)) => view.map_wanted().notify(),
                 Err(PutError::Full) => {
                     view.host().meters().add("log_puts_refused_as_full", 1);
-                    peer.note_full(purpose);
+                    peer.has_refused = true;
                 }
                 Err(PutError::Disk | PutError::Invalid) => peer.shun(now),
             }

@@ -157,7 +157,22 @@ impl ClusterMap {
     }
 }
 
+impl Slot {
+    /// The node of a slot for which the cluster has become too small. Such a slot is "filled" once all the
+    /// segments that used it have been rewritten without it.
+    pub const NOBODY: NodeId = NodeId(0);
+
+    pub fn is_vacant(self) -> bool {
+        self.node == Slot::NOBODY
+    }
+}
+
 impl Group {
+    /// The nodes of its slots that are not vacant.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.slots.iter().filter(|slot| !slot.is_vacant()).map(|slot| slot.node)
+    }
+
     pub fn slot_of(&self, node: NodeId) -> Option<usize> {
         self.slots.iter().position(|slot| slot.node == node)
     }

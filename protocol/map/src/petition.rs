@@ -15,8 +15,8 @@ const RULING_TIME_MAX: Duration = Duration::from_secs(2);
 pub enum Petition {
     /// Its holder renews it, but answers no recall, not even by way of the council.
     EndLease(LeaseId),
-    /// `node` has all that its slot should hold, as listed under `version` of the group.
-    SlotFilled { group: GroupId, version: u64, node: NodeId },
+    /// The slot's node has all that it should hold, as listed under `version` of the group.
+    SlotFilled { group: GroupId, version: u64, slot: usize },
     /// Moves a node's duties to others, or stops doing so.
     Drain { node: NodeId, draining: bool },
     /// Gives up on a node that is down, without waiting for it any longer.

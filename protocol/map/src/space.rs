@@ -12,7 +12,7 @@ pub struct Report {
     pub garbage: Garbage,
     /// Fragments that this node knows or fears to be missing or damaged: see [`Missing`](crate::Missing).
     pub fragments_missing: u64,
-    /// Set while some of them wait for room on its disk.
+    /// Set while some of them wait for room that it has not been able to make.
     pub repair_lacks_room: bool,
     /// Shards that this node manages.
     pub shards_managed: u32,
@@ -33,13 +33,6 @@ pub struct Space {
     pub owed_bytes: u64,
     /// The capacity of those nodes that have next to no room left for users.
     pub crowded_bytes: u64,
-}
-
-impl Space {
-    /// How far repair may fill it. The other half of the reserve is the cleaner's, which needs room to make room.
-    pub fn repair_limit_bytes(self) -> u64 {
-        self.usable_bytes.midpoint(self.capacity_bytes)
-    }
 }
 
 impl std::iter::Sum for Space {

@@ -40,9 +40,9 @@ impl Repair {
         let (view, doubt) = (&self.0.view, self.doubt_of(group, slot));
         let (mut unheard, mut after, mut wants, mut left) = (BTreeSet::new(), None, Vec::new(), Vec::new());
         loop {
-            let window = self.list_window(id, group, after, &mut unheard).await;
+            let window = self.list_window(id, group, slot, after, &mut unheard).await;
             self.remind_neighbours(group, slot, &window, &unheard);
-            let wanted = |(&segment, &seen)| self.want_of(segment, slot, seen, unheard.len());
+            let wanted = |(&segment, &seen)| self.want_of(segment, group, slot, seen, unheard.len());
             wants.extend(window.segments.iter().filter_map(wanted));
             after = window.end;
             // The listing runs ahead, so that room is kept for the whole slot and the worst goes first.
@@ -70,15 +70,24 @@ impl Repair {
     }
 
     /// `seen` is a mask of the segment's fragments, and `unheard` counts the nodes that may have more.
-    fn want_of(&self, segment: Segment, slot: usize, seen: u16, unheard: usize) -> Option<Want> {
-        let fragment = Fragment::in_slot(segment, slot).filter(|&it| !self.0.store.has(it))?;
+    fn want_of(
+        &self,
+        segment: Segment,
+        group: &Group,
+        slot: usize,
+        seen: u16,
+        unheard: usize,
+    ) -> Option<Want> {
+        let is_vacant = group.slots[slot].is_vacant();
+        let fragment = Fragment::in_slot(segment, slot).filter(|&it| is_vacant || !self.0.store.has(it))?;
         let (count, needed) = (seen.count_ones() as usize, segment.layout.data_fragments());
         let need = match seen >> fragment.index & 1 == 1 {
+            // It is on its way in or out.
+            false if count + unheard < needed => return None,
+            _ if is_vacant => Need::Rewrite,
             true => Need::Copy,
             false if count > needed => Need::Rebuild,
-            false if count + unheard >= needed => Need::Pressing,
-            // It is on its way in or out.
-            false => return None,
+            false => Need::Pressing,
         };
         Some(Want { need, fragment })
     }
@@ -111,12 +120,15 @@ impl Repair {
         &self,
         id: GroupId,
         group: &Group,
+        slot: usize,
         after: Option<SegmentId>,
         unheard: &mut BTreeSet<NodeId>,
     ) -> Window {
         let view = &self.0.view;
+        // Whoever audits a vacant slot has another in the group.
+        let unasked = Some(view.me()).filter(|&me| group.slots[slot].node == me);
         let holders = group.slots.iter().flat_map(|slot| [slot.node].into_iter().chain(slot.previous));
-        let asked = holders.filter(|&node| node != view.me() && view.map().members.contains_key(&node));
+        let asked = holders.filter(|&node| Some(node) != unasked && view.map().members.contains_key(&node));
         let list = List { group: id, group_version: group.version, after };
         let pages = join_all(asked.filter(|node| !unheard.contains(node)).map(async |node| {
             let reply = match view.is_responsive(node) {

@@ -17,6 +17,8 @@ pub enum Need {
     /// Its segment has no parity to spare.
     Pressing,
     Rebuild,
+    /// Its slot is vacant, so the segment must be rewritten without it.
+    Rewrite,
     /// Its room is taken already.
     Damaged,
     /// The slot's previous owner has it, so no redundancy is lacking.
@@ -29,7 +31,7 @@ impl Want {
     }
 
     fn owed_bytes(self) -> u64 {
-        if self.need == Need::Damaged { 0 } else { footprint(self.fragment.blocks()) }
+        if matches!(self.need, Need::Damaged | Need::Rewrite) { 0 } else { footprint(self.fragment.blocks()) }
     }
 }
 

@@ -4,14 +4,16 @@
 //! audited whenever the node has a new lease, because writers stop telling a node that is down what it has
 //! missed; and now and then regardless. A group that is founded under this node's eyes has missed
 //! nothing. Audits that fill no slot take turns, or a cluster that starts would open every connection at once.
+//!
+//! A vacant slot is audited by one of its group's nodes, as if by an heir that has no room.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::select;
-use larkfs_base::GroupId;
+use larkfs_base::{GroupId, NodeId};
 use larkfs_host::Task;
-use larkfs_map::{Group, Petition};
+use larkfs_map::{ClusterMap, Group, Petition};
 
 use crate::Repair;
 use crate::audit::Finding;
@@ -22,18 +24,21 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
 pub(crate) const AUDITS_AT_ONCE: usize = 2;
 const ROUTINE_AUDIT_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
-/// The work on one slot starts over whenever this changes.
-#[derive(PartialEq, Eq, Clone, Copy)]
-struct Charge {
-    slot: usize,
-    /// The group's version, while the slot has yet to be filled.
-    filling_under: Option<u64>,
+/// The slots of a group that `me` answers for.
+fn charges(map: &ClusterMap, id: GroupId, group: &Group, me: NodeId) -> Vec<usize> {
+    let Some(own) = group.slot_of(me) else { return Vec::new() };
+    let up = || group.nodes().filter(|&node| map.is_up(node));
+    let is_trustee = || up().nth(id.0 as usize % up().count().max(1)) == Some(me);
+    (0..group.slots.len())
+        .filter(|&slot| slot == own || group.slots[slot].is_vacant() && is_trustee())
+        .collect()
 }
 
 impl Repair {
     pub(crate) async fn keep_slots(self) {
         let (view, host) = (&self.0.view, self.0.view.host());
-        let mut keepers: BTreeMap<GroupId, (Charge, Task)> = BTreeMap::new();
+        // Each with the group's version while its slot has yet to be filled. It starts over if that changes.
+        let mut keepers: BTreeMap<(GroupId, usize), (Option<u64>, Task)> = BTreeMap::new();
         let mut seen = None;
         loop {
             let now_seen = (view.map().version, view.lease().map(|lease| lease.id));
@@ -47,18 +52,19 @@ impl Repair {
                 keepers.clear();
             }
             let mut old = std::mem::take(&mut keepers);
-            for (id, group) in view.map().each_group() {
-                let Some(slot) = group.slot_of(view.me()) else { continue };
-                let charge =
-                    Charge { slot, filling_under: group.slots[slot].previous.map(|_| group.version) };
-                // A slot that has just been filled keeps its keeper.
-                let goes_on =
-                    |was: Charge| was == charge || was.slot == slot && charge.filling_under.is_none();
-                let is_whole = was_watching && charge.filling_under.is_none() && group.version == 1;
-                let keeper = old.remove(&id).filter(|&(was, _)| goes_on(was)).map(|(_, keeper)| keeper);
-                let keeper =
-                    keeper.unwrap_or_else(|| host.spawn_scoped(self.clone().keep(id, slot, is_whole)));
-                keepers.insert(id, (charge, keeper));
+            let map = view.map();
+            for (id, group) in map.each_group() {
+                for slot in charges(&map, id, group, view.me()) {
+                    let filling_under = group.slots[slot].previous.map(|_| group.version);
+                    // A slot that has just been filled keeps its keeper.
+                    let goes_on =
+                        |&(was, _): &(Option<u64>, Task)| filling_under.is_none_or(|it| was == Some(it));
+                    let is_whole = was_watching && filling_under.is_none() && group.version == 1;
+                    let keeper = old.remove(&(id, slot)).filter(goes_on).map(|(_, keeper)| keeper);
+                    let keeper =
+                        keeper.unwrap_or_else(|| host.spawn_scoped(self.clone().keep(id, slot, is_whole)));
+                    keepers.insert((id, slot), (filling_under, keeper));
+                }
             }
         }
     }
@@ -105,7 +111,7 @@ impl Repair {
             let map = view.map();
             map.group(id).and_then(|group| group.slots.get(slot)).is_none_or(|slot| slot.previous.is_none())
         };
-        let petition = Petition::SlotFilled { group: id, version: audited.version, node: view.me() };
+        let petition = Petition::SlotFilled { group: id, version: audited.version, slot };
         let mut pause = RETRY_PAUSE_MIN * 5;
         while !is_filled() {
             let _the_map_will_tell = view.petition(&petition).await;

@@ -35,6 +35,7 @@ use larkfs_stripe::Fragment;
 
 pub use crate::fetch::{FetchError, fetch, slices};
 pub use crate::intake::Intake;
+pub use crate::room::Plea;
 
 /// The time that the scrub takes to read a large store once, unless it is told otherwise.
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);

@@ -10,6 +10,7 @@ use larkfs_host::Class;
 use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
 use crate::debt::{Debt, Need, Want};
+use crate::room::Answer;
 use crate::{FetchError, Repair, fetch, slices};
 
 /// Each needs up to eight times its size in memory while it is rebuilt.
@@ -39,21 +40,25 @@ impl Repair {
     }
 
     /// Returns false if it should be tried again.
-    async fn restore(&self, want @ Want { fragment, .. }: Want) -> bool {
-        let (view, store, host) = (&self.0.view, &self.0.store, self.0.view.host());
-        let _room = self.0.restoring.take(fragment.bytes()).await;
-        if !store.owns(fragment) || store.is_sound(fragment).await {
-            return true;
-        }
-        if !self.has_room_for(fragment) {
-            // One block tells whether the segment still exists.
-            let is_gone =
-                matches!(fetch(view, fragment, 0..1, Class::Background).await, Err(FetchError::TooLittle));
-            if !is_gone {
-                self.note_lack_of_room(fragment);
+    async fn restore(&self, want @ Want { need, fragment }: Want) -> bool {
+        let (store, host) = (&self.0.store, self.0.view.host());
+        let _memory = loop {
+            let memory = self.0.restoring.take(fragment.bytes()).await;
+            if need != Need::Rewrite {
+                if !store.owns(fragment) || store.is_sound(fragment).await {
+                    return true;
+                }
+                if store.has_room_to_restore(fragment) {
+                    break memory;
+                }
             }
-            return is_gone;
-        }
+            drop(memory);
+            match self.ask_for_room(fragment).await {
+                Answer::LookAgain => {}
+                Answer::SegmentIsGone => return true,
+                Answer::NoRoom => return false,
+            }
+        };
         let blocks = match self.gather(want).await {
             Ok(blocks) => blocks,
             Err(FetchError::TooLittle) => return true,

@@ -1,69 +1,74 @@
-//! Repair on a disk that is full.
+//! Repair on a disk that is full, and for a slot that has no disk.
 //!
-//! Repair dips into the reserve only if it can then finish, since a cleaner with no room to copy into can never
-//! make any. It leaves half even so, for as long as the cleaner's work lets it get on. While it waits, the
-//! node's report says that it lacks room, and the cleaner and the council both try to make some.
+//! Repair only asks for room. The cleaner makes it, by rewriting the segment that lacks a fragment, or another.
+//! If it cannot, the node's report says so, for the council and the operator.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
-use larkfs_base::Instant;
-use larkfs_host::{Signal, Task};
-use larkfs_store::Purpose;
+use futures::channel::{mpsc, oneshot};
+use larkfs_host::{Class, Task};
 use larkfs_stripe::Fragment;
 
-use crate::Repair;
+use crate::{FetchError, Repair, fetch};
 
-const CLEANERS_TURN: Duration = Duration::from_secs(15);
+/// About how long the fragments of a rewritten segment take to go.
+const REAPING_TIME: Duration = Duration::from_millis(300);
 /// Longer than any pause between retries.
 const SHORTAGE_MEMORY: Duration = Duration::from_secs(5);
-const WAITING_MAX: usize = 256;
+
+/// Asks for room for a fragment, or that it be made needless. The answer is whether to look again.
+pub struct Plea {
+    pub fragment: Fragment,
+    pub answer: oneshot::Sender<bool>,
+}
 
 #[derive(Default)]
 pub struct Shortage {
-    since: Cell<Option<Instant>>,
-    waiting: RefCell<BTreeSet<Fragment>>,
-    grew: Signal,
+    /// It holds at most one for each restore that is under way.
+    pleas: OnceCell<mpsc::UnboundedSender<Plea>>,
     /// Ends the shortage, unless it is replaced first.
     expiry: Cell<Option<Task>>,
 }
 
+pub(crate) enum Answer {
+    LookAgain,
+    SegmentIsGone,
+    NoRoom,
+}
+
 impl Repair {
-    /// Waits for a fragment that could not be restored because this node's disk is too full.
-    pub async fn next_without_room(&self) -> Fragment {
-        let shortage = &self.0.shortage;
-        shortage.grew.wait_for(|| shortage.waiting.borrow_mut().pop_first()).await
+    /// For the one part that can make room.
+    pub fn pleas(&self) -> mpsc::UnboundedReceiver<Plea> {
+        let (sender, receiver) = mpsc::unbounded();
+        self.0.shortage.pleas.get_or_init(|| sender);
+        receiver
     }
 
-    pub(crate) fn has_room_for(&self, fragment: Fragment) -> bool {
-        let (store, now) = (&self.0.store, self.0.view.host().now());
-        let is_overdue = self.0.shortage.since.get().is_some_and(|since| now - since > CLEANERS_TURN);
-        if store.has_room(fragment, Purpose::User) {
-            self.0.shortage.since.set(None);
-            return true;
+    pub(crate) async fn ask_for_room(&self, fragment: Fragment) -> Answer {
+        let view = &self.0.view;
+        // Only the stores' word counts, since a rewrite may leave some of a segment behind.
+        if matches!(fetch(view, fragment, 0..1, Class::Background).await, Err(FetchError::TooLittle)) {
+            return Answer::SegmentIsGone;
         }
-        let space = store.space();
-        let purpose = if is_overdue { Purpose::Upkeep } else { Purpose::Relief };
-        let can_finish = space.used_bytes <= purpose.limit_bytes(space);
-        // A damaged copy gives its room back.
-        (can_finish || store.has(fragment)) && store.has_room(fragment, Purpose::Upkeep)
+        let (answer, answered) = oneshot::channel();
+        let _or_no_answer =
+            self.0.shortage.pleas.get().map(|it| it.unbounded_send(Plea { fragment, answer }));
+        if answered.await != Ok(true) {
+            self.report_lack_of_room(fragment);
+            return Answer::NoRoom;
+        }
+        view.host().sleep(REAPING_TIME).await;
+        Answer::LookAgain
     }
 
-    pub(crate) fn note_lack_of_room(&self, fragment: Fragment) {
-        let (view, shortage) = (&self.0.view, &self.0.shortage);
+    fn report_lack_of_room(&self, fragment: Fragment) {
+        let view = self.0.view.clone();
         tracing::debug!(segment = %fragment.segment.id, space = ?self.0.store.space(), "no room to restore");
-        if shortage.waiting.borrow().len() < WAITING_MAX {
-            shortage.waiting.borrow_mut().insert(fragment);
-            shortage.grew.notify();
-        }
-        shortage.since.update(|since| since.or(Some(view.host().now())));
         view.update_report(|report| report.repair_lacks_room = true);
-        let repair = self.clone();
-        shortage.expiry.set(Some(view.host().spawn_scoped(async move {
-            repair.0.view.host().sleep(SHORTAGE_MEMORY).await;
-            repair.0.shortage.since.set(None);
-            repair.0.view.update_report(|report| report.repair_lacks_room = false);
+        self.0.shortage.expiry.set(Some(self.0.view.host().spawn_scoped(async move {
+            view.host().sleep(SHORTAGE_MEMORY).await;
+            view.update_report(|report| report.repair_lacks_room = false);
         })));
     }
 }

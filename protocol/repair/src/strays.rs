@@ -90,7 +90,8 @@ impl Repair {
         for &fragment in &lacking {
             store.pay_for_upkeep(fragment.bytes()).await;
             if let Ok(blocks) = store.read(fragment, 0..fragment.blocks()).await {
-                let put = Put { fragment, group_version, purpose: Purpose::Upkeep };
+                let put =
+                    Put { fragment, group_version, purpose: Purpose::Replacing(vec![fragment.segment]) };
                 let body = blocks.into_body();
                 if view
                     .rpc()

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use larkfs_base::{GroupId, SegmentId};
+use larkfs_base::{GroupId, Segment, SegmentId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_map::Space;
 use larkfs_stripe::Fragment;
@@ -18,13 +18,11 @@ pub struct Put {
     pub purpose: Purpose,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     User,
-    /// Cleaning, and restoring a fragment. These may use all of the reserve.
-    Upkeep,
-    /// Moving data off a node that has no room. It wins no space, and may use only half of the reserve.
-    Relief,
+    /// A copy of what is live in these segments, or a restored fragment of one. It may use the reserve.
+    Replacing(Vec<Segment>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

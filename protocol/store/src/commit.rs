@@ -18,6 +18,7 @@ use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
 use crate::format::{self, EMPTY_CELL, Entry};
 use crate::index::Claim;
+use crate::limits::{Refund, admits_upkeep, room_for_users};
 use crate::{Purpose, PutError, Store};
 
 /// Bounds the wait of a small put behind large ones, and what a restart has to check.
@@ -74,14 +75,23 @@ impl Writes {
 }
 
 impl Store {
-    /// Whether the fragment fits under the limit for `purpose`, if it may take room that is owed.
-    pub fn has_room(&self, fragment: Fragment, purpose: Purpose) -> bool {
-        self.fits(fragment, Purpose::Upkeep.taken_bytes(self.space()), purpose)
+    pub fn has_room_to_restore(&self, fragment: Fragment) -> bool {
+        self.admits(fragment, &Purpose::Replacing(vec![fragment.segment]))
     }
 
-    fn fits(&self, fragment: Fragment, used_bytes: u64, purpose: Purpose) -> bool {
-        used_bytes + self.0.queue.bytes.get() + format::footprint(fragment.blocks())
-            <= purpose.limit_bytes(self.space())
+    fn admits(&self, fragment: Fragment, purpose: &Purpose) -> bool {
+        let (mut space, bytes) = (self.space(), format::footprint(fragment.blocks()));
+        space.used_bytes += self.0.queue.bytes.get();
+        let Purpose::Replacing(segments) = purpose else { return bytes <= room_for_users(space) };
+        let mut refund = Refund::default();
+        for old in segments.iter().flat_map(|&segment| Fragment::all_of(segment)) {
+            if self.has(old) {
+                refund.stored_bytes += format::footprint(old.blocks());
+            } else if self.owns(old) {
+                refund.owed_bytes += format::footprint(old.blocks());
+            }
+        }
+        admits_upkeep(space, bytes, refund)
     }
 
     /// The put takes its place in the queue at the first poll.
@@ -90,7 +100,7 @@ impl Store {
             return Err(PutError::Invalid);
         }
         let queued = self.0.queue.bytes.get() + format::footprint(fragment.blocks());
-        if !self.fits(fragment, purpose.taken_bytes(self.space()), purpose) {
+        if !self.admits(fragment, &purpose) {
             return Err(PutError::Full);
         }
         if queued > QUEUE_BYTES_MAX {

@@ -8,7 +8,8 @@
 //! | `calls`, `serve` | what other nodes may ask, and when a put is refused |
 //! | `commit` | many fragments under one sync |
 //! | `format`, `index`, `free`, `recover` | the one file, and finding things in it |
-//! | `room`, `pace` | the limits on space and on upkeep |
+//! | `room`, `limits` | how much space there is, and who may take it |
+//! | `pace` | the limit on the rate of upkeep |
 //! | `remind` | telling a slot's owner of a fragment that it may lack |
 
 mod calls;
@@ -16,6 +17,7 @@ mod commit;
 mod format;
 mod free;
 mod index;
+mod limits;
 mod pace;
 mod recover;
 mod remind;
@@ -41,6 +43,7 @@ pub use crate::calls::{
 use crate::commit::{Change, Queue};
 pub use crate::format::footprint;
 use crate::index::Index;
+pub use crate::limits::{Refund, admits_upkeep, room_for_upkeep, room_for_users};
 pub use crate::recover::OpenError;
 pub use crate::remind::{Doubt, Reminders};
 pub use crate::room::Owed;
@@ -129,7 +132,8 @@ impl Store {
 
     /// Stores a whole fragment durably, in place of any copy that it has. It may use the reserve.
     pub async fn restore(&self, blocks: Blocks) -> Result<(), PutError> {
-        self.put(blocks.fragment(), blocks.into_body(), Purpose::Upkeep).await
+        let fragment = blocks.fragment();
+        self.put(fragment, blocks.into_body(), Purpose::Replacing(vec![fragment.segment])).await
     }
 
     /// Returns once the fragments are durably gone, or the disk has failed to say so.

@@ -1,7 +1,6 @@
-//! How much may be stored, and by whom.
+//! How large the disk is, and how much of it is taken.
 //!
-//! The capacity is what was configured, or less if others have filled the disk. Users may fill most of
-//! it. The rest is a reserve for cleaning and repair, and a little is left over for metadata.
+//! The capacity is what was configured, or less if others have filled the disk. A little is left for metadata.
 //! Small files live in their inodes, so metadata can outgrow that, and then counts as used.
 //!
 //! Room that a rebuild will need counts as used from when that is known. Otherwise a disk that has much to
@@ -15,53 +14,15 @@ use larkfs_host::Lane;
 use larkfs_host::disk::DiskSpace;
 use larkfs_map::Space;
 
+use crate::Store;
 use crate::index::Index;
-use crate::{Purpose, Store};
+use crate::limits::{RESERVE_BYTES_MIN, hard_limit_bytes, reserve_bytes};
 
-const METADATA_PERMILLE: u64 = 10;
 const METADATA_BYTES_MIN: u64 = 4 * MIB as u64;
-const RESERVE_PERMILLE: u64 = 25;
-/// The cleaner must be able to store a fragment before it can free any. A tiny disk keeps less.
-const RESERVE_BYTES_MIN: u64 = 12 * MIB as u64;
 /// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
 const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;
 const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
 const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(5);
-
-impl Purpose {
-    /// How much of `space` such writes may fill.
-    pub fn limit_bytes(self, space: Space) -> u64 {
-        match self {
-            Purpose::User => space.usable_bytes + reserve_bytes(space) / 3,
-            Purpose::Relief => space.repair_limit_bytes(),
-            Purpose::Upkeep => without_metadata(space.capacity_bytes),
-        }
-    }
-
-    /// How much of `space` is not to be had for such writes. The cleaner may borrow what is owed, since it may
-    /// be what has to make room for the rest of that debt.
-    pub fn taken_bytes(self, space: Space) -> u64 {
-        match self {
-            Purpose::User | Purpose::Relief => space.used_bytes,
-            Purpose::Upkeep => space.used_bytes.saturating_sub(space.owed_bytes),
-        }
-    }
-
-    /// What a writer should count on finding. For users it is short of the limit, because a writer's news is
-    /// old, and a put that is refused wastes the rest of its stripe.
-    pub fn room_bytes(self, space: Space) -> u64 {
-        let aim = if self == Purpose::User { space.usable_bytes } else { self.limit_bytes(space) };
-        aim.saturating_sub(self.taken_bytes(space))
-    }
-}
-
-fn reserve_bytes(space: Space) -> u64 {
-    without_metadata(space.capacity_bytes).saturating_sub(space.usable_bytes)
-}
-
-fn without_metadata(capacity_bytes: u64) -> u64 {
-    capacity_bytes - capacity_bytes / 1000 * METADATA_PERMILLE
-}
 
 pub struct Room {
     configured_bytes: u64,
@@ -111,10 +72,9 @@ impl Room {
 
     pub fn space(&self, index: &Index) -> Space {
         let capacity_bytes = self.configured_bytes.min(self.disk_allows_bytes.get());
-        let reserve =
-            (capacity_bytes / 1000 * RESERVE_PERMILLE).max(RESERVE_BYTES_MIN.min(capacity_bytes / 8));
-        let usable_bytes = without_metadata(capacity_bytes) - reserve;
-        let allowance = (capacity_bytes - without_metadata(capacity_bytes)).max(METADATA_BYTES_MIN);
+        let reserve = reserve_bytes(capacity_bytes);
+        let usable_bytes = hard_limit_bytes(capacity_bytes) - reserve;
+        let allowance = (capacity_bytes - hard_limit_bytes(capacity_bytes)).max(METADATA_BYTES_MIN);
         let metadata_bytes = self.metadata_bytes.get().map_or(0, |bytes| bytes().saturating_sub(allowance));
         let owed_bytes = self.owed_bytes.get();
         let used_bytes = index.used_bytes() + owed_bytes + metadata_bytes;
@@ -131,7 +91,8 @@ impl Room {
 
     /// Freed space beyond this goes back to the workstation.
     pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
-        let unused = Purpose::Upkeep.room_bytes(self.space(index));
+        let Space { capacity_bytes, used_bytes, owed_bytes, .. } = self.space(index);
+        let unused = hard_limit_bytes(capacity_bytes).saturating_sub(used_bytes - owed_bytes);
         unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
     }
 

@@ -44,7 +44,7 @@ async fn put(view: &View, blocks: Blocks, group_version: u64, purpose: Purpose) 
 
 async fn fill(view: &View, counters: std::ops::Range<u64>, purpose: Purpose) -> PutError {
     for counter in counters {
-        if let Err(error) = put(view, blocks(counter, 60 * KIB), 1, purpose).await {
+        if let Err(error) = put(view, blocks(counter, 60 * KIB), 1, purpose.clone()).await {
             return error;
         }
     }
@@ -105,7 +105,7 @@ fn users_stop_short_of_the_reserve_and_the_file_stays_within_the_capacity_under_
     computer.run(async move {
         assert_eq!(fill(&view, 0..1000, Purpose::User).await, PutError::Full);
         let for_users = store.space().used_bytes;
-        assert_eq!(fill(&view, 1000..2000, Purpose::Upkeep).await, PutError::Full);
+        assert_eq!(fill(&view, 1000..2000, Purpose::Replacing(Vec::new())).await, PutError::Full);
         assert!(for_users > CAPACITY * 85 / 100 && store.space().used_bytes > for_users);
 
         // Larger and larger fragments never fit the gaps that the smaller ones leave.

@@ -26,17 +26,16 @@ fn decide(draft: &mut Draft, petition: Petition) -> Result<(), String> {
             }
             Ok(())
         }
-        Petition::SlotFilled { group, version, node } => fill(draft, group, version, node),
+        Petition::SlotFilled { group, version, slot } => fill(draft, group, version, slot),
         Petition::Drain { node, draining } => drain(draft, node, draining),
         Petition::Forget(node) => forget(draft, node),
     }
 }
 
-fn fill(draft: &mut Draft, id: GroupId, version: u64, node: NodeId) -> Result<(), String> {
+fn fill(draft: &mut Draft, id: GroupId, version: u64, slot: usize) -> Result<(), String> {
     let group = draft.map().group(id).filter(|group| group.version == version);
     let mut group = group.ok_or_else(|| format!("{id} has changed since version {version}"))?.clone();
-    let slot = group.slot_of(node).ok_or_else(|| format!("{node} has no slot in {id}"))?;
-    if group.slots[slot].previous.take().is_some() {
+    if group.slots.get_mut(slot).and_then(|slot| slot.previous.take()).is_some() {
         draft.edit(Edit::Group(id, group));
     }
     Ok(())
@@ -50,8 +49,12 @@ fn drain(draft: &mut Draft, node: NodeId, draining: bool) -> Result<(), String> 
     }
     let others =
         map.members.iter().filter(|&(&other, member)| other != node && member.standing == Standing::Serving);
-    let widest =
-        map.groups.iter().filter(|group| group.slot_of(node).is_some()).map(|group| group.slots.len()).max();
+    let widest = map
+        .groups
+        .iter()
+        .filter(|group| group.slot_of(node).is_some())
+        .map(|group| group.nodes().count())
+        .max();
     let needed = widest.unwrap_or(0).max(NODES_MIN);
     if draining && others.count() < needed {
         return Err(format!("stripe groups need {needed} serving nodes beside {node}: add one first"));

@@ -2,6 +2,9 @@
 //!
 //! A slot that changes hands names its previous node until it has been filled. A move that is not forced
 //! starts only in a group that is whole, so such moves never cost redundancy.
+//!
+//! The council evens out slots, and nodes even out bytes, by rewriting segments. Every move that is not forced
+//! goes to a node with fewer slots for its size, so moves cannot undo each other.
 
 use larkfs_base::{GroupId, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Edit, Group, Member, Slot, Standing};
@@ -24,11 +27,11 @@ pub fn is_readable(map: &ClusterMap, group: &Group) -> bool {
 }
 
 fn missing_count(map: &ClusterMap, group: &Group) -> usize {
-    group
-        .slots
-        .iter()
-        .filter(|slot| !map.is_up(slot.node) || slot.previous.is_some_and(|from| !map.is_up(from)))
-        .count()
+    let is_missing = |slot: &&Slot| match slot.previous {
+        None => !slot.is_vacant() && !map.is_up(slot.node),
+        Some(from) => !map.is_up(slot.node) || !map.is_up(from),
+    };
+    group.slots.iter().filter(is_missing).count()
 }
 
 /// One node stays out of each group where there are more than three, or a lost slot would have no heir.
@@ -53,7 +56,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
 
     groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
-    absences.overfull.iter().for_each(|&node| unburden(map, absences, &mut spread, &mut groups, node));
+    absences.overfull.iter().for_each(|&node| unburden(map, &mut spread, &mut groups, node));
     let is_grown = groups.len() == count && groups.iter().all(|group| group.slots.len() >= width);
     if scope >= Scope::Balance && (holds_data || is_grown) {
         groups.iter_mut().for_each(|group| balance(map, absences, &mut spread, group));
@@ -75,14 +78,11 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
 
 /// Replaces lost members, and one that is merely away if the group has no parity to spare.
 fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
-    relieve(map, absences, spread, group);
     let missing = missing_count(map, group);
-    if missing == 0 {
-        return;
-    }
     for place in 0..group.slots.len() {
         if standing(map, group.slots[place].node) == Standing::Lost {
             hand_on(map, absences, spread, group, place);
+            vacate(map, group, place);
         }
     }
     let is_being_rebuilt = group.slots.iter().any(|slot| slot.previous.is_some_and(|from| !map.is_up(from)));
@@ -93,40 +93,42 @@ fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut 
     }
 }
 
-/// Takes a slot from an heir that has no room to fill it: for a node that has, or else for the one it came from.
-fn relieve(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
-    for place in 0..group.slots.len() {
-        let Slot { node: heir, previous: Some(from) } = group.slots[place] else { continue };
-        if !absences.overfull.contains(&heir) {
-            continue;
-        }
-        if let Some(node) =
-            spread.take(&holders(group), &[&previous_holders(group)[..], &absences.full].concat())
-        {
-            spread.remove(heir);
-            group.slots[place].node = node;
-        } else if map.is_up(from)
-            && standing(map, from) == Standing::Serving
-            && !absences.overfull.contains(&from)
-        {
-            hand_on(map, absences, spread, group, place);
-        }
+/// Narrows the group, if the slot is still a lost node's and there is no heir to wait for.
+fn vacate(map: &ClusterMap, group: &mut Group, place: usize) {
+    let (slot, is_lost) = (group.slots[place], |node| standing(map, node) == Standing::Lost);
+    let could_inherit = |&node: &NodeId| match standing(map, node) {
+        Standing::Serving => !involves(group, node),
+        Standing::Joining => map.is_up(node),
+        Standing::Draining | Standing::Lost => false,
+    };
+    if !slot.is_vacant()
+        && is_lost(slot.node)
+        && is_readable(map, group)
+        && group.nodes().filter(|&node| !is_lost(node)).count() >= NODES_MIN
+        && !map.members.keys().any(could_inherit)
+    {
+        group.slots[place] = Slot { node: Slot::NOBODY, previous: slot.previous.or(Some(slot.node)) };
     }
 }
 
-/// Moves one slot away from a node that has no room to restore what it lacks, unless one is moving already.
-fn unburden(map: &ClusterMap, absences: &Absences, spread: &mut Spread, groups: &mut [Group], node: NodeId) {
-    let mut slots = groups.iter().flat_map(|group| &group.slots);
-    if slots.any(|slot| slot.previous.is_some_and(|from| from == node || slot.node == node)) {
-        return;
-    }
-    for group in groups.iter_mut().filter(|group| is_whole(map, group)) {
-        if let Some(place) = group.slot_of(node)
-            && let Some(heir) = spread.take(&holders(group), &absences.full)
+/// Evens out slots for a node that is stuck for want of room, which may be because no group leaves it out.
+/// Unlike [`balance`], it also moves slots that are not yet filled, and also to nodes that are full.
+fn unburden(map: &ClusterMap, spread: &mut Spread, groups: &mut [Group], node: NodeId) {
+    let mut is_giving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous == Some(node));
+    for group in groups {
+        let Some(place) = group.slot_of(node) else { continue };
+        let previous = group.slots[place].previous;
+        // A slot that moves takes room on both its nodes, so filled ones go one at a time.
+        if previous.is_none() && (is_giving || !is_whole(map, group)) {
+            continue;
+        }
+        if let Some(from) = previous.filter(|&from| spread.shift(node, from)) {
+            group.slots[place] = Slot { node: from, previous: Some(node) };
+        } else if let Some(heir) = spread.next_for(&holders(group), &previous_holders(group))
+            && spread.shift(node, heir)
         {
-            spread.remove(node);
-            group.slots[place] = Slot { node: heir, previous: Some(node) };
-            return;
+            group.slots[place] = Slot { node: heir, previous: previous.or(Some(node)) };
+            is_giving |= previous.is_none();
         }
     }
 }

@@ -29,7 +29,7 @@ pub struct Absences {
     pub are_survived: bool,
     /// Nodes that are up, but whose disks could not take another slot.
     pub full: Vec<NodeId>,
-    /// Those of them that cannot even fill the slots that they have been given.
+    /// Those of them that cannot even fill the slots that they have, nor move anything off their disks.
     pub overfull: BTreeSet<NodeId>,
 }
 

@@ -66,12 +66,25 @@ impl Spread {
         self.line.len()
     }
 
-    /// Gives a place beside `others` to the best node that is not one of them, nor `barred`.
+    /// The best node for a place beside `others` that is not one of them, nor `barred`.
+    pub fn next_for(&self, others: &[NodeId], barred: &[NodeId]) -> Option<NodeId> {
+        self.best(&self.zones_of(others), |node| others.contains(&node) || barred.contains(&node))
+    }
+
+    /// Gives that node the place.
     pub fn take(&mut self, others: &[NodeId], barred: &[NodeId]) -> Option<NodeId> {
-        let node =
-            self.best(&self.zones_of(others), |node| others.contains(&node) || barred.contains(&node))?;
-        self.add(node);
-        Some(node)
+        self.next_for(others, barred).inspect(|&node| self.add(node))
+    }
+
+    /// Moves a place from one node to the other, if that evens their levels.
+    pub fn shift(&mut self, from: NodeId, to: NodeId) -> bool {
+        let levels = self.place_in_line(to).zip(self.bearers.get(&from));
+        let is_evener = levels.is_some_and(|((level, ..), donor)| level < donor.level);
+        if is_evener {
+            self.remove(from);
+            self.add(to);
+        }
+        is_evener
     }
 
     pub fn add(&mut self, node: NodeId) {

@@ -67,7 +67,9 @@ fn settle(map: &mut ClusterMap, absences: &Absences, holds_data: bool) -> Moves 
                 }
                 Edit::Group(id, new) => {
                     assert_distinct(
-                        new.slots.iter().flat_map(|slot| [Some(slot.node), slot.previous]).flatten(),
+                        new.nodes()
+                            .chain(new.slots.iter().filter_map(|slot| slot.previous))
+                            .filter(|&it| it != Slot::NOBODY),
                     );
                     for (old, new) in map.group(*id).iter().flat_map(|old| old.slots.iter().zip(&new.slots)) {
                         assert_eq!(new.previous, Some(old.node).filter(|&node| node != new.node));
@@ -102,7 +104,7 @@ fn loads(map: &ClusterMap, nodes: impl Iterator<Item = NodeId>) -> Vec<usize> {
 }
 
 fn slots(map: &ClusterMap) -> Vec<usize> {
-    loads(map, map.groups.iter().flat_map(|group| &group.slots).map(|slot| slot.node))
+    loads(map, map.groups.iter().flat_map(Group::nodes))
 }
 
 fn assert_within(percent: usize, loads: Vec<usize>) {
@@ -250,17 +252,53 @@ fn a_replacement_for_a_node_that_is_not_yet_lost_widens_no_group() {
     assert!(settled(map).groups.iter().all(|group| group.slots.len() == 5));
 }
 
+/// Found by the simulator: moves that relieved a node and moves that evened out the slots undid each other.
 #[test]
-fn a_node_with_no_room_to_restore_in_gives_up_one_slot_at_a_time_to_a_node_that_has_room() {
-    let (mut map, stuck, roomy) = (settled(cluster_of(7)), NodeId(2), NodeId(5));
-    let full = map.members.keys().copied().filter(|&node| node != roomy).collect();
-    let absences = Absences { full, overfull: [stuck].into(), ..Absences::default() };
-    for _ in 0..2 {
-        groups::plan(&map, &absences, Scope::Mend, true).into_iter().for_each(|edit| map.apply(edit));
+fn slots_stop_moving_whichever_nodes_say_that_they_lack_room() {
+    let mut map = settled(cluster_of(7));
+    for stuck in (1..=7).map(NodeId) {
+        let absences = Absences { full: vec![stuck], overfull: [stuck].into(), ..Absences::default() };
+        assert_eq!(settle(&mut map, &absences, true).slots, 0);
     }
-    let slots = map.groups.iter().flat_map(|group| &group.slots);
-    let moves: Vec<_> = slots.filter_map(|slot| Some((slot.previous?, slot.node))).collect();
-    assert_eq!(moves, [(stuck, roomy)]);
+}
+
+/// Found by the simulator: it was in every group, so no segment could be moved off it.
+#[test]
+fn a_node_that_lacks_room_gives_up_its_excess_of_slots_one_at_a_time_even_to_full_nodes() {
+    let (mut map, stuck) = (settled(cluster_of(5)), NodeId(2));
+    for group in map.groups.iter_mut().filter(|group| group.slot_of(stuck).is_none()) {
+        group.slots[0].node = stuck;
+    }
+    let full = map.members.keys().copied().collect();
+    let absences = Absences { full, overfull: [stuck].into(), ..Absences::default() };
+    let moves = settle(&mut map, &absences, true);
+    assert!(moves.slots >= 3 && moves.slots == moves.rounds, "{moves:?}");
+}
+
+#[test]
+fn groups_narrow_to_three_as_nodes_are_lost_and_widen_again_as_they_return() {
+    for nodes in [5, 6, 10, 14] {
+        let mut map = settled(cluster_of(nodes));
+        for left in (3..nodes).rev() {
+            take_down(&mut map, NodeId(left as u32 + 1), Standing::Lost);
+            settle(&mut map, &Absences::default(), true);
+            assert!(map.groups.iter().all(|group| group.nodes().count() == left.min(12)));
+            assert!(missed(&map).is_empty());
+        }
+        (3..nodes).for_each(|_| add(&mut map, None, 100));
+        settle(&mut map, &Absences::default(), true);
+        assert!(map.groups.iter().all(|group| group.nodes().count() == (nodes - 1).min(12)));
+        assert_even(&map, 130);
+    }
+}
+
+#[test]
+fn no_group_narrows_while_its_heir_is_only_away() {
+    let mut map = settled(cluster_of(7));
+    take_down(&mut map, NodeId(2), Standing::Lost);
+    take_down(&mut map, NodeId(3), Standing::Serving);
+    settle(&mut map, &Absences::default(), true);
+    assert!(map.groups.iter().all(|group| group.nodes().count() == 6));
 }
 
 /// Found by the simulator: one machine, emptied three times, had left three dark slots in a group.

@@ -35,6 +35,29 @@ fn a_node_that_is_gone_for_good_is_replaced_with_no_operator() {
 }
 
 #[test]
+fn a_small_cluster_becomes_whole_again_after_each_of_several_losses() {
+    for count in [6, 10] {
+        let mut studio = Studio::up(14, count);
+        let files: Vec<(String, usize)> =
+            (1..=12).map(|it| (format!("scene {it}"), it * it * 9000)).collect();
+        files.iter().for_each(|(name, len)| studio.save(0, name, *len));
+        for gone in 0..3 {
+            studio.lose_power(count - 1 - gone);
+            studio.run_for(seconds(5.0));
+            studio.wait_until_ok(0, LOST_AFTER + seconds(30.0));
+        }
+        let unread = if count < 8 { vec![0] } else { vec![0, 1] };
+        unread.iter().for_each(|&index| studio.lose_power(index));
+        files.iter().for_each(|(name, len)| studio.assert_holds(2, name, *len));
+
+        unread.into_iter().for_each(|index| studio.restart(index));
+        (0..3).for_each(|_| drop(studio.add()));
+        studio.wait_until_ok(2, seconds(60.0));
+        assert!(studio.map(2).groups.iter().all(|group| group.nodes().count() == count - 1));
+    }
+}
+
+#[test]
 fn a_node_that_was_given_up_on_serves_again_when_it_returns() {
     let studio = Studio::up(3, 7);
     studio.save(2, "scene", MIB);

@@ -117,9 +117,8 @@ impl Rig {
         while self.world.now() < end {
             self.world.run_for(Duration::from_millis(10));
             for petition in self.petitions.take() {
-                let Petition::SlotFilled { version, node, .. } = petition else { continue };
+                let Petition::SlotFilled { version, slot, .. } = petition else { continue };
                 if version == self.map.groups[0].version {
-                    let slot = self.map.groups[0].slot_of(node).unwrap();
                     self.edit(|map| map.groups[0].slots[slot].previous = None);
                 }
             }

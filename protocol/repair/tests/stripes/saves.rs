@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use larkfs_base::{KIB, MIB, ShardId};
 use larkfs_host::Class;
-use larkfs_log::{LowestPending, SaveError};
-use larkfs_store::Purpose;
+use larkfs_log::{LowestPending, Rewrite, SaveError};
 use larkfs_world::DiskFaults;
 
 use crate::rig::{Rig, contents, id, seconds};
@@ -108,6 +107,10 @@ fn a_writer_holds_the_fence_back_only_for_segments_that_it_may_still_commit() {
     });
 }
 
+fn taking_at_most(disk_bytes: usize) -> Rewrite {
+    Rewrite { victims: Vec::new(), disk_bytes_max: disk_bytes as u64, avoid: None }
+}
+
 #[test]
 fn a_cleaners_copy_is_not_saved_until_it_has_all_its_parity() {
     for slots in [3, 10] {
@@ -115,7 +118,7 @@ fn a_cleaners_copy_is_not_saved_until_it_has_all_its_parity() {
         rig.nodes[2].computer.disk().set_faults(DiskFaults { sync_errors: 1.0, ..DiskFaults::default() });
         let log = rig.nodes[0].log.clone();
         let copy = async move {
-            log.save_copy(Purpose::Upkeep, ShardId(0), contents(MIB).into(), u64::MAX, Class::Read)
+            log.save_copy(ShardId(0), contents(MIB).into(), &taking_at_most(usize::MAX), Class::Read)
                 .await
                 .unwrap()
         };
@@ -137,7 +140,7 @@ fn a_cleaners_copy_is_refused_rather_than_made_so_narrow_that_it_costs_space() {
     let copy = |disk_bytes_max: usize| {
         let (log, data) = (rig.nodes[0].log.clone(), contents(MIB).into());
         let copy = async move {
-            log.save_copy(Purpose::Upkeep, ShardId(0), data, disk_bytes_max as u64, Class::Read).await
+            log.save_copy(ShardId(0), data, &taking_at_most(disk_bytes_max), Class::Read).await
         };
         rig.nodes[0].computer.run(copy).map(|saved| saved.segment().layout.fragments())
     };
