@@ -71,6 +71,7 @@ impl Cleaner {
                 bytes: survey.garbage_bytes,
                 best_score: (best * SCORE_UNITS) as u32,
                 contenders: is_contending.into(),
+                shards: 1,
             };
             self.report_garbage(|all| _ = all.insert(manager.shard(), garbage));
 

@@ -54,7 +54,12 @@ impl Seat {
             self.space.set((now, space));
             // The shards of a node that is down are reported by their new managers.
             let of_those_up = reports.iter().filter(|&(&node, _)| map.is_up(node));
-            self.garbage.set(of_those_up.map(|(_, filed)| filed.report.garbage).sum());
+            let mut garbage: Garbage = of_those_up.map(|(_, filed)| filed.report.garbage).sum();
+            // Until they have, writers must not take the cluster for full.
+            if (garbage.shards as usize) < map.shards.len() {
+                garbage.bytes = garbage.bytes.max(self.garbage.get().bytes);
+            }
+            self.garbage.set(garbage);
         }
         (now - taken_at >= RENEWAL_INTERVAL * 2).then(|| self.space.get().1)
     }

@@ -22,7 +22,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{KIB, MIB, NodeId, Rope, SEGMENT_BYTES_MAX, ShardId};
+use larkfs_base::{Instant, KIB, MIB, NodeId, Rope, SEGMENT_BYTES_MAX, ShardId};
 use larkfs_host::{Budget, Class};
 use larkfs_map::View;
 use larkfs_store::Reminders;
@@ -67,7 +67,8 @@ struct Shared {
     copies: Budget,
     stragglers: Budget,
     reminders: Reminders,
-    shortage: Cell<Option<space::Shortage>>,
+    /// When a user's save last failed for want of room, unless one has found some since.
+    failed_for_room: Cell<Option<Instant>>,
 }
 
 impl Log {
@@ -82,7 +83,7 @@ impl Log {
             copies: Budget::new(COPIED_BYTES_IN_FLIGHT_MAX),
             stragglers: Budget::new(STRAGGLER_BYTES_MAX),
             reminders: Reminders::start(view),
-            shortage: Cell::new(None),
+            failed_for_room: Cell::new(None),
         }))
     }
 
@@ -106,7 +107,7 @@ impl Log {
 
     /// Whether a copy of so many bytes seems to fit anywhere, which is worth knowing before they are read.
     pub fn can_place(&self, bytes: usize, rewrite: &Rewrite) -> bool {
-        self.place(bytes, Some(rewrite)).is_ok()
+        self.place(bytes, Some(rewrite), None).is_ok()
     }
 
     /// Those that this node's saves are going round because they have lately been slow.
@@ -130,10 +131,10 @@ impl Log {
             None => &self.0.long,
         };
         let _turn = line.take(data.len()).await;
-        let (mut failures, mut first_without_room) = (0, None);
+        let (mut failures, mut wait) = (0, None);
         loop {
             let lease = view.lease_changed().wait_for(|| view.lease()).await.id;
-            match self.place(data.len(), rewrite) {
+            match self.place(data.len(), rewrite, wait) {
                 Ok(placement) => {
                     let saved = self.0.ids.issue(lease, shard, &placement, data.len());
                     if self.spread(saved.segment(), placement, &data, class, failures).await {
@@ -147,7 +148,7 @@ impl Log {
                 }
                 Err(Unplaced::NoGroups | Unplaced::TooManyDown) => view.map_wanted().notify(),
                 Err(Unplaced::Full) if rewrite.is_some() => return Err(SaveError::NoSpace),
-                Err(Unplaced::Full) => self.note_full(*first_without_room.get_or_insert(host.now()))?,
+                Err(Unplaced::Full) => wait = Some(self.wait_for_room(wait)?),
             }
             if failures > 0 {
                 host.sleep(host.jitter((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX))).await;
@@ -160,7 +161,7 @@ impl Log {
         let meters = self.0.view.host().meters();
         match rewrite {
             None => {
-                self.0.shortage.set(None);
+                self.0.failed_for_room.set(None);
                 meters.add("log_saved_bytes", bytes as u64);
                 meters.observe("log_save_time", took);
             }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, NodeId};
 use larkfs_map::Space;
-use larkfs_store::{Refund, admits_upkeep};
 
 const FILL_MEMORY: Duration = Duration::from_secs(20);
 
@@ -52,12 +51,7 @@ impl Peer {
         self.space.filter(|&(heard, _)| now - heard < FILL_MEMORY).map(|(_, space)| fill(space))
     }
 
-    /// For a user's fragment, or for that of a copy which brings it `refund`.
-    pub fn has_room(&self, bytes: u64, refund: Option<Refund>) -> bool {
-        let fits = |space: Space| match refund {
-            Some(refund) => admits_upkeep(space, bytes, refund),
-            None => bytes <= space.usable_bytes.saturating_sub(space.used_bytes),
-        };
+    pub fn has_room(&self, fits: impl Fn(Space) -> bool) -> bool {
         !self.has_refused && self.space.is_none_or(|(_, space)| fits(space))
     }
 

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use larkfs_base::{GroupId, Instant, KIB, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Group, Standing, View};
-use larkfs_store::{Measure, Purpose, Refund, footprint};
+use larkfs_store::{Measure, Purpose, Refund, admits_upkeep, footprint, room_to_aim_at};
 use larkfs_stripe::BLOCK_BYTES;
 use rand::Rng;
 
 use crate::peers::{self, Peers};
+use crate::space::Wait;
 use crate::{Log, Rewrite};
 
 /// A stripe is made narrower rather than have fragments shorter than this.
@@ -91,6 +92,7 @@ struct Chooser<'a> {
     fragment_bytes: u64,
     mean_fill: f64,
     may_narrow: bool,
+    seniority: f64,
     /// The members that were passed over for want of room.
     full: RefCell<Vec<NodeId>>,
 }
@@ -114,7 +116,12 @@ pub fn disk_bytes_for(bytes: usize, full_width: usize) -> u64 {
 }
 
 impl Log {
-    pub(crate) fn place(&self, bytes: usize, rewrite: Option<&Rewrite>) -> Result<Placement, Unplaced> {
+    pub(crate) fn place(
+        &self,
+        bytes: usize,
+        rewrite: Option<&Rewrite>,
+        wait: Option<Wait>,
+    ) -> Result<Placement, Unplaced> {
         let disk_bytes_max = rewrite.map_or(u64::MAX, |it| it.disk_bytes_max);
         let (view, map) = (&self.0.view, self.0.view.map());
         let (width, fragment_bytes) = cut(bytes, full_width(&map));
@@ -122,7 +129,8 @@ impl Log {
             (1..=width).find(|&it| disk_bytes_for(bytes, it) <= disk_bytes_max).ok_or(Unplaced::Full)?;
         let (now, mean_fill) = (view.host().now(), peers::fill(view.cluster_space()));
         // Narrow stripes take more space. The cleaner may use them, since it is what relieves the fullest disks.
-        let may_narrow = mean_fill < CROWDED_FILL || rewrite.is_some() || self.is_hindered_by_few();
+        let may_narrow =
+            mean_fill < CROWDED_FILL || rewrite.is_some() || wait.is_some_and(|it| it.may_narrow);
         let (placement, full) = {
             let mut peers = self.0.peers.borrow_mut();
             peers.of(view.me()).note_space(now, view.report().space);
@@ -143,6 +151,7 @@ impl Log {
                 fragment_bytes,
                 mean_fill,
                 may_narrow,
+                seniority: wait.map_or(0.0, Wait::seniority),
                 full,
             };
             (chooser.choose(), chooser.full.take())
@@ -287,8 +296,10 @@ impl Chooser<'_> {
     }
 
     fn has_room(&self, node: NodeId, bytes: u64) -> bool {
-        let refund = self.rewrite.map(|_| self.refunds.get(&node).copied().unwrap_or_default());
-        let has_room = self.peers.get(node).has_room(bytes, refund);
+        let has_room = self.peers.get(node).has_room(|space| match self.rewrite {
+            Some(_) => admits_upkeep(space, bytes, self.refunds.get(&node).copied().unwrap_or_default()),
+            None => bytes <= room_to_aim_at(space, self.seniority),
+        });
         self.full.borrow_mut().extend((!has_room).then_some(node));
         has_room && self.rewrite.is_none_or(|it| it.avoid != Some(node))
     }

@@ -1,7 +1,7 @@
 //! Space as users see it, and what happens when it runs out.
 //!
-//! A save that finds no room waits for the cleaner, which is how writers are slowed to its pace. Only when
-//! none has found room for a while do they fail.
+//! A save that finds no room waits, which is how writers are slowed to the cleaner's pace. Without garbage
+//! enough for that to help, it soon fails.
 
 use std::time::Duration;
 
@@ -10,9 +10,13 @@ use larkfs_base::{Instant, SEGMENT_BYTES_MAX};
 use crate::{Log, SaveError, disk_bytes_for, full_width};
 
 const PATIENCE_FOR_WIDTH: Duration = Duration::from_secs(1);
-/// Within this time, files that have just been deleted are free, and a new manager has reported its garbage.
-const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(6);
+/// Within this time, files that have just been deleted are free.
+const PATIENCE_WITH_DELETES: Duration = Duration::from_millis(2500);
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
+/// Of the capacity. Less is spread so thinly that it comes back at a trickle.
+const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
+/// By then a save that waits for the cleaner may take all that the stores allow users.
+const SENIORITY_TIME: Duration = Duration::from_secs(4);
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -25,18 +29,21 @@ pub struct UserSpace {
     pub is_full: bool,
 }
 
-/// A run of users' saves that found no room, with none between them that did.
+/// One save's wait for room.
 #[derive(Clone, Copy)]
-pub(crate) struct Shortage {
-    first: Instant,
-    last: Instant,
+pub(crate) struct Wait {
+    began: Instant,
     /// When the cluster last seemed able to make room.
     hopeful: Instant,
+    /// Whether to do without the members that are full, at the price of a narrower stripe.
+    pub may_narrow: bool,
 }
 
-impl Shortage {
-    fn is_final(self) -> bool {
-        self.last - self.hopeful >= PATIENCE_WITH_DELETES || self.last - self.first >= PATIENCE_WITH_CLEANER
+impl Wait {
+    /// From 0 to 1. Those that have waited longer may fill the disks a little further, so room that comes free
+    /// goes to them first, though there is no queue.
+    pub fn seniority(self) -> f64 {
+        (self.hopeful - self.began).div_duration_f64(SENIORITY_TIME).min(1.0)
     }
 }
 
@@ -54,38 +61,33 @@ impl Log {
         UserSpace {
             total_bytes: as_data(limit),
             free_bytes: as_data(limit.saturating_sub(live)),
-            is_full: is_full_of_metadata || self.shortage().is_some_and(Shortage::is_final),
+            is_full: is_full_of_metadata || self.has_lately_failed(),
         }
     }
 
-    /// Notes that a save found no room, and fails unless it should wait for some.
-    pub(crate) fn note_full(&self, waiting_since: Instant) -> Result<(), SaveError> {
-        let (view, now) = (&self.0.view, self.0.view.host().now());
-        let mut shortage = self.shortage().unwrap_or(Shortage { first: now, last: now, hopeful: now });
-        shortage.last = now;
-        if self.may_get_room() {
-            shortage.hopeful = now;
+    /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
+    pub(crate) fn wait_for_room(&self, so_far: Option<Wait>) -> Result<Wait, SaveError> {
+        let (host, now) = (self.0.view.host(), self.0.view.host().now());
+        let (began, hopeful) = so_far.map_or((now, now), |it| (it.began, it.hopeful));
+        let may_get_room = self.may_get_room();
+        let hopeful = if may_get_room { now } else { hopeful };
+        host.meters().add("log_waits_for_space", 1);
+        if now - hopeful >= PATIENCE_WITH_DELETES
+            || now - began >= PATIENCE_WITH_CLEANER
+            || !may_get_room && self.has_lately_failed()
+        {
+            self.0.failed_for_room.set(Some(now));
+            return Err(SaveError::NoSpace);
         }
-        self.0.shortage.set(Some(shortage));
-        view.host().meters().add("log_waits_for_space", 1);
-        // Shorter saves that do find room must not keep a long one waiting for ever.
-        if shortage.is_final() || now - waiting_since >= PATIENCE_WITH_CLEANER {
-            Err(SaveError::NoSpace)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Whether saves have been waiting because of a few full disks, while others have room to spare.
-    pub(crate) fn is_hindered_by_few(&self) -> bool {
-        self.shortage().is_some_and(|it| it.last - it.first > PATIENCE_FOR_WIDTH) && self.has_room_elsewhere()
+        Ok(Wait { began, hopeful, may_narrow: now - began > PATIENCE_FOR_WIDTH && self.has_room_elsewhere() })
     }
 
     /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.
     fn may_get_room(&self) -> bool {
         let (view, map) = (&self.0.view, self.0.view.map());
         let mut slots = map.groups.iter().flat_map(|group| &group.slots);
-        view.cluster_garbage().bytes > view.cluster_space().capacity_bytes / 200
+        view.cluster_garbage().bytes
+            > view.cluster_space().capacity_bytes / 1000 * GARBAGE_WORTH_A_WAIT_PERMILLE
             || self.has_room_elsewhere()
                 && slots.any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node))
     }
@@ -95,7 +97,7 @@ impl Log {
         disks.usable_bytes.saturating_sub(disks.used_bytes) > disks.capacity_bytes / 25
     }
 
-    fn shortage(&self) -> Option<Shortage> {
-        self.0.shortage.get().filter(|it| self.0.view.host().now() - it.last < VERDICT_LIFETIME)
+    fn has_lately_failed(&self) -> bool {
+        self.0.failed_for_room.get().is_some_and(|at| self.0.view.host().now() - at < VERDICT_LIFETIME)
     }
 }

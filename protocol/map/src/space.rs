@@ -56,6 +56,8 @@ pub struct Garbage {
     pub best_score: u32,
     /// Shards that are cleaning, or waiting for their turn to.
     pub contenders: u32,
+    /// Shards that have been surveyed for this.
+    pub shards: u32,
 }
 
 impl std::iter::Sum for Garbage {
@@ -64,6 +66,7 @@ impl std::iter::Sum for Garbage {
             bytes: all.bytes.saturating_add(part.bytes),
             best_score: all.best_score.max(part.best_score),
             contenders: all.contenders.saturating_add(part.contenders),
+            shards: all.shards.saturating_add(part.shards),
         })
     }
 }

@@ -39,11 +39,16 @@ fn settled_limit_bytes(space: Space) -> u64 {
     hard - hard.saturating_sub(space.usable_bytes) / 4
 }
 
-/// What a store would still take from users. Writers aim only at what is usable, because their news is old,
-/// and a put that is refused wastes the rest of its stripe.
+/// What a store would still take from users.
 pub fn room_for_users(space: Space) -> u64 {
+    room_to_aim_at(space, 1.0)
+}
+
+/// What a writer should count on. At an `urgency` of 0 it stops at what is usable, because its news is old, and a
+/// put that is refused wastes the rest of its stripe.
+pub fn room_to_aim_at(space: Space, urgency: f64) -> u64 {
     let reserve = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.usable_bytes);
-    (space.usable_bytes + reserve / 3).saturating_sub(space.used_bytes)
+    (space.usable_bytes + ((reserve / 3) as f64 * urgency) as u64).saturating_sub(space.used_bytes)
 }
 
 /// What it would take of copies that give nothing back.
