@@ -63,7 +63,7 @@ So a short run of the drills is weak evidence about narrow races. The simulator 
 |---|---|---|---|
 | One host | Two winners of one `rename` | Linux answers by itself if both names lead to one inode | 670b355 |
 | Eight machines | `link` failed with `ESTALE` | See [mount.md](mount.md) | 670b355 |
-| One host, once in 1.2 million calls | Two winners of one `rename`, during a failover | Most likely (it never came again) a file moved there and back between the manager's two looks, and taken for two links. 9cf4e5c would have hidden it | 957ab48 |
+| One host, once in 1.2 million calls | Two winners of one `rename`, during a failover | A file moved there and back between the manager's two looks, and taken for two links; reproduced in [mount.md](mount.md). 9cf4e5c would have hidden it | 957ab48 |
 | The simulator, once it no longer excused damaged metadata | After a blackout with two nodes missing, the cluster did not start | The scrub read neither the identity file nor the log's header, so their damage showed only at a start, as a third failure | 42db331 |
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
 

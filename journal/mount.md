@@ -116,6 +116,16 @@ aborting the connection drops nothing. So the guard is made hard to lose. It run
 out-of-memory killer. The service's `KillMode=mixed` was meant to spare it, but by systemd's manual it kills the guard
 as soon as a crashed node has gone; it is now `control-group`.
 
+## A second look at what can still be stale
+None of the rows in [semantics.md](../docs/semantics.md) could be closed without opening a worse one. All of this is reasoned.
+
+| Gap | Idea | Why not |
+| --- | --- | --- |
+| A cut-off node's `sendfile` stops at the old size | At the lapse, raise the size, so that the kernel has to ask | Only a short read lowers it again, and the kernel ignores that if the inode was invalidated meanwhile. Missing bytes would become wrong ones |
+| Node and guard both killed | The restarted node drops the pages | They belong to the old connection, whose descriptor died with them |
+| The machine sleeps | Drop everything from a hook before it does | Programs run on until they are frozen, and fault the pages back in; making them wait would keep the machine from sleeping |
+| A stopped node's last reply | Tell the guard of every grant | A second process on the path of every lookup, for 50 ms after two faults at once |
+
 ## Synchronous writes
 Under direct I/O the kernel follows an `O_SYNC` write with no `fsync`: it only sets a flag in the request. We ignored the
 flag, so such a write sat in the buffer for up to a second, and would have been lost with its node. None of pjdfstest, fsx, fio
@@ -137,6 +147,11 @@ Both come from the kernel looking a name up and acting on it under a lock that o
   error to the program, and for a name that the kernel already has, it only causes one more lookup. Now a thread that
   `/proc` shows to be in `rename` gets the inode under a new number (`moves.rs`). That needs no error and no retry, and
   works whichever of the two names it is.
+  - Two winners were seen once more, and blamed on the manager (957ab48) without proof. The scenario that moves a file between two directories,
+    while each node is stopped for 20 ms in turn, gives the proof: it failed 10 runs of 20 just before that commit, and none of 40 with it.
+  - Reading `moves.rs` again found two more ways, neither seen. A second lookup that waited a minute, or while 8,192 other names were
+    looked up, no longer knew of the first. And before Linux 6.1 another thread's `stat` could leave the new name cached, so that no second lookup
+    came. (Forcing that on 7.3 gave no wrong answer: newer kernels always ask about a rename's target.) Both are closed.
 - **`O_CREAT` losing to another node.** I first answered `ESTALE`, thinking a second loss too rare to matter. With five
   nodes creating and removing one lock file, four of them failed within 300 rounds. `calls/create.rs` now opens the winner's
   file where the caller's right to it is plain. `ESTALE` is left for the rest: another user's file under an ACL, a

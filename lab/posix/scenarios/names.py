@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import signal
 import socket
 import stat
 
@@ -195,6 +196,32 @@ def a_name_that_all_nodes_move_back_and_forth_is_moved_by_one_at_a_time(*dirs):
 
         together(move, dirs * 2)
         equal(moves[0] - moves[1], (dirs[0] / f"{kind}1").exists())
+
+
+@scenario
+def a_file_that_all_nodes_move_between_two_directories_is_moved_by_one_at_a_time(*dirs):
+    """One manager is stopped for moments, so that the file can go and come back between two of its looks."""
+    nodes, moves, done = [fault("none", node) for node in range(len(dirs))], multiprocessing.Array("i", 2), Event()
+    for side in "01":
+        (dirs[0] / side).mkdir()
+    (dirs[0] / "0/file").touch()
+
+    def move(dir, side):
+        while not done.is_set():
+            with contextlib.suppress(FileNotFoundError):
+                (dir / f"{side}/file").rename(dir / f"{1 - side}/file")
+                with moves.get_lock():
+                    moves[side] += 1
+
+    movers = [start(move, dir, side) for dir in dirs for side in (0, 1)]
+    for node in nodes * 20:
+        os.kill(node, signal.SIGSTOP)
+        time.sleep(0.02)
+        os.kill(node, signal.SIGCONT)
+        time.sleep(0.01)
+    done.set()
+    finish(*movers)
+    equal(moves[0] - moves[1], (dirs[0] / "1/file").exists())
 
 
 @scenario

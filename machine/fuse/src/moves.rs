@@ -3,7 +3,8 @@
 //! `rename(a, b)` looks up both names, and succeeds without asking us if they lead to one inode. If
 //! another node makes the same move between the two lookups, both callers would think that they had
 //! won. So when a renaming thread finds an inode that the kernel may have under another name, it is
-//! given a *double*: the same attributes under a new number, which the kernel may not keep.
+//! given a *double*: the same attributes under a new number, which the kernel may not keep. Nor may it
+//! keep such a name for anybody else: before Linux 6.1 that would spare it the second lookup.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use larkfs_client::{Attr, Kind};
 
 use crate::recent::Recent;
 
-/// Longer than one `rename` is likely to take over its lookups, even with a failover.
+/// Longer than a `rename` takes from the answer to its first lookup until it makes the second.
 const RECENT: Duration = Duration::from_secs(60);
 /// No cluster has this many shards.
 const DOUBLES: ShardId = ShardId(u16::MAX);
@@ -41,6 +42,13 @@ impl Given {
     }
 }
 
+/// When a lookup came in.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    at: Instant,
+    turnovers: u64,
+}
+
 /// A name in a directory, hashed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place(u64);
@@ -54,12 +62,14 @@ impl Place {
 }
 
 impl Moves {
-    pub fn given(&mut self, place: Place, attr: &Attr, now: Instant) {
+    /// Returns whether the kernel may have the inode under another name too.
+    pub fn given(&mut self, place: Place, attr: &Attr, now: Instant) -> bool {
         // The kernel has one name for a directory, and moves it.
         let earlier = self.given.get(&attr.ino).filter(|_| attr.kind != Kind::Directory);
         let elsewhere_at = earlier.and_then(|given| given.away_from(place));
         self.given.insert(attr.ino, Given { place, at: now, elsewhere_at });
         self.inodes.insert(place, attr.ino);
+        elsewhere_at.is_some_and(|at| now < at + RECENT)
     }
 
     /// The kernel knows of its own moves.
@@ -72,8 +82,17 @@ impl Moves {
         }
     }
 
-    pub fn has_other_name(&self, place: Place, ino: Ino, now: Instant) -> bool {
-        self.given.get(&ino).and_then(|given| given.away_from(place)).is_some_and(|at| now - at < RECENT)
+    pub fn arrival(&self, now: Instant) -> Arrival {
+        Arrival { at: now, turnovers: self.given.turnovers() }
+    }
+
+    /// Whether the caller of a lookup may be holding the inode under another name. It may have waited for
+    /// any length of time, and others may have crowded the inode out of memory meanwhile.
+    pub fn has_other_name(&self, place: Place, attr: &Attr, arrival: Arrival) -> bool {
+        match self.given.get(&attr.ino) {
+            Some(given) => given.away_from(place).is_some_and(|at| arrival.at < at + RECENT),
+            None => attr.kind != Kind::Directory && arrival.turnovers != self.given.turnovers(),
+        }
     }
 
     pub fn make_double(&mut self, original: Ino) -> Ino {
@@ -86,5 +105,43 @@ impl Moves {
     /// The inode that the kernel means by a number.
     pub fn original(&self, number: Ino) -> Ino {
         if number.shard() == DOUBLES { self.originals.get(&number).unwrap_or(Ino(0)) } else { number }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file(number: u64) -> Attr {
+        let time = Default::default();
+        Attr {
+            ino: Ino(number),
+            kind: Kind::File,
+            mode: 0,
+            nlink: 1,
+            uid: 0,
+            gid: 0,
+            rdev: 0,
+            size: 0,
+            stored_bytes: 0,
+            atime: time,
+            mtime: time,
+            ctime: time,
+            parent: Ino(0),
+            version: 0,
+        }
+    }
+
+    #[test]
+    fn a_second_lookup_that_waits_long_among_many_others_still_knows_of_the_first() {
+        let (mut moves, start) = (Moves::default(), Instant::default());
+        let (from, to) = (Place::new(Ino::ROOT, b"from"), Place::new(Ino::ROOT, b"to"));
+        assert!(!moves.given(from, &file(2), start));
+        let arrival = moves.arrival(start);
+        assert!(!moves.has_other_name(to, &file(3), arrival));
+        for number in 10..30_000 {
+            moves.given(Place(number), &file(number), start + RECENT * 2);
+            assert!(moves.has_other_name(to, &file(2), arrival));
+        }
     }
 }

@@ -5,23 +5,32 @@ use std::collections::BTreeMap;
 const ENTRIES_MAX: usize = 8192;
 
 /// Keeps at least the last [`ENTRIES_MAX`] entries, and at most twice as many.
-pub(crate) struct Recent<K, V>([BTreeMap<K, V>; 2]);
+pub(crate) struct Recent<K, V> {
+    generations: [BTreeMap<K, V>; 2],
+    turnovers: u64,
+}
 
 impl<K, V> Default for Recent<K, V> {
     fn default() -> Self {
-        Recent(Default::default())
+        Recent { generations: Default::default(), turnovers: 0 }
     }
 }
 
 impl<K: Ord, V: Copy> Recent<K, V> {
     pub fn get(&self, key: &K) -> Option<V> {
-        self.0.iter().find_map(|generation| generation.get(key).copied())
+        self.generations.iter().find_map(|generation| generation.get(key).copied())
     }
 
     pub fn insert(&mut self, key: K, value: V) {
-        if self.0[0].len() >= ENTRIES_MAX {
-            self.0[1] = std::mem::take(&mut self.0[0]);
+        if self.generations[0].len() >= ENTRIES_MAX {
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+            self.turnovers += 1;
         }
-        self.0[0].insert(key, value);
+        self.generations[0].insert(key, value);
+    }
+
+    /// How often it has forgotten something.
+    pub fn turnovers(&self) -> u64 {
+        self.turnovers
     }
 }

@@ -19,11 +19,11 @@ const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
 impl Server {
     pub(super) async fn lookup(&self, mut request: Request) -> Result<Reply> {
         let (dir, name, thread) = (request.ino(), request.name()?, request.header.pid);
-        let place = Place::new(dir, &name);
+        let (place, arrival) = (Place::new(dir, &name), self.moves.borrow().arrival(self.host.now()));
         loop {
             let found = self.client.lookup(dir, &name).await?;
             if let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = found
-                && self.moves.borrow().has_other_name(place, attr.ino, self.host.now())
+                && self.moves.borrow().has_other_name(place, &attr, arrival)
             {
                 match caller::is_renaming(thread) {
                     Some(true) => {

@@ -55,8 +55,9 @@ impl Server {
         let (mut entry, keep_until) = match found {
             Lookup::Absent { keep_until } => (EntryOut::default(), keep_until),
             Lookup::Found(Named { stat, keep_until }) => {
-                self.moves.borrow_mut().given(Place::new(dir, name), &stat.attr, self.host.now());
-                (self.granted_entry(reply, thread, stat), keep_until)
+                let has_other_name =
+                    self.moves.borrow_mut().given(Place::new(dir, name), &stat.attr, self.host.now());
+                (self.granted_entry(reply, thread, stat), keep_until.filter(|_| !has_other_name))
             }
         };
         let slot = Slot { thread, reply, field: offset_of!(EntryOut, entry_valid_nsec) };
