@@ -50,6 +50,8 @@ pub struct Log {
     pub failures: Vec<Failure>,
     /// Checked bytes, by the second in which they arrived.
     pub read_by_second: Vec<u64>,
+    /// By the second in which it began.
+    pub slowest_read_s: Vec<f64>,
     pub longest_call: Span,
     pub pending_call: Option<Span>,
 }
@@ -103,6 +105,11 @@ impl Client {
         *log.current_calls.entry(what).or_default() += span.took_s;
         if span.took_s > log.longest_call.took_s {
             log.longest_call = span;
+        }
+        if what == "read" {
+            let (second, seconds) = (span.began_s as usize, &mut log.slowest_read_s);
+            seconds.resize(seconds.len().max(second + 1), 0.0);
+            seconds[second] = seconds[second].max(span.took_s);
         }
         result.map_err(|error| Error::Call { call: what, path: path.into(), error })
     }

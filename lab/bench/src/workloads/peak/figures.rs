@@ -1,5 +1,6 @@
 //! The peak's figures. All but `victims` are of the nodes that no fault struck.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
@@ -46,6 +47,8 @@ struct AroundFault {
     pack_load_after: Latency,
     save_otherwise: Latency,
     pack_load_otherwise: Latency,
+    /// By mount, so that those who needed the victim can be told from the rest.
+    slowest_save_after_s: BTreeMap<PathBuf, f64>,
     /// From 5 s after the fault until time was up.
     settled_mb_s: Option<f64>,
 }
@@ -66,6 +69,8 @@ struct Second {
     saved_bytes: u64,
     saves: usize,
     slowest_save_s: f64,
+    /// Of the calls to `read` that began in it.
+    slowest_read_s: f64,
 }
 
 impl Figures {
@@ -88,12 +93,17 @@ impl Figures {
         let fault = fault_at_s.map(|at_s| {
             let after = |task: &Span| task.ended_s() >= at_s && task.began_s < at_s + FAULT_WINDOW_S;
             let settled = at_s.ceil() as usize + FAILOVER_S;
+            let slowest_save = |outcome: &Outcome| {
+                let saves = outcome.log.tasks.iter().filter(|task| task.what == SAVE && after(task));
+                Some((outcome.dir.parent()?.into(), saves.map(|save| save.took_s).reduce(f64::max)?))
+            };
             AroundFault {
                 at_s,
                 save_after: waits(SAVE, &after),
                 pack_load_after: waits(LOAD, &after),
                 save_otherwise: waits(SAVE, &|task| !after(task)),
                 pack_load_otherwise: waits(LOAD, &|task| !after(task)),
+                slowest_save_after_s: spared.iter().filter_map(slowest_save).collect(),
                 settled_mb_s: (settled < end).then(|| rate(settled, total)),
             }
         });
@@ -155,6 +165,10 @@ fn timeline(shape: &Shape, outcomes: &[Outcome]) -> Vec<Second> {
     for Outcome { log, .. } in outcomes {
         for (second, bytes) in log.read_by_second.iter().enumerate() {
             at(&mut timeline, second).read_bytes += bytes;
+        }
+        for (second, &took_s) in log.slowest_read_s.iter().enumerate() {
+            let second = at(&mut timeline, second);
+            second.slowest_read_s = second.slowest_read_s.max(took_s);
         }
         for save in log.tasks.iter().filter(|task| task.what == SAVE) {
             let second = at(&mut timeline, save.ended_s() as usize);
