@@ -66,7 +66,7 @@ Each has a named test. Those marked * were not run against the code as it was; t
 |---|---|---|---|
 | seed 1001451 | A rename across shards said "done" and moved nothing. It had seen one file under both names and took them for two links; the file had been moved there and back between its reads. Reading the first name twice was meant to rule that out. | An answer that rests on two names holds both, as a transaction. | `renames_that_succeed_add_up_to_where_the_file_is` |
 | seed 5000659, three chosen faults | **A shard lost its majority for good to one bad disk.** Two dead incarnations of one node were half of its four voters: live voters had been let go on an old map, and a successor voted before its dead predecessor had left. | A dead voter leaves before its successor votes. A live one stays while no other is spare. | `a_disk_that_is_lost_again_at_any_step_…`, `a_voter_that_answers_is_not_let_go_…` |
-| seed 1004605 | An old disk rejoined unnoticed. See below. | Wait for every peer, for 12 s. | `an_old_disk_waits_for_the_only_nodes_that_can_tell` |
+| seed 1004605 | An old disk rejoined unnoticed. | See [old-disks.md](old-disks.md). | `an_old_disk_waits_for_the_only_nodes_that_can_tell` |
 | 3 seeds in 10,000 | A shard stayed a replica short for ever. A replica that had been dropped in a later term than its leader's refused every snapshot, and had no way to say why. | It takes the snapshot and keeps its ballot. | `a_replica_that_was_dropped_in_a_later_term_…` |
 | seed 1670 | Status said "ok" 94 ms after a save whose last fragment had been refused. | The first missing fragment starts a renewal, which carries the report. | `the_cluster_is_not_ok_straight_after_…` * |
 | seed 2071196, 1 in 100,000 | A machine rejoined with an emptied disk while its old lease lived. The old node's last, unsaved commit landed on top of the new one's. | It joins only once that lease has ended. | `a_machine_with_an_emptied_disk_starts_only_…` |
@@ -99,19 +99,6 @@ The first two were temporary edits to `Scenario::draw`.
 
 Tiny bounds (`lab/sim/shrunk/run`) were the best value. Reading the code had shown the race in a huge directory, and I had judged it
 too rare to matter. The simulator hit it in about one seed of 600.
-
-## An old disk cannot always be told
-A replica acknowledges an entry to its leader alone. If its disk is then wound back to less than one renewal earlier, that leader is the
-only witness. With two of five replicas silent, such a disk looks just like a sound one after a power cut, which must be allowed to start.
-
-| Option | Cost | |
-|---|---|---|
-| A majority of the council vouches; peers are asked once | Missed 1 seed in 10,000 | as it was |
-| The council witnesses each stamp before it is acknowledged | A round trip in every commit, and the council on the data path | rejected |
-| The replica sits out only those groups that have a silent peer | The stamp at the start must then outlive a second crash, in a new record | rejected |
-| **The node waits for all its peers, for at most 12 s** | A node that restarts while a peer is down starts 12 s later | chosen |
-
-What is left needs three faults at once: a copy taken moments before the crash, put back, and every witness out of reach for 12 s more.
 
 ## A flaky simulated test
 `nothing_is_replaced_in_the_first_minutes_after_a_cold_start` was once reported to fail only at times, which would mean that the

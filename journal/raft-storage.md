@@ -39,6 +39,5 @@ path is not used: the replica is rebuilt from the new state, so a new member and
   generations of state and entries in flight. The test now demands only that it does not creep. A quiet node with 64 groups takes under 2 MB.
 
 ## Known limits
-- Stamps seen of others are saved with the next frame or checkpoint. An old disk goes unnoticed if everyone who saw its last stamps loses them
-  in the same moment, or stays out of reach for 12 s after a majority of the council has answered ([failover.md](failover.md)).
+- Stamps seen of others are saved with the next frame or checkpoint, so a power cut can lose them. [old-disks.md](old-disks.md) says what is left then.
 - A read that misses the kernel's cache holds up the node's logic for one disk access.

@@ -202,7 +202,10 @@ impl Nemesis {
             _ => {
                 if let Some(backup) = self.backups.get(index) {
                     studio.take_down(index, span);
-                    disk.restore(backup);
+                    match studio.scenario.seed % 3 {
+                        0 => disk.restore(&backup.file_by_file()),
+                        _ => disk.restore(backup),
+                    }
                 }
             }
         }

@@ -23,7 +23,17 @@ pub struct DiskFaults {
 
 /// A copy of a disk, as if taken just after a power cut that lost nothing.
 #[derive(Clone, Default)]
-pub struct DiskImage(BTreeMap<String, Inode>);
+pub struct DiskImage {
+    files: BTreeMap<String, Inode>,
+    is_copy: bool,
+}
+
+impl DiskImage {
+    /// As a backup of its files would put it back, which shows. An image of the whole volume does not.
+    pub fn file_by_file(&self) -> DiskImage {
+        DiskImage { is_copy: true, ..self.clone() }
+    }
+}
 
 #[derive(Clone)]
 pub struct SimulatedDisk {
@@ -42,6 +52,7 @@ struct State {
     unsynced_names: Vec<NameChange>,
     /// Handles from an earlier mount belong to a dead process, and do nothing.
     mount: u64,
+    is_copy: bool,
     capacity_bytes: u64,
     faults: DiskFaults,
     changes_until_power_loss: Option<u32>,
@@ -93,6 +104,7 @@ impl SimulatedDisk {
             durable_names: Names::new(),
             unsynced_names: Vec::new(),
             mount: 0,
+            is_copy: false,
             capacity_bytes: CAPACITY_BYTES,
             faults: DiskFaults::default(),
             changes_until_power_loss: None,
@@ -160,7 +172,9 @@ impl SimulatedDisk {
             inode.sync();
             inode
         };
-        DiskImage(lock(&self.state).names.iter().map(|(name, inode)| (name.clone(), copy(inode))).collect())
+        let state = lock(&self.state);
+        let files = state.names.iter().map(|(name, inode)| (name.clone(), copy(inode))).collect();
+        DiskImage { files, is_copy: state.is_copy }
     }
 
     /// Open handles die with the old contents, so restart the computer afterwards.
@@ -168,7 +182,8 @@ impl SimulatedDisk {
         let mut state = lock(&self.state);
         state.mount += 1;
         let share = |(name, inode): (&String, &Inode)| (name.clone(), Arc::new(Mutex::new(inode.clone())));
-        state.names = image.0.iter().map(share).collect();
+        state.names = image.files.iter().map(share).collect();
+        state.is_copy = image.is_copy;
         state.durable_names = state.names.clone();
         state.unsynced_names.clear();
     }
@@ -243,6 +258,15 @@ impl Disk for Mounted {
         let state = self.to_read()?;
         let free_bytes = state.capacity_bytes.saturating_sub(state.used_bytes());
         Ok(DiskSpace { total_bytes: state.capacity_bytes, free_bytes })
+    }
+
+    fn is_copy(&self, _: &[&str]) -> io::Result<bool> {
+        Ok(self.to_read()?.is_copy)
+    }
+
+    fn claim(&self, _: &[&str]) -> io::Result<()> {
+        self.to_change()?.is_copy = false;
+        Ok(())
     }
 }
 

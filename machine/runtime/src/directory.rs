@@ -11,6 +11,8 @@ use larkfs_net::Loan;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use crate::origin;
+
 /// `IOV_MAX`.
 const PIECES_PER_WRITE_MAX: usize = 1024;
 
@@ -90,6 +92,14 @@ impl Disk for DataDirectory {
             total_bytes: space.f_blocks * space.f_frsize,
             free_bytes: space.f_bavail * space.f_frsize,
         })
+    }
+
+    fn is_copy(&self, names: &[&str]) -> io::Result<bool> {
+        origin::is_copy(&self.path, names)
+    }
+
+    fn claim(&self, names: &[&str]) -> io::Result<()> {
+        origin::claim(&self.path, names)
     }
 }
 

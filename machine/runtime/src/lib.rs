@@ -10,6 +10,7 @@ mod lanes;
 mod lock;
 mod machine;
 pub mod memory;
+mod origin;
 
 pub use baton::{Baton, Nudge, defer};
 pub use clock::now;

@@ -18,6 +18,11 @@ pub trait Disk: Send + Sync {
     fn sync_names(&self) -> io::Result<()>;
     /// Of the file system that holds the directory, which others may fill too.
     fn space(&self) -> io::Result<DiskSpace>;
+    /// Whether these files show signs of having been put back from a copy since they were claimed. Not every
+    /// copy does.
+    fn is_copy(&self, names: &[&str]) -> io::Result<bool>;
+    /// Durably takes these files for the originals.
+    fn claim(&self, names: &[&str]) -> io::Result<()>;
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -16,7 +16,7 @@ use crate::group::{Progress, Replica};
 use crate::lag::Lags;
 use crate::snapshot::Snapshots;
 use crate::storage::{Step, Store};
-use crate::wire::{Body, Letter, Mail};
+use crate::wire::{Body, Floor, Letter, Mail};
 use crate::{Applied, Leader, RaftGroup};
 
 const MAIL_BYTES: usize = MIB;
@@ -29,6 +29,7 @@ pub enum Input {
     Complaint,
     LivenessChanged,
     Abdicate,
+    Floor(Floor),
     /// The answer to a check on the leader of `term`.
     Checked {
         term: u64,

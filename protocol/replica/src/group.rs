@@ -7,6 +7,7 @@
 
 mod election;
 mod leading;
+pub mod probation;
 mod raft_log;
 mod steering;
 
@@ -18,6 +19,7 @@ use raft::{Raft, StateRole};
 
 use self::election::Election;
 use self::leading::Leading;
+use self::probation::Probation;
 use self::raft_log::RaftLog;
 use crate::driver::{Input, Node};
 use crate::members::{Change, raft_id, replica_id};
@@ -42,6 +44,7 @@ pub struct Replica {
     raft: Raft<RaftLog>,
     log: SharedLog,
     election: Election,
+    probation: Probation,
     leading: Option<Leading>,
     /// Records that are not yet synced, each with the last entry as of then.
     unsynced: VecDeque<(Stamp, Position)>,
@@ -65,6 +68,7 @@ pub enum Progress {
 impl Replica {
     /// `installed` is the stamp of the record that made `log`, unless that was read from disk.
     pub fn new(node: &Rc<Node>, group: RaftGroup, log: SharedLog, installed: Option<Stamp>) -> Replica {
+        let replaced = node.replica(group).map(|replica| std::mem::take(&mut replica.borrow_mut().probation));
         let head = log.borrow().head.clone();
         let config = raft::Config {
             id: raft_id(node.me),
@@ -85,6 +89,7 @@ impl Replica {
             raft,
             log,
             election: Election::default(),
+            probation: replaced.unwrap_or_else(|| Probation::begin(node, group)),
             leading: None,
             unsynced: VecDeque::new(),
             ballot_stamp: installed.unwrap_or_default(),
@@ -140,6 +145,7 @@ impl Replica {
             Input::Complaint if self.leading.is_some() => self.seek_majority(),
             Input::Complaint => self.doubt_leader(true),
             Input::LivenessChanged => self.take_liveness(),
+            Input::Floor(floor) => self.take_floor(floor),
             Input::Abdicate => self.abdicate(),
             Input::Checked { term, healthy } => self.take_check(term, healthy),
             Input::SnapshotSent { term, to, index } if term == self.raft.term => {
@@ -155,6 +161,7 @@ impl Replica {
         let is_current = term >= self.raft.term;
         if !body.is_plausible(term)
             || body.is_from_leader() && term == self.raft.term && self.leading.is_some()
+            || !self.probation.admits(from, term, &body)
         {
             return;
         }
@@ -176,7 +183,10 @@ impl Replica {
             }
             Body::Heartbeat { commit } if is_current && *commit > last => {
                 tracing::warn!(group = %self.group, "this disk has lost entries that it had acknowledged");
-                self.node.host().meters().add("replica_lost_entries", 1);
+                // On probation it is only catching up. Afterwards, it may have voted without them.
+                let meter =
+                    if self.probation.is_over() { "replica_lost_entries" } else { "replica_forgot_entries" };
+                self.node.host().meters().add(meter, 1);
                 return self.send(from, Letter::Absent { term });
             }
             Body::AskVote { trial: true, .. } => return self.take_trial(from, term, body),
@@ -335,6 +345,7 @@ impl Replica {
 
     /// Does what is due, and returns when more will be.
     pub fn act(&mut self) -> Option<Instant> {
+        self.review_probation();
         let applicable = self.raft.raft_log.committed;
         let alarm = if self.leading.is_some() { self.lead() } else { self.follow() };
         let was_leading = self.leading.is_some();

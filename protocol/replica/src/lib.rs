@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `replicas`, `leader`, `batch` | what the rest of the node sees |
 //! | `driver`, `wire` | the one task that runs every group, and its messages |
-//! | `group`, `members` | one replica: elections, leading, and changes of members |
+//! | `group`, `members` | one replica: probation after a start, elections, leading, and changes of members |
 //! | `storage` | the write-ahead log and the database that all groups share |
 //! | `snapshot` | catching up a replica that is new or far behind |
 //! | `stamps` | telling that a disk is an old copy of itself |

@@ -9,8 +9,9 @@ use larkfs_host::Signal;
 use larkfs_host::rpc::Rpc;
 
 use crate::driver::{Input, Node};
+use crate::group::probation;
 use crate::members::Members;
-use crate::storage::{Ballot, Position, Step};
+use crate::storage::{Ballot, Origin, Position, Step};
 use crate::wire::{AreYouLeading, Mail};
 use crate::{Batch, Leader, RaftGroup, Stamps, State, Storage, snapshot};
 
@@ -28,11 +29,15 @@ pub enum Applied<'a> {
 pub struct Replicas(Rc<Node>);
 
 impl Replicas {
-    /// The caller vouches that `storage` holds every promise that `me` has ever made.
+    /// The caller vouches that `storage` is at most moments behind the promises that `me` has made.
     pub fn start(rpc: &Rpc, storage: Storage, me: ReplicaId) -> Replicas {
         let node = Node::start(rpc, storage.0, me);
         node.store.stamps.serve(rpc);
         snapshot::serve(&node);
+        probation::serve(&node);
+        if node.store.origin == Origin::Copied {
+            rpc.host().spawn(probation::claim_when_caught_up(node.clone()));
+        }
 
         let receiver = node.clone();
         rpc.serve(move |caller, mail: Mail| {

@@ -30,6 +30,7 @@ use larkfs_host::{Host, Lane, Signal};
 use self::database::Database;
 use self::log::Record;
 pub(crate) use self::log::{Ballot, Entry, Log, Payload, Position, Step};
+pub(crate) use self::recovery::Origin;
 use self::recovery::Recovered;
 pub(crate) use self::table::Picture;
 pub use self::table::State;
@@ -77,6 +78,7 @@ pub(crate) type SharedLog = Rc<RefCell<Log>>;
 
 pub(crate) struct Store {
     host: Host,
+    pub origin: Origin,
     pub wal: Wal,
     pub tables: Tables,
     pub stamps: Stamps,
@@ -102,7 +104,7 @@ impl Storage {
     /// Makes an empty store if the disk has none.
     pub async fn open(host: &Host) -> Result<Storage, OpenError> {
         let disk = host.machine().disk();
-        let Recovered { database, files, checkpoint, records, next_frame } =
+        let Recovered { origin, database, files, checkpoint, records, next_frame } =
             host.blocking(Lane::Upkeep, move || recovery::recover(&*disk)).await?;
         let (tables, unclaimed) = Tables::new(host, checkpoint.view, &checkpoint.tables);
         let logs = checkpoint.logs.into_iter();
@@ -110,6 +112,7 @@ impl Storage {
             logs.map(|(group, head, entries)| (group, Rc::new(Log::load(head, entries, &tables).into())));
         let store = Store {
             host: host.clone(),
+            origin,
             wal: Wal::new(files, Cut { frame: next_frame, ..checkpoint.summary.cut }),
             logs: RefCell::new(logs.collect()),
             tables,
@@ -173,6 +176,12 @@ impl Store {
         }
         self.tables.changed().notify();
         stamp
+    }
+
+    /// The next start will not take this disk for a copy.
+    pub async fn claim(&self) -> io::Result<()> {
+        let disk = self.host.machine().disk();
+        self.on_log_files(move || recovery::claim(&*disk)).await
     }
 
     pub fn is_durable(&self, stamp: Stamp) -> bool {

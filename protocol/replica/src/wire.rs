@@ -92,6 +92,32 @@ pub struct AreYouLeading {
     pub term: u64,
 }
 
+/// From a replica on probation: how far has the group got? `None` answers for an incarnation that is over.
+#[derive(Serialize, Deserialize)]
+pub struct Sound {
+    pub group: RaftGroup,
+    pub to: ReplicaId,
+    /// Not all have answered before, so a leader must be found, and prove itself.
+    pub insists: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Sounding {
+    pub floor: Floor,
+    /// From a leader that has committed an entry since it was asked.
+    pub is_proven: bool,
+    pub is_led: bool,
+    /// From a copied disk, which may have forgotten as much as the caller.
+    pub is_suspect: bool,
+}
+
+/// A term that has begun, and the end of a log.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Floor {
+    pub term: u64,
+    pub last: Position,
+}
+
 /// A part of a snapshot. The body is an encoded batch.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Chunk {
@@ -133,6 +159,17 @@ impl Request for AreYouLeading {
 impl Request for Chunk {
     const METHOD: Method = Method(Service::Replica, 3);
     type Reply = ChunkReply;
+}
+
+impl Request for Sound {
+    const METHOD: Method = Method(Service::Replica, 4);
+    type Reply = Option<Sounding>;
+}
+
+impl Floor {
+    pub fn is_plausible(&self) -> bool {
+        Position { term: self.term.max(1), index: 1 }.is_plausible()
+    }
 }
 
 impl Letter {

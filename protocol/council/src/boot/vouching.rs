@@ -1,9 +1,8 @@
 //! Finding out, before it votes, whether a disk is an old copy of itself.
 //!
 //! Such a disk passes every checksum, so only others can tell: they have seen a later stamp than it has.
-//! The seats see a node's stamp at every renewal, and a majority of them must answer. Any one of its Raft
-//! peers may be the only witness of a later one, so they are all waited for too. But not for ever: after a
-//! power cut some may never return.
+//! The seats see a node's stamp at every renewal, and a majority of them must answer. Its Raft peers are asked
+//! too, but not waited for: what only they know, each replica learns on probation.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,10 +20,9 @@ use crate::lease::majority_of;
 const ASKED_AT_ONCE_MAX: usize = 64;
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(600);
-const WITNESS_WAIT_MAX: Duration = Duration::from_secs(12);
 const WAIT_REPORTED_AFTER: Duration = Duration::from_secs(10);
 
-/// Whether the node has kept all its promises. Waits for a majority of the council.
+/// Whether nobody knows of a promise that the disk lacks. Waits for a majority of the council.
 pub async fn is_current(
     rpc: &Rpc,
     contacts: &Contacts,
@@ -36,7 +34,7 @@ pub async fn is_current(
     let (mut pause, mut report_at) = (PAUSE_MIN, Some(host.now() + WAIT_REPORTED_AFTER));
     let members = storage.groups().into_iter().flat_map(|(_, members)| members);
     let peers: BTreeSet<NodeId> = members.map(|peer| peer.node).collect();
-    let (mut vouchers, mut give_up_at) = (BTreeSet::from([me.node]), None);
+    let mut vouchers = BTreeSet::from([me.node]);
     loop {
         if let Some(address) = survey.foreign {
             return Err(JoinError::OtherCluster(address));
@@ -51,14 +49,9 @@ pub async fn is_current(
             return Ok(false);
         }
         if seats.intersection(&vouchers).count() >= majority_of(seats.len()) {
-            if !ask(rpc, me, own, &(&peers - &seats) - &vouchers, &mut vouchers).await {
-                return Ok(false);
-            }
-            let is_unanimous = peers.union(&seats).all(|witness| vouchers.contains(witness));
-            if is_unanimous || host.now() >= *give_up_at.get_or_insert(host.now() + WITNESS_WAIT_MAX) {
-                return Ok(true);
-            }
-        } else if report_at.take_if(|at| host.now() >= *at).is_some() {
+            return Ok(ask(rpc, me, own, &(&peers - &seats) - &vouchers, &mut vouchers).await);
+        }
+        if report_at.take_if(|at| host.now() >= *at).is_some() {
             tracing::warn!(?seats, "waiting for a majority of the council to be up and within reach");
         }
         host.sleep(host.jitter(pause)).await;

@@ -120,29 +120,6 @@ fn an_old_copy_of_a_disk_returns_as_a_new_incarnation() {
     }
 }
 
-/// Found by the simulator: a majority of the council vouched for it, and had not seen its last stamps.
-#[test]
-fn an_old_disk_waits_for_the_only_nodes_that_can_tell() {
-    let studio = Studio::up(5, 5);
-    let replicas = studio.map(0).shards[0].replicas.clone();
-    let computers: Vec<_> =
-        replicas.iter().map(|it| studio.computers[studio.index_of(it.node)].clone()).collect();
-    let (witnesses, old, others) = (&computers[..2], &computers[2], &computers[3..]);
-    others.iter().for_each(|other| studio.world.cut(old, other));
-    let image = old.disk().copy();
-    studio.save(witnesses[0].index(), "scene", MIB);
-    studio.run_for(seconds(1.0));
-    studio.lose_power(old.index());
-    old.disk().restore(&image);
-    studio.world.heal();
-    studio.world.partition(witnesses);
-    studio.restart(old.index());
-    studio.run_for(seconds(8.0));
-    studio.world.heal();
-    assert!(studio.node(old.index()).view().replica().incarnation > replicas[2].incarnation);
-    studio.assert_holds(old.index(), "scene", MIB);
-}
-
 /// Found by the simulator: the news waited for the writer's next renewal.
 #[test]
 fn the_cluster_is_not_ok_straight_after_a_save_that_is_a_fragment_short() {

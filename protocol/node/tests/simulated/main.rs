@@ -5,5 +5,6 @@ mod failover;
 mod joining;
 mod leases;
 mod losses;
+mod old_disks;
 mod scale;
 mod studio;

@@ -283,7 +283,8 @@ impl Replica {
 
     fn stand(&mut self, now: Instant) -> Option<Instant> {
         self.election.doubt = None;
-        if !self.raft.promotable() || self.node.handing_over.get() || !self.is_synced() {
+        let may_stand = self.raft.promotable() && self.probation.is_over() && !self.node.handing_over.get();
+        if !may_stand || !self.is_synced() {
             return None;
         }
         let host = self.node.host().clone();

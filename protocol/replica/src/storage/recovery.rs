@@ -20,7 +20,19 @@ const LOGS: [&str; 2] = ["raft.log.0", "raft.log.1"];
 /// Left by a node that could not read its database.
 const CHECK_WANTED: &str = "raft.check";
 
+/// What a start can tell by itself of the promises that the files may lack.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// This process has made them, and all their promises.
+    New,
+    /// Nothing shows that they are not as the last process left them.
+    Found,
+    /// Somebody has put them here.
+    Copied,
+}
+
 pub struct Recovered {
+    pub origin: Origin,
     pub database: Database,
     pub files: [Arc<dyn File>; 2],
     pub checkpoint: Loaded,
@@ -45,6 +57,12 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let contents = [read_whole(&*files[0])?, read_whole(&*files[1])?];
     contents.iter().try_for_each(|file| frames::check_header(file))?;
 
+    let origin = match exists(DATABASE) {
+        false => Origin::New,
+        true if disk.is_copy(&LOGS)? => Origin::Copied,
+        true => Origin::Found,
+    };
+
     let database = Database::open(disk.open(DATABASE)?, exists(CHECK_WANTED))?;
     let checkpoint = database.load()?;
     if exists(CHECK_WANTED) {
@@ -63,7 +81,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
             records.push(record);
         }
     }
-    Ok(Recovered { database, files, checkpoint, records, next_frame: frame + payloads.len() as u64 })
+    Ok(Recovered { origin, database, files, checkpoint, records, next_frame: frame + payloads.len() as u64 })
 }
 
 fn create(disk: &dyn Disk) -> Result<(), OpenError> {
@@ -72,6 +90,7 @@ fn create(disk: &dyn Disk) -> Result<(), OpenError> {
         file.write_at(0, &[&frames::header()])?;
         file.sync()?;
     }
+    claim(disk)?;
     let file = disk.open(UNFINISHED_DATABASE)?;
     file.set_size(0)?;
     let summary = Summary { cut: Cut { second_file: false, frame: 1 }, seen: Vec::new() };
@@ -79,6 +98,10 @@ fn create(disk: &dyn Disk) -> Result<(), OpenError> {
     Database::open(file, false)?.save(&empty)?;
     disk.sync_names()?;
     Ok(disk.rename(UNFINISHED_DATABASE, DATABASE)?)
+}
+
+pub fn claim(disk: &dyn Disk) -> io::Result<()> {
+    disk.claim(&LOGS)
 }
 
 pub fn erase(disk: &dyn Disk) -> io::Result<()> {

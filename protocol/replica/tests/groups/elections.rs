@@ -117,6 +117,9 @@ fn the_council_elects_and_commits_while_all_are_said_to_be_down() {
     cluster.write(RaftGroup::Council, batch("key", "1"));
     cluster.computers.iter().for_each(|computer| computer.lose_power());
     (2..5).for_each(|node| cluster.restart(node));
+    // The missing two may know of something that one of these disks has forgotten.
+    cluster.world.run_for(ms(12_000));
+    assert!(cluster.leader(RaftGroup::Council).is_none());
     cluster.write(RaftGroup::Council, batch("other", "2"));
     assert_eq!(cluster.leader(RaftGroup::Council).unwrap().1.applied().get(b"key"), Some("1".into()));
 }

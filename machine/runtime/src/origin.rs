@@ -1,0 +1,113 @@
+//! Telling that files have been put back from a backup, by what a copy cannot carry with it.
+//!
+//! | Put back | What shows |
+//! |---|---|
+//! | as new files (`cp`, `tar`, `rsync`) | their birth times, or failing those their inode numbers |
+//! | in place, with their times | a change time that is not the time of the last write |
+//! | in place, without | the note's own time, which is otherwise zero |
+//!
+//! A snapshot of the whole volume or machine that is rolled back leaves no trace here. And a `chown` looks like
+//! a copy until the file is next written, which only makes a node more careful.
+
+use std::fs;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+const NOTE: &str = "origin";
+const DRAFT: &str = "origin.new";
+const COPIED: &str = "copied\n";
+
+/// With no note, the files are claimed as they are: removing it is how an operator vouches for them.
+pub fn is_copy(directory: &Path, names: &[&str]) -> io::Result<bool> {
+    let path = directory.join(NOTE);
+    let note = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return claim(directory, names).map(|()| false),
+        note => note?,
+    };
+    let files = inspect(directory, names)?;
+    let is_backdated =
+        |file: &fs::Metadata| (file.ctime(), file.ctime_nsec()) != (file.mtime(), file.mtime_nsec());
+    let is_copy = note != describe(&files).as_bytes()
+        || files.iter().any(is_backdated)
+        || fs::metadata(&path)?.modified()? != UNIX_EPOCH;
+    // The next write would wipe out a change time.
+    if is_copy && note != COPIED.as_bytes() {
+        write_note(directory, COPIED)?;
+    }
+    Ok(is_copy)
+}
+
+pub fn claim(directory: &Path, names: &[&str]) -> io::Result<()> {
+    for name in names {
+        let file = fs::File::options().write(true).open(directory.join(name))?;
+        let now = rustix::fs::Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
+        rustix::fs::futimens(&file, &rustix::fs::Timestamps { last_access: now, last_modification: now })?;
+        file.sync_all()?;
+    }
+    write_note(directory, &describe(&inspect(directory, names)?))
+}
+
+fn inspect(directory: &Path, names: &[&str]) -> io::Result<Vec<fs::Metadata>> {
+    names.iter().map(|name| fs::metadata(directory.join(name))).collect()
+}
+
+fn describe(files: &[fs::Metadata]) -> String {
+    let line = |file: &fs::Metadata| match file.created().map(|born| born.duration_since(UNIX_EPOCH)) {
+        Ok(Ok(born)) => format!("born {}\n", born.as_nanos()),
+        _ => format!("inode {}\n", file.ino()),
+    };
+    files.iter().map(line).collect()
+}
+
+fn write_note(directory: &Path, text: &str) -> io::Result<()> {
+    let mut draft = fs::File::create(directory.join(DRAFT))?;
+    draft.write_all(text.as_bytes())?;
+    draft.set_modified(UNIX_EPOCH)?;
+    draft.sync_all()?;
+    fs::rename(directory.join(DRAFT), directory.join(NOTE))?;
+    fs::File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    const LOG: [&str; 1] = ["log"];
+
+    #[test]
+    fn every_way_to_put_files_back_is_noticed_until_they_are_claimed() {
+        let cases = [
+            ("mv data moved && mv moved data", false),
+            ("rm -r data && cp -a backup data", true),
+            ("tar -C backup -c . | tar -C data -x", true),
+            ("cp -p backup/log data/new && mv data/new data/log", true),
+            ("cp -p backup/log data", true),
+            ("cp backup/* data", true),
+            ("cp -p backup/* data && rm data/origin", false),
+        ];
+        for (put_back, is_noticed) in cases {
+            let parent = tempfile::tempdir().unwrap();
+            let data = parent.path().join("data");
+            // The kernel's clock for file times moves in ticks.
+            let run = |script: &str| {
+                let script = format!("sleep 0.02 && {script}");
+                assert!(
+                    Command::new("sh").args(["-c", &script]).current_dir(&parent).status().unwrap().success()
+                );
+            };
+            run("mkdir data && echo old > data/log");
+            claim(&data, &LOG).unwrap();
+            run("cp -a data backup && echo new >> data/log");
+            run(put_back);
+            assert_eq!(is_copy(&data, &LOG).unwrap(), is_noticed, "{put_back}");
+            run("echo more >> data/log");
+            assert_eq!(is_copy(&data, &LOG).unwrap(), is_noticed, "{put_back}, and then a write");
+            claim(&data, &LOG).unwrap();
+            assert!(!is_copy(&data, &LOG).unwrap());
+        }
+    }
+}

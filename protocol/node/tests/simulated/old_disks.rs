@@ -1,0 +1,96 @@
+//! Disks that were wound back by so little that the council cannot tell, and what guarding against them costs.
+
+use larkfs_base::{Ino, MIB};
+use larkfs_client::Lookup;
+use larkfs_world::{Computer, DiskImage};
+
+use crate::studio::{Studio, empty_file, seconds};
+
+/// Saves a scene on three of five replicas, and winds the third back. Returns the replicas' computers: the two
+/// witnesses, the old disk, which is down, and two that know nothing of the scene or of the old disk's last stamps.
+fn forget_a_save(studio: &Studio, put_back: fn(&DiskImage) -> DiskImage) -> Vec<Computer> {
+    let replicas = studio.map(0).shards[0].replicas.clone();
+    let computers: Vec<_> =
+        replicas.iter().map(|it| studio.computers[studio.index_of(it.node)].clone()).collect();
+    let old = &computers[2];
+    studio.world.partition(&computers[3..]);
+    let image = old.disk().copy();
+    let (client, file) = (studio.node(computers[0].index()).client(), empty_file());
+    studio.finish(computers[0].spawn(async move { client.make(Ino::ROOT, b"scene", file).await })).unwrap();
+    studio.lose_power(old.index());
+    old.disk().restore(&put_back(&image));
+    computers
+}
+
+/// Restarts the old disk with `away` out of reach for a while. Whenever the name is looked up, it must be there.
+fn return_without(studio: &Studio, computers: &[Computer], away: &[Computer], span_s: f64) {
+    studio.world.heal();
+    studio.world.partition(away);
+    studio.restart(computers[2].index());
+    let client = studio.node(computers[3].index()).client();
+    let found = computers[3].spawn(async move { client.lookup(Ino::ROOT, b"scene").await });
+    studio.run_for(seconds(span_s));
+    studio.world.heal();
+    assert!(matches!(studio.finish(found), Ok(Lookup::Found(_))), "the scene is gone");
+    studio.wait_until_ok(computers[2].index(), seconds(120.0));
+    assert_eq!(studio.count("replica_lost_entries"), 0);
+}
+
+/// Found by the simulator: a majority of the council vouched for it, and had not seen its last stamps.
+#[test]
+fn an_old_disk_waits_for_the_only_nodes_that_can_tell() {
+    let studio = Studio::up(5, 5);
+    let computers = forget_a_save(&studio, DiskImage::clone);
+    return_without(&studio, &computers, &computers[..2], 8.0);
+}
+
+#[test]
+fn a_disk_that_shows_that_it_is_a_copy_waits_for_them_without_limit() {
+    let studio = Studio::up(5, 5);
+    let computers = forget_a_save(&studio, DiskImage::file_by_file);
+    return_without(&studio, &computers, &computers[..2], 600.0);
+}
+
+/// The witness has lost the stamps with its power, and is slow to stand. But it has the entry.
+#[test]
+fn one_voter_that_has_an_entry_keeps_an_old_disk_from_voting_without_it() {
+    let studio = Studio::up(5, 5);
+    let computers = forget_a_save(&studio, DiskImage::clone);
+    studio.lose_power(computers[1].index());
+    studio.restart(computers[1].index());
+    computers[1].set_link_delay(seconds(0.05));
+    return_without(&studio, &computers, &computers[..1], 60.0);
+}
+
+#[test]
+fn a_copy_that_has_caught_up_is_trusted_like_any_disk() {
+    let studio = Studio::up(5, 5);
+    studio.save(1, "scene", MIB);
+    studio.kill(2);
+    let disk = studio.computers[2].disk();
+    disk.restore(&disk.copy().file_by_file());
+    studio.restart(2);
+    studio.node(2);
+    studio.wait_until_ok(2, seconds(30.0));
+    (0..5).for_each(|index| studio.lose_power(index));
+    (0..3).for_each(|index| studio.restart(index));
+    studio.assert_holds(2, "scene", MIB);
+}
+
+#[test]
+fn a_node_that_restarts_while_a_peer_is_down_soon_counts_again() {
+    let studio = Studio::up(6, 5);
+    studio.lose_power(4);
+    studio.run_for(seconds(3.0));
+    studio.kill(1);
+    let taken = studio.stopwatch();
+    studio.restart(1);
+    studio.node(1);
+    assert!(taken() < seconds(2.0), "it started after {:?}", taken());
+    studio.run_for(seconds(2.0));
+    studio.lose_power(3);
+    let (client, taken) = (studio.node(1).client(), studio.stopwatch());
+    let made = async move { client.make(Ino::ROOT, b"scene", empty_file()).await };
+    studio.finish(studio.computers[1].spawn(made)).unwrap();
+    assert!(taken() < seconds(3.0), "a change that needed its vote took {:?}", taken());
+}
