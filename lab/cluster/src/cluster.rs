@@ -179,6 +179,11 @@ impl Cluster {
         self.dir.join("key")
     }
 
+    /// How many may be down.
+    pub fn spare_nodes(&self) -> usize {
+        (self.plan.nodes.min(5) - 1) / 2
+    }
+
     pub(crate) fn is_writable(&self) -> bool {
         self.plan.nodes >= 3
     }

@@ -26,6 +26,9 @@ pub struct Sim {
     /// Use only these faults, instead of each seed's own
     #[arg(long, value_delimiter = ',', value_parser = parse_harm)]
     faults: Vec<Harm>,
+    /// Begin with this many nodes, instead of each seed's own 5 to 9
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..))]
+    nodes: Option<u8>,
     /// Skip the seeds whose disks are roomy
     #[arg(long)]
     cramped: bool,
@@ -50,11 +53,12 @@ impl Sim {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
         let scenarios = seeds.take(self.runs).map(|seed| {
             let drawn = Scenario { fuzzed: self.fuzz, ..Scenario::draw(seed) };
-            match self.lone_fault {
+            let struck = match self.lone_fault {
                 Some(seconds) => drawn.with_lone_fault(Duration::from_secs(seconds)),
                 None if self.faults.is_empty() => drawn,
                 None => drawn.with_harms(&self.faults),
-            }
+            };
+            self.nodes.into_iter().fold(struck, |scenario, nodes| scenario.with_nodes(nodes.into()))
         });
         let threads = self.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let tally = run_seeds(scenarios, threads, |scenario, verdict, tally| {

@@ -9,6 +9,7 @@ use larkfs_world::Weather;
 
 /// Of a plan's mix. The shares after these are drawn last, so that older seeds keep their other choices.
 const FIRST_SHARES: usize = 9;
+const CRAMPED_KEEPSAKES_PER_NODE: usize = 30;
 const LONE_HARMS: [Harm; 4] = [Harm::Kill, Harm::PowerLoss, Harm::Isolation, Harm::Pause];
 const LONE_FAULT_SPAN: Duration = Duration::from_secs(8);
 
@@ -106,6 +107,20 @@ impl Scenario {
         Scenario { harms: harms.to_vec(), lone_fault: false, ..self }
     }
 
+    /// Fewer than five cannot make up for a node that is gone, and two down is most of them.
+    pub fn with_nodes(self, nodes: usize) -> Scenario {
+        let fit = |harm| match harm {
+            Harm::MostDown | Harm::GoneForGood if nodes < 5 => Harm::TwoDown,
+            harm => harm,
+        };
+        let keepsakes = if self.cramped { CRAMPED_KEEPSAKES_PER_NODE * nodes } else { self.plan.keepsakes };
+        Scenario {
+            harms: self.harms.iter().copied().map(fit).collect(),
+            plan: Plan { nodes: nodes + self.latecomers, keepsakes, ..self.plan },
+            ..self
+        }
+    }
+
     /// One fault, which strikes when the load would have ended, and so when cramped disks have filled.
     pub fn with_lone_fault(self, span: Duration) -> Scenario {
         let drawn = LONE_HARMS[self.seed as usize % LONE_HARMS.len()];
@@ -143,7 +158,7 @@ impl Scenario {
         }
         plan.mix[1] += 1;
         if cramped {
-            (plan.file_bytes_max, plan.keepsakes) = (MIB as u64, 30 * nodes);
+            (plan.file_bytes_max, plan.keepsakes) = (MIB as u64, CRAMPED_KEEPSAKES_PER_NODE * nodes);
             plan.mix[7] = plan.mix.iter().sum();
         }
         let harms = match lone_fault {

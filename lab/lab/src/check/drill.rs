@@ -122,7 +122,8 @@ impl Drill {
         let is_one_missing = self == Drill::Blackout
             && earlier.iter().any(|run| run.drill.destroys())
             && victims[0].status()?["health"] != "ok";
-        let late = if is_one_missing { 1 } else { fastrand::usize(1..=2) };
+        let late = fastrand::usize(1..=cluster.spare_nodes())
+            .min(cluster.spare_nodes() - usize::from(is_one_missing));
         let (from, indexes) = (PosixMount::wall_clock(), indexes(victims));
         eprintln!("{:9.3} {self:?} {indexes:?} for {span:.1?}", (from / 1_000_000 % 3_600_000) as f64 / 1e3);
 

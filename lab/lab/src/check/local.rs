@@ -26,7 +26,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Local {
-    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(5..))]
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..))]
     nodes: u16,
     /// A new directory, kept with its records and logs if the check fails [default: a temporary one]
     #[arg(long)]
@@ -66,6 +66,8 @@ impl Local {
     pub fn run(mut self) -> Result<()> {
         if self.faults.is_empty() {
             self.faults = Drill::value_variants().to_vec();
+            self.faults
+                .retain(|drill| self.nodes >= 5 || !matches!(drill, Drill::GoneForGood | Drill::Retire));
         }
         let temporary = || env::temp_dir().join(format!("larkfs-check-{:08x}", fastrand::u32(..)));
         let dir = self.dir.clone().unwrap_or_else(temporary);
@@ -162,14 +164,14 @@ impl Local {
         wait_for_scrubs(struck);
         cluster.wait_ready().context("after healing, the cluster never became healthy")?;
 
-        // "Ok" means that any two nodes may go.
+        // "Ok" means that any two nodes may go, or one of three or four.
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
         sleep(SETTLING_TIME);
         let fsck = nodes[0].ask("fsck")?;
         ensure!(fsck["unreadable"] == 0, "fsck says {fsck}");
-        nodes[1..3].iter().try_for_each(|node| node.kill(Scope::WithGuard))?;
-        finish(vec![start("read-back", nodes[0].index())?]).context("with two nodes down")
+        nodes[1..=cluster.spare_nodes()].iter().try_for_each(|node| node.kill(Scope::WithGuard))?;
+        finish(vec![start("read-back", nodes[0].index())?]).context("with nodes down")
     }
 }
 
