@@ -144,7 +144,8 @@ impl Log {
         class: Class,
     ) -> LocalBoxFuture<'static, (usize, bool)> {
         let (group_version, purpose) = (placement.group_version, placement.purpose.clone());
-        let put = Put { fragment: blocks.fragment(), group_version, purpose };
+        let put =
+            Put { fragment: blocks.fragment(), group_version, holders: placement.nodes.clone(), purpose };
         let index = usize::from(put.fragment.index);
         let (log, node) = (self.clone(), placement.nodes[index]);
         Box::pin(async move {

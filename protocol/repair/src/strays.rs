@@ -90,8 +90,12 @@ impl Repair {
         for &fragment in &lacking {
             store.pay_for_upkeep(fragment.bytes()).await;
             if let Ok(blocks) = store.read(fragment, 0..fragment.blocks()).await {
-                let put =
-                    Put { fragment, group_version, purpose: Purpose::Replacing(vec![fragment.segment]) };
+                let put = Put {
+                    fragment,
+                    group_version,
+                    holders: Vec::new(),
+                    purpose: Purpose::Replacing(vec![fragment.segment]),
+                };
                 let body = blocks.into_body();
                 if view
                     .rpc()

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use larkfs_base::{GroupId, Segment, SegmentId};
+use larkfs_base::{GroupId, NodeId, Segment, SegmentId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_map::Space;
 use larkfs_stripe::Fragment;
@@ -15,6 +15,8 @@ pub const LIST_PAGE_FRAGMENTS: usize = 2048;
 pub struct Put {
     pub fragment: Fragment,
     pub group_version: u64,
+    /// Where the writer sends each of the stripe's fragments. Empty if it sends only this one.
+    pub holders: Vec<NodeId>,
     pub purpose: Purpose,
 }
 

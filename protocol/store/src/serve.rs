@@ -1,11 +1,12 @@
 //! Answering other nodes.
 //!
-//! A put is accepted only under the version of its group that this node knows. So once a slot's new owner
-//! has listed this store under the new version, no write that still counts on the old owner can land here.
+//! A put is accepted only if none of its stripe's slots has changed hands, as far as this node knows. So once a
+//! slot's new owner has listed this store under the new version, no write that still counts on the old owner can
+//! land here.
 
 use std::time::Duration;
 
-use larkfs_base::{GroupId, Rope};
+use larkfs_base::{GroupId, NodeId, Rope, Segment};
 use larkfs_map::{ClusterMap, Slot};
 use larkfs_stripe::Fragment;
 
@@ -55,12 +56,12 @@ impl Store {
 
     async fn accept(
         &self,
-        Put { fragment, group_version, purpose }: Put,
+        Put { fragment, group_version, holders, purpose }: Put,
         body: Rope,
     ) -> Result<(), PutError> {
         let group = fragment.segment.group;
         self.catch_up(|map| version_of(map, group) >= Some(group_version)).await?;
-        if version_of(&self.0.view.map(), group) != Some(group_version) {
+        if !is_placed_as(&self.0.view.map(), fragment.segment, group_version, &holders) {
             return Err(StaleGroup.into());
         }
         if !self.owns(fragment) {
@@ -111,6 +112,17 @@ impl Store {
 /// The slot that should keep a fragment, if `map` is new enough to have it.
 pub fn slot_of(map: &ClusterMap, fragment: Fragment) -> Option<Slot> {
     map.group(fragment.segment.group)?.slots.get(fragment.slot()?).copied()
+}
+
+/// Writers leave out a node that is down, so the version that replaces it need not fail the saves under way.
+/// Over two versions, a slot could have gone and come back empty.
+fn is_placed_as(map: &ClusterMap, segment: Segment, version: u64, holders: &[NodeId]) -> bool {
+    let owners = Fragment::all_of(segment).map(|fragment| slot_of(map, fragment).map(|slot| slot.node));
+    match version_of(map, segment.group).and_then(|latest| latest.checked_sub(version)) {
+        Some(0) => true,
+        Some(1) => owners.eq(holders.iter().copied().map(Some)),
+        _ => false,
+    }
 }
 
 fn version_of(map: &ClusterMap, group: GroupId) -> Option<u64> {

@@ -37,7 +37,7 @@ fn blocks(counter: u64, len: usize) -> Blocks {
 }
 
 async fn put(view: &View, blocks: Blocks, group_version: u64, purpose: Purpose) -> Result<(), PutError> {
-    let put = Put { fragment: blocks.fragment(), group_version, purpose };
+    let put = Put { fragment: blocks.fragment(), group_version, holders: Vec::new(), purpose };
     let reply = view.rpc().call_with_body(ME, Class::Save, &put, blocks.into_body(), Duration::from_secs(9));
     reply.await.unwrap().0.outcome
 }
@@ -155,6 +155,25 @@ fn a_put_under_an_old_version_is_refused_and_one_under_a_new_version_fetches_the
         assert_eq!(put(&view, blocks(0, 1), 2, Purpose::User).await, Ok(()));
         assert_eq!(put(&view, blocks(1, 1), 1, Purpose::User).await, Err(StaleGroup.into()));
         assert_eq!(put(&view, blocks(2, 1), 3, Purpose::User).await, Err(StaleGroup.into()));
+    });
+}
+
+#[test]
+fn a_put_one_version_behind_is_accepted_only_if_its_stripe_has_not_changed_hands() {
+    let world = World::new(3);
+    let computer = world.add_computer();
+    let (view, _) = open(&computer);
+    computer.run(async move {
+        view.edit_map(2, [Edit::Group(GroupId(0), group(3))]);
+        for (group_version, last, outcome) in
+            [(2, 4, Err(StaleGroup.into())), (1, 3, Err(StaleGroup.into())), (2, 3, Ok(()))]
+        {
+            let (blocks, holders) = (blocks(0, 1), [1, 2, last].map(NodeId).into());
+            let put = Put { fragment: blocks.fragment(), group_version, holders, purpose: Purpose::User };
+            let reply =
+                view.rpc().call_with_body(ME, Class::Save, &put, blocks.into_body(), Duration::from_secs(9));
+            assert_eq!(reply.await.unwrap().0.outcome, outcome);
+        }
     });
 }
 
