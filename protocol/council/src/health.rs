@@ -96,8 +96,9 @@ impl Progress {
             if is_shrunk && used_bytes >= capacity_bytes {
                 progress.nodes_squeezed.push(*node);
             }
+            let accounted_for = report.shards_managed.saturating_add(report.shards_declined);
             progress.are_managers_in_place &=
-                map_version >= newest_lease && report.shards_managed == due.get(node).copied().unwrap_or(0);
+                map_version >= newest_lease && accounted_for >= due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
                 managed += report.shards_managed as usize;
                 settled += report.shards_managed.saturating_sub(report.shards_moving) as usize;

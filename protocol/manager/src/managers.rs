@@ -152,13 +152,14 @@ impl Managers {
     }
 
     async fn report(self) {
-        let Shared { view, managed, changed, .. } = &*self.0;
+        let Shared { view, replicas, managed, changed, .. } = &*self.0;
         loop {
             let changed = changed.notified();
             let moving = managed.borrow().values().filter(|manager| !manager.leader.is_settled()).count();
             view.update_report(|report| {
                 report.shards_managed = managed.borrow().len() as u32;
                 report.shards_moving = moving as u32;
+                report.shards_declined = replicas.declined().len() as u32;
             });
             match moving {
                 0 => changed.await,

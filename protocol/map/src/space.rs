@@ -18,6 +18,8 @@ pub struct Report {
     pub shards_managed: u32,
     /// Those of them whose voters are not yet the ones that the map names.
     pub shards_moving: u32,
+    /// Shards that it is meant to manage, and has left to others for a while because it was slow.
+    pub shards_declined: u32,
 }
 
 /// Disk space for fragments, parity included: of one node, or of all.

@@ -131,6 +131,16 @@ impl Replicas {
         self.0.replicas.borrow().keys().copied().collect()
     }
 
+    /// The groups that this node should be leading, and has lately abdicated from.
+    pub fn declined(&self) -> Vec<RaftGroup> {
+        let replicas = self.0.replicas.borrow();
+        replicas
+            .iter()
+            .filter(|(_, replica)| replica.borrow().has_declined())
+            .map(|(&group, _)| group)
+            .collect()
+    }
+
     /// As of the last entry applied here.
     pub fn voters(&self, group: RaftGroup) -> Vec<ReplicaId> {
         let log = self.0.store.log(group);

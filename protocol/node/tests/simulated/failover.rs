@@ -1,7 +1,8 @@
-//! A manager that has been deposed without knowing it.
+//! Managers that are replaced while they still run.
 
 use larkfs_base::Ino;
 use larkfs_client::SetAttr;
+use larkfs_node::Verdict;
 
 use crate::studio::{Studio, seconds};
 
@@ -37,4 +38,18 @@ fn a_deposed_manager_does_not_show_what_its_own_last_proposal_has_replaced() {
     assert_eq!(studio.finish(mode_seen_by(other)), 0o700);
     studio.world.heal();
     assert_eq!(studio.finish(seen), 0o700);
+}
+
+/// At the peak some node is always doing so, and the cluster used to be "settling" until 30 s after it.
+#[test]
+fn the_cluster_is_ok_while_a_slow_node_leaves_a_shard_to_another() {
+    let studio = Studio::up(2, 8);
+    let slow = studio.index_of(studio.map(0).shards[0].replicas[0].node);
+    studio.computers[slow].set_link_delay(seconds(0.03));
+    for file in (0..100).take_while(|_| studio.count("replica_abdications_for_lag") == 0) {
+        studio.save((slow + 1) % 8, &file.to_string(), 1);
+    }
+    studio.run_for(seconds(2.0));
+    assert_eq!(studio.count("replica_abdications_for_lag"), 1);
+    assert_eq!(studio.status(slow).health, Verdict::Ok);
 }

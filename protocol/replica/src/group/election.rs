@@ -60,6 +60,7 @@ pub struct Election {
     next_check: Instant,
     next_hello: Instant,
     unwilling_until: Instant,
+    abdicated_until: Instant,
     /// Set when asked to take over: if it has not won by then, it has failed.
     take_over_by: Option<Instant>,
 }
@@ -106,6 +107,12 @@ impl Replica {
             && (is_leading_idly || !self.node.is_disk_slow(now))
     }
 
+    pub fn has_declined(&self) -> bool {
+        self.now() < self.election.abdicated_until
+            && self.leading.is_none()
+            && self.wanted().iter().find(|&&wanted| self.node.is_live(wanted)) == Some(&self.node.me)
+    }
+
     fn ballot_time(&self) -> Duration {
         (BALLOT_TIME_MIN * (1 << self.election.ballots.min(8))).min(BALLOT_TIME_MAX)
             + self.ballot_syncs_time()
@@ -116,7 +123,8 @@ impl Replica {
     }
 
     pub(super) fn abdicate(&mut self) {
-        self.election.decline(self.now() + UNWILLING_AFTER_ABDICATING);
+        self.election.abdicated_until = self.now() + UNWILLING_AFTER_ABDICATING;
+        self.election.decline(self.election.abdicated_until);
         self.seek_majority();
     }
 
