@@ -58,7 +58,9 @@ def time_steadily(running, struck, victim, directories, its):
         time.sleep(2)
         its = managed_by(victim, probed)
         waits = dict(zip(probed, waits))
+    its = sorted(waits.pop(directory) for directory in its)
     return {
-        "its_shards_s": max((wait for directory, wait in waits.items() if directory in its), default=0),
-        "other_shards_s": max(wait for directory, wait in waits.items() if directory not in its),
+        "its_shards_s": max(its, default=0),
+        "each_of_its_shards_s": [round(wait, 2) for wait in its],
+        "other_shards_s": max(waits.values()),
     }
