@@ -172,12 +172,12 @@ impl Rpc {
         let (node, address) = self.locate(to).ok_or(CallError::Unreachable)?;
         let (call, waiting, reply) = self.expect_reply(address);
         let head = self.seal(node, Kind::Call { call, method, class }, request);
-        let (began, is_timed) = (self.0.host.now(), body.is_empty() && address != self.0.address);
+        let (began, has_body) = (self.0.host.now(), !body.is_empty());
         self.send(address, class, Message { head, body }, Some(&waiting.interest));
         let reply = async { reply.await.unwrap_or(Err(CallError::Unreachable)) };
-        let outcome = self.0.host.timeout(limit, self.unless_silent(node, address, reply)).await;
-        if is_timed && matches!(outcome, Ok(Ok(_))) {
-            self.0.silences.replied(self.0.host.now() - began);
+        let outcome = self.0.host.timeout(limit, self.unless_silent(node, address, has_body, reply)).await;
+        if address != self.0.address && matches!(outcome, Ok(Ok(_))) {
+            self.0.silences.replied(has_body, self.0.host.now() - began);
         }
         outcome.unwrap_or(Err(CallError::TimedOut))
     }

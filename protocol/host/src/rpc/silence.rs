@@ -36,6 +36,8 @@ pub(super) struct Silences {
     echo_time: Cell<Duration>,
     /// Likewise, of calls that carry no body.
     reply_time: Cell<Duration>,
+    /// And of those that do, which spend most of it waiting for this machine's own link.
+    delivery_time: Cell<Duration>,
 }
 
 #[derive(Default)]
@@ -54,8 +56,9 @@ impl Silences {
         self.echo_time.update(|smoothed| (smoothed * 7 + took.min(PROBE_INTERVAL_MAX)) / 8);
     }
 
-    pub(super) fn replied(&self, took: Duration) {
-        self.reply_time.update(|smoothed| (smoothed * 15 + took.min(REPLY_TIME_COUNTED_MAX)) / 16);
+    pub(super) fn replied(&self, had_body: bool, took: Duration) {
+        let usual = if had_body { &self.delivery_time } else { &self.reply_time };
+        usual.update(|smoothed| (smoothed * 15 + took.min(REPLY_TIME_COUNTED_MAX)) / 16);
     }
 
     /// Between probes that go unanswered.
@@ -120,6 +123,7 @@ impl Rpc {
         &self,
         node: NodeId,
         address: SocketAddr,
+        has_body: bool,
         reply: impl Future<Output = Outcome>,
     ) -> Outcome {
         let mut reply = pin!(reply);
@@ -128,8 +132,11 @@ impl Rpc {
         }
         let (host, silences) = (&self.0.host, &self.0.silences);
         let (began, mut is_in_doubt) = (host.now(), silences.is_in_doubt(address));
+        // A body is not asked after until it has taken half as long again as bodies have of late.
+        let head_start = silences.delivery_time.get() * if has_body { 3 } else { 0 };
         loop {
-            let pause = if is_in_doubt { silences.interval() } else { silences.rest(host.now() - began) };
+            let waited = host.now() - began + head_start;
+            let pause = if is_in_doubt { silences.interval() } else { silences.rest(waited) };
             if let Ok(outcome) = host.timeout(pause, &mut reply).await {
                 return outcome;
             }
