@@ -47,6 +47,9 @@ impl Cache {
     pub(crate) async fn dispatch_for_ever(self) {
         loop {
             let (flight, seat) = self.0.window.next().await;
+            if flight.urgency.get() != Urgency::Background && self.0.window.is_full() {
+                self.0.store.note_loading();
+            }
             self.0.window.upcoming().into_iter().for_each(|segment| self.sign_roster(segment));
             self.host().spawn(self.clone().fly(flight, Some(seat)));
         }

@@ -123,6 +123,10 @@ impl Window {
         self.0.late_bytes.get()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.0.flying_bytes.get() >= self.0.limit_bytes.get()
+    }
+
     pub fn set_limit(&self, limit_bytes: usize) {
         self.0.limit_bytes.set(limit_bytes);
     }

@@ -9,8 +9,8 @@ use larkfs_base::{Instant, NodeId};
 use larkfs_map::Space;
 
 const FILL_MEMORY: Duration = Duration::from_secs(20);
-
 const LATENESS_MEMORY: Duration = Duration::from_secs(20);
+const LOADING_MEMORY: Duration = Duration::from_secs(20);
 /// How long a node whose put failed is passed over.
 const SHUN_TIME: Duration = Duration::from_secs(3);
 
@@ -29,6 +29,8 @@ pub struct Peer {
     timed_at: Instant,
     /// Puts that it has yet to answer, of segments that were saved without it.
     pub stragglers: u32,
+    /// When it said that it was loading files, unless it has said otherwise since.
+    pub loading_at: Option<Instant>,
 }
 
 impl Peers {
@@ -63,6 +65,11 @@ impl Peer {
             self.asked_at = Some(now);
         }
         is_due
+    }
+
+    /// How likely it is to be loading files still.
+    pub fn loading(&self, now: Instant) -> f64 {
+        self.loading_at.map_or(0.0, |at| (1.0 - (now - at).div_duration_f64(LOADING_MEMORY)).max(0.0))
     }
 
     pub fn is_shunned(&self, now: Instant) -> bool {

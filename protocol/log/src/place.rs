@@ -1,8 +1,8 @@
 //! Choosing a group, and the slots in it, for a new segment.
 //!
 //! A few groups are drawn at random. In each, members that are down or full are left out, and so are slow
-//! ones while the stripe can do without them; the rest are ranked by how full and how late they are. The
-//! widest stripe wins, and of those the cheapest. Chance is mixed in, so that writers do not all agree.
+//! ones while the stripe can do without them; the rest are ranked by how full, how late and how busy loading
+//! they are. The widest stripe wins, and of those the cheapest. Chance is mixed in, so that writers do not all agree.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -35,7 +35,12 @@ const CROWDED_NEWS_AGE_MAX: Duration = Duration::from_secs(2);
 const CHANCE: f64 = 0.3;
 /// A fragment kept by its writer takes no time on the wire, so it keeps one until it is this much fuller
 /// than the mean, on the scale of [`Chooser::excess`].
-const OWN_EXCESS_MAX: f64 = 0.5;
+const OWN_EXCESS_MAX: f64 = 1.0;
+/// On the same scale. A fragment takes a loading node's link from its reads, and waits behind them. It is
+/// less than the above, so that what others send to a writer instead leaves it room for its own.
+const LOADING_COST: f64 = 0.8;
+/// Disks that are emptier than this are no keener to be level.
+const EMPTY_FILL: f64 = 0.05;
 const OWN_GROUPS_DRAWN: usize = 3;
 
 pub struct Placement {
@@ -307,7 +312,7 @@ impl Chooser<'_> {
     /// How much fuller than the mean a node is. A difference counts for more the nearer the disks are to
     /// empty or to full.
     fn excess(&self, node: NodeId) -> f64 {
-        let scale = self.mean_fill.min((0.98 - self.mean_fill) / 4.0).max(0.002);
+        let scale = self.mean_fill.max(EMPTY_FILL).min((0.98 - self.mean_fill) / 4.0).max(0.002);
         self.peers
             .get(node)
             .fill(self.now)
@@ -321,6 +326,8 @@ impl Chooser<'_> {
     fn cost(&self, node: NodeId) -> f64 {
         let discount = if node == self.view.me() && self.prefers_own_disk() { OWN_EXCESS_MAX } else { 0.0 };
         let chance = self.view.host().random(|random| random.random_range(0.0..CHANCE));
-        self.excess(node) + self.peers.get(node).lateness(self.now) / 2.0 + chance - discount
+        let peer = self.peers.get(node);
+        let delay = peer.lateness(self.now) / 2.0 + peer.loading(self.now) * LOADING_COST;
+        self.excess(node) + delay + chance - discount
     }
 }

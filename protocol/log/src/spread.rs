@@ -158,6 +158,7 @@ impl Log {
                 return (index, false);
             };
             peer.note_space(now, reply.space);
+            peer.loading_at = reply.is_loading.then_some(now);
             match reply.outcome {
                 Ok(()) => {}
                 Err(PutError::Stale(_)) => view.map_wanted().notify(),

@@ -31,6 +31,8 @@ pub enum Purpose {
 pub struct PutReply {
     pub outcome: Result<(), PutError>,
     pub space: Space,
+    /// Its node is loading files, so that fragments and reads hold each other up on its link.
+    pub is_loading: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -1,4 +1,4 @@
-//! The operator's cap on the rate of this node's upkeep, and a sense of when saves are coming in.
+//! The operator's cap on the rate of this node's upkeep, and a sense of what is coming in over its link.
 
 use std::cell::Cell;
 use std::num::NonZeroU64;
@@ -8,7 +8,7 @@ use larkfs_base::Instant;
 
 use crate::Store;
 
-const SAVING_MEMORY: Duration = Duration::from_millis(500);
+const TRAFFIC_MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Pace {
@@ -16,6 +16,7 @@ pub struct Pace {
     /// When all the upkeep that has been let through is paid for.
     paid_at: Cell<Instant>,
     saving_until: Cell<Instant>,
+    loading_until: Cell<Instant>,
 }
 
 impl Store {
@@ -39,7 +40,16 @@ impl Store {
         self.0.view.host().now() < self.0.pace.saving_until.get()
     }
 
+    /// This node is reading as fast as its link allows. Writers are told, and look for other stores.
+    pub fn note_loading(&self) {
+        self.0.pace.loading_until.set(self.0.view.host().now() + TRAFFIC_MEMORY);
+    }
+
+    pub(crate) fn is_loading(&self) -> bool {
+        self.0.view.host().now() < self.0.pace.loading_until.get()
+    }
+
     pub(crate) fn note_save(&self) {
-        self.0.pace.saving_until.set(self.0.view.host().now() + SAVING_MEMORY);
+        self.0.pace.saving_until.set(self.0.view.host().now() + TRAFFIC_MEMORY);
     }
 }

@@ -24,7 +24,10 @@ impl Store {
         let store = self.clone();
         rpc.serve_with_body(move |_, put: Put, body| {
             let store = store.clone();
-            async move { (PutReply { outcome: store.accept(put, body).await, space: store.space() }, Rope::new()) }
+            async move {
+                let outcome = store.accept(put, body).await;
+                (PutReply { outcome, space: store.space(), is_loading: store.is_loading() }, Rope::new())
+            }
         });
         let store = self.clone();
         rpc.serve_with_body(move |_, Read { fragment, blocks }, _| {
