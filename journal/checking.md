@@ -23,7 +23,13 @@ Several tests had been changed after they failed. I read each such change.
 | 66dd343 | A repair may wait for room if a node is gone and the survivors are 92% full | Sound, and stricter than what it replaced. Seeds that stuck at 89% still failed, and were a real bug |
 | eb60604, 1ed3890 | Deleted files' space may stay taken for ten minutes if a node is gone | The design says so. But the two waits could add up to twenty minutes. They now share one deadline |
 | b98d337 | The test for a creeping disk starts to measure after 32 rounds, not 8 | Fair, as the files reach their level late. But it was then blind to any level, so it now has a ceiling of 32 MiB, and allows 10% growth, not 25% |
-| b98d337 | Drops the model with three managers | It was not run by `make test`. So the recall model proves one failover, and only the simulator covers more |
+| b98d337 | Drops the model with three managers | It was not run by `make test`. It explored more than the others, and is back in a form that finishes ([model.md](model.md)) |
+| 0b69d0f | The council may take 12 s longer to elect, after a power cut with two seats missing | Sound. The wait was there before, in another layer. The test now also demands that nobody leads early |
+| 0b69d0f | An old disk need not come back as a new incarnation | Stricter: the new tests look for the saved name, which only the witnesses have. Three of them fail without probation |
+| 0b69d0f | One seed in three restores an old disk file by file, which shows | Fair. But the drill's `cp` then met only that easy case, so `old-image` now rolls the whole device back |
+| 0b69d0f | A replica on probation may lack what it acknowledged | **Refused as first written.** That counter was also our one sign of a missing sync. It is now counted apart, and fails any run whose disk was sound |
+| 604e4db | A unit test of moving a slot to a roomy node is gone | Its rule is gone too, and the new rule has two tests. No limit or seed was touched |
+| 3d77a81 | Receipts are tested in slots | As strict: a straggler is still never applied twice |
 
 I also found these holes, and closed them:
 - **`make test` ran no seed and no drill,** though the documents said that it did. The fixed seeds failed at once, on a full disk.
@@ -35,6 +41,23 @@ I also found these holes, and closed them:
 - No history covered mappings, attributes, a file held open for long after it was replaced, or a rename before `close`.
 - The drills had no power loss, failing, stalled or full disk, flipped bits, partition, three nodes down, death of the council's leader,
   or node gone for good. Each node now gets ext4 on a loop device; shutting that down without a flush is a real loss of unsynced writes.
+
+### A second audit
+Someone else again, who wrote none of larkfs either, listed the promises afresh from the design, the README and `docs/`. These had no history behind them:
+
+| Promise | Now |
+|---|---|
+| Stores through a mapping | Each node dirties its own pages of one file, so that others' saves take them away while dirty. `Stores` |
+| Byte-range and shared locks | Ranges are split, upgraded and downgraded. A read that succeeds proves that the lock was still held. `RangeLocks` |
+| Permissions | A stranger tries four doors, on paused nodes too, while all nodes lock and unlock them. `Permissions` |
+| Saving over a file that others have open, which is half of the peak's saves | `Rewrites` |
+| `O_DSYNC` saves; unlocking saves | In the ledgers and the counters |
+| Ten minutes for deleted files that are open on an absent node | A cut of 570 s failed no call. A pause of 640 s failed three, and misread nothing |
+| 5 s on full disks | `larkfs-lab sim --cramped --lone-fault 8`, and `larkfs-lab check --stall-seconds 5` |
+| Three or four nodes, which is the README's first example | `--nodes`, in both worlds |
+| Power that fails again during the start; a drain | The drills `flicker` and `retire` |
+
+The new steps changed every seed's history, and take an eighth of the drills' steps from the old ones.
 
 ## Can they fail?
 `lab/sim/planted/run --mounts` plants eight bugs, one at a time. These figures are from 4688fe0. The simulator stops at about ten
@@ -166,6 +189,7 @@ The machines' clocks differed by up to 17 ms. I measured that ten times a second
 
 ## What is still not checked
 - Torn writes within a block, and single failed calls on a disk that then carries on, happen only in the simulator.
-- Times are judged only in the simulator. The drills print the longest call for each fault, but a busy host would make a limit meaningless.
-- Stores through a shared mapping, byte-range and shared locks, and permissions have scenarios, but no history under faults.
-- No run keeps a node away for the ten minutes after which it loses its open files.
+- `make test` judges times only in the simulator, since a busy host would make a limit meaningless. On a quiet one, use `--stall-seconds`.
+- Symbolic links, holes, `sendfile`, a change of key and zones have scenarios or tests, but no history under faults.
+- A lock that is refused for nothing goes unseen for 30 s after a fault, since a harmed node's lock may rightly linger.
+- The drills' power cut keeps whatever had reached the loop device, so they cannot see a missing flush of a disk's own cache. The simulator can.

@@ -10,6 +10,7 @@ so it checks the design and not the code; the simulator does that.
 | lease: 3 seats, one restart, two terms of time | 208,830 | yes |
 | lease: a change of seats, one term | 272,000 | yes |
 | recall: 2 managers, 2 writes, any number of reads, leaves and new leases | 619,961 | yes |
+| recall: 3 managers, 2 writes, no surrenders or leaves | 247,907 | no (`make test-long`) |
 | lease: in half terms; a change of seats over two terms; a change of seats and a restart | 1.3, 1.6 and 4.6 million | no (`make test-long`) |
 
 Neither finds a violation. Fifteen rules can be left out one at a time, and each omission gives a counter-example of at most about fifteen
@@ -17,6 +18,8 @@ steps: among them no recall, no wait for the roll, and a restarted seat that for
 
 - The first versions ran out of 12 GB. What helped was removing every step that can only *delay* a write or *shorten* a lease (a recall's answer
   in flight, a late grant), and replacing serials by one bit. Two readers did not finish in 9 GB, nor three managers in 20 minutes.
+- So b98d337 dropped the model with three managers. It is back, without surrenders and leaves, and takes half a minute. It does reach more: a new
+  manager that calls only those whom its predecessor had heard from is safe with two managers, and gives a stale read with three.
 - A sixteenth rule turned out not to be needed: the manager refuses to answer a lease whose leaving is proposed but not applied. A client never
   asks while it is leaving, so the model stays safe without it.
 - The property is promise 2: no read returns less than the last *acknowledged* write. It says nothing of two readers during a write that has

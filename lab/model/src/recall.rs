@@ -23,6 +23,8 @@ pub enum Flaw {
     NoRecall,
     /// A new manager writes before its roll has heard of it.
     NoRollWait,
+    /// A new manager calls only those whom its predecessor had heard from. It takes two failovers to matter.
+    CallsOnlyTheHeard,
     /// A new manager acknowledges an inherited write before its roll has heard of it.
     RepeatSkipsRollWait,
     AnswersBeforeEnrolmentCommits,
@@ -40,6 +42,8 @@ pub struct RecallModel {
     pub readers: usize,
     pub terms: usize,
     pub writes: u8,
+    /// Whether readers surrender tokens and leave the roll. With three terms, that is too much to finish.
+    pub gives_back: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -218,7 +222,8 @@ impl RecallModel {
             .get(..inherits)?
             .iter()
             .for_each(|&entry| state.committed.apply(entry));
-        let (applied, uncalled) = (state.committed.clone(), state.committed.roll.clone());
+        let (applied, mut uncalled) = (state.committed.clone(), state.committed.roll.clone());
+        uncalled.retain(|lease| !(self.has(Flaw::CallsOnlyTheHeard) && last.uncalled.contains(lease)));
         state.managers.push(Manager { applied, uncalled, ..Manager::default() });
         Some(())
     }
@@ -334,6 +339,7 @@ impl RecallModel {
                     reader.token = Some(answer);
                 }
             }
+            ReaderEvent::Surrender | ReaderEvent::Leave if !self.gives_back => return None,
             ReaderEvent::Surrender => reader.surrender = Some(Answer { value: 0, ..reader.let_go()? }),
             ReaderEvent::SurrenderArrives => {
                 let grant = reader.surrender.take()?;
@@ -430,11 +436,21 @@ mod tests {
     use super::*;
     use crate::{prove, refute};
 
-    const SMALL: RecallModel = RecallModel { readers: 1, terms: 2, writes: 2, flaw: None };
+    const SMALL: RecallModel = RecallModel { readers: 1, terms: 2, writes: 2, gives_back: true, flaw: None };
 
     #[test]
     fn no_read_is_stale_across_a_failover_and_a_new_lease() {
         println!("{} states", prove(SMALL));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn no_read_is_stale_across_two_failovers() {
+        let model = || RecallModel { terms: 3, gives_back: false, ..SMALL };
+        println!("{} states", prove(model()));
+        let flaw = Some(Flaw::CallsOnlyTheHeard);
+        assert!(refute(RecallModel { flaw, ..SMALL }).is_none());
+        assert!(refute(RecallModel { flaw, ..model() }).is_some());
     }
 
     #[test]
