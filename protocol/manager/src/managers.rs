@@ -9,7 +9,7 @@ use larkfs_base::ShardId;
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
 use larkfs_map::View;
-use larkfs_meta::{Ask, Redirect, Router, Submit};
+use larkfs_meta::{Ask, Complaint, Redirect, Router, Submit};
 use larkfs_replica::{Leader, RaftGroup, Replicas};
 use larkfs_shard::founding_batch;
 
@@ -48,6 +48,12 @@ impl Managers {
             |enquire: &Enquire| (enquire.transaction.coordinator, enquire.complaint),
             Manager::enquire,
         );
+
+        let accuser = replicas.clone();
+        view.rpc().serve(move |_, Complaint(shard)| {
+            accuser.complain(RaftGroup::Shard(shard));
+            std::future::ready(())
+        });
 
         let (weak, host) = (Rc::downgrade(&managers.0), view.host().clone());
         replicas.on_leadership(move |leader| {

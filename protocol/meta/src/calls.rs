@@ -117,6 +117,15 @@ pub enum Redirect {
     LeaseEnded,
 }
 
+/// A datagram to a replica: the shard's manager has begun to miss probes.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Complaint(pub ShardId);
+
+impl Request for Complaint {
+    const METHOD: Method = Method(Service::Manager, 6);
+    type Reply = ();
+}
+
 /// Asked before orphans are deleted. The reply is those of them that the node has open.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct WhichOpen(pub Vec<Ino>);

@@ -2,13 +2,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use larkfs_base::{NodeId, ShardId};
-use larkfs_host::rpc::{CallError, Request};
+use larkfs_host::rpc::Request;
 use larkfs_map::View;
 
-use crate::Redirect;
+use crate::{Complaint, Redirect};
 
 /// Longer than a manager may have to wait for a dead holder's lease to end.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
@@ -75,12 +77,21 @@ impl Search<'_> {
         let target = target.ok_or(NOBODY)?;
 
         let request = request(self.complaint);
-        let reply: Result<_, CallError> = match referral {
-            // A manager that its replicas can reach and we cannot is called through one of them.
-            Some((replica, manager)) if view.rpc().is_silent(manager) => {
-                view.rpc().call_via(replica, manager, &request, ANSWER_TIME_MAX).await
+        let call = pin!(async {
+            match referral {
+                // A manager that its replicas can reach and we cannot is called through one of them.
+                Some((replica, manager)) if view.rpc().is_silent(manager) => {
+                    view.rpc().call_via(replica, manager, &request, ANSWER_TIME_MAX).await
+                }
+                _ => view.rpc().call(target, &request, ANSWER_TIME_MAX).await,
             }
-            _ => view.rpc().call(target, &request, ANSWER_TIME_MAX).await,
+        });
+        let reply = match select(call, pin!(view.rpc().until_probe_missed(target))).await {
+            Either::Left((reply, _)) => reply,
+            Either::Right(((), call)) => {
+                self.complain_of(target);
+                call.await
+            }
         };
         match reply {
             Ok(Err(Redirect::NotManager { hint })) => {
@@ -99,6 +110,15 @@ impl Search<'_> {
     /// The last answer came from a manager that has been deposed, and may not know it.
     pub fn distrust(&mut self) {
         self.router.managers.borrow_mut().remove(&self.shard);
+    }
+
+    /// The replicas take as long to find a manager silent as we do, so they should not start only when we have.
+    fn complain_of(&self, manager: NodeId) {
+        let (view, map) = (&self.router.view, self.router.view.map());
+        let mut replicas = map.shard(self.shard).into_iter().flat_map(|shard| &shard.replicas);
+        if let Some(replica) = replicas.find(|it| it.node != manager && view.is_responsive(it.node)) {
+            view.rpc().cast_datagram(replica.node, &Complaint(self.shard));
+        }
     }
 
     fn guess(&mut self) -> Option<NodeId> {

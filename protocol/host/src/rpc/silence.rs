@@ -20,6 +20,7 @@ use larkfs_base::{Instant, NodeId};
 
 use super::wire::Kind;
 use super::{CallError, Outcome, Peer, Rpc};
+use crate::Signal;
 
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(70);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_millis(500);
@@ -32,6 +33,8 @@ const REPLY_TIME_COUNTED_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Silences {
     /// Only peers that have not been heard from since they were last probed.
     doubts: RefCell<BTreeMap<SocketAddr, Doubt>>,
+    /// Notified when a peer has missed its first probe.
+    missed: Signal,
     /// Smoothed over all peers: when this machine or its link is overloaded, it is more patient.
     echo_time: Cell<Duration>,
     /// Likewise, of calls that carry no body.
@@ -87,6 +90,9 @@ impl Silences {
         let due = now >= doubt.next_probe;
         if due {
             *doubt = Doubt { probes: doubt.probes.saturating_add(1), next_probe: now + interval };
+            if doubt.probes == 2 {
+                self.missed.notify();
+            }
         }
         due
     }
@@ -101,6 +107,15 @@ impl Rpc {
             self.probe(node, address);
         }
         silent
+    }
+
+    /// For one who is calling `node`: an early warning that it may turn out to be silent.
+    pub async fn until_probe_missed(&self, node: NodeId) {
+        let (silences, address) =
+            (&self.0.silences, self.locate(Peer::Node(node)).map(|(_, address)| address));
+        let has_missed =
+            |address| silences.doubts.borrow().get(&address).is_some_and(|doubt| doubt.probes > 1);
+        silences.missed.wait_until(|| address.is_some_and(has_missed)).await;
     }
 
     /// For one who waits on `node` by other means than a call, and asks again and again: whether it is silent.

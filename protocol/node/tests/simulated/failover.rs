@@ -1,4 +1,4 @@
-//! Managers that are replaced while they still run.
+//! Managers that are replaced.
 
 use larkfs_base::Ino;
 use larkfs_client::SetAttr;
@@ -52,4 +52,18 @@ fn the_cluster_is_ok_while_a_slow_node_leaves_a_shard_to_another() {
     studio.run_for(seconds(2.0));
     assert_eq!(studio.count("replica_abdications_for_lag"), 1);
     assert_eq!(studio.status(slow).health, Verdict::Ok);
+}
+
+/// It took 860 ms when the replicas began to check only once the client had given up.
+#[test]
+fn a_client_and_the_replicas_find_a_manager_silent_side_by_side() {
+    let studio = Studio::up(3, 8);
+    let replicas = studio.map(0).shards[0].replicas.clone();
+    let writer = (0..8).find(|&index| !replicas.contains(&studio.node(index).view().replica())).unwrap();
+    studio.save(writer, "first", 1);
+    studio.run_for(seconds(1.0));
+    studio.lose_power(studio.index_of(replicas[0].node));
+    let taken = studio.stopwatch();
+    studio.save(writer, "second", 1);
+    assert!(taken() < seconds(0.65), "{:?}", taken());
 }
