@@ -3,11 +3,11 @@
 //! | Put back | What shows |
 //! |---|---|
 //! | as new files (`cp`, `tar`, `rsync`) | their birth times, or failing those their inode numbers |
-//! | in place, with their times | a change time that is not the time of the last write |
+//! | in place, with their times | a last change that was not a write |
 //! | in place, without | the note's own time, which is otherwise zero |
 //!
 //! A snapshot of the whole volume or machine that is rolled back leaves no trace here. And a `chown` looks like
-//! a copy until the file is next written, which only makes a node more careful.
+//! a copy until one of the files is next written, which only makes a node more careful.
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
@@ -30,7 +30,7 @@ pub fn is_copy(directory: &Path, names: &[&str]) -> io::Result<bool> {
     let is_backdated =
         |file: &fs::Metadata| (file.ctime(), file.ctime_nsec()) != (file.mtime(), file.mtime_nsec());
     let is_copy = note != describe(&files).as_bytes()
-        || files.iter().any(is_backdated)
+        || files.iter().max_by_key(|file| (file.ctime(), file.ctime_nsec())).is_some_and(is_backdated)
         || fs::metadata(&path)?.modified()? != UNIX_EPOCH;
     // The next write would wipe out a change time.
     if is_copy && note != COPIED.as_bytes() {
