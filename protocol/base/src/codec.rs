@@ -3,14 +3,32 @@
 //! Fields are positional, so a change to an encoded type is a change of format. Whatever frames
 //! these bytes (a connection, a log file) carries the version.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct Malformed(pub &'static str);
 
+/// Most records and requests fit, and so are allocated once.
+const USUAL_BYTES: usize = 120;
+
+/// Bytes that are copied in one go. A plain slice gives the same encoding, a byte at a time.
+pub struct Raw<'a>(pub &'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types are all of known length")
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    append(&mut bytes, value);
+    bytes
+}
+
+pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    postcard::to_io(value, bytes).expect("our types are all of known length");
 }
 
 /// Decodes a value that fills `bytes` exactly.

@@ -25,12 +25,23 @@ pub(crate) struct Dealings {
     /// The latest that it has met. Kept across leases.
     pub term: Term,
     next_count: u64,
-    unsettled: BTreeSet<u64>,
+    /// There are as many slots as there have been changes under way at once.
+    slots: u32,
+    free_slots: BTreeSet<u32>,
     /// Calls that have begun and not ended, however many attempts they take.
     pub calls: usize,
     /// When it last made a call, while it may be on the roll.
     pub last_call: Option<Instant>,
     pub leaving: bool,
+}
+
+impl Dealings {
+    fn next_id(&mut self, run: u64) -> ChangeId {
+        self.next_count += 1;
+        let slot = self.free_slots.pop_first().unwrap_or(self.slots);
+        self.slots = self.slots.max(slot + 1);
+        ChangeId { run, count: self.next_count, slot }
+    }
 }
 
 /// A change, with what goes with it.
@@ -151,18 +162,12 @@ impl Client {
         .await;
         let lease = self.wait_for_lease().await.id;
         let run = *self.0.run.get_or_init(|| lease.epoch);
-        let count = self.dealings(shard, |dealings| {
-            dealings.next_count += 1;
-            dealings.unsettled.insert(dealings.next_count);
-            dealings.next_count
-        });
+        let id = self.dealings(shard, |dealings| dealings.next_id(run));
         let now = self.host().wall_clock();
         let request = |lease, complaint| Submit {
             lease,
             shard,
-            id: ChangeId { run, count },
-            settled_below: self
-                .dealings(shard, |dealings| dealings.unsettled.first().copied().unwrap_or(count)),
+            id,
             now,
             surrendered: surrendered.clone(),
             still_read: self.still_read(surrendered.iter().map(|(token, _)| token)),
@@ -174,7 +179,7 @@ impl Client {
         };
         self.host().meters().add("client_submits", 1);
         let (answer, _) = self.call(shard, request).await;
-        self.dealings(shard, |dealings| dealings.unsettled.remove(&count));
+        self.dealings(shard, |dealings| dealings.free_slots.insert(id.slot));
         answer
     }
 

@@ -130,11 +130,11 @@ impl Manager {
         submit: &Submit,
         plan: impl Fn(&mut Draft<'_>) -> Result<Receipt, Obstacle>,
     ) -> Result<Receipt, Failure> {
-        let Submit { lease, id, settled_below, now, .. } = *submit;
+        let Submit { lease, id, now, .. } = *submit;
         let plan = |draft: &mut Draft<'_>| {
             check_is_due(draft, submit)?;
             let receipt = plan(draft)?;
-            draft.keep_receipt(lease.node, id, settled_below, receipt.clone());
+            draft.keep_receipt(lease.node, id, receipt.clone());
             Ok(receipt)
         };
         self.commit_then(now, Some(lease), plan, |_| ()).await

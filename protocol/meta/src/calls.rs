@@ -74,8 +74,6 @@ pub struct Submit {
     pub lease: LeaseId,
     pub shard: ShardId,
     pub id: ChangeId,
-    /// The client will send this shard no change with a lower count again.
-    pub settled_below: u64,
     /// The client's wall clock, for the times that the change sets.
     pub now: Timestamp,
     /// Tokens that the client has let go of, each with the serial of its grant. Giving up those that

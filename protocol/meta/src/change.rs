@@ -13,6 +13,8 @@ pub struct ChangeId {
     /// The epoch of the first lease that the client's process held.
     pub run: u64,
     pub count: u64,
+    /// Where its receipt is kept. A client uses a slot again only once its last change there is answered.
+    pub slot: u32,
 }
 
 /// Goes to the shard of the first inode that it names.

@@ -2,21 +2,25 @@
 
 use std::fmt;
 
-use larkfs_base::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
 
 use crate::Refusal;
 
-/// One to 255 bytes, with no slash or NUL, and neither `.` nor `..`.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "Bytes")]
-pub struct Name(Bytes);
+/// One to 255 bytes, with no slash or NUL, and neither `.` nor `..`. Most fit in place.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(SmallVec<[u8; 24]>);
 
 impl Name {
     pub const BYTES_MAX: usize = 255;
 
     pub fn new(bytes: &[u8]) -> Result<Name, Refusal> {
-        Bytes::copy_from_slice(bytes).try_into()
+        match bytes {
+            long if long.len() > Self::BYTES_MAX => Err(Refusal::NameTooLong),
+            b"" | b"." | b".." => Err(Refusal::Invalid),
+            odd if odd.contains(&b'/') || odd.contains(&0) => Err(Refusal::Invalid),
+            _ => Ok(Name(SmallVec::from_slice(bytes))),
+        }
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -24,16 +28,22 @@ impl Name {
     }
 }
 
-impl TryFrom<Bytes> for Name {
-    type Error = Refusal;
+/// The derived one would copy a byte at a time.
+impl Clone for Name {
+    fn clone(&self) -> Name {
+        Name(SmallVec::from_slice(&self.0))
+    }
+}
 
-    fn try_from(bytes: Bytes) -> Result<Name, Refusal> {
-        match &*bytes {
-            long if long.len() > Self::BYTES_MAX => Err(Refusal::NameTooLong),
-            b"" | b"." | b".." => Err(Refusal::Invalid),
-            odd if odd.contains(&b'/') || odd.contains(&0) => Err(Refusal::Invalid),
-            _ => Ok(Name(bytes)),
-        }
+impl Serialize for Name {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'a> Deserialize<'a> for Name {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Name, D::Error> {
+        Name::new(&larkfs_base::Bytes::deserialize(deserializer)?).map_err(de::Error::custom)
     }
 }
 

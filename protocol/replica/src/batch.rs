@@ -4,27 +4,30 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use larkfs_base::Bytes;
-use larkfs_base::codec::{self, Malformed};
+use larkfs_base::codec::{self, Malformed, Raw};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Most keys fit in place, so that searching a map of them follows no pointers.
+pub type Key = SmallVec<[u8; 32]>;
+
+/// Of a write whose key is short, and whose value is under 16 KiB.
+const FRAMING_BYTES: usize = 4;
+
+/// `None` deletes.
+pub(crate) type Write<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// Writes that take effect together. Of several to one key, the last counts.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch(pub(crate) BTreeMap<Bytes, Option<Bytes>>);
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Batch(BTreeMap<Key, Option<Vec<u8>>>);
 
 impl Batch {
-    pub fn put(&mut self, key: Vec<u8>, value: Vec<u8>) {
-        self.0.insert(key.into(), Some(value.into()));
+    pub fn put(&mut self, key: impl AsRef<[u8]>, value: Vec<u8>) {
+        self.0.insert(Key::from_slice(key.as_ref()), Some(value));
     }
 
-    pub fn delete(&mut self, key: Vec<u8>) {
-        self.0.insert(key.into(), None);
-    }
-
-    /// Its keys and values are slices of `encoded`, so that applying an entry allocates next to nothing.
-    pub(crate) fn decode(encoded: &Bytes) -> Result<Batch, Malformed> {
-        let writes: Vec<(&[u8], Option<&[u8]>)> = codec::decode(encoded)?;
-        let share = |part| encoded.slice_ref(part);
-        Ok(Batch(writes.into_iter().map(|(key, value)| (share(key), value.map(share))).collect()))
+    pub fn delete(&mut self, key: impl AsRef<[u8]>) {
+        self.0.insert(Key::from_slice(key.as_ref()), None);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,6 +37,69 @@ impl Batch {
     /// In the order of the keys. `None` deletes.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         self.0.iter().map(|(key, value)| (&key[..], value.as_deref()))
+    }
+
+    /// `Some(None)` if it deletes the key.
+    pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.0.get(key).map(Option::as_deref)
+    }
+
+    pub fn range(&self, from: &[u8], below: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + use<'_> {
+        self.0.range::<[u8], _>(key_range(from, below)).map(|(key, value)| (&key[..], value.as_deref()))
+    }
+
+    pub(crate) fn pack(&self) -> Packed {
+        let lengths =
+            self.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len) + FRAMING_BYTES);
+        let mut packed = Vec::with_capacity(lengths.sum());
+        self.iter().for_each(|write| Packed::push(&mut packed, write));
+        Packed(packed.into())
+    }
+}
+
+/// A batch as it is sent, logged and applied: one write after another, in one buffer.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(try_from = "Bytes")]
+pub(crate) struct Packed(Bytes);
+
+impl TryFrom<Bytes> for Packed {
+    type Error = Malformed;
+
+    fn try_from(bytes: Bytes) -> Result<Packed, Malformed> {
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            (_, rest) = codec::decode_prefix::<Write>(rest)?;
+        }
+        Ok(Packed(bytes))
+    }
+}
+
+impl Packed {
+    /// Adds a write to what will be a packed batch.
+    pub fn push(packed: &mut Vec<u8>, (key, value): Write) {
+        codec::append(packed, &(Raw(key), value.map(Raw)));
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = Write<'_>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let write;
+            (write, rest) = codec::decode_prefix(rest).ok()?;
+            Some(write)
+        })
+    }
+
+    /// For keeping in a map. The values share this buffer.
+    pub fn owned_writes(&self) -> impl Iterator<Item = (Key, Option<Bytes>)> {
+        self.writes().map(|(key, value)| (Key::from_slice(key), value.map(|value| self.0.slice_ref(value))))
+    }
+
+    pub fn unpack(&self) -> Batch {
+        Batch(self.writes().map(|(key, value)| (key.into(), value.map(Vec::from))).collect())
     }
 }
 
@@ -47,20 +113,20 @@ pub trait Read {
 
 /// Lays ascending writes over ascending pairs.
 pub(crate) fn overlay<'a>(
-    writes: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>,
+    writes: impl Iterator<Item = (&'a Key, &'a Option<Bytes>)>,
     pairs: impl Iterator<Item = (Bytes, Bytes)>,
 ) -> impl Iterator<Item = (Bytes, Bytes)> {
     let (mut writes, mut pairs) = (writes.peekable(), pairs.peekable());
     std::iter::from_fn(move || {
         loop {
             let Some(&(key, value)) = writes.peek() else { return pairs.next() };
-            if let Some(earlier) = pairs.next_if(|(other, _)| other < key) {
+            if let Some(earlier) = pairs.next_if(|(other, _)| other[..] < key[..]) {
                 return Some(earlier);
             }
-            pairs.next_if(|(other, _)| other == key);
+            pairs.next_if(|(other, _)| other[..] == key[..]);
             writes.next();
             if let Some(value) = value {
-                return Some((key.clone(), value.clone()));
+                return Some((Bytes::copy_from_slice(key), value.clone()));
             }
         }
     })

@@ -244,6 +244,7 @@ impl Node {
 
     /// Subscribers are called with nothing borrowed, and see the state just after each batch.
     fn apply(&self, group: RaftGroup, replica: &RefCell<Replica>) {
+        let is_watched = self.on_apply.borrow().iter().any(|(of, _)| *of == group);
         let tell = |applied: Applied| {
             let subscribers = self.on_apply.borrow().clone();
             subscribers.iter().filter(|(of, _)| *of == group).for_each(|(_, subscriber)| subscriber(applied));
@@ -252,7 +253,9 @@ impl Node {
             let Some(progress) = replica.borrow_mut().apply_next() else { return };
             match progress {
                 Progress::Snapshot => tell(Applied::Snapshot),
-                Progress::Batch(batch) if !batch.is_empty() => tell(Applied::Batch(&batch)),
+                Progress::Batch(batch) if is_watched && !batch.bytes().is_empty() => {
+                    tell(Applied::Batch(&batch.unpack()))
+                }
                 Progress::Batch(_) => {}
                 Progress::Leadership(leader) => {
                     let subscribers = self.on_leadership.borrow().clone();

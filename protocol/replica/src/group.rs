@@ -21,11 +21,12 @@ use self::election::Election;
 use self::leading::Leading;
 use self::probation::Probation;
 use self::raft_log::RaftLog;
+use crate::batch::Packed;
 use crate::driver::{Input, Node};
 use crate::members::{Change, raft_id, replica_id};
 use crate::storage::{Ballot, Entry, Payload, Position, SharedLog, Step};
 use crate::wire::{Body, Letter};
-use crate::{Batch, Leader, RaftGroup, Stamp};
+use crate::{Leader, RaftGroup, Stamp};
 
 const APPEND_BYTES_MAX: usize = 128 * KIB;
 const APPENDS_IN_FLIGHT_MAX: usize = 64;
@@ -61,7 +62,7 @@ pub struct Replica {
 
 pub enum Progress {
     Snapshot,
-    Batch(Batch),
+    Batch(Packed),
     Leadership(Leader),
 }
 
@@ -306,16 +307,14 @@ impl Replica {
         let index = self.raft.raft_log.applied + 1;
         let entry = self.log.borrow().entry(index).filter(|_| index <= self.raft.raft_log.committed)?.clone();
         let state = self.log.borrow().state.clone()?;
-        let mut batch = Batch::default();
-        if let Payload::Batch(bytes) = &entry.payload
-            && !bytes.is_empty()
-        {
+        let mut batch = Packed::default();
+        if let Payload::Batch(bytes) = &entry.payload {
             if let Some(leader) = self.leader() {
                 leader.answer_committed(index);
             }
-            let decoded = Batch::decode(bytes);
+            let decoded = Packed::try_from(bytes.clone());
             batch = decoded.map_err(|error| self.node.store.tables.fail("applying an entry", &error)).ok()?;
-            state.write(&batch);
+            state.write(batch.clone());
         }
         self.raft.raft_log.applied = index;
         self.log.borrow_mut().head.applied = index;

@@ -9,12 +9,12 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use larkfs_base::{Bytes, ReplicaId, codec};
+use larkfs_base::{Bytes, ReplicaId};
 use larkfs_host::Signal;
 
-use crate::batch::{key_range, overlay};
+use crate::batch::{Packed, key_range, overlay};
 use crate::driver::{Agenda, Input};
-use crate::{Batch, RaftGroup, Read, State};
+use crate::{Batch, Key, RaftGroup, Read, State};
 
 /// The term is over. A proposal that fails with this may still take effect, under the next leader.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -43,14 +43,14 @@ struct Proposals {
     logged: usize,
     next_serial: u64,
     /// What `pending` writes, each with the serial of the last proposal to write it.
-    tip: BTreeMap<Bytes, (u64, Option<Bytes>)>,
+    tip: BTreeMap<Key, (u64, Option<Bytes>)>,
 }
 
 struct Proposal {
     serial: u64,
     /// Zero until it is in the log.
     index: u64,
-    batch: Batch,
+    batch: Packed,
     applied: oneshot::Sender<()>,
 }
 
@@ -82,7 +82,8 @@ impl Leader {
             let proposals = &mut *self.0.proposals.borrow_mut();
             let serial = proposals.next_serial;
             proposals.next_serial += 1;
-            proposals.tip.extend(batch.0.iter().map(|(key, value)| (key.clone(), (serial, value.clone()))));
+            let batch = batch.pack();
+            proposals.tip.extend(batch.owned_writes().map(|(key, value)| (key, (serial, value))));
             proposals.pending.push_back(Proposal { serial, index: 0, batch, applied });
             self.0.agenda.wake(self.0.group);
         }
@@ -126,13 +127,13 @@ impl Leader {
         proposals.logged < proposals.pending.len()
     }
 
-    /// Encodes the new proposals, which the caller must put in the log from `first_index` on.
+    /// The new proposals, which the caller must put in the log from `first_index` on.
     pub(crate) fn take_unlogged(&self, first_index: u64) -> Vec<Bytes> {
         let proposals = &mut *self.0.proposals.borrow_mut();
         let logged = std::mem::replace(&mut proposals.logged, proposals.pending.len());
         let number = |(proposal, index): (&mut Proposal, u64)| {
             proposal.index = index;
-            Bytes::from(codec::encode(&proposal.batch))
+            proposal.batch.bytes().clone()
         };
         proposals.pending.range_mut(logged..).zip(first_index..).map(number).collect()
     }
@@ -144,7 +145,10 @@ impl Leader {
             return;
         };
         proposals.logged -= 1;
-        for key in proposal.batch.0.keys() {
+        if proposals.pending.is_empty() {
+            proposals.tip.clear();
+        }
+        for (key, _) in proposal.batch.writes() {
             if proposals.tip.get(key).is_some_and(|(serial, _)| *serial == proposal.serial) {
                 proposals.tip.remove(key);
             }

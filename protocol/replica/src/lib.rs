@@ -34,7 +34,7 @@ use std::fmt;
 use larkfs_base::ShardId;
 use serde::{Deserialize, Serialize};
 
-pub use batch::{Batch, Read};
+pub use batch::{Batch, Key, Read};
 pub use leader::{Deposed, Leader};
 pub use replicas::{Applied, Replicas};
 pub use stamps::{Stamp, Stamps};

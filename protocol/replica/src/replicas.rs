@@ -94,7 +94,10 @@ impl Replicas {
             self.0.wanted.borrow_mut().entry(group).or_insert_with(|| founders.into());
             let (ballot, at) = (Ballot { term: 1, vote: raft::INVALID_ID }, Position { term: 1, index: 1 });
             let table = self.0.store.tables.create();
-            self.0.install(group, Step::Install { ballot, at, members, table: table.id(), initial });
+            self.0.install(
+                group,
+                Step::Install { ballot, at, members, table: table.id(), initial: initial.pack() },
+            );
         }
     }
 

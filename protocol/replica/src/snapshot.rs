@@ -10,14 +10,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, KIB, ReplicaId, Rope, codec};
+use larkfs_base::{Bytes, KIB, ReplicaId, Rope};
 use larkfs_host::{Budget, Class, Lane, Task};
 use rand::Rng;
 
+use crate::batch::Packed;
 use crate::driver::Node;
 use crate::storage::{Ballot, Picture, Step};
 use crate::wire::{Chunk, ChunkReply};
-use crate::{Batch, RaftGroup, State};
+use crate::{RaftGroup, State};
 
 const CHUNK_BYTES: usize = 256 * KIB;
 const CHUNK_TIME_MAX: Duration = Duration::from_secs(30);
@@ -73,16 +74,14 @@ pub async fn send(node: &Node, group: RaftGroup, term: u64, to: ReplicaId) -> Op
 /// Returns the encoded pairs, and their last key if more may follow.
 fn read_chunk(picture: &Picture, after: Option<Bytes>) -> Result<(Bytes, Option<Bytes>), redb::Error> {
     picture.with_pairs_after(after.as_deref(), |pairs| {
-        let (mut batch, mut bytes, mut last) = (Batch::default(), 0, None);
+        let mut packed = Vec::new();
         for (key, value) in pairs {
-            bytes += key.len() + value.len();
-            batch.0.insert(key.clone(), Some(value));
-            if bytes >= CHUNK_BYTES {
-                last = Some(key);
-                break;
+            Packed::push(&mut packed, (&key, Some(&value)));
+            if packed.len() >= CHUNK_BYTES {
+                return (packed.into(), Some(key));
             }
         }
-        (codec::encode(&batch).into(), last)
+        (packed.into(), None)
     })
 }
 
@@ -99,14 +98,14 @@ pub fn serve(node: &Rc<Node>) {
 
 async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply, ChunkReply> {
     admit(node, &chunk)?;
-    let pairs = Batch::decode(&body.to_bytes()).map_err(|_| ChunkReply::Refused)?;
+    let pairs = Packed::try_from(body.to_bytes()).map_err(|_| ChunkReply::Refused)?;
     let Chunk { group, transfer, number, .. } = chunk;
     let table = match node.snapshots.receiving.borrow().get(&group) {
         _ if number == 0 => node.store.tables.create(),
         Some(so_far) if (so_far.transfer, so_far.next_chunk) == (transfer, number) => so_far.table.clone(),
         _ => return Err(ChunkReply::Refused),
     };
-    table.write(&pairs);
+    table.write(pairs.clone());
 
     if !chunk.last {
         let expiring = node.clone();
@@ -122,7 +121,7 @@ async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply
 
     node.snapshots.receiving.borrow_mut().remove(&group);
     // A snapshot of one chunk fits in the record, and needs no checkpoint.
-    let initial = if number == 0 { pairs } else { Batch::default() };
+    let initial = if number == 0 { pairs } else { Packed::default() };
     if number > 0 {
         node.store.flush().await;
     }

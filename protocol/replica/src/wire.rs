@@ -118,7 +118,7 @@ pub struct Floor {
     pub last: Position,
 }
 
-/// A part of a snapshot. The body is an encoded batch.
+/// A part of a snapshot. The body is a packed batch.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Chunk {
     pub group: RaftGroup,

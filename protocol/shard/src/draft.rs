@@ -1,7 +1,6 @@
 //! Reading a shard's records, and planning a change to them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 
 use itertools::{EitherOrBoth, Itertools};
 use larkfs_base::{Bytes, Ino, SegmentId, ShardId, Timestamp, codec};
@@ -63,7 +62,7 @@ impl<'a> State<'a> {
                 found.push(value);
             }
             match page.get(limit - 1) {
-                Some((last, _)) => next = [&last[..], &[0]].concat(),
+                Some((last, _)) => next = [&last[..], &[0]].concat().into(),
                 None => return found,
             }
         }
@@ -80,7 +79,7 @@ pub struct Draft<'a> {
     base: &'a dyn Read,
     pub(crate) shard: ShardId,
     pub(crate) now: Timestamp,
-    writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    writes: Batch,
     /// Kept aside until the end, because a segment's live bytes may touch zero on the way.
     pub(crate) usages: BTreeMap<SegmentId, Usage>,
     pub(crate) effects: Effects,
@@ -115,7 +114,7 @@ impl<'a> Draft<'a> {
             base,
             shard,
             now,
-            writes: BTreeMap::new(),
+            writes: Batch::default(),
             usages: BTreeMap::new(),
             effects: Effects::default(),
         }
@@ -132,29 +131,22 @@ impl<'a> Draft<'a> {
 
     pub fn finish(mut self) -> (Batch, Effects) {
         self.settle_usages();
-        let mut batch = Batch::default();
-        for (key, value) in self.writes {
-            match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
-            }
-        }
-        (batch, self.effects)
+        (self.writes, self.effects)
     }
 
     pub(crate) fn put<V: Serialize>(&mut self, key: Key<V>, value: &V) {
-        self.writes.insert(key.bytes, Some(codec::encode(value)));
+        self.writes.put(key.bytes, codec::encode(value));
     }
 
     pub(crate) fn delete<V>(&mut self, key: Key<V>) {
-        self.writes.insert(key.bytes, None);
+        self.writes.delete(key.bytes);
     }
 }
 
 impl Read for Draft<'_> {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         match self.writes.get(key) {
-            Some(written) => written.as_deref().map(Bytes::copy_from_slice),
+            Some(written) => written.map(Bytes::copy_from_slice),
             None => self.base.get(key),
         }
     }
@@ -167,12 +159,12 @@ impl Read for Draft<'_> {
             let page = self.base.scan(&from, below, limit);
             let end =
                 page.get(limit - 1).map_or_else(|| below.to_vec(), |(last, _)| [&last[..], &[0]].concat());
-            let written = self.writes.range::<[u8], _>((Bound::Included(&*from), Bound::Excluded(&*end)));
+            let written = self.writes.range(&from, &end);
             let merged = page.into_iter().merge_join_by(written, |old, new| old.0[..].cmp(new.0));
             let records = merged.filter_map(|record| match record {
                 EitherOrBoth::Left(old) => Some(old),
                 EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => {
-                    value.clone().map(|value| (key.clone().into(), value.into()))
+                    value.map(|value| (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)))
                 }
             });
             found.extend(records.take(limit - found.len()));

@@ -6,14 +6,13 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use larkfs_base::{Ino, NodeId, Segment, SegmentId};
-use larkfs_meta::{Attr, Entry, Extent, Name, Serial, Xattrs};
+use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Xattrs};
 
 use crate::locks::HeldLock;
-use crate::roll::Run;
 use crate::{Decision, Enrolment, Intent, Piece, Receipt, Ticket, Usage};
 
 pub(crate) struct Key<V> {
-    pub bytes: Vec<u8>,
+    pub bytes: larkfs_replica::Key,
     /// A scan from this key covers the keys that share this many bytes with it.
     family_len: usize,
     value: PhantomData<V>,
@@ -21,9 +20,7 @@ pub(crate) struct Key<V> {
 
 impl<V> Key<V> {
     fn new(tag: u8) -> Key<V> {
-        let mut bytes = Vec::with_capacity(32);
-        bytes.push(tag);
-        Key { bytes, family_len: 1, value: PhantomData }
+        Key { bytes: larkfs_replica::Key::from_slice(&[tag]), family_len: 1, value: PhantomData }
     }
 
     fn bytes(mut self, field: &[u8]) -> Key<V> {
@@ -132,12 +129,8 @@ pub(crate) fn enrolment(node: NodeId) -> Key<Enrolment> {
     Key::new(b'r').node(node)
 }
 
-pub(crate) fn run(node: NodeId) -> Key<Run> {
-    Key::new(b'u').node(node)
-}
-
-pub(crate) fn receipt(node: NodeId, count: u64) -> Key<(u64, Receipt)> {
-    Key::new(b'c').node(node).family().number(count)
+pub(crate) fn receipt(node: NodeId, slot: u32) -> Key<(ChangeId, Receipt)> {
+    Key::new(b'c').node(node).bytes(&slot.to_be_bytes())
 }
 
 pub(crate) fn intent(ticket: Ticket) -> Key<Intent> {

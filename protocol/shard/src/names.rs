@@ -62,7 +62,7 @@ impl State<'_> {
     ) -> Result<Vec<(Name, Entry)>, Refusal> {
         self.directory(dir)?;
         let from = after.map_or_else(|| keys::entries(dir), |name| keys::entry(dir, name).successor());
-        self.scan_keyed(from, limit).map(|(name, entry)| Ok((name.try_into()?, entry))).collect()
+        self.scan_keyed(from, limit).map(|(name, entry)| Ok((Name::new(&name)?, entry))).collect()
     }
 }
 

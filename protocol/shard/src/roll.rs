@@ -1,5 +1,7 @@
 //! What a shard remembers of each client: whether it may answer it, and what it has answered.
 
+use std::cmp::Ordering;
+
 use larkfs_base::{Ino, LeaseId, NodeId};
 use larkfs_meta::{ChangeId, Done, Refusal};
 use serde::{Deserialize, Serialize};
@@ -26,13 +28,6 @@ pub enum Presence {
 
 /// The answer that a change got, kept so that a repeat of it gets the same.
 pub type Receipt = Result<Done, Refusal>;
-
-/// The client process whose receipts are kept.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Run {
-    id: u64,
-    settled_below: u64,
-}
 
 impl State<'_> {
     pub fn enrolment(self, node: NodeId) -> Option<Enrolment> {
@@ -64,13 +59,11 @@ impl State<'_> {
     /// `None` only if the change has yet to be made. A straggler that its client has long since
     /// settled gets an answer that nobody will read.
     pub fn receipt(self, node: NodeId, id: ChangeId) -> Option<Receipt> {
-        let run = self.get(keys::run(node))?;
-        if id.run > run.id {
-            None
-        } else if id.run < run.id || id.count < run.settled_below {
-            Some(Ok(Done::Withdrawn))
-        } else {
-            self.get(keys::receipt(node, id.count)).map(|(_, receipt)| receipt)
+        let (last, receipt) = self.get(keys::receipt(node, id.slot))?;
+        match id.cmp(&last) {
+            Ordering::Less => Some(Ok(Done::Withdrawn)),
+            Ordering::Equal => Some(receipt),
+            Ordering::Greater => None,
         }
     }
 }
@@ -83,18 +76,8 @@ impl Draft<'_> {
         }
     }
 
-    /// Keeps a receipt, and drops those that the client no longer needs.
-    pub fn keep_receipt(&mut self, node: NodeId, id: ChangeId, settled_below: u64, receipt: Receipt) {
-        let old = self.state().get(keys::run(node)).unwrap_or_default();
-        let (settled_below, drop_below) = match old.id == id.run {
-            true => (settled_below.max(old.settled_below), settled_below),
-            false => (settled_below, u64::MAX),
-        };
-        let oldest = keys::receipt(node, old.settled_below);
-        for (count, _) in self.state().scan_while(oldest, |(count, _)| *count < drop_below) {
-            self.delete(keys::receipt(node, count));
-        }
-        self.put(keys::run(node), &Run { id: id.run, settled_below });
-        self.put(keys::receipt(node, id.count), &(id.count, receipt));
+    /// In place of the last one in its slot, which the client no longer needs.
+    pub fn keep_receipt(&mut self, node: NodeId, id: ChangeId, receipt: Receipt) {
+        self.put(keys::receipt(node, id.slot), &(id, receipt));
     }
 }

@@ -275,14 +275,17 @@ fn a_lock_splits_on_unlock_and_dies_with_its_lease() {
 #[test]
 fn a_settled_change_is_never_made_again_though_its_receipt_is_gone() {
     let mut shard = Shard::new();
-    let id = |run, count| ChangeId { run, count };
-    shard.change(|draft| draft.keep_receipt(ALICE.node, id(1, 5), 5, Err(Refusal::Exists)));
-    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 5)), Some(Err(Refusal::Exists)));
+    let id = |run, count, slot| ChangeId { run, count, slot };
+    shard.change(|draft| draft.keep_receipt(ALICE.node, id(1, 5, 0), Err(Refusal::Exists)));
+    shard.change(|draft| draft.keep_receipt(ALICE.node, id(1, 6, 1), Ok(Done::Applied)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 5, 0)), Some(Err(Refusal::Exists)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 4, 2)), None);
     let records = shard.0.len();
-    shard.change(|draft| draft.keep_receipt(ALICE.node, id(1, 6), 6, Ok(Done::Applied)));
-    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 5)), Some(Ok(Done::Withdrawn)));
-    shard.change(|draft| draft.keep_receipt(ALICE.node, id(2, 0), 0, Ok(Done::Applied)));
-    assert_eq!(State(&shard).receipt(ALICE.node, id(2, 6)), None);
+    shard.change(|draft| draft.keep_receipt(ALICE.node, id(1, 7, 0), Ok(Done::Applied)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 5, 0)), Some(Ok(Done::Withdrawn)));
+    shard.change(|draft| draft.keep_receipt(ALICE.node, id(2, 0, 0), Ok(Done::Applied)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(1, 7, 0)), Some(Ok(Done::Withdrawn)));
+    assert_eq!(State(&shard).receipt(ALICE.node, id(2, 6, 1)), None);
     assert_eq!(shard.0.len(), records);
 }
 

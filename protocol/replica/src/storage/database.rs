@@ -16,7 +16,8 @@ use super::log::{Entry, Head, LogChanges};
 use super::pages::Pages;
 use super::table::TableId;
 use super::wal::Cut;
-use crate::{Batch, RaftGroup, Stamp};
+use crate::batch::{Packed, Write};
+use crate::{RaftGroup, Stamp};
 
 const CACHE_BYTES: usize = 8 * MIB;
 
@@ -44,7 +45,7 @@ pub struct Summary {
 pub struct Checkpoint {
     pub summary: Summary,
     pub logs: Vec<(RaftGroup, LogChanges)>,
-    pub writes: Vec<(TableId, Arc<Batch>)>,
+    pub writes: Vec<(TableId, Vec<Packed>)>,
     pub dead_tables: Vec<TableId>,
 }
 
@@ -79,6 +80,15 @@ fn definition(name: &str) -> TableDefinition<'_, &'static [u8], &'static [u8]> {
 /// With its two offsets, in pages that are about three quarters full.
 fn row_bytes(key: &[u8], value: &[u8]) -> u64 {
     (key.len() + value.len() + 2 * size_of::<u32>()) as u64 * 4 / 3
+}
+
+/// Of each key, in the order of the keys.
+fn last_writes(batches: &[Packed]) -> Vec<Write<'_>> {
+    let mut writes: Vec<_> = batches.iter().flat_map(Packed::writes).collect();
+    writes.reverse();
+    writes.sort_by_key(|&(key, _)| key);
+    writes.dedup_by_key(|&mut (key, _)| key);
+    writes
 }
 
 impl Database {
@@ -136,10 +146,10 @@ impl Database {
         checkpoint: &Checkpoint,
     ) -> Result<u64, redb::Error> {
         let mut sizes = transaction.open_table(SIZES)?;
-        for (id, writes) in &checkpoint.writes {
+        for (id, batches) in &checkpoint.writes {
             let mut table = transaction.open_table(definition(&id.0.to_string()))?;
             let mut bytes = sizes.get(id.0)?.map_or(0, |size| size.value());
-            for (key, value) in writes.iter() {
+            for (key, value) in last_writes(batches) {
                 let old = match value {
                     Some(value) => table.insert(key, value)?,
                     None => table.remove(key)?,

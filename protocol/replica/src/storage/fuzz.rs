@@ -30,7 +30,7 @@ fn live_a_little(world: &World, computer: &Computer) -> bool {
         }
         replicas.on_leadership(|leader| {
             let mut batch = Batch::default();
-            batch.put(b"key".to_vec(), b"value".to_vec());
+            batch.put(b"key", b"value".to_vec());
             drop(leader.propose(batch));
         });
         Some(())

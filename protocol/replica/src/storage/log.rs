@@ -11,8 +11,9 @@ use larkfs_base::{Bytes, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use super::table::{State, TableId, Tables};
+use crate::batch::Packed;
 use crate::members::{Change, Members};
-use crate::{Batch, RaftGroup, Stamp};
+use crate::{RaftGroup, Stamp};
 
 /// Ordered as Raft compares the ends of two logs.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,7 +43,7 @@ pub struct Entry {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Payload {
-    /// An encoded [`Batch`], or nothing.
+    /// A [`Packed`] batch, not yet checked.
     Batch(Bytes),
     Change(Change),
 }
@@ -65,7 +66,7 @@ pub enum Step {
     /// Replaces the entries after index `after`.
     Append { ballot: Ballot, commit: u64, after: u64, entries: Vec<Entry> },
     /// Starts afresh from a table that a checkpoint has saved, with `initial` written over it.
-    Install { ballot: Ballot, at: Position, members: Members, table: TableId, initial: Batch },
+    Install { ballot: Ballot, at: Position, members: Members, table: TableId, initial: Packed },
     /// Keeps only the ballot, and the position before which the replica must never come back.
     Drop { at: Position },
 }
@@ -174,7 +175,7 @@ impl Log {
             }
             Step::Install { ballot, at, members, table, initial } => {
                 let state = tables.get(table);
-                state.write(&initial);
+                state.write(initial);
                 let (commit, applied) = (at.index, at.index);
                 let head = Head { ballot, commit, base: at, applied, members, table: Some(table) };
                 *self = Log { head, state: Some(state), ..Log::default() };

@@ -3,13 +3,15 @@
 //! Applying a batch touches only memory. A checkpoint freezes those writes, saves them away from
 //! the logic, and then swaps in a newer view of the database. A read that misses both layers goes
 //! to the database at once, which nearly always means its cache or the kernel's.
+//!
+//! Four replicas in five are never read. So a layer is a list of batches, and is indexed only by a read.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Bound;
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use larkfs_base::Bytes;
 use larkfs_host::{Host, Lane, Signal};
@@ -17,8 +19,8 @@ use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::database::{SavedTable, View};
-use crate::batch::{KeyRange, key_range, overlay};
-use crate::{Batch, Read};
+use crate::batch::{KeyRange, Packed, key_range, overlay};
+use crate::{Key, Read};
 
 /// A snapshot arrives in a new table, so that the old one stays whole until the switch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,15 +51,34 @@ pub struct State(Rc<Table>);
 struct Table {
     id: TableId,
     tables: Tables,
-    recent: RefCell<Batch>,
+    recent: RefCell<Layer>,
     /// Being saved by the checkpoint that is under way.
-    frozen: RefCell<Arc<Batch>>,
+    frozen: RefCell<Layer>,
+}
+
+type Index = BTreeMap<Key, Option<Bytes>>;
+
+/// Writes that are not yet in the database.
+#[derive(Default)]
+struct Layer {
+    batches: Vec<Packed>,
+    /// Of the first `indexed` batches.
+    index: Index,
+    indexed: usize,
+}
+
+impl Layer {
+    fn index(&mut self) -> &Index {
+        self.index.extend(self.batches[self.indexed..].iter().flat_map(Packed::owned_writes));
+        self.indexed = self.batches.len();
+        &self.index
+    }
 }
 
 /// A table as it was at one moment, to be read on any thread.
 pub struct Picture {
-    recent: Batch,
-    frozen: Arc<Batch>,
+    unsaved: Vec<Packed>,
+    index: OnceLock<Index>,
     saved: Option<Arc<SavedTable>>,
 }
 
@@ -106,13 +127,12 @@ impl Tables {
     }
 
     /// Begins a checkpoint: returns the writes to save and the tables to delete.
-    pub fn freeze(&self) -> (Vec<(TableId, Arc<Batch>)>, Vec<TableId>) {
+    pub fn freeze(&self) -> (Vec<(TableId, Vec<Packed>)>, Vec<TableId>) {
         self.0.unsaved_bytes.set(0);
-        let written = self.all().into_iter().filter(|table| !table.recent.borrow().is_empty());
+        let written = self.all().into_iter().filter(|table| !table.recent.borrow().batches.is_empty());
         let frozen = written.map(|table| {
-            let writes = Arc::new(table.recent.take());
-            table.frozen.replace(writes.clone());
-            (table.id, writes)
+            table.frozen.replace(table.recent.take());
+            (table.id, table.frozen.borrow().batches.clone())
         });
         (frozen.collect(), self.0.dead.take())
     }
@@ -161,29 +181,29 @@ impl State {
         self.0.id
     }
 
-    pub(crate) fn write(&self, batch: &Batch) {
-        let shared = &self.0.tables.0;
-        let mut recent = self.0.recent.borrow_mut();
-        for (key, value) in &batch.0 {
-            shared.unsaved_bytes.update(|bytes| bytes + 1 + key.len() + value.as_ref().map_or(0, Bytes::len));
-            recent.0.insert(key.clone(), value.clone());
+    pub(crate) fn write(&self, batch: Packed) {
+        if batch.bytes().is_empty() {
+            return;
         }
+        let shared = &self.0.tables.0;
+        shared.unsaved_bytes.update(|bytes| bytes + batch.bytes().len());
+        self.0.recent.borrow_mut().batches.push(batch);
         shared.changed.notify();
     }
 
     pub(crate) fn picture(&self) -> Picture {
-        let (recent, frozen) = (self.0.recent.borrow().clone(), self.0.frozen.borrow().clone());
-        Picture { recent, frozen, saved: self.saved() }
+        let unsaved = [&self.0.frozen.borrow().batches[..], &self.0.recent.borrow().batches[..]].concat();
+        Picture { unsaved, ..self.saved_picture() }
     }
 
     /// Of what the database has, without the writes since.
     pub(crate) fn saved_picture(&self) -> Picture {
-        Picture { recent: Batch::default(), frozen: Arc::default(), saved: self.saved() }
+        Picture { unsaved: Vec::new(), index: OnceLock::new(), saved: self.saved() }
     }
 
     pub(crate) fn with_pairs<T: Default>(&self, range: KeyRange, take: impl FnOnce(Pairs) -> T) -> T {
-        let (recent, frozen) = (self.0.recent.borrow(), self.0.frozen.borrow());
-        self.or_halt(with_pairs([&recent, &frozen], self.saved().as_deref(), range, take))
+        let (mut recent, mut frozen) = (self.0.recent.borrow_mut(), self.0.frozen.borrow_mut());
+        self.or_halt(with_pairs([recent.index(), frozen.index()], self.saved().as_deref(), range, take))
     }
 
     fn saved(&self) -> Option<Arc<SavedTable>> {
@@ -201,8 +221,10 @@ impl State {
 
 impl Read for State {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        if let Some(written) = self.0.recent.borrow().0.get(key).or(self.0.frozen.borrow().0.get(key)) {
-            return written.clone();
+        for layer in [&self.0.recent, &self.0.frozen] {
+            if let Some(written) = layer.borrow_mut().index().get(key) {
+                return written.clone();
+            }
         }
         let saved = self.saved()?;
         let value = saved.get(key).map(|found| found.map(|value| Bytes::copy_from_slice(value.value())));
@@ -221,12 +243,17 @@ impl Picture {
         take: impl FnOnce(Pairs) -> T,
     ) -> Result<T, redb::Error> {
         let range = (key.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        with_pairs([&self.recent, &self.frozen], self.saved.as_deref(), range, take)
+        let index = self.index.get_or_init(|| {
+            let mut layer = Layer { batches: self.unsaved.clone(), ..Layer::default() };
+            layer.index();
+            layer.index
+        });
+        with_pairs([index, &Index::new()], self.saved.as_deref(), range, take)
     }
 }
 
 fn with_pairs<T>(
-    [recent, frozen]: [&Batch; 2],
+    [recent, frozen]: [&Index; 2],
     saved: Option<&SavedTable>,
     range: KeyRange,
     take: impl FnOnce(Pairs) -> T,
@@ -237,9 +264,7 @@ fn with_pairs<T>(
         let (key, value) = row.map_err(|error| failure = Some(error)).ok()?;
         Some((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())))
     });
-    let taken = take(&mut overlay(
-        recent.0.range::<[u8], _>(range),
-        overlay(frozen.0.range::<[u8], _>(range), saved),
-    ));
+    let taken =
+        take(&mut overlay(recent.range::<[u8], _>(range), overlay(frozen.range::<[u8], _>(range), saved)));
     failure.map_or(Ok(taken), |error| Err(error.into()))
 }

@@ -76,7 +76,7 @@ impl Wal {
 
     /// The record is durable once the disk's stamp has reached the one returned.
     pub fn append(&self, record: &Record) -> Stamp {
-        self.open.borrow_mut().extend(codec::encode(record));
+        codec::append(&mut self.open.borrow_mut(), record);
         self.appended.notify();
         Stamp(self.next.get().frame)
     }

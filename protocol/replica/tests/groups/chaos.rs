@@ -80,7 +80,7 @@ fn extend_chain(computer: &Computer, leader: Leader, history: Rc<History>, size:
             let link =
                 (place + 1, (hash ^ leader.term()).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(17));
             let mut batch = Batch::default();
-            batch.put(b"last".to_vec(), codec::encode(&link));
+            batch.put(b"last", codec::encode(&link));
             for (key, value) in slot_changes(link.0, size) {
                 match value {
                     Some(value) => batch.put(key, value),

@@ -17,7 +17,7 @@ pub fn ms(millis: u64) -> Duration {
 
 pub fn batch(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Batch {
     let mut batch = Batch::default();
-    batch.put(key.as_ref().to_vec(), value.as_ref().to_vec());
+    batch.put(key, value.as_ref().to_vec());
     batch
 }
 

@@ -31,7 +31,7 @@ fn the_tip_shows_proposals_at_once_and_the_applied_state_only_when_they_commit()
     let (_, leader) = cluster.leader(SHARD).unwrap();
     cluster.computers[0].run(async move {
         let mut change = batch("a", "1");
-        change.delete(b"first".to_vec());
+        change.delete(b"first");
         let (first, second) = (leader.propose(change), leader.propose(batch("a", "2")));
         let planned = everything(&leader.tip());
         assert_eq!(planned, [("a".into(), "2".into()), ("initial".into(), "yes".into())]);

@@ -7,7 +7,7 @@ use crate::cluster::{Cluster, SHARD, batch, ms};
 pub fn fill(cluster: &Cluster, megabytes: u32, tag: u8) {
     for megabyte in 0..megabytes {
         let mut batch = Batch::default();
-        (0..100).for_each(|n| batch.put(format!("{megabyte}/{n}").into(), vec![tag; 10_000]));
+        (0..100).for_each(|n| batch.put(format!("{megabyte}/{n}"), vec![tag; 10_000]));
         cluster.write(SHARD, batch);
     }
 }
