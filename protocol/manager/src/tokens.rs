@@ -16,6 +16,9 @@ const GRANTS_MAX: usize = 500_000;
 const RESTLESS_WITHIN: Duration = Duration::from_secs(2);
 const WITHHOLD_STEP: Duration = Duration::from_millis(100);
 const WITHHOLD_STEPS_MAX: u32 = 10;
+/// But a node that asks this often between two changes costs more than its recall would. The
+/// directories at the top of a busy tree are like that: every path goes through them.
+const REFUSALS_MAX: u32 = 4;
 
 pub(crate) type Holders = BTreeMap<LeaseId, Vec<Token>>;
 
@@ -33,12 +36,23 @@ pub(crate) struct Tokens {
 struct Recalled {
     at: Instant,
     streak: u32,
+    /// Since the last change.
+    refusals: BTreeMap<NodeId, u32>,
+}
+
+impl Recalled {
+    fn refuses(&mut self, node: NodeId, now: Instant) -> bool {
+        now < self.at + WITHHOLD_STEP * self.streak && {
+            let refusals = self.refusals.entry(node).or_default();
+            *refusals += 1;
+            *refusals <= REFUSALS_MAX
+        }
+    }
 }
 
 impl Tokens {
     pub fn try_grant(&mut self, token: &Token, lease: LeaseId, count: u64, now: Instant) -> bool {
-        let restless =
-            self.recalled.get(token).is_some_and(|last| now < last.at + WITHHOLD_STEP * last.streak);
+        let restless = self.recalled.get_mut(token).is_some_and(|last| last.refuses(lease.node, now));
         let withheld = restless || self.changing.contains_key(token) || self.grants.len() >= GRANTS_MAX;
         let granted = !withheld || matches!(token, Token::Pages(_) | Token::Size(_));
         if granted {
@@ -78,6 +92,9 @@ impl Tokens {
     }
 
     pub fn end_change(&mut self, token: &Token) {
+        if let Some(last) = self.recalled.get_mut(token) {
+            last.refusals.clear();
+        }
         match self.changing.get_mut(token) {
             Some(changes @ 2..) => *changes -= 1,
             _ => drop(self.changing.remove(token)),
@@ -93,7 +110,7 @@ impl Tokens {
             }
         }
         let streak = self.recalled.get(token).map_or(0, |last| WITHHOLD_STEPS_MAX.min(last.streak + 1));
-        self.recalled.insert(token.clone(), Recalled { at: now, streak });
+        self.recalled.insert(token.clone(), Recalled { at: now, streak, refusals: BTreeMap::new() });
         self.recalled_in_order.push_back((now, token.clone()));
     }
 
@@ -162,5 +179,18 @@ mod tests {
         tokens.note_recall(&FILE, Instant(2));
         assert!(!tokens.try_grant(&FILE, READER, 2, Instant(3)));
         assert!(tokens.try_grant(&FILE, READER, 3, Instant(3) + WITHHOLD_STEP));
+    }
+
+    #[test]
+    fn what_is_read_far_more_often_than_it_changes_is_granted_all_the_same() {
+        let mut tokens = Tokens::default();
+        tokens.note_recall(&FILE, Instant(0));
+        tokens.note_recall(&FILE, Instant(1));
+        for _ in 0..2 {
+            let granted = (0..).position(|count| tokens.try_grant(&FILE, READER, count, Instant(2)));
+            assert_eq!(granted, Some(REFUSALS_MAX as usize));
+            tokens.begin_change(FILE);
+            tokens.end_change(&FILE);
+        }
     }
 }
