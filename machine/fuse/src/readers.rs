@@ -77,7 +77,10 @@ impl Readers {
             if is_bulk && self.threads.load(Ordering::Relaxed) < THREADS_MAX && self.device.has_request() {
                 let _fewer_will_do = self.add_thread();
             }
-            self.server.enter(|server, _| server.receive(request));
+            match is_bulk {
+                true => self.server.enter(|server, _| server.receive(request)),
+                false => self.server.post(|server, _| server.receive(request)),
+            }
         };
         if errno != Errno::NODEV {
             tracing::error!(%errno, "cannot read the kernel's requests");

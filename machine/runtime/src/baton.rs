@@ -5,13 +5,16 @@
 //! answered from memory never waits for another thread to wake, which here costs more than the
 //! answer does.
 //!
+//! For the same reason, a thread with only a small event does not sleep if the mutex is taken. It
+//! leaves a note, and the holder deals with that before it lets go.
+//!
 //! The logic is full of `Rc`s. That is sound as long as none is touched without the mutex, and so
 //! whatever goes in or comes out must be `Send`, and the logic keeps nothing in thread-locals.
 
 use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex, OnceLock, Weak, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak, mpsc};
 use std::{io, thread};
 
 use larkfs_base::Instant;
@@ -21,7 +24,13 @@ use larkfs_net::hasten_this_thread;
 use crate::clock::{self, Alarm};
 use crate::lock::Lock;
 
+/// With this many waiting, a thread waits for the baton too, and so stops reading more.
+const NOTES_MAX: usize = 256;
+/// A thread has a job of its own, so it takes the baton back for others' notes only so often.
+const ROUNDS_FOR_OTHERS_MAX: usize = 4;
+
 type Deferred = Box<dyn FnOnce() + Send>;
+type Note = Box<dyn FnOnce(&Host) + Send>;
 
 thread_local! {
     /// `Some` while this thread has a baton.
@@ -60,26 +69,70 @@ struct Core {
     /// Set once, before anybody else can see it.
     logic: OnceLock<Lock<Logic>>,
     alarm: Arc<Alarm>,
+    notes: Mutex<Vec<Note>>,
 }
 
 impl Core {
-    fn turn<R>(&self, work: impl FnOnce(&Host) -> R) -> R {
+    fn take(&self) -> MutexGuard<'_, Logic> {
         assert!(!is_held(), "a task tried to take the baton that it runs under");
-        let mut logic = self.logic.wait().take();
+        self.logic.wait().take()
+    }
+
+    fn notes(&self) -> MutexGuard<'_, Vec<Note>> {
+        self.notes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn turn<R>(&self, work: impl FnOnce(&Host) -> R) -> R {
+        self.turn_with(self.take(), work)
+    }
+
+    fn turn_or_leave(&self, work: impl FnOnce(&Host) + Send + 'static) {
+        if let Some(logic) = self.logic.wait().try_take() {
+            return self.turn_with(logic, work);
+        }
+        let mut notes = self.notes();
+        notes.push(Box::new(work));
+        let must_wait = notes.len() >= NOTES_MAX;
+        drop(notes);
+        // The holder looks for notes after it lets go. It may have done both by now.
+        if let Some(logic) = if must_wait { Some(self.take()) } else { self.logic.wait().try_take() } {
+            self.turn_with(logic, |_| ());
+        }
+    }
+
+    fn turn_with<R>(&self, logic: MutexGuard<Logic>, work: impl FnOnce(&Host) -> R) -> R {
         DEFERRED.set(Some(Vec::new()));
+        let result = self.run(logic, work);
+        for round in (0..=ROUNDS_FOR_OTHERS_MAX).take_while(|_| !self.notes().is_empty()) {
+            match self.logic.wait().try_take() {
+                None => break,
+                Some(mut logic) if round == ROUNDS_FOR_OTHERS_MAX => self.ring_by(&mut logic, clock::now()),
+                Some(logic) => self.run(logic, |_| ()),
+            }
+        }
+        DEFERRED.take().into_iter().flatten().for_each(|work| work());
+        result
+    }
+
+    fn run<R>(&self, mut logic: MutexGuard<Logic>, work: impl FnOnce(&Host) -> R) -> R {
         let executor = &logic.executor.0;
+        // First, so that each thread's events stay in order.
+        let notes = std::mem::take(&mut *self.notes());
+        notes.into_iter().for_each(|note| note(executor.host()));
         let result = work(executor.host());
         // What is left over goes to the alarm's thread, so that this one can get back to its own job.
         let next = if executor.run() { Some(clock::now()) } else { executor.next_deadline() };
-        if let Some(next) = next
-            && logic.alarm_at.is_none_or(|set| next < set || set <= clock::now())
-        {
-            self.alarm.set(next);
-            logic.alarm_at = Some(next);
+        if let Some(next) = next {
+            self.ring_by(&mut logic, next);
         }
-        drop(logic);
-        DEFERRED.take().into_iter().flatten().for_each(|work| work());
         result
+    }
+
+    fn ring_by(&self, logic: &mut Logic, time: Instant) {
+        if logic.alarm_at.is_none_or(|set| time < set || set <= clock::now()) {
+            self.alarm.set(time);
+            logic.alarm_at = Some(time);
+        }
     }
 }
 
@@ -126,13 +179,20 @@ impl Nudge {
             core.turn(|_| ());
         }
     }
+
+    /// Like [`Baton::post`].
+    pub fn post(&self) {
+        if let Some(core) = self.0.upgrade() {
+            core.turn_or_leave(|_| ());
+        }
+    }
 }
 
 impl Baton<()> {
     /// Starts an executor, and the thread that runs it at its deadlines.
     pub fn start(machine: impl FnOnce(Nudge) -> Rc<dyn Machine> + Send) -> io::Result<Baton<()>> {
         let alarm = Arc::new(Alarm::new()?);
-        let core = Arc::new(Core { logic: OnceLock::new(), alarm: alarm.clone() });
+        let core = Arc::new(Core { logic: OnceLock::new(), alarm: alarm.clone(), notes: Mutex::default() });
         let nudge = Nudge(Arc::downgrade(&core));
         let executor = Confined(Executor::new(machine(nudge.clone()), fastrand::u64(..)));
         core.logic.get_or_init(|| Lock::new(Logic { executor, alarm_at: None }));
@@ -155,10 +215,19 @@ impl<T> Baton<T> {
     /// Takes the baton, calls `work`, runs the tasks that are ready, lets go, and does what they
     /// [`defer`]red. A task must not call this.
     pub fn enter<R: Send>(&self, work: impl FnOnce(&T, &Host) -> R + Send) -> R {
-        self.0.core.turn(|host| {
-            let state = self.0.state.lock().expect("a panic in the logic ends the node");
-            work(&state.as_ref().expect("it is not being dropped").0, host)
-        })
+        self.0.core.turn(|host| self.with_state(host, work))
+    }
+
+    /// Like [`enter`](Self::enter), unless another thread has the baton: then that one does it all.
+    /// So it is not for events that lead to much copying, which several threads can do at once.
+    pub fn post(&self, work: impl FnOnce(&T, &Host) + Send + 'static) {
+        let baton = self.clone();
+        self.0.core.turn_or_leave(move |host| baton.with_state(host, work));
+    }
+
+    fn with_state<R>(&self, host: &Host, work: impl FnOnce(&T, &Host) -> R) -> R {
+        let state = self.0.state.lock().expect("a panic in the logic ends the node");
+        work(&state.as_ref().expect("it is not being dropped").0, host)
     }
 
     /// The same baton, with other state.

@@ -13,7 +13,7 @@ use larkfs_host::{Job, Lane};
 /// In the order in which they get a thread.
 const LANES: [Lane; 5] =
     [Lane::WriteAhead, Lane::Compute, Lane::FragmentWrite, Lane::FragmentRead, Lane::Upkeep];
-const SHARED_THREADS_MAX: usize = 2;
+pub(crate) const SHARED_THREADS_MAX: usize = 2;
 const THREADS_MAX: usize = LANES.len() + SHARED_THREADS_MAX;
 const IDLE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -34,6 +34,7 @@ struct State {
     running: [usize; LANES.len()],
     /// Jobs that count as running, and that the next free thread will take.
     admitted: VecDeque<(usize, Job)>,
+    shared_threads_max: usize,
     threads: usize,
     asleep: usize,
 }
@@ -43,7 +44,7 @@ impl State {
     fn admit(&mut self) -> bool {
         let before = self.admitted.len();
         for lane in 0..LANES.len() {
-            while (self.running[lane] == 0 || self.shared_threads() < SHARED_THREADS_MAX)
+            while (self.running[lane] == 0 || self.shared_threads() < self.shared_threads_max)
                 && let Some(job) = self.queues[lane].pop_front()
             {
                 self.running[lane] += 1;
@@ -59,9 +60,13 @@ impl State {
 }
 
 impl Lanes {
-    pub(crate) fn new(on_start: fn(), after_job: impl Fn() + Send + Sync + 'static) -> Lanes {
+    pub(crate) fn new(
+        shared_threads_max: usize,
+        on_start: fn(),
+        after_job: impl Fn() + Send + Sync + 'static,
+    ) -> Lanes {
         Lanes(Arc::new(Shared {
-            state: Mutex::default(),
+            state: Mutex::new(State { shared_threads_max, ..State::default() }),
             work: Condvar::new(),
             on_start,
             after_job: Box::new(after_job),
@@ -137,7 +142,7 @@ mod tests {
 
     #[test]
     fn lanes_full_of_stuck_jobs_do_not_delay_the_write_ahead_log() {
-        let lanes = Lanes::new(|| (), || ());
+        let lanes = Lanes::new(SHARED_THREADS_MAX, || (), || ());
         let run = |lane, job: Job| lanes.enqueue(lane, job).then(|| lanes.staff());
         let (disk, (done, finished)) = (Arc::new(Mutex::new(())), mpsc::channel());
         let stuck = disk.lock().unwrap();

@@ -34,8 +34,18 @@ impl<T> Lock<T> {
     }
 
     pub(crate) fn take(&self) -> MutexGuard<'_, T> {
-        let guard =
-            if is_this_thread_hastened() { self.insist() } else { self.mutex.lock().expect(POISONED) };
+        self.own(if is_this_thread_hastened() { self.insist() } else { self.mutex.lock().expect(POISONED) })
+    }
+
+    pub(crate) fn try_take(&self) -> Option<MutexGuard<'_, T>> {
+        match self.mutex.try_lock() {
+            Ok(guard) => Some(self.own(guard)),
+            Err(TryLockError::WouldBlock) => None,
+            Err(TryLockError::Poisoned(_)) => panic!("{POISONED}"),
+        }
+    }
+
+    fn own<'a>(&self, guard: MutexGuard<'a, T>) -> MutexGuard<'a, T> {
         self.holder.store(THIS_THREAD.with(|thread| thread.as_raw_nonzero().get()), Ordering::Relaxed);
         guard
     }

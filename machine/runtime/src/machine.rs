@@ -8,12 +8,12 @@ use std::sync::Arc;
 use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
-use larkfs_host::{Class, Job, Lane, Machine, Parcel};
-use larkfs_net::{Event, Network, Threads, hasten_this_thread};
+use larkfs_host::{Class, Host, Job, Lane, Machine, Parcel};
+use larkfs_net::{Event, Network, Threads, hasten_this_thread, is_this_thread_hastened};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::lanes::Lanes;
-use crate::{Baton, DataDirectory, Nudge, clock, defer};
+use crate::lanes::{Lanes, SHARED_THREADS_MAX};
+use crate::{Baton, DataDirectory, clock, defer};
 
 /// `EX_IOERR`.
 pub const HALT_EXIT_CODE: i32 = 74;
@@ -26,21 +26,26 @@ pub fn start(
     address: SocketAddr,
 ) -> io::Result<Baton<Rpc>> {
     let baton = Baton::start(|nudge| {
-        let lanes = |on_start: fn(), nudge: Nudge| Lanes::new(on_start, move || nudge.run());
-        let (write_ahead, lanes) = (lanes(hasten_this_thread, nudge.clone()), lanes(|| (), nudge));
+        let after_sync = nudge.clone();
+        let write_ahead = Lanes::new(0, hasten_this_thread, move || after_sync.post());
+        let lanes = Lanes::new(SHARED_THREADS_MAX, || (), move || nudge.run());
         Rc::new(RealMachine { disk, network, write_ahead, lanes })
     })?;
     let baton = baton.map(|(), host| Rpc::new(host, address));
     let listener = baton.clone();
     threads.start(move |events| {
-        listener.enter(|rpc, _| {
+        let is_bulk =
+            events.iter().any(|it| matches!(it, Event::Message(_, message) if !message.body.is_empty()));
+        let hear = |rpc: &Rpc, _: &Host| {
             for event in events {
                 match event {
                     Event::Message(from, message) => rpc.deliver(from, message),
                     Event::ConnectionLost(peer) => rpc.connection_lost(peer),
                 }
             }
-        })
+        };
+        // A lease must not depend on when an ordinary thread next gets a core.
+        if is_bulk || is_this_thread_hastened() { listener.enter(hear) } else { listener.post(hear) }
     })?;
     Ok(baton)
 }
