@@ -10,7 +10,6 @@ mod leading;
 pub mod probation;
 mod raft_log;
 mod steering;
-mod thrift;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -252,37 +251,32 @@ impl Replica {
         self.send_messages();
     }
 
-    fn send_messages(&mut self) {
-        for message in std::mem::take(&mut self.raft.msgs) {
-            let Some(body) = Body::from_raft(&message) else { continue };
-            let to = replica_id(message.to);
-            if let Some(body) = self.bundle(to, body) {
-                self.send_raft(to, message.term, body);
-            }
-        }
-    }
-
     /// An acknowledgement or a vote waits for the sync that makes it true. A leader's words wait only for its term.
     ///
     /// A trial vote promises nothing. Nor does a request for votes, since only a synced log stands. So the candidate's
     /// own vote is synced while the others are, and if it wins first, it says nothing until that is done.
-    fn send_raft(&mut self, to: ReplicaId, term: u64, body: Body) {
-        let (stamp, is_free) = match body {
-            Body::AskVote { .. } | Body::Vote { trial: true, .. } => (Stamp::default(), true),
-            Body::Alive { .. } => (self.ballot_stamp, true),
-            _ if body.is_from_leader() => (self.ballot_stamp, true),
-            _ => (self.log_stamp, false),
-        };
-        match body {
-            Body::Append { .. } | Body::Heartbeat { .. } => self.await_follower(to),
-            Body::Vote { granted: true, trial, .. } => self.give_candidate_time(trial),
-            _ => {}
-        }
-        let letter = Letter::Raft { term, body, willing: self.is_willing(), horizon: self.horizon };
-        if self.node.store.is_durable(stamp) && (self.unsynced.is_empty() || is_free) {
-            self.send(to, letter);
-        } else if self.held.len() < HELD_LETTERS_MAX {
-            self.held.push_back((stamp, to, letter));
+    fn send_messages(&mut self) {
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let Some(body) = Body::from_raft(&message) else { continue };
+            let to = replica_id(message.to);
+            let (stamp, is_free) = match body {
+                Body::AskVote { .. } | Body::Vote { trial: true, .. } => (Stamp::default(), true),
+                Body::Alive { .. } => (self.ballot_stamp, true),
+                _ if body.is_from_leader() => (self.ballot_stamp, true),
+                _ => (self.log_stamp, false),
+            };
+            match body {
+                Body::Append { .. } | Body::Heartbeat { .. } => self.await_follower(to),
+                Body::Vote { granted: true, trial, .. } => self.give_candidate_time(trial),
+                _ => {}
+            }
+            let letter =
+                Letter::Raft { term: message.term, body, willing: self.is_willing(), horizon: self.horizon };
+            if self.node.store.is_durable(stamp) && (self.unsynced.is_empty() || is_free) {
+                self.send(to, letter);
+            } else if self.held.len() < HELD_LETTERS_MAX {
+                self.held.push_back((stamp, to, letter));
+            }
         }
     }
 

@@ -13,7 +13,6 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
 use super::steering::Steering;
-use super::thrift::Thrift;
 use crate::driver::Input;
 use crate::members::{Change, raft_id, replica_id};
 use crate::storage::{Entry, Payload};
@@ -38,7 +37,6 @@ pub struct Leading {
     pub leader: Option<Leader>,
     pub followers: BTreeMap<ReplicaId, Follower>,
     pub steering: Steering,
-    pub thrift: Thrift,
     pub in_use_until: Instant,
     next_beat: Option<Instant>,
     /// The commit index at the last beat.
@@ -86,7 +84,6 @@ impl Replica {
             leader: None,
             followers: others,
             steering: Steering::new(self.last().index),
-            thrift: Thrift::default(),
             in_use_until: now,
             next_beat: None,
             beat_commit: 0,
@@ -204,12 +201,10 @@ impl Replica {
                 let batches = leader.take_unlogged(self.last().index + 1);
                 self.node.host().meters().add("replica_proposals", batches.len() as u64);
                 self.leading.as_mut()?.in_use_until = now + IN_USE_AFTER_PROPOSAL;
-                self.leading.as_mut()?.thrift.note_proposal(now);
                 self.append(batches.into_iter().map(Payload::Batch));
             }
         }
         self.store_changes();
-        self.send_due_bundles(now);
         for to in self.raft.store().need_snapshot.take() {
             self.send_snapshot(replica_id(to));
         }
@@ -237,7 +232,7 @@ impl Replica {
         if !is_busy {
             self.raft.maybe_free_inflight_buffers();
         }
-        leading.next_beat.into_iter().chain(leading.thrift.due()).min()
+        leading.next_beat
     }
 
     fn owes(&self, replica: ReplicaId, follower: &Follower) -> bool {
