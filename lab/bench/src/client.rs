@@ -184,7 +184,7 @@ impl Client {
 
 /// Dropping a file hides the error, and a network file system may report a lost write here.
 #[allow(unsafe_code)]
-fn close(file: File) -> io::Result<()> {
+pub fn close(file: File) -> io::Result<()> {
     // SAFETY: `into_raw_fd` gives up the descriptor's only owner, so nothing uses or closes it again.
     unsafe { rustix::io::try_close(std::os::fd::IntoRawFd::into_raw_fd(file)) }.map_err(Into::into)
 }

@@ -20,7 +20,7 @@ use crate::report::Report;
 #[derive(Debug, clap::Subcommand)]
 pub enum Workload {
     /// The studio's peak: readers load shared packs while writers save scenes
-    Peak(On<peak::Options>),
+    Peak(Box<On<peak::Options>>),
     /// Overwrite and fsync on one mount, and read at once through an open descriptor on another
     Fresh(On<fresh::Options>),
     /// Many cold readers of one pack, against one reader alone

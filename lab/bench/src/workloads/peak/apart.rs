@@ -12,8 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::artist::{SCENES_PER_WRITER, Scenes, scene_name};
 use super::figures::Figures;
-use super::{Options, SCENES_PER_WRITER, Scenes, Shape, fresh_packs, read, scene_name, write};
+use super::{Options, Shape, fresh_packs, read};
 use crate::crew::{Crew, Outcome, alone};
 use crate::data::Content;
 use crate::pack::{Pack, make_dirs, publish_share};
@@ -64,8 +65,8 @@ pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report>
         crew.spawn(dir.clone(), move |client| read(client, &packs, end_s));
     } else if shape.writers.contains(&part) {
         let (scenes, size) = (scenes.clone(), shape.save_bytes);
-        let rest = options.rest;
-        crew.spawn(dir.clone(), move |client| write(client, part, &scenes, size, rest, end_s));
+        let habits = options.habits;
+        crew.spawn(dir.clone(), move |client| habits.work(client, part, &scenes, size, end_s));
     } else {
         sleep(Duration::from_secs(shape.seconds.into()));
     }

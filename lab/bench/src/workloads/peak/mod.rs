@@ -4,19 +4,20 @@
 //! Afterwards each writer's last saves are read back through another mount.
 
 mod apart;
+mod artist;
 mod figures;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, PoisonError};
 use std::thread;
 use std::time::Duration;
 
 use serde::Serialize;
 
+use self::artist::{Scenes, scene_name};
 use crate::client::Client;
 use crate::crew::{Crew, Outcome, alone};
-use crate::data::Content;
 use crate::fault::{self, Armed};
 use crate::pack::{Pack, publish};
 use crate::report::Report;
@@ -26,8 +27,6 @@ use crate::{Error, Result, units};
 const STUDIO_SAVE_BYTES: f64 = 50e6;
 const STUDIO_PACK_BYTES: f64 = 2e9;
 const MAX_PACKS: u64 = 2000;
-/// Even, so that each scene is always saved in the same one of the two ways.
-const SCENES_PER_WRITER: usize = 4;
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// How long after the end a victim has to finish its work.
 const VICTIM_GRACE_S: f64 = 2.0;
@@ -48,9 +47,12 @@ pub struct Options {
     /// The size of a pack, whatever the scale
     #[arg(long, value_parser = units::bytes)]
     pub pack_size: Option<u64>,
-    /// Writers rest for a random time of up to so many seconds after each save
-    #[arg(long, value_parser = units::seconds)]
-    pub rest: Option<Duration>,
+    /// The first mount makes the writers' directories, as a pipeline would, and not each its own
+    #[arg(long)]
+    pub shared_setup: bool,
+    /// Writers load packs too, while they save
+    #[arg(long, conflicts_with = "part")]
+    pub writers_read: bool,
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub files_per_pack: u32,
     /// The most to publish beforehand, in all packs together
@@ -59,6 +61,8 @@ pub struct Options {
     /// The nodes' link rate, such as 200mbit: gives ratios to wire time, and spares needless packs
     #[arg(long, value_parser = units::bits_per_second)]
     pub link: Option<u64>,
+    #[command(flatten)]
+    pub habits: artist::Habits,
     #[command(flatten)]
     pub fault: fault::Options,
     #[command(flatten)]
@@ -102,9 +106,6 @@ impl Shape {
     }
 }
 
-/// What each of a writer's scenes holds; nothing while a save of it is unconfirmed.
-type Scenes = Arc<Mutex<[Option<Content>; SCENES_PER_WRITER]>>;
-
 pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
     if let Some(part) = options.apart.part {
         return apart::run(options, part, mounts);
@@ -130,15 +131,15 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
         shape.writers.len()
     );
     let (mut crew, end_s, save_bytes) = (Crew::default(), f64::from(shape.seconds), shape.save_bytes);
-    for mount in shape.readers.clone() {
+    for mount in shape.readers.clone().chain(shape.writers.clone().filter(|_| options.writers_read)) {
         let packs = packs.clone();
         crew.spawn(scratch.dir(mount), move |client| read(client, &packs, end_s));
     }
     let scenes: Vec<_> = shape.writers.clone().map(|writer| (writer, Scenes::default())).collect();
     for (writer, scenes) in scenes.clone() {
-        let rest = options.rest;
+        let habits = options.habits;
         crew.spawn(scratch.dir(writer), move |client| {
-            write(client, writer, &scenes, save_bytes, rest, end_s)
+            habits.work(client, writer, &scenes, save_bytes, end_s)
         });
     }
     let began = crew.began;
@@ -176,7 +177,8 @@ fn prepare(options: &Options, shape: &Shape, scratch: &Scratch) -> Result<Arc<[P
     let publishers = (0..shape.mounts).filter(|mount| !shape.readers.contains(mount));
     publish(&packs, &Vec::from_iter(publishers.map(|mount| scratch.dir(mount))))?;
     for writer in shape.writers.clone() {
-        alone(scratch.dir(writer), move |client| client.make_dir(&format!("artist-{writer}")))?;
+        let maker = if options.shared_setup { 0 } else { writer };
+        alone(scratch.dir(maker), move |client| client.make_dir(&format!("artist-{writer}")))?;
     }
     Ok(packs)
 }
@@ -198,31 +200,6 @@ fn popular_order(packs: usize) -> Vec<usize> {
 fn read(client: &Client, packs: &[Pack], end_s: f64) {
     for pack in popular_order(packs.len()).into_iter().take_while(|_| client.now_s() < end_s) {
         if !client.task(LOAD, || packs[pack].load(client)) {
-            thread::sleep(REST_AFTER_FAILURE);
-        }
-    }
-}
-
-fn scene_name(writer: usize, scene: usize) -> String {
-    format!("artist-{writer}/scene-{scene}")
-}
-
-fn write(client: &Client, writer: usize, scenes: &Scenes, size: u64, rest: Option<Duration>, end_s: f64) {
-    let mut bytes = Vec::new();
-    let note = |scene: usize, content| scenes.lock().unwrap_or_else(PoisonError::into_inner)[scene] = content;
-    for scene in (0..SCENES_PER_WRITER).cycle().take_while(|_| client.now_s() < end_s) {
-        let (name, content) = (scene_name(writer, scene), Content::fresh(size));
-        let draft = format!("{name}.tmp");
-        content.fill(&mut bytes);
-        note(scene, None);
-        let saved = client.task(SAVE, || match scene % 2 {
-            0 => client.save(&name, &bytes),
-            _ => client.save(&draft, &bytes).and_then(|()| client.rename(&draft, &name)),
-        });
-        if saved {
-            note(scene, Some(content));
-            thread::sleep(rest.unwrap_or_default().mul_f64(fastrand::f64()));
-        } else {
             thread::sleep(REST_AFTER_FAILURE);
         }
     }
