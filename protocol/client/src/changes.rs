@@ -143,7 +143,8 @@ impl Client {
         if self.0.log.space().is_full {
             return Err(Error::NoSpace);
         }
-        Ok(Change::Create { dir, name: name.clone(), inode })
+        let home = if inode.kind == Kind::Directory { self.home_for_directory() } else { None };
+        Ok(Change::Create { dir, name: name.clone(), inode, home })
     }
 
     async fn remove(&self, dir: Ino, name: Name, directory: bool) -> Result<()> {
@@ -203,7 +204,7 @@ impl Client {
 /// The names that a change is to, and the other tokens that it is known to touch.
 fn subjects(change: &Change) -> (Vec<(Ino, Name)>, Vec<Token>) {
     match change.clone() {
-        Change::Create { dir, name, inode } => {
+        Change::Create { dir, name, inode, .. } => {
             (vec![(dir, name)], Vec::from_iter((inode.kind == Kind::Directory).then_some(Token::Inode(dir))))
         }
         Change::Link { dir, name, target } => (vec![(dir, name)], vec![Token::Inode(target)]),

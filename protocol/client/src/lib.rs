@@ -20,6 +20,7 @@ mod facts;
 mod files;
 mod foresight;
 mod growth;
+mod homes;
 mod kernel;
 mod locks;
 mod pages;
@@ -71,6 +72,7 @@ struct Shared {
     unforgotten: recall::Unforgotten,
     foresight: RefCell<foresight::Foresight>,
     sweeping: Cell<bool>,
+    homes: Cell<homes::Homes>,
 
     files: Rc<RefCell<files::Files>>,
     created: Signal,
@@ -101,6 +103,7 @@ impl Client {
             unforgotten: Default::default(),
             foresight: RefCell::default(),
             sweeping: Cell::new(false),
+            homes: Cell::default(),
             files: Rc::default(),
             created: Signal::default(),
             dirs: RefCell::default(),

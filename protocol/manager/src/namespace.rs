@@ -26,12 +26,13 @@ impl Manager {
         dir: Ino,
         name: &Name,
         inode: &NewInode,
+        wish: Option<ShardId>,
     ) -> Result<Receipt, Failure> {
         self.check_absent(dir, name).await?;
         let (parent, newborn) =
             self.tip(|state| Ok::<_, Refusal>((state.attr(dir)?, state.newborn(dir, inode)?)))?;
         let spreads = inode.kind == Kind::Directory || parent.size >= HUGE_DIRECTORY_ENTRIES;
-        let home = if spreads { self.draw_shard() } else { self.shard };
+        let home = if spreads { self.draw_shard(wish) } else { self.shard };
         self.give_name(submit, dir, name, home, Step::Add(newborn)).await
     }
 
@@ -149,9 +150,10 @@ impl Manager {
         Ok(self.router.call(dir.shard(), |complaint| Peek { dir, name: name.cloned(), complaint }).await??)
     }
 
-    fn draw_shard(&self) -> ShardId {
+    /// Any shard whose manager is there, and the one wished for first.
+    fn draw_shard(&self, wish: Option<ShardId>) -> ShardId {
         let map = self.view.map();
-        let mut draws = (0..PLACEMENT_DRAWS_MAX)
+        let draws = (0..PLACEMENT_DRAWS_MAX)
             .map(|_| self.host().random(|random| random.random_range(0..map.shards.len().max(1))));
         let is_served = |&index: &usize| {
             let manager = map
@@ -160,7 +162,8 @@ impl Manager {
                 .and_then(|shard| shard.replicas.iter().find(|&&replica| map.is_replica_up(replica)));
             manager.is_some_and(|manager| self.view.is_responsive(manager.node))
         };
-        draws.find(is_served).map_or(self.shard, |index| ShardId(index as u16))
+        let wish = wish.map(|ShardId(index)| usize::from(index));
+        wish.into_iter().chain(draws).find(is_served).map_or(self.shard, |index| ShardId(index as u16))
     }
 }
 

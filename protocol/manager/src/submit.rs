@@ -70,7 +70,7 @@ impl Manager {
     async fn attempt(self: &Rc<Self>, submit: &Submit, change: &Change) -> Result<Receipt, Failure> {
         let lease = submit.lease;
         match change {
-            Change::Create { dir, name, inode } => self.create(submit, *dir, name, inode).await,
+            Change::Create { dir, name, inode, home } => self.create(submit, *dir, name, inode, *home).await,
             Change::Link { dir, name, target } => self.link(submit, *dir, name, *target).await,
             Change::Remove { dir, name, directory } => self.remove(submit, *dir, name, *directory).await,
             Change::Rename { dir, name, new_dir, new_name, replace } => {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use larkfs_base::{Bytes, Ino, Timestamp};
+use larkfs_base::{Bytes, Ino, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attr, Data, Kind, Lock, LockOwner, Name};
@@ -25,6 +25,8 @@ pub enum Change {
         dir: Ino,
         name: Name,
         inode: NewInode,
+        /// The shard that the maker would like it to be in.
+        home: Option<ShardId>,
     },
     Link {
         dir: Ino,
