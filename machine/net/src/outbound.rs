@@ -14,7 +14,7 @@ use mio::{Interest, Registry, Token};
 use crate::handshake::{ANSWER_BYTES, HandshakeError, Opened};
 use crate::keys::Key;
 use crate::record::{Cipher, Frame, Hello, RECORD_BYTES};
-use crate::{Boot, Channel, Local, gate, socket};
+use crate::{Boot, Channel, Local, gate, shares, socket};
 
 /// The kernel would wait a second before repeating a lost SYN, and then ever longer.
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -47,6 +47,7 @@ enum Stage {
 pub(crate) struct Queued {
     pub parcel: Parcel,
     local: Arc<Local>,
+    due: Instant,
     left_bytes: usize,
     /// The next byte: in which piece (the head is the first) and where.
     cursor: Option<(usize, usize)>,
@@ -56,7 +57,8 @@ impl Queued {
     pub(crate) fn new(parcel: Parcel, local: Arc<Local>) -> Queued {
         let left_bytes = parcel.message.head.len() + parcel.message.body.len();
         local.backlog_bytes[parcel.class as usize].fetch_add(left_bytes, Ordering::Relaxed);
-        Queued { parcel, local, left_bytes, cursor: None }
+        let due = shares::due(parcel.class, left_bytes, Instant::now());
+        Queued { parcel, local, due, left_bytes, cursor: None }
     }
 
     /// Appends frames with up to `room` bytes of the message. Returns how many.
@@ -179,8 +181,9 @@ impl Outbound {
         matches!(self.stage, Stage::Open { .. }) && self.unsent.is_empty()
     }
 
-    pub(crate) fn can_send(&self, class: Class) -> bool {
-        self.is_writable() && !self.queues[class as usize].is_empty()
+    /// When the class's next message is due, if it could be sent now.
+    pub(crate) fn next_due(&self, class: Class) -> Option<Instant> {
+        self.queues[class as usize].front().filter(|_| self.is_writable()).map(|next| next.due)
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -37,6 +37,11 @@ impl Pacer {
         self.quantum_bytes
     }
 
+    /// Whether the link has lately taken all that it was given.
+    pub(crate) fn link_keeps_up(&self) -> bool {
+        self.quantum_bytes == QUANTUM_BYTES_MAX
+    }
+
     /// How much may be written now, by a sender that has something to write.
     pub(crate) fn allowance_bytes(&mut self, at_link_bytes: usize) -> usize {
         let is_dry = at_link_bytes == 0;

@@ -13,7 +13,7 @@ use slab::Slab;
 use crate::handshake::HandshakeError;
 use crate::outbound::{Outbound, Queued};
 use crate::pacer::{self, Pacer};
-use crate::shares::Shares;
+use crate::shares::{Shares, Turn};
 use crate::threads::Source;
 use crate::{Boot, Channel, Event, Local, lock, socket};
 
@@ -202,10 +202,10 @@ impl Connections {
     fn line_up(&mut self, id: usize) {
         let connection = &mut self.all[id];
         for class in Class::ALL {
-            if connection.outbound.can_send(class)
+            if let Some(due) = connection.outbound.next_due(class)
                 && !std::mem::replace(&mut connection.in_line[class as usize], true)
             {
-                self.shares.line_up(class, id);
+                self.shares.line_up(Turn { class, connection: id, due });
             }
         }
     }
@@ -223,8 +223,8 @@ impl Connections {
                     allowance => allowed = written + allowance,
                 }
             }
-            let (class, id) = self.shares.next()?;
-            written += self.send(class, id);
+            let Turn { class, connection, .. } = self.shares.next(self.pacer.link_keeps_up())?;
+            written += self.send(class, connection);
         }
         None
     }
@@ -245,7 +245,7 @@ impl Connections {
     fn send(&mut self, class: Class, id: usize) -> usize {
         let Some(connection) = self.all.get_mut(id) else { return 0 };
         connection.in_line[class as usize] = false;
-        if !connection.outbound.can_send(class) {
+        if connection.outbound.next_due(class).is_none() {
             return 0;
         }
         let quantum = match self.channel {

@@ -1,7 +1,7 @@
 //! One attempt at a stripe: sending its fragments, and waiting for all but one.
 //!
 //! The writer's link is what a save waits for, so one parity is sent after the others, as a spare. If they
-//! are all stored promptly the save is done without it. If one lags, the spare comes no later than it would have.
+//! are all stored promptly the save is done without it. If one lags, the spare follows the file's last segment.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const ENCODE_IN_PLACE_BYTES_MAX: usize = 128 * KIB;
 /// A shorter fragment takes less time on the wire than one store may lag behind another.
 const SPARE_BYTES_MIN: usize = 128 * KIB;
 /// A steady stream has no pause in which to send its spares, and so soon sends them with the rest.
-const SPARE_BACKLOG_BYTES_MAX: usize = 4 * MIB;
+const SPARE_BACKLOG_BYTES_MAX: usize = 8 * MIB;
 const PUT_TIME_MAX: Duration = Duration::from_secs(120);
 /// Once half of a stripe is stored, the rest is given this long, and several times what that half took.
 const PATIENCE_MIN: Duration = Duration::from_secs(1);
