@@ -13,8 +13,8 @@ use larkfs_base::{Instant, NodeId};
 /// A node's lag is the median of this many round trips, so that a hiccup moves nothing.
 const SAMPLES: usize = 5;
 /// The queue of an ordinary link that is reading flat out is shorter than this.
-const LAG_TOLERATED: Duration = Duration::from_millis(16);
-const LAG_RATIO_TOLERATED: u32 = 2;
+const LAG_TOLERATED: Duration = Duration::from_millis(8);
+const LAG_RATIO_TOLERATED: u32 = 3;
 /// A node that lags because it is busy recovers as it sheds groups. Shedding all at once would only
 /// pile them on the next.
 const SHEDDING_GAP: Duration = Duration::from_millis(300);
