@@ -30,12 +30,10 @@ pub(crate) fn due(class: Class, bytes: usize, now: Instant) -> Instant {
 }
 
 /// What a byte costs its class: the inverse of the class's weight.
-fn price(class: Class, saves_wait: bool) -> u64 {
+fn price(class: Class) -> u64 {
     match class {
         Class::Control | Class::Save | Class::Spare => 1,
-        Class::Read if saves_wait => 18,
         Class::Read => 6,
-        Class::Prefetch if saves_wait => 24,
         Class::Prefetch => 8,
         Class::Background => 32,
     }
@@ -88,8 +86,7 @@ impl Shares {
     }
 
     pub(crate) fn charge(&mut self, class: Class, bytes: usize) {
-        let saves_wait = self.lines[line_of(Class::Save)].iter().any(|turn| turn.class == Class::Save);
-        self.spent[line_of(class)] += bytes as u64 * price(class, saves_wait);
+        self.spent[line_of(class)] += bytes as u64 * price(class);
     }
 }
 
