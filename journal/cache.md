@@ -123,10 +123,7 @@ nodes using 23 cores; CPU is the likely limit still, but was not recorded here. 
 what a node reads is on its own disk.
 
 ## Known and left
-- **Twelve separate machines with only their uplinks capped slowed over three peaks in a row**, from 244 to 170 MB/s. Forty-eight did not.
-  The cause is unknown. I blamed chunk sizes, which follow a reader's best rate ever and so only grow. That was wrong: with chunks pinned
-  at 64 KiB the machines gave 253, 203 and 184. In the simulator's copy three peaks did not slow, but with only uplinks capped pack
-  p99 was 1.9 to 2.7 times wire time, against 1.4 to 1.5. A studio that mixes link speeds may meet this.
+- With only uplinks capped, pack p99 is worse than with both directions capped ([cache-memory.md](cache-memory.md)). A studio that mixes link speeds may meet this.
 - A reader's own fragments are neither kept nor lent out while it reads, so 1/N of a re-read comes from its own disk. Below ten nodes that misses the 90%.
 - Until a cache has had to drop something, it promises its copies for 10 s. At 1 Gbit/s about 1.5% of chunks then miss, and cost a second request.
 - If referred copies are always gone, the holder sends every copy itself: 400 of 400 in the test.

@@ -1,8 +1,11 @@
 //! Verified blocks in memory, under a limit. An address never changes its bytes, so nothing here is stale.
 //!
-//! New blocks go on probation, first in and first out. Only those that are used again meanwhile, or
-//! that come back soon after they were dropped, join the protected queue (this is S3-FIFO). So a scan
-//! passes through probation and leaves the rest alone. Reading on through a chunk is one use.
+//! New blocks go on probation, first in and first out. Only those that this node's own programs read
+//! again, meanwhile or soon after they were dropped, join the protected queue (this is S3-FIFO). So a
+//! scan passes through probation and leaves the rest alone. Reading on through a chunk is one use.
+//!
+//! Probation is also where peers find their copies, so nothing may stay protected for no reason.
+//! Serving a block earns it only another round of probation, and protection has to be renewed by use.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -21,6 +24,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 640;
 const USES_MAX: u8 = 3;
 /// What has not been used for this long is taking up idle memory.
 const IDLE_TIME: Duration = Duration::from_secs(60);
+/// After this long, a protected block must give up one of its uses before any newer one is dropped.
+const PROTECTION_TIME: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub struct Memory {
@@ -29,7 +34,7 @@ pub struct Memory {
     entries: BTreeMap<Address, Entry>,
     probation: Queue,
     protected: Queue,
-    /// What was lately dropped from probation.
+    /// What was read here, and lately dropped from probation.
     ghosts: Queue,
     is_ghost: BTreeSet<Address>,
     /// How long the last entry to leave probation had been there.
@@ -39,7 +44,12 @@ pub struct Memory {
 struct Entry {
     blocks: Blocks,
     last_used: Instant,
+    /// When it last went to the back of its queue.
+    queued: Instant,
+    /// By this node's own programs, after the first.
     uses: u8,
+    /// To peers, in this round of probation.
+    serves: u8,
     /// How far into the fragment it has been read.
     read_to: usize,
 }
@@ -119,7 +129,7 @@ impl Memory {
         }
     }
 
-    /// Notes that `bytes` of the chunk's fragment were wanted.
+    /// Notes that a program here wanted `bytes` of the chunk's fragment.
     pub fn touch(&mut self, chunk: &Chunk, bytes: &Range<usize>, now: Instant) {
         for (_, entry) in self.entries.range_mut(chunk.surroundings()) {
             if entry.blocks.range().end > chunk.blocks.start {
@@ -131,16 +141,28 @@ impl Memory {
         }
     }
 
+    /// Notes that a peer wanted `chunk`, and that the next stop would have been a disk.
+    pub fn note_served(&mut self, chunk: &Chunk, now: Instant) {
+        for (_, entry) in self.entries.range_mut(chunk.surroundings()) {
+            if entry.blocks.range().end > chunk.blocks.start {
+                (entry.serves, entry.last_used) = (entry.serves.saturating_add(1), now);
+            }
+        }
+    }
+
     /// Whether `bytes` more would push out nothing that has lately been used.
     pub fn has_idle_room(&self, bytes: usize, now: Instant) -> bool {
-        let queue = if self.is_probation_long() { &self.probation } else { &self.protected };
+        let queue = if self.is_probation_next(now) { &self.probation } else { &self.protected };
         let next_out = queue.order.front().and_then(|(address, _)| self.entries.get(address));
         self.used_bytes() + bytes + ENTRY_OVERHEAD_BYTES <= self.limit_bytes
             || next_out.is_some_and(|entry| now - entry.last_used > IDLE_TIME)
     }
 
-    fn is_probation_long(&self) -> bool {
+    /// Whether it is probation's turn to give something up.
+    fn is_probation_next(&self, now: Instant) -> bool {
+        let oldest = self.protected.order.front().and_then(|(address, _)| self.entries.get(address));
         self.probation.bytes > self.limit_bytes / PROBATION_SHARE
+            && oldest.is_none_or(|entry| now - entry.queued < PROTECTION_TIME)
     }
 
     /// Keeps those of a chunk's blocks that it lacks. Returns what it had to drop though it was not idle.
@@ -150,11 +172,12 @@ impl Memory {
             let Found::Gap(gap) = found else { continue };
             // A slice keeps the whole buffer alive.
             let (address, bytes) = (chunk.address_of(gap.start), chunk.bytes() + ENTRY_OVERHEAD_BYTES);
-            let has_returned = self.is_ghost.remove(&address);
-            let queue = if has_returned { &mut self.protected } else { &mut self.probation };
-            queue.push(address, bytes);
+            // Any read of one that has come back is a second use.
+            let read_to = if self.is_ghost.remove(&address) { usize::MAX } else { 0 };
+            let blocks = blocks.slice(gap);
+            self.probation.push(address, bytes);
             self.entries
-                .insert(address, Entry { blocks: blocks.slice(gap), last_used: now, uses: 0, read_to: 0 });
+                .insert(address, Entry { blocks, last_used: now, queued: now, uses: 0, serves: 0, read_to });
         }
         self.make_fit(now)
     }
@@ -167,8 +190,11 @@ impl Memory {
     fn make_fit(&mut self, now: Instant) -> Vec<Blocks> {
         let mut dropped = Vec::new();
         while self.used_bytes() > self.limit_bytes {
-            let entry =
-                if self.is_probation_long() { self.end_probation(now) } else { self.review_protection() };
+            let entry = if self.is_probation_next(now) {
+                self.end_probation(now)
+            } else {
+                self.review_protection(now)
+            };
             dropped
                 .extend(entry.filter(|entry| now - entry.last_used <= IDLE_TIME).map(|entry| entry.blocks));
         }
@@ -179,13 +205,20 @@ impl Memory {
         let (address, bytes) = self.probation.pop()?;
         let entry = self.entries.get_mut(&address)?;
         if entry.uses > 0 {
-            entry.uses -= 1;
+            (entry.uses, entry.queued) = (entry.uses - 1, now);
             self.protected.push(address, bytes);
             return None;
         }
-        self.probation_time = Some(now - entry.last_used);
-        self.ghosts.push(address, bytes);
-        self.is_ghost.insert(address);
+        if entry.serves > 1 {
+            (entry.serves, entry.queued) = (1, now);
+            self.probation.push(address, bytes);
+            return None;
+        }
+        self.probation_time = Some(now - entry.queued);
+        if entry.read_to > 0 {
+            self.ghosts.push(address, bytes);
+            self.is_ghost.insert(address);
+        }
         while self.ghosts.bytes > self.limit_bytes
             && let Some((forgotten, _)) = self.ghosts.pop()
         {
@@ -194,11 +227,11 @@ impl Memory {
         self.entries.remove(&address)
     }
 
-    fn review_protection(&mut self) -> Option<Entry> {
+    fn review_protection(&mut self, now: Instant) -> Option<Entry> {
         let (address, bytes) = self.protected.pop()?;
         let entry = self.entries.get_mut(&address)?;
         if entry.uses > 0 {
-            entry.uses -= 1;
+            (entry.uses, entry.queued) = (entry.uses - 1, now);
             self.protected.push(address, bytes);
             return None;
         }

@@ -3,7 +3,7 @@
 use larkfs_base::{NodeId, Rope};
 use larkfs_host::Class;
 use larkfs_host::rpc::Caller;
-use larkfs_stripe::{BLOCK_BYTES, Blocks};
+use larkfs_stripe::Blocks;
 
 use crate::Cache;
 use crate::calls::{Answer, Claim, Fetch, Offer, Referral, Share, Stay, Terms};
@@ -80,7 +80,7 @@ impl Cache {
         let urgency = if caller.class == Class::Background { Urgency::Background } else { Urgency::Bulk };
         match self.gather_whole(&chunk, urgency).await {
             Ok(blocks) => {
-                self.note_served(&chunk);
+                self.0.memory.borrow_mut().note_served(&chunk, self.host().now());
                 (Answer::Bytes, self.body_of(blocks))
             }
             Err(Failure::Absent) => absent(),
@@ -121,12 +121,6 @@ impl Cache {
         }
     }
 
-    /// Serving a chunk for which this node is the last stop before a disk is a use of it.
-    fn note_served(&self, chunk: &Chunk) {
-        let bytes = chunk.blocks.start as usize * BLOCK_BYTES..chunk.blocks.end as usize * BLOCK_BYTES;
-        self.0.memory.borrow_mut().touch(chunk, &bytes, self.host().now());
-    }
-
     async fn answer_as_peer(self, Share { chunk, claim }: Share) -> (Option<u32>, Rope) {
         let copy =
             self.copy_of(&chunk, |flight| [Claim::Roster, Claim::Flight(flight.serial)].contains(&claim));
@@ -134,7 +128,7 @@ impl Cache {
             && let Ok(Some(blocks)) = self.host().timeout(PEER_TIME_MAX, copy).await
         {
             if claim == Claim::Spill {
-                self.note_served(&chunk);
+                self.0.memory.borrow_mut().note_served(&chunk, self.host().now());
             }
             return (Some(self.link_load(&chunk)), self.body_of(blocks));
         }

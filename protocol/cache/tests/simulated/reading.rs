@@ -108,6 +108,30 @@ fn a_scan_in_small_reads_does_not_flush_hot_data() {
     assert!(hot.read(reader.cache.clone(), 0..4 * MIB).now_or_never().is_some());
 }
 
+/// Whether `node`, after a scan, can hold a new file that is three quarters of its cache.
+fn has_room_for_new_data(studio: &Studio, node: usize) -> bool {
+    let (scanned, new) = (studio.publish(24 * MIB), studio.publish(6 * MIB));
+    studio.load(node..node + 1, &[scanned, new.clone()]);
+    new.read(studio.nodes[node].cache.clone(), 0..6 * MIB).now_or_never().is_some()
+}
+
+#[test]
+fn what_a_holder_once_served_does_not_keep_its_memory() {
+    let studio = studio(8 * MIB);
+    disk_share_of_rereading(&studio);
+    assert!(has_room_for_new_data(&studio, 0));
+}
+
+#[test]
+fn what_was_hot_an_hour_ago_does_not_keep_its_memory() {
+    let studio = studio(8 * MIB);
+    let hot = studio.publish(4 * MIB);
+    studio.load(READER..READER + 1, &[hot.clone(), hot]);
+    assert!(!has_room_for_new_data(&studio, READER));
+    studio.world.run_for(Duration::from_secs(3600));
+    assert!(has_room_for_new_data(&studio, READER));
+}
+
 #[test]
 fn a_writer_reads_its_own_small_segment_from_memory() {
     let studio = studio(8 * MIB);
