@@ -261,3 +261,54 @@ impl<T> Baton<T> {
         Ok(Baton::holding(self.0.core.clone(), state))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use larkfs_base::{Bytes, Timestamp};
+    use larkfs_host::disk::Disk;
+    use larkfs_host::{Class, Job, Lane, Parcel};
+
+    use super::*;
+
+    struct OnlyAClock;
+
+    impl Machine for OnlyAClock {
+        fn now(&self) -> Instant {
+            clock::now()
+        }
+        fn wall_clock(&self) -> Timestamp {
+            Timestamp::default()
+        }
+        fn send(&self, _: Parcel) {}
+        fn send_datagram(&self, _: SocketAddr, _: Bytes) {}
+        fn backlog_bytes(&self, _: Class) -> usize {
+            0
+        }
+        fn run_blocking(&self, _: Lane, _: Job) {}
+        fn disk(&self) -> Arc<dyn Disk> {
+            unimplemented!()
+        }
+        fn halt(&self, _: &str) {}
+    }
+
+    #[test]
+    fn every_note_is_dealt_with_in_its_order_though_nobody_takes_the_baton_again() {
+        let baton = Baton::start(|_| Rc::new(OnlyAClock)).unwrap();
+        thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| {
+                    let (sender, done) = mpsc::channel();
+                    for burst in (0..20_000).collect::<Vec<_>>().chunks(4) {
+                        for &number in burst {
+                            let sender = sender.clone();
+                            baton.post(move |(), _| sender.send(number).unwrap());
+                        }
+                        assert!(done.iter().take(burst.len()).eq(burst.iter().copied()));
+                    }
+                });
+            }
+        });
+    }
+}
