@@ -232,9 +232,16 @@ impl Node<'_> {
         } else {
             &["fusermount3", "-u", "-z"]
         };
+        // It lives on while the kernel frees the mount's inodes, which takes seconds for each million.
+        let mut attempt: Option<thread::JoinHandle<Result<String>>> = None;
         wait(&format!("{} to unmount", self.mount().display()), EXIT_LIMIT, || {
-            if self.is_mounted() {
-                run(Command::new(words[0]).args(&words[1..]).arg(self.mount()))?;
+            if let Some(ended) = attempt.take_if(|attempt| attempt.is_finished()) {
+                ended.join().expect("running a command does not panic")?;
+            }
+            if attempt.is_none() && self.is_mounted() {
+                let mount = self.mount();
+                attempt =
+                    Some(thread::spawn(move || run(Command::new(words[0]).args(&words[1..]).arg(mount))));
             }
             Ok(Poll::when(!self.is_mounted(), "it is still mounted"))
         })

@@ -7,9 +7,10 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::{ffi, fs};
+use std::{ffi, fs, thread};
 
 use larkfs_runtime::Baton;
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
@@ -65,7 +66,10 @@ pub fn check(dir: &Path) -> Result<(), MountError> {
     let bad = |error| MountError::BadDirectory(dir.to_owned(), error);
     // Unlike `stat`, this is never answered from a cache.
     while let Err(Errno::NOTCONN | Errno::CONNABORTED) = rustix::fs::statfs(dir) {
+        // Whoever lets go of it last waits while the kernel frees its inodes: seconds for each million.
+        let old = rustix::fs::open(dir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
         detach(dir).map_err(bad)?;
+        let _or_it_is_dropped_here = thread::Builder::new().name("unmount".into()).spawn(move || drop(old));
     }
     fs::read_dir(dir).map_err(bad)?;
     let path = dir.canonicalize().map_err(bad)?;
