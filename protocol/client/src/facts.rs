@@ -158,6 +158,7 @@ impl Client {
             return Ok((None, None));
         }
         if let Some(entry) = self.cached_entry(dir, name) {
+            self.0.foresight.borrow_mut().note_hit(dir, self.host().now());
             return Ok((entry, None));
         }
         let listing = self.0.foresight.borrow_mut().listing_due(dir, self.host().now());

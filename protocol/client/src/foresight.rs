@@ -16,8 +16,10 @@ use crate::Client;
 
 /// Lookups in one directory that go to its manager before it is listed instead.
 const LOOKUPS_BEFORE_LISTING: u32 = 2;
-/// After this many such listings, each soon after the last, a scene is being loaded: the first lookup lists.
-const RUSH_LISTINGS: u32 = 4;
+/// After this many directories have had that many lookups, each soon after the last, a scene is being
+/// loaded: the first lookup lists. Such a listing counts against the rush, unless lookups follow it.
+const RUSH_DIRECTORIES: u32 = 4;
+const RUSH_CREDIT_MAX: u32 = 16;
 const RUSH_GAP_MAX: Duration = Duration::from_millis(250);
 /// A directory that this node writes to is listed only if it seems to be the only writer. Others'
 /// changes would recall the listing, and would have to wait for this node if it died.
@@ -36,13 +38,31 @@ pub(crate) struct Foresight {
     directories: BTreeMap<Ino, Habits>,
     /// By what name each file was reached.
     origins: BTreeMap<Ino, (Ino, Name)>,
-    /// When lookups last led to a listing, and how many such listings have come in quick succession.
-    rush: (Instant, u32),
+    rush: Rush,
+}
+
+#[derive(Default)]
+struct Rush {
+    renewed: Instant,
+    credit: u32,
+}
+
+impl Rush {
+    fn add(&mut self, credit: u32, now: Instant) {
+        let kept = if now - self.renewed <= RUSH_GAP_MAX { self.credit } else { 0 };
+        *self = Rush { renewed: now, credit: RUSH_CREDIT_MAX.min(kept + credit) };
+    }
+
+    fn is_on(&self, now: Instant) -> bool {
+        now - self.renewed <= RUSH_GAP_MAX && self.credit >= RUSH_DIRECTORIES
+    }
 }
 
 #[derive(Default)]
 struct Habits {
     lookups: u32,
+    /// How many more lookups would show that listing it in a rush was right.
+    lookups_owed: u32,
     found_files: bool,
     no_listing_until: Instant,
     /// The directory's version after this node's last change to it.
@@ -83,16 +103,30 @@ impl Foresight {
 
     /// The listing to ask for in place of a lookup, if it is time for one.
     pub fn listing_due(&mut self, dir: Ino, now: Instant) -> Option<Query> {
-        let listings = if now - self.rush.0 <= RUSH_GAP_MAX { self.rush.1 } else { 0 };
-        let rushed = listings >= RUSH_LISTINGS;
+        let rushed = self.rush.is_on(now);
         let habits = self.habits(dir);
         habits.lookups += u32::from(now >= habits.no_listing_until);
+        if habits.lookups <= if rushed { 0 } else { LOOKUPS_BEFORE_LISTING } {
+            return None;
+        }
         let inodes = rushed || habits.found_files;
-        (habits.lookups > if rushed { 0 } else { LOOKUPS_BEFORE_LISTING }).then(|| {
-            self.rush = (now, listings.saturating_add(1));
-            self.pause_listing(dir, now);
-            Query::List { dir, after: None, inodes }
-        })
+        if rushed {
+            habits.lookups_owed = LOOKUPS_BEFORE_LISTING;
+            self.rush = Rush { renewed: now, credit: self.rush.credit - 1 };
+        } else {
+            self.rush.add(1, now);
+        }
+        self.pause_listing(dir, now);
+        Some(Query::List { dir, after: None, inodes })
+    }
+
+    /// A lookup has needed no call.
+    pub fn note_hit(&mut self, dir: Ino, now: Instant) {
+        let Some(habits) = self.directories.get_mut(&dir).filter(|it| it.lookups_owed > 0) else { return };
+        habits.lookups_owed -= 1;
+        if habits.lookups_owed == 0 {
+            self.rush.add(2, now);
+        }
     }
 
     pub fn note_found(&mut self, dir: Ino, name: &Name, attr: &Attr) {
@@ -190,4 +224,29 @@ fn by_numbers(a: &Name, b: &Name) -> Ordering {
         runs.map(|run| (if run[0].is_ascii_digit() { run.len() } else { 0 }, run))
     }
     runs(a).cmp(runs(b))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 100 directories are listed at their first lookup, once a rush has begun.
+    fn listed_at_once(later_lookups: u32) -> usize {
+        let (mut foresight, now) = (Foresight::default(), Instant(0));
+        for dir in 0..RUSH_DIRECTORIES {
+            while foresight.listing_due(Ino(dir.into()), now).is_none() {}
+        }
+        let visit = |&dir: &Ino| {
+            let is_listed = foresight.listing_due(dir, now).is_some();
+            (0..later_lookups).for_each(|_| foresight.note_hit(dir, now));
+            is_listed
+        };
+        (100..200).map(Ino).filter(visit).count()
+    }
+
+    #[test]
+    fn a_rush_ends_when_its_listings_go_unused() {
+        assert_eq!(listed_at_once(LOOKUPS_BEFORE_LISTING), 100);
+        assert_eq!(listed_at_once(0), 1);
+    }
 }
