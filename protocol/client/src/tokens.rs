@@ -312,20 +312,19 @@ impl Tokens {
         self.held.iter().filter(|(_, held)| now - held.used >= idle).map(|(token, _)| token.clone()).collect()
     }
 
-    /// Once the cache is over its bound, the eighth of it that was used longest ago.
+    /// Once the cache is over its bound, the sixteenth of its tokens that were used longest ago.
     pub fn excess(&self) -> Vec<Token> {
         if self.bytes <= CACHE_BYTES_MAX {
             return Vec::new();
         }
-        let mut by_age: Vec<_> = self.held.iter().collect();
         // The kernel uses pages without telling us, so they go last.
-        by_age.sort_by_key(|(token, held)| (matches!(token, Token::Pages(_) | Token::Size(_)), held.used));
-        let mut left = self.bytes;
-        let oldest = by_age.into_iter().take_while(|(_, held)| {
-            left -= held.bytes;
-            left + held.bytes > CACHE_BYTES_MAX / 8 * 7
-        });
-        oldest.map(|(token, _)| token.clone()).collect()
+        let age = |token: &Token, held: &Held| (matches!(token, Token::Pages(_) | Token::Size(_)), held.used);
+        let mut by_age: Vec<_> = self.held.iter().map(|(token, held)| (age(token, held), token)).collect();
+        let last = by_age.len() / 16;
+        by_age.select_nth_unstable_by_key(last, |&(age, _)| age);
+        let mut oldest: Vec<_> = by_age[..=last].iter().map(|&(_, token)| token.clone()).collect();
+        oldest.sort_unstable();
+        oldest
     }
 
     pub fn len(&self) -> usize {

@@ -51,7 +51,10 @@ impl Manager {
         let mut answer = self.answering(lease);
         let found = match query {
             Query::Inode { ino, from, purpose } => answer.inode_for(ino, from, purpose),
-            Query::Lookup { dir, name } => answer.name_and_inode(dir, &name).map(|()| Found::Facts),
+            Query::Lookup { dir, name } => answer.name_and_inode(dir, &name).map(|()| {
+                answer.grant(Token::Name(dir, name));
+                Found::Facts
+            }),
             Query::List { dir, after, inodes } => answer.page(dir, after.as_ref(), inodes),
             Query::TestLock { ino, lock, .. } => {
                 Ok(Found::Conflict(self.applied(|state| state.conflicting_lock(ino, lease, &lock))))
@@ -109,17 +112,22 @@ impl Answering<'_> {
     fn name_and_inode(&mut self, dir: Ino, name: &Name) -> Result<(), Refusal> {
         let entry = self.manager.applied(|state| state.entry(dir, name))?;
         self.facts.push(Fact::Name { dir, name: name.clone(), entry });
-        self.grant(Token::Name(dir, name.clone()));
         if let Some(Entry { ino, .. }) = entry {
             self.offer_inode(ino, EXTENTS_ASKED_MAX);
         }
         Ok(())
     }
 
-    /// Adds a name that was not asked for, with its inode, if it is at hand and not in doubt.
+    /// Adds a name that was not asked for, with its inode, if it is at hand and not in doubt. A node
+    /// that holds the listing keeps the name there, and needs no token for it.
     pub fn offer_name(&mut self, dir: Ino, name: &Name) {
-        if dir.shard() == self.manager.shard && !self.manager.is_in_doubt(&Token::Name(dir, name.clone())) {
-            let _directory_may_be_gone = self.name_and_inode(dir, name);
+        let token = Token::Name(dir, name.clone());
+        if dir.shard() == self.manager.shard
+            && !self.manager.is_in_doubt(&token)
+            && self.name_and_inode(dir, name).is_ok()
+            && !self.manager.tokens.borrow().is_held(Token::Listing(dir), self.lease)
+        {
+            self.grant(token);
         }
     }
 

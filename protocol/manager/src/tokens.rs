@@ -78,6 +78,10 @@ impl Tokens {
         self.grants.retain(|(_, holder), _| *holder != lease);
     }
 
+    pub fn is_held(&self, token: Token, lease: LeaseId) -> bool {
+        self.grants.contains_key(&(token, lease))
+    }
+
     pub fn holders<'a>(&self, tokens: impl IntoIterator<Item = &'a Token>) -> Holders {
         let mut holders = Holders::new();
         for token in tokens {
