@@ -11,6 +11,10 @@ catches up before it votes or answers. But after a power cut every disk is in do
 | **Signs of a copy** (`runtime/origin.rs`): the log files' birth and change times | Files put back by `cp`, `tar` or `rsync`, in place too | It waits for a witness without limit |
 
 A replica is taken on trust only if its group has a bare majority with it, has had no leader for 12 s, and nothing shows it to be a copy.
+The mount does not wait for that; calls to that shard do.
+
+**Does probation work by itself?** With the stamps' verdict ignored, 600 seeds with 1,534 old disks (`--faults olddisk,twodown,partition,blackout`)
+broke no promise, and replicas caught up on forgotten entries 3,933 times. Without probation, three of the tests in `old_disks.rs` lose a saved file.
 
 ## How it got here
 | Option | Gap | Cost | |
