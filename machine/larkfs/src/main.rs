@@ -24,9 +24,13 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use larkfs_runtime::memory::Heap;
 use tracing::Level;
 
 use crate::commands::Exit;
+
+#[global_allocator]
+static HEAP: Heap = Heap;
 
 /// A POSIX network file system with no server.
 ///

@@ -1,4 +1,4 @@
-//! Reusing large buffers while busy, and giving them back when idle.
+//! The heap: small objects without a lock, and large buffers that are reused while busy and given back when idle.
 //!
 //! Left alone, the C library maps each large buffer afresh and unmaps it when freed, and touching
 //! fresh memory is several times slower than encrypting it. So freed memory is kept, until a
@@ -6,13 +6,59 @@
 
 #![expect(unsafe_code)]
 
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::time::{Duration, Instant};
 
+use larkfs_base::KIB;
+use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A node that uses less than this share of a core is quiet.
 const QUIET_LOAD_MAX: f64 = 0.02;
 const LOOK_INTERVAL_MIN: Duration = Duration::from_secs(2);
+
+/// More than anything that renewing or granting a lease needs, and less than a chunk of a file.
+const SMALL_BYTES_MAX: usize = 32 * KIB;
+
+/// The C library's heap has a lock. On a full machine its holder may wait seconds for a processor, and
+/// leases would run out behind it. So it gets only the large buffers, which it packs better.
+pub struct Heap;
+
+impl Heap {
+    fn of(size: usize) -> &'static dyn GlobalAlloc {
+        if size <= SMALL_BYTES_MAX { &MiMalloc } else { &System }
+    }
+}
+
+#[expect(clippy::undocumented_unsafe_blocks, reason = "each passes its caller's promises on")]
+// SAFETY: a block's size, which the caller must repeat, says which of the two allocators it came from.
+unsafe impl GlobalAlloc for Heap {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Heap::of(layout.size()).alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { Heap::of(layout.size()).alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Heap::of(layout.size()).dealloc(block, layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            if (layout.size() <= SMALL_BYTES_MAX) == (size <= SMALL_BYTES_MAX) {
+                return Heap::of(size).realloc(block, layout, size);
+            }
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
 
 /// Call it before starting any thread.
 pub fn keep_freed_buffers() {
@@ -62,9 +108,25 @@ pub fn spare_bytes() -> Option<isize> {
 
 /// Returns free pages to the kernel.
 pub fn trim() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it takes the allocator's own lock, and releases only pages that are free.
+    // SAFETY: both may be called from any thread, and release only pages that are free.
     unsafe {
+        libmimalloc_sys::mi_collect(true);
+        #[cfg(target_env = "gnu")]
         libc::malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[global_allocator]
+    static HEAP: super::Heap = super::Heap;
+
+    #[test]
+    fn a_buffer_keeps_its_bytes_as_it_grows_into_the_other_heap_and_shrinks_back() {
+        let mut buffer = Vec::new();
+        (0..100_000u32).for_each(|number| buffer.push(number));
+        buffer.truncate(1000);
+        buffer.shrink_to_fit();
+        assert!(buffer.into_iter().eq(0..1000));
     }
 }
