@@ -27,7 +27,8 @@ use serde::{Deserialize, Serialize};
 use crate::keys::{self, Key};
 use crate::record::nonce;
 use crate::threads::Source;
-use crate::{Boot, Event, Local, PROTOCOL_VERSION, hasten_this_thread, lock};
+use crate::urgency::hasten_this_thread_most;
+use crate::{Boot, Event, Local, PROTOCOL_VERSION, lock};
 
 const DATAGRAM_BYTES_MAX: usize = 1500;
 /// In each direction. Beyond it, one is forgotten, which costs that peer a round trip.
@@ -109,7 +110,7 @@ impl Datagrams {
 
     /// Receives, and sends what that and others have queued, until the network stops.
     pub(crate) fn run(&self, mut poll: Poll, hear: impl Fn(Vec<Event>), met: impl Fn(SocketAddr, Boot)) {
-        hasten_this_thread();
+        hasten_this_thread_most();
         let (mut sockets, mut last_turn) = (Events::with_capacity(2), Instant::now());
         while !self.local.stopped.load(Ordering::Acquire) {
             let mut events = Vec::new();

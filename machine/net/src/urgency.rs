@@ -11,6 +11,8 @@ use rustix::process::{Pid, getpriority_process, setpriority_process};
 
 /// Worth 28 ordinary threads. Not real-time, since a flood of datagrams must not take a core from the user.
 const NICE: i32 = -15;
+/// Three times as much again, for the thread of datagrams: on a seat it needs a tenth of a core whatever else is urgent.
+const NICE_FOR_LEASES: i32 = -20;
 /// A short slice brings a thread's turn forward without enlarging its share. Since Linux 6.12.
 const SLICE_NANOS: u64 = 300_000;
 
@@ -43,8 +45,16 @@ impl Drop for Loan {
 }
 
 /// Without the right to raise its priority, the thread only asks for short slices. Threads that it starts are ordinary.
-#[expect(unsafe_code)]
 pub fn hasten_this_thread() {
+    hasten_to(NICE);
+}
+
+pub(crate) fn hasten_this_thread_most() {
+    hasten_to(NICE_FOR_LEASES);
+}
+
+#[expect(unsafe_code)]
+fn hasten_to(nice: i32) {
     IS_HASTENED.set(true);
     let ask = |sched_nice| {
         let wanted = libc::sched_attr {
@@ -60,5 +70,5 @@ pub fn hasten_this_thread() {
         // SAFETY: the kernel only reads `wanted`, which states its own size.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wanted, 0) == 0 }
     };
-    let _may_stay_ordinary = ask(NICE) || getpriority_process(None).is_ok_and(ask);
+    let _may_stay_ordinary = ask(nice) || getpriority_process(None).is_ok_and(ask);
 }

@@ -268,17 +268,20 @@ impl Node {
     fn post(&self, now: Instant) {
         let (stamp, lag, sync_time) =
             (self.store.stamps.own(), self.lags.own(), self.store.wal.sync_time(now));
-        for (to, letters) in self.outbox.take() {
+        let mail = |to, letters| Mail { from: self.me, to, stamp, lag, sync_time, letters };
+        for (to, mut letters) in self.outbox.take().into_iter().filter(|_| !self.store.tables.has_failed()) {
+            // Every death waits for the council, so its letters travel as leases do, and queue behind no crowd.
+            let urgent: Vec<_> = letters.extract_if(.., |(group, _)| *group == RaftGroup::Council).collect();
+            if !urgent.is_empty() {
+                self.rpc.cast_urgently(to.node, &mail(to, urgent));
+            }
             let mut letters = letters.into_iter().peekable();
-            while letters.peek().is_some() && !self.store.tables.has_failed() {
+            while letters.peek().is_some() {
                 let mut bytes = 0;
                 let fitting = std::iter::from_fn(|| {
                     letters.next_if(|_| bytes < MAIL_BYTES).inspect(|(_, letter)| bytes += letter.weight())
                 });
-                self.rpc.cast(
-                    to.node,
-                    &Mail { from: self.me, to, stamp, lag, sync_time, letters: fitting.collect() },
-                );
+                self.rpc.cast(to.node, &mail(to, fitting.collect()));
             }
         }
     }

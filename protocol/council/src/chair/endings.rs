@@ -129,11 +129,14 @@ impl Chair {
     /// The testimonies of a majority of `seats` if they answer, and of those that are not much slower.
     async fn hear(&self, seats: &[ReplicaId], request: &Testify) -> Vec<Testimony> {
         let (rpc, host) = (self.local.view.rpc(), self.local.host());
-        let mut calls: FuturesUnordered<_> =
-            seats.iter().map(|seat| rpc.call(seat.node, request, TESTIMONY_TIME_MAX)).collect();
+        let ask = async |seat: &ReplicaId| match rpc.hail(seat.node, request).await {
+            Some(testimony) => testimony,
+            None => rpc.call(seat.node, request, TESTIMONY_TIME_MAX).await.ok().flatten(),
+        };
+        let mut calls: FuturesUnordered<_> = seats.iter().map(ask).collect();
         let (mut testimonies, mut deadline) = (Vec::new(), host.now() + TESTIMONY_TIME_MAX);
         while let Ok(Some(reply)) = host.until(deadline, calls.next()).await {
-            testimonies.extend(reply.ok().flatten());
+            testimonies.extend(reply);
             if testimonies.len() == majority_of(seats.len()) {
                 deadline = deadline.min(host.now() + STRAGGLER_TIME);
             }

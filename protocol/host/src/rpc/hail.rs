@@ -28,4 +28,12 @@ impl Rpc {
         }
         None
     }
+
+    /// Like [`cast`](Self::cast), but by datagram if it fits in one. So it may overtake earlier messages.
+    pub fn cast_urgently<R: Request>(&self, to: NodeId, request: &R) {
+        match self.seal_cast(Peer::Node(to), request) {
+            Some((address, head)) if head.len() <= DATAGRAM_BYTES_MAX => self.send_datagram(address, head),
+            _ => self.cast(to, request),
+        }
+    }
 }

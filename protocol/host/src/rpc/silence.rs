@@ -71,7 +71,7 @@ impl Silences {
 
     /// Until a call that has `waited` next looks at a peer that is not in doubt.
     fn rest(&self, waited: Duration) -> Duration {
-        ((waited + self.reply_time.get()) / 2).min(PROBE_INTERVAL_MAX).max(self.interval())
+        (waited / 2).min(PROBE_INTERVAL_MAX).max(self.reply_time.get() * 2).max(self.interval())
     }
 
     fn is_in_doubt(&self, peer: SocketAddr) -> bool {
