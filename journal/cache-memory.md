@@ -23,8 +23,8 @@ cache in about two peaks, and stayed. The copies that peers draw on lived in the
 holders, and a holder that is saving gives reads a seventh of its link.
 
 **The cure** is in `cache/memory.rs`. Only a second read by the node's own programs protects a block. Serving earns one more round of
-probation, since losing that block costs only a read of the local disk. Protection also runs down by itself, five minutes for each use, so yesterday's
-textures give way. The price: a hot file that is left alone for five to fifteen minutes can be pushed out by a scan.
+probation, since losing that block costs only a read of the local disk. Protection also lapses after ten minutes without use, so yesterday's
+textures give way. The price: a hot file that is left alone for ten minutes can be pushed out by a scan.
 
 With downlinks capped too, readers stay in step and need their copies only briefly, which is why the rig never showed it. There the change makes
 little difference: 207, 204, 202, 208 MB/s before, and 208, 207, 206, 209 after.

@@ -24,8 +24,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 640;
 const USES_MAX: u8 = 3;
 /// What has not been used for this long is taking up idle memory.
 const IDLE_TIME: Duration = Duration::from_secs(60);
-/// After this long, a protected block must give up one of its uses before any newer one is dropped.
-const PROTECTION_TIME: Duration = Duration::from_secs(300);
+/// A protected block is reviewed at least this often while memory is wanted, and goes if it was not used meanwhile.
+const PROTECTION_TIME: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Memory {
@@ -52,6 +52,17 @@ struct Entry {
     serves: u8,
     /// How far into the fragment it has been read.
     read_to: usize,
+}
+
+impl Entry {
+    /// Whether it has earned a round of protection.
+    fn spend_a_use(&mut self, now: Instant) -> bool {
+        let has_earned = self.uses > 0 && now - self.last_used < PROTECTION_TIME;
+        if has_earned {
+            (self.uses, self.queued) = (self.uses - 1, now);
+        }
+        has_earned
+    }
 }
 
 #[derive(Default)]
@@ -204,8 +215,7 @@ impl Memory {
     fn end_probation(&mut self, now: Instant) -> Option<Entry> {
         let (address, bytes) = self.probation.pop()?;
         let entry = self.entries.get_mut(&address)?;
-        if entry.uses > 0 {
-            (entry.uses, entry.queued) = (entry.uses - 1, now);
+        if entry.spend_a_use(now) {
             self.protected.push(address, bytes);
             return None;
         }
@@ -230,8 +240,7 @@ impl Memory {
     fn review_protection(&mut self, now: Instant) -> Option<Entry> {
         let (address, bytes) = self.protected.pop()?;
         let entry = self.entries.get_mut(&address)?;
-        if entry.uses > 0 {
-            (entry.uses, entry.queued) = (entry.uses - 1, now);
+        if entry.spend_a_use(now) {
             self.protected.push(address, bytes);
             return None;
         }
