@@ -28,6 +28,7 @@ Several tests had been changed after they failed. I read each such change.
 | 0b69d0f | An old disk need not come back as a new incarnation | Stricter: the new tests look for the saved name, which only the witnesses have. Three of them fail without probation |
 | 0b69d0f | One seed in three restores an old disk file by file, which shows | Fair. But the drill's `cp` then met only that easy case, so `old-image` now rolls the whole device back |
 | 0b69d0f | A replica on probation may lack what it acknowledged | **Refused as first written.** That counter was also our one sign of a missing sync. It is now counted apart, and fails any run whose disk was sound |
+| After 0b69d0f | After the last stage's blackout, with two nodes missing, a lone fault's 5 s do not apply for 17 s | My change, read by another. That wait used to come before the mount, where 120 s were allowed. Seed 77000218 met it in a call |
 | 604e4db | A unit test of moving a slot to a roomy node is gone | Its rule is gone too, and the new rule has two tests. No limit or seed was touched |
 | 3d77a81 | Receipts are tested in slots | As strict: a straggler is still never applied twice |
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_check::{History, Promise, Report, check};
+use larkfs_check::{Event, History, Promise, Report, check};
 use larkfs_node::{Status, Verdict as Health};
 
 use crate::Scenario;
@@ -14,6 +14,8 @@ use crate::studio::{SCRUB_PERIOD, State, Studio};
 const STAGE_LIMIT: Duration = Duration::from_secs(120);
 /// What a lone fault may cost a call on another node.
 const STALL_MAX: Duration = Duration::from_secs(5);
+/// After a power cut, replicas wait this long for missing nodes before they go on without them.
+const MISSING_NODES_WAIT: Duration = Duration::from_secs(12);
 /// Deleted files keep their space this long for a node that is away, in case it has them open.
 const OPEN_FILES_KEPT: Duration = Duration::from_secs(600);
 /// Users are promised this share of the disks.
@@ -54,7 +56,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
         );
     }
     if scenario.lone_fault {
-        check_stalls(&history, &mut report);
+        check_stalls(&history, studio.power_back_at, &mut report);
     }
     studio.count("calls", history.events.len() as u64);
     studio
@@ -127,6 +129,7 @@ fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
         for &index in &up[2..] {
             let pause = SETTLING_TIME.mul_f64(3.0 * studio.random.f64());
             lose_power(studio, index, pause);
+            studio.power_back_at = studio.power_back_at.max(Some(studio.world.now() + pause));
         }
         wait_for_rest(studio, "a blackout with two nodes missing")?;
         studio.count("cold_starts_with_two_down", 1);
@@ -250,11 +253,17 @@ fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
     studio.tick_until(STAGE_LIMIT, is_over).then_some(()).ok_or(format!("the audit {with} never ended"))
 }
 
-fn check_stalls(history: &History, report: &mut Report) {
+/// The last stage's blackout is a second fault. After it, a call's time counts from the end of the wait for the missing.
+fn check_stalls(history: &History, power_back_at: Option<Duration>, report: &mut Report) {
     let Some(fault) = history.outages.first() else { return };
     let is_full = history.ran_out_of_space();
-    if let Some(worst) =
-        history.longest_call(|call| call.node != fault.node && !(is_full && call.needs_room()))
+    let is_cold_start = |call: &Event| {
+        let [began, ended] = [call.began, call.ended].map(Duration::from_nanos);
+        power_back_at.is_some_and(|back| back <= began && ended <= back + MISSING_NODES_WAIT + STALL_MAX)
+    };
+    let is_judged =
+        |call: &Event| call.node != fault.node && !(is_full && call.needs_room() || is_cold_start(call));
+    if let Some(worst) = history.longest_call(is_judged)
         && Duration::from_nanos(worst.ended - worst.began) > STALL_MAX
     {
         report.fail(

@@ -33,6 +33,8 @@ pub(crate) struct Studio {
     pub counts: BTreeMap<String, u64>,
     /// Things that went wrong and that no client saw.
     pub complaints: Vec<String>,
+    /// When the last node was switched on again, if the run ended with a blackout.
+    pub power_back_at: Option<Duration>,
     pub is_working: Rc<Cell<bool>>,
     pub world: World,
 }
@@ -83,6 +85,7 @@ impl Studio {
             lines: Rc::default(),
             counts: BTreeMap::new(),
             complaints: Vec::new(),
+            power_back_at: None,
             is_working: Rc::default(),
             world,
         };
