@@ -126,14 +126,19 @@ impl Wal {
 
 impl Frame {
     fn write(&self) -> io::Result<()> {
-        let mut size = self.file.size()?;
-        if self.offset == SECTOR_BYTES as u64 && size > FILE_BYTES_KEPT {
-            size = FILE_BYTES_KEPT;
-            self.file.set_size(size)?;
-        }
         let sectors = frames::encode(self.number, &self.payload);
         let end = self.offset + sectors.len() as u64;
-        let padding = if end > size { end.next_multiple_of(GROWTH_BYTES) - end } else { 0 };
+        let (is_first, step_end) = (self.offset == SECTOR_BYTES as u64, end.next_multiple_of(GROWTH_BYTES));
+        let mut padding = 0;
+        // Only when it may matter: after a `stat`, Linux journals the next write's exact time.
+        if is_first || step_end > self.offset.next_multiple_of(GROWTH_BYTES) {
+            let mut size = self.file.size()?;
+            if is_first && size > FILE_BYTES_KEPT {
+                size = FILE_BYTES_KEPT;
+                self.file.set_size(size)?;
+            }
+            padding = if step_end > size { step_end - end } else { 0 };
+        }
         self.file.write_at(self.offset, &[&sectors, &vec![0; padding as usize]])
     }
 }
