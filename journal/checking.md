@@ -99,6 +99,8 @@ The checks were wrong too. Each cure was read or proposed by someone else.
 - The drills killed two nodes 33 s after flipping bits on a third, whose scrub takes 30 s or more. That is three losses, and a read rightly
   waited. They now allow two scrubs, as the simulator does.
 - A drill wiped one seat of the council, cut all power 0.35 s later, held back two more seats, and waited for a mount. It now holds back one.
+- A lock was granted, lost with a paused node's lease, and refused when that node tried again. Others had been refused meanwhile, and the
+  new rule saw nothing in their way. A refusal on a harmed node now counts as a lock that may have been held.
 - My cure for the halting node refused every node whose disk had once been full, and so sometimes found none.
 
 A call in doubt could at first take effect at any later time. After 75 faults under a load of renames, the search had not ended in five

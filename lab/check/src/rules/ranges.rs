@@ -27,16 +27,18 @@ impl Tenure<'_> {
     fn surely_gone(&self, history: &History) -> Nanos {
         let last = self.replaced.or(self.confirmed).unwrap_or(self.asked);
         let last = if last.reply.is_some() { last.ended } else { last.began };
-        let was_harmed = history.outages.iter().any(|outage| {
-            let until = outage.until.saturating_add(LOCK_NEWS_TIME);
-            outage.node == self.asked.node && outage.from <= last && self.asked.began <= until
-        });
-        if self.replaced.is_some_and(Event::is_done) && !was_harmed {
+        if self.replaced.is_some_and(Event::is_done) && !was_harmed(history, self.asked, last) {
             return last;
         }
         let delays = history.outages.iter().filter(|outage| outage.from <= last + DOUBT_TIME);
         delays.fold(last, |last, outage| last.max(outage.until)).saturating_add(DOUBT_TIME)
     }
+}
+
+/// Whether the caller's node may have lost a lease between the start of its call and `until`.
+fn was_harmed(history: &History, call: &Event, until: Nanos) -> bool {
+    let mut outages = history.outages.iter().filter(|outage| outage.node == call.node);
+    outages.any(|outage| outage.from <= until && call.began <= outage.until.saturating_add(LOCK_NEWS_TIME))
 }
 
 pub(super) fn check(history: &History, report: &mut Report) {
@@ -63,8 +65,15 @@ pub(super) fn check(history: &History, report: &mut Report) {
 fn gather(history: &History) -> BTreeMap<u64, Vec<Tenure<'_>>> {
     let mut tenures: BTreeMap<u64, Vec<Tenure>> = BTreeMap::new();
     let mut held: BTreeMap<(Session, u64), usize> = BTreeMap::new();
-    for event in history.events.iter().filter(|event| event.reply != Some(Reply::Denied)) {
+    for event in &history.events {
         match event.call {
+            // It may have been granted, lost with the lease, and only then refused.
+            Call::Grip { session, ref bytes, grip, .. } if event.reply == Some(Reply::Denied) => {
+                for byte in bytes.clone().filter(|_| was_harmed(history, event, event.ended)) {
+                    let tenure = Tenure { session, grip, asked: event, confirmed: None, replaced: None };
+                    tenures.entry(byte).or_default().push(tenure);
+                }
+            }
             Call::Grip { session, ref bytes, grip, .. } => {
                 for byte in bytes.clone() {
                     let list = tenures.entry(byte).or_default();

@@ -273,6 +273,8 @@ fn range_locks_that_overlap_or_are_refused_for_nothing_are_caught() {
     assert_eq!(then(&[grip(1, 3..5, Shared, true)]), [Promise::RangeLocks]);
     assert_eq!(then(&[grip(1, 0..2, Shared, false)]), [Promise::RangeLocks]);
     assert_eq!(then(&[grip(1, 4..5, Exclusive, false)]), [Promise::RangeLocks]);
+    let after_refusal = |node| then(&[grip(node, 3..5, Exclusive, false), grip(1, 4..5, Exclusive, false)]);
+    assert_eq!((after_refusal(DOOMED), after_refusal(2)), (vec![], vec![Promise::RangeLocks]));
 }
 
 #[test]
