@@ -26,6 +26,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 /// Victims whose copy fits nowhere stand back for this long, or the best would bar the way for all the rest.
 const REST_WITHOUT_ROOM: Duration = Duration::from_secs(2);
 const SPANS_PER_JOB_MAX: usize = 2048;
+/// Nodes asked in search of one whose user is idle, and then in search of any.
+const IDLE_WORKERS_SOUGHT: usize = 12;
 const WORKERS_TRIED_MAX: usize = 4;
 
 impl Cleaner {
@@ -121,9 +123,11 @@ impl Cleaner {
         let victims: BTreeSet<Segment> = spans.iter().map(|span| span.segment).collect();
         let disk_bytes_max = job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1;
         let rewrite = Rewrite { victims: victims.into_iter().collect(), disk_bytes_max, avoid: None };
-        let copy = Copy { shard: manager.shard(), spans, rewrite, class: pressure.class() };
+        let mut copy =
+            Copy { shard: manager.shard(), spans, rewrite, class: pressure.class(), insist: false };
         let mut outcome = Err(CopyError::Busy);
-        for _ in 0..WORKERS_TRIED_MAX {
+        for tried in 0..IDLE_WORKERS_SOUGHT + WORKERS_TRIED_MAX {
+            copy.insist = tried >= IDLE_WORKERS_SOUGHT;
             if outcome == Err(CopyError::Busy) && !copy.spans.is_empty() {
                 let reply = view.rpc().call(self.draw_worker(), &copy, COPY_TIME_MAX * 2).await;
                 outcome = reply.unwrap_or(Err(CopyError::Busy));

@@ -15,9 +15,9 @@ use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_log::Rewrite;
 use larkfs_manager::{Failure, Manager};
 use larkfs_meta::{Redirect, Refusal};
-use larkfs_repair::{fetch, slices};
+use larkfs_repair::{Chore, Pace, fetch_at, slices};
 use larkfs_shard::{Move, Obstacle};
-use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment, locate};
+use larkfs_stripe::{Blocks, Fragment, locate};
 use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
@@ -39,6 +39,8 @@ pub struct Copy {
     pub spans: Vec<Span>,
     pub rewrite: Rewrite,
     pub class: Class,
+    /// Even if its own user is loading or saving.
+    pub insist: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +74,8 @@ impl Cleaner {
         self.0.view.rpc().serve(move |_, copy: Copy| {
             let cleaner = cleaner.clone();
             async move {
-                let _place = cleaner.0.copying.try_take(1).ok_or(CopyError::Busy)?;
+                let is_free = copy.insist || !cleaner.is_user_busy();
+                let _place = cleaner.0.copying.try_take(1).filter(|_| is_free).ok_or(CopyError::Busy)?;
                 let copied = cleaner.0.view.host().timeout(COPY_TIME_MAX, cleaner.copy(copy)).await;
                 copied.unwrap_or(Err(CopyError::Failed))
             }
@@ -84,9 +87,14 @@ impl Cleaner {
         );
     }
 
+    /// A reader that is slowed holds up all those who draw on it, too.
+    fn is_user_busy(&self) -> bool {
+        self.0.store.is_loading() || self.0.view.host().machine().backlog_bytes(Class::Save) > 0
+    }
+
     pub(crate) async fn copy(
         &self,
-        Copy { shard, spans, mut rewrite, class }: Copy,
+        Copy { shard, spans, mut rewrite, class, .. }: Copy,
     ) -> Result<Segment, CopyError> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
         let is_valid =
@@ -143,11 +151,9 @@ impl Cleaner {
         // Row by row, so that those in the air come from different nodes.
         slices.sort_by_key(|(fragment, blocks)| (fragment.segment.id, blocks.start));
         let share = if class == Class::Background { LINK_SHARE } else { URGENT_LINK_SHARE };
-        let (view, intake) = (&self.0.view, self.0.repair.intake());
+        let pace = Some(Pace { intake: self.0.repair.intake(), chore: Chore::Cleaning, share });
         stream::iter(slices)
-            .map(|(fragment, blocks)| {
-                intake.admit(blocks.len() * BLOCK_BYTES, share, fetch(view, fragment, blocks, class))
-            })
+            .map(|(fragment, blocks)| fetch_at(&self.0.view, fragment, blocks, class, pace))
             .buffer_unordered(READS_AT_ONCE)
             .map_ok(|blocks| ((blocks.fragment(), blocks.range().start), blocks))
             .filter_map(async |run| run.ok())

@@ -76,7 +76,7 @@ impl Cleaner {
                 }
             }
         }
-        self.rewrite(rewrite(wanted.segment, room_for_users(view.cluster_space()))).await
+        self.rewrite(rewrite(wanted.segment, room_for_users(view, view.cluster_space(), 1.0))).await
     }
 
     fn draw_candidates(&self) -> Vec<Segment> {
@@ -100,6 +100,7 @@ impl Cleaner {
                 spans,
                 rewrite: rewrite.clone(),
                 class: Class::Background,
+                insist: true,
             })
             .await
             .ok()

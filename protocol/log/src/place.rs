@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use larkfs_base::{GroupId, Instant, KIB, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Group, Standing, View};
-use larkfs_store::{Measure, Purpose, Refund, admits_upkeep, footprint, room_to_aim_at};
+use larkfs_store::{Measure, Purpose, admits_upkeep, footprint, room_for_users};
 use larkfs_stripe::BLOCK_BYTES;
 use rand::Rng;
 
@@ -90,7 +90,7 @@ struct Chooser<'a> {
     now: Instant,
     bytes: usize,
     rewrite: Option<&'a Rewrite>,
-    refunds: BTreeMap<NodeId, Refund>,
+    refunds: BTreeMap<NodeId, u64>,
     fragments_wanted: usize,
     /// Any narrower, and it would take more of the disks than it may.
     fragments_min: usize,
@@ -303,7 +303,7 @@ impl Chooser<'_> {
     fn has_room(&self, node: NodeId, bytes: u64) -> bool {
         let has_room = self.peers.get(node).has_room(|space| match self.rewrite {
             Some(_) => admits_upkeep(space, bytes, self.refunds.get(&node).copied().unwrap_or_default()),
-            None => bytes <= room_to_aim_at(space, self.seniority),
+            None => bytes <= room_for_users(self.view, space, self.seniority),
         });
         self.full.borrow_mut().extend((!has_room).then_some(node));
         has_room && self.rewrite.is_none_or(|it| it.avoid != Some(node))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use larkfs_base::{NodeId, Segment};
 use larkfs_map::ClusterMap;
-use larkfs_store::{Refund, footprint, slot_of};
+use larkfs_store::{footprint, slot_of};
 use larkfs_stripe::Fragment;
 use serde::{Deserialize, Serialize};
 
@@ -19,13 +19,13 @@ pub struct Rewrite {
 }
 
 impl Rewrite {
-    /// A hopeful guess, since only the stores know what they have.
-    pub(crate) fn refunds(&self, map: &ClusterMap) -> BTreeMap<NodeId, Refund> {
-        let mut refunds: BTreeMap<NodeId, Refund> = BTreeMap::new();
+    /// The bytes that each node gets back. It is a hopeful guess, since only the stores know what they have.
+    pub(crate) fn refunds(&self, map: &ClusterMap) -> BTreeMap<NodeId, u64> {
+        let mut refunds: BTreeMap<NodeId, u64> = BTreeMap::new();
         for fragment in self.victims.iter().flat_map(|&victim| Fragment::all_of(victim)) {
             let Some(slot) = slot_of(map, fragment) else { continue };
             for node in [slot.node].into_iter().chain(slot.previous) {
-                refunds.entry(node).or_default().stored_bytes += footprint(fragment.blocks());
+                *refunds.entry(node).or_default() += footprint(fragment.blocks());
             }
         }
         refunds

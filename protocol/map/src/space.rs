@@ -37,6 +37,13 @@ pub struct Space {
     pub crowded_bytes: u64,
 }
 
+impl Space {
+    /// What is really taken.
+    pub fn stored_bytes(self) -> u64 {
+        self.used_bytes.saturating_sub(self.owed_bytes)
+    }
+}
+
 impl std::iter::Sum for Space {
     fn sum<I: Iterator<Item = Space>>(parts: I) -> Space {
         parts.fold(Space::default(), |all, part| Space {

@@ -11,6 +11,8 @@ use larkfs_map::View;
 use larkfs_store::{Read, ReadError, slot_of};
 use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
+use crate::{Chore, Intake};
+
 const SLICE_BLOCKS: u32 = (64 * KIB / BLOCK_BYTES) as u32;
 const READ_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -21,6 +23,14 @@ pub enum FetchError {
     TooLittle,
     #[error("too many of the segment's nodes are down")]
     Unavailable,
+}
+
+#[derive(Clone, Copy)]
+pub struct Pace<'a> {
+    pub intake: &'a Intake,
+    pub chore: Chore,
+    /// Of the link, even if others want all of it.
+    pub share: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,21 +55,32 @@ pub async fn fetch(
     blocks: Range<u32>,
     class: Class,
 ) -> Result<Blocks, FetchError> {
-    let mut misses = match copy(view, fragment, blocks.clone(), class).await {
+    fetch_at(view, fragment, blocks, class, None).await
+}
+
+/// The same, with each read waiting its turn. Eight at once would overflow the queue of a switch port.
+pub async fn fetch_at(
+    view: &View,
+    fragment: Fragment,
+    blocks: Range<u32>,
+    class: Class,
+    pace: Option<Pace<'_>>,
+) -> Result<Blocks, FetchError> {
+    let copy = |fragment| copy(view, fragment, blocks.clone(), class, pace);
+    let mut misses = match copy(fragment).await {
         Ok(copied) => return Ok(copied),
         Err(miss) => vec![miss],
     };
     let needed = fragment.segment.layout.data_fragments();
     let mut others = Fragment::all_of(fragment.segment).filter(|&other| other != fragment);
-    let mut reads: FuturesUnordered<_> =
-        others.by_ref().take(needed).map(|other| copy(view, other, blocks.clone(), class)).collect();
+    let mut reads: FuturesUnordered<_> = others.by_ref().take(needed).map(copy).collect();
     let mut sources = Vec::new();
     while let Some(read) = reads.next().await {
         match read {
             Ok(source) => sources.push(source),
             Err(miss) => {
                 misses.push(miss);
-                reads.extend(others.next().map(|other| copy(view, other, blocks.clone(), class)));
+                reads.extend(others.next().map(copy));
             }
         }
     }
@@ -74,7 +95,7 @@ pub async fn fetch(
         let middle = blocks.start.midpoint(blocks.end);
         let mut data = Rope::new();
         for half in [blocks.start..middle, middle..blocks.end] {
-            data.append(Box::pin(fetch(view, fragment, half, class)).await?.data().clone());
+            data.append(Box::pin(fetch_at(view, fragment, half, class, pace)).await?.data().clone());
         }
         Ok(Blocks::seal(fragment, blocks.start, data))
     } else if could_be_had(&[Miss::Damaged, Miss::Unheard]) >= needed {
@@ -84,7 +105,13 @@ pub async fn fetch(
     }
 }
 
-async fn copy(view: &View, fragment: Fragment, blocks: Range<u32>, class: Class) -> Result<Blocks, Miss> {
+async fn copy(
+    view: &View,
+    fragment: Fragment,
+    blocks: Range<u32>,
+    class: Class,
+    pace: Option<Pace<'_>>,
+) -> Result<Blocks, Miss> {
     let slot = slot_of(&view.map(), fragment).ok_or(Miss::Unheard)?;
     let read = Read { fragment, blocks: blocks.clone() };
     let mut miss = Miss::Absent;
@@ -96,7 +123,14 @@ async fn copy(view: &View, fragment: Fragment, blocks: Range<u32>, class: Class)
             }
             continue;
         }
-        match view.rpc().call_with_body(node, class, &read, Rope::new(), READ_TIME_MAX).await {
+        let call = async { view.rpc().call_with_body(node, class, &read, Rope::new(), READ_TIME_MAX).await };
+        let reply = match pace.filter(|_| node != view.me()) {
+            Some(Pace { intake, chore, share }) => {
+                intake.admit(chore, blocks.len() * BLOCK_BYTES, share, call).await
+            }
+            None => call.await,
+        };
+        match reply {
             Ok((Ok(()), body)) => match Blocks::from_body(fragment, blocks.clone(), &body) {
                 Ok(copied) => return Ok(copied),
                 Err(_) => miss = Miss::Damaged,

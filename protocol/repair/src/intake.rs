@@ -3,7 +3,7 @@
 //! A sender puts background bytes last, but a switch cannot, and rebuilding one byte pulls in eight. So the
 //! node that rebuilds asks at an even rate: for what others leave unused of the link, and at least for a
 //! small share of it. Nobody says how fast the link is. That is the most that has been seen to arrive, and
-//! now and then repair asks for more, to see whether more comes.
+//! now and then repair asks for more, to see whether more comes; but never while its user is loading flat out.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -11,13 +11,14 @@ use std::time::Duration;
 use larkfs_base::Instant;
 use larkfs_host::Budget;
 use larkfs_map::View;
+use larkfs_store::Store;
 
 /// Of the link, with what others take. The rest keeps its queue empty.
 const LOAD_MAX: f64 = 0.6;
 const LOAD_WHILE_PROBING: f64 = 1.5;
 /// A probe goes on while each sample beats the best by this much.
 const PROBE_GAIN_MIN: f64 = 1.15;
-/// One that fails may have been unlucky, so the pause grows by doubling; unless others were filling the link.
+/// One that fails may have been unlucky, so the pause grows by doubling.
 const PROBE_PAUSE_MIN: Duration = Duration::from_millis(250);
 const PROBE_PAUSE_MAX: Duration = Duration::from_secs(20);
 /// Of the newest sample, in the mean of others' traffic. That comes in bursts, which must not pass for a full link.
@@ -29,9 +30,17 @@ const BYTES_PER_SECOND_AT_FIRST: f64 = 12.5e6;
 /// Timers are late, and this much of that is made up for.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(5);
 
+/// Each has its own line, or cleaning that writers wait for would queue behind a leisurely rebuild.
+#[derive(Clone, Copy)]
+pub enum Chore {
+    Repair,
+    Cleaning,
+}
+
 pub struct Intake {
     view: View,
-    turn: Budget,
+    store: Store,
+    turns: [Budget; 2],
     state: RefCell<State>,
 }
 
@@ -40,8 +49,8 @@ struct State {
     others_bytes_per_second: Option<f64>,
     next_probe: Instant,
     probe_pause: Duration,
-    /// When all that has been asked for is paid for.
-    paid_at: Instant,
+    /// For each chore, when all that it has asked for is paid for.
+    paid_at: [Instant; 2],
     sample: Sample,
 }
 
@@ -53,17 +62,32 @@ struct Sample {
 }
 
 impl Intake {
-    pub(crate) fn new(view: &View) -> Intake {
+    pub(crate) fn new(view: &View, store: &Store) -> Intake {
         let state = State::new(view.host().now(), view.rpc().received_bytes());
-        Intake { view: view.clone(), turn: Budget::new(1), state: RefCell::new(state) }
+        Intake {
+            view: view.clone(),
+            store: store.clone(),
+            turns: [1, 1].map(Budget::new),
+            state: RefCell::new(state),
+        }
     }
 
     /// Runs `pull`, which brings in about `bytes`, once there is room for that. It gets at least `share` of the link.
-    pub async fn admit<T>(&self, bytes: usize, share: f64, pull: impl Future<Output = T>) -> T {
-        let (host, turn) = (self.view.host(), self.turn.take(1).await);
-        let paid_at = self.state.borrow().paid_at;
+    pub(crate) async fn admit<T>(
+        &self,
+        chore: Chore,
+        bytes: usize,
+        share: f64,
+        pull: impl Future<Output = T>,
+    ) -> T {
+        let (host, turn) = (self.view.host(), self.turns[chore as usize].take(1).await);
+        let paid_at = self.state.borrow().paid_at[chore as usize];
         host.sleep_until(paid_at).await;
-        self.state.borrow_mut().charge(host.now(), self.view.rpc().received_bytes(), bytes, share);
+        {
+            let (now, mut state) = (host.now(), self.state.borrow_mut());
+            state.observe(now, self.view.rpc().received_bytes(), self.store.is_loading());
+            state.charge(now, chore, bytes, share);
+        }
         drop(turn);
         let pulled = pull.await;
         self.state.borrow_mut().sample.own_bytes += bytes as u64;
@@ -79,23 +103,31 @@ impl State {
             others_bytes_per_second: None,
             next_probe: now,
             probe_pause: PROBE_PAUSE_MIN,
-            paid_at: now,
+            paid_at: [Instant::default(); 2],
             sample: Sample { began: now, received_bytes_before: received_bytes, own_bytes: 0 },
         }
     }
 
-    fn charge(&mut self, now: Instant, received_bytes: u64, bytes: usize, share: f64) {
+    fn observe(&mut self, now: Instant, received_bytes: u64, is_loading: bool) {
         match now - self.sample.began {
             age if age > MEMORY => *self = State::new(now, received_bytes),
             age if age >= SAMPLE_TIME => self.end_sample(now, received_bytes),
             _ => {}
         }
+        if is_loading {
+            self.next_probe = self.next_probe.max(now + SAMPLE_TIME);
+        }
+    }
+
+    fn charge(&mut self, now: Instant, chore: Chore, bytes: usize, share: f64) {
         let load = if now >= self.next_probe { LOAD_WHILE_PROBING } else { LOAD_MAX };
         let unused =
             self.others_bytes_per_second.map_or(0.0, |others| self.link_bytes_per_second * load - others);
-        let rate = unused.max(self.link_bytes_per_second * share);
-        let late = (now - self.paid_at).min(CATCH_UP_TIME_MAX);
-        self.paid_at = now + Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(late);
+        let is_shared = self.paid_at[1 - chore as usize] > now;
+        let rate = (unused / if is_shared { 2.0 } else { 1.0 }).max(self.link_bytes_per_second * share);
+        let paid_at = &mut self.paid_at[chore as usize];
+        let late = (now - *paid_at).min(CATCH_UP_TIME_MAX);
+        *paid_at = now + Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(late);
     }
 
     fn end_sample(&mut self, now: Instant, received_bytes: u64) {
@@ -112,8 +144,7 @@ impl State {
         if gain >= PROBE_GAIN_MIN {
             self.probe_pause = PROBE_PAUSE_MIN;
         } else if has_probed {
-            let is_full = *mean >= self.link_bytes_per_second * LOAD_MAX;
-            self.next_probe = now + if is_full { PROBE_PAUSE_MAX } else { self.probe_pause };
+            self.next_probe = now + self.probe_pause;
             self.probe_pause = (self.probe_pause * 2).min(PROBE_PAUSE_MAX);
         }
     }

@@ -10,7 +10,8 @@
 //! | `neighbours` | noticing a save's last fragment that never came |
 //! | `scrub` | finding silent damage |
 //! | `mend`, `fetch` | restoring one fragment, by copying or from parity |
-//! | `debt`, `intake`, `room` | the disk space and the share of the link that this may take |
+//! | `debt`, `room`, `turns` | the disk space that this needs, and where it comes from |
+//! | `intake` | its share of the link |
 //! | `strays` | letting go of what has moved to others |
 
 mod audit;
@@ -23,6 +24,7 @@ mod neighbours;
 mod room;
 mod scrub;
 mod strays;
+mod turns;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -33,8 +35,8 @@ use larkfs_map::View;
 use larkfs_store::{Reminders, Store};
 use larkfs_stripe::Fragment;
 
-pub use crate::fetch::{FetchError, fetch, slices};
-pub use crate::intake::Intake;
+pub use crate::fetch::{FetchError, Pace, fetch, fetch_at, slices};
+pub use crate::intake::{Chore, Intake};
 pub use crate::room::Plea;
 
 /// The time that the scrub takes to read a large store once, unless it is told otherwise.
@@ -53,6 +55,7 @@ struct Shared {
     audits: Budget,
     reminders: Reminders,
     shortage: room::Shortage,
+    turns: turns::Turns,
     unclaimed: RefCell<Box<dyn Fn(Fragment)>>,
 }
 
@@ -62,10 +65,11 @@ impl Repair {
             view: view.clone(),
             store: store.clone(),
             restoring: Budget::new(mend::RESTORING_BYTES_MAX),
-            intake: Intake::new(view),
+            intake: Intake::new(view, store),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
             reminders: Reminders::start(view),
             shortage: room::Shortage::default(),
+            turns: turns::Turns::default(),
             unclaimed: RefCell::new(Box::new(|_| ())),
         }));
         let host = view.host();

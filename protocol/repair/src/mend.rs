@@ -7,11 +7,11 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use larkfs_base::MIB;
 use larkfs_host::Class;
-use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
+use larkfs_stripe::{Blocks, Fragment};
 
 use crate::debt::{Debt, Need, Want};
 use crate::room::Answer;
-use crate::{FetchError, Repair, fetch, slices};
+use crate::{Chore, FetchError, Pace, Repair, fetch_at, slices};
 
 /// Each needs up to eight times its size in memory while it is rebuilt.
 pub const RESTORING_BYTES_MAX: usize = 2 * MIB;
@@ -59,6 +59,9 @@ impl Repair {
                 Answer::NoRoom => return false,
             }
         };
+        if matches!(need, Need::Rebuild | Need::Copy) {
+            self.take_turn_with_users(fragment).await;
+        }
         let blocks = match self.gather(want).await {
             Ok(blocks) => blocks,
             Err(FetchError::TooLittle) => return true,
@@ -82,10 +85,8 @@ impl Repair {
             _ => (Class::Background, routine_share),
         };
         self.0.store.pay_for_upkeep(fragment.bytes() * sources).await;
-        let slices = slices(0..fragment.blocks()).map(|blocks| {
-            let bytes = blocks.len() * BLOCK_BYTES * sources;
-            self.0.intake.admit(bytes, share, fetch(view, fragment, blocks, class))
-        });
+        let pace = Some(Pace { intake: &self.0.intake, chore: Chore::Repair, share });
+        let slices = slices(0..fragment.blocks()).map(|blocks| fetch_at(view, fragment, blocks, class, pace));
         try_join_all(slices).await?.into_iter().reduce(Blocks::joined).ok_or(FetchError::TooLittle)
     }
 

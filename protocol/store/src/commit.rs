@@ -18,7 +18,7 @@ use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
 use crate::format::{self, EMPTY_CELL, Entry};
 use crate::index::Claim;
-use crate::limits::{Refund, admits_upkeep, room_for_users};
+use crate::limits::{admits_upkeep, room_for_users};
 use crate::{Purpose, PutError, Store};
 
 /// Bounds the wait of a small put behind large ones, and what a restart has to check.
@@ -82,16 +82,13 @@ impl Store {
     fn admits(&self, fragment: Fragment, purpose: &Purpose) -> bool {
         let (mut space, bytes) = (self.space(), format::footprint(fragment.blocks()));
         space.used_bytes += self.0.queue.bytes.get();
-        let Purpose::Replacing(segments) = purpose else { return bytes <= room_for_users(space) };
-        let mut refund = Refund::default();
-        for old in segments.iter().flat_map(|&segment| Fragment::all_of(segment)) {
-            if self.has(old) {
-                refund.stored_bytes += format::footprint(old.blocks());
-            } else if self.owns(old) {
-                refund.owed_bytes += format::footprint(old.blocks());
+        match purpose {
+            Purpose::User => bytes <= room_for_users(&self.0.view, space, 1.0),
+            Purpose::Replacing(segments) => {
+                let held = segments.iter().flat_map(|&it| Fragment::all_of(it)).filter(|&it| self.has(it));
+                admits_upkeep(space, bytes, held.map(|it| format::footprint(it.blocks())).sum())
             }
         }
-        admits_upkeep(space, bytes, refund)
     }
 
     /// The put takes its place in the queue at the first poll.

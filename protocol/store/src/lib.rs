@@ -43,7 +43,7 @@ pub use crate::calls::{
 use crate::commit::{Change, Queue};
 pub use crate::format::footprint;
 use crate::index::Index;
-pub use crate::limits::{Refund, admits_upkeep, room_for_upkeep, room_for_users, room_to_aim_at};
+pub use crate::limits::{admits_upkeep, garbage_covers_debts, room_for_upkeep, room_for_users};
 pub use crate::recover::OpenError;
 pub use crate::remind::{Doubt, Reminders};
 pub use crate::room::Owed;

@@ -11,20 +11,12 @@
 //! disks, however full they are, and on any other that has room. All that makes room is such a rewrite.
 
 use larkfs_base::MIB;
-use larkfs_map::Space;
+use larkfs_map::{Space, View};
 
 const METADATA_PERMILLE: u64 = 10;
 const RESERVE_PERMILLE: u64 = 25;
 /// What is lent must hold a fragment. A tiny disk keeps less, and can then count on it only for short segments.
 pub(crate) const RESERVE_BYTES_MIN: u64 = 12 * MIB as u64;
-
-/// What one disk gets back once the segments that a put replaces are gone.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Refund {
-    pub stored_bytes: u64,
-    /// For fragments that it lacks, and will not have to restore.
-    pub owed_bytes: u64,
-}
 
 pub(crate) fn hard_limit_bytes(capacity_bytes: u64) -> u64 {
     capacity_bytes - capacity_bytes / 1000 * METADATA_PERMILLE
@@ -39,30 +31,27 @@ fn settled_limit_bytes(space: Space) -> u64 {
     hard - hard.saturating_sub(space.usable_bytes) / 4
 }
 
-/// What a store would still take from users.
-pub fn room_for_users(space: Space) -> u64 {
-    room_to_aim_at(space, 1.0)
-}
-
 /// What a writer should count on. At an `urgency` of 0 it stops at what is usable, because its news is old, and a
-/// put that is refused wastes the rest of its stripe.
-pub fn room_to_aim_at(space: Space, urgency: f64) -> u64 {
+/// put that is refused wastes the rest of its stripe. At 1 it is all that the store would take from users.
+pub fn room_for_users(view: &View, space: Space, urgency: f64) -> u64 {
+    let taken_bytes = if garbage_covers_debts(view) { space.stored_bytes() } else { space.used_bytes };
     let reserve = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.usable_bytes);
-    (space.usable_bytes + ((reserve / 3) as f64 * urgency) as u64).saturating_sub(space.used_bytes)
+    (space.usable_bytes + ((reserve / 3) as f64 * urgency) as u64).saturating_sub(taken_bytes)
 }
 
-/// What it would take of copies that give nothing back.
+/// For copies and restored fragments that give nothing back.
 pub fn room_for_upkeep(space: Space) -> u64 {
-    settled_limit_bytes(space).saturating_sub(space.used_bytes)
+    settled_limit_bytes(space).saturating_sub(space.stored_bytes())
 }
 
-/// Whether it takes `bytes` of a copy or a restored fragment.
-pub fn admits_upkeep(space: Space, bytes: u64, refund: Refund) -> bool {
-    let settles = |taken: u64, refund: u64| {
-        refund >= bytes || taken.saturating_add(bytes - refund) <= settled_limit_bytes(space)
-    };
-    let stored_bytes = space.used_bytes.saturating_sub(space.owed_bytes);
-    stored_bytes.saturating_add(bytes) <= hard_limit_bytes(space.capacity_bytes)
-        && settles(stored_bytes, refund.stored_bytes)
-        && settles(space.used_bytes, refund.stored_bytes + refund.owed_bytes)
+/// Whether a disk takes `bytes` of a copy or a restored fragment, which will free `refund_bytes` on it.
+pub fn admits_upkeep(space: Space, bytes: u64, refund_bytes: u64) -> bool {
+    space.stored_bytes().saturating_add(bytes) <= hard_limit_bytes(space.capacity_bytes)
+        && bytes.saturating_sub(refund_bytes) <= room_for_upkeep(space)
+}
+
+/// If so, users may take room that is owed to a rebuild. A cluster in steady use has little other room, and its
+/// saves would stop until the cleaner had made all that the rebuild needs.
+pub fn garbage_covers_debts(view: &View) -> bool {
+    view.cluster_garbage().bytes > view.cluster_space().owed_bytes
 }

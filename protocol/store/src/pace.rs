@@ -16,6 +16,7 @@ pub struct Pace {
     /// When all the upkeep that has been let through is paid for.
     paid_at: Cell<Instant>,
     saving_until: Cell<Instant>,
+    saved_bytes: Cell<u64>,
     loading_until: Cell<Instant>,
 }
 
@@ -45,11 +46,17 @@ impl Store {
         self.0.pace.loading_until.set(self.0.view.host().now() + TRAFFIC_MEMORY);
     }
 
-    pub(crate) fn is_loading(&self) -> bool {
+    pub fn is_loading(&self) -> bool {
         self.0.view.host().now() < self.0.pace.loading_until.get()
     }
 
-    pub(crate) fn note_save(&self) {
+    /// All that users have sent it since it was opened.
+    pub fn saved_bytes(&self) -> u64 {
+        self.0.pace.saved_bytes.get()
+    }
+
+    pub(crate) fn note_save(&self, bytes: usize) {
+        self.0.pace.saved_bytes.update(|saved| saved + bytes as u64);
         self.0.pace.saving_until.set(self.0.view.host().now() + TRAFFIC_MEMORY);
     }
 }

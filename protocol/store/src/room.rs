@@ -91,8 +91,8 @@ impl Room {
 
     /// Freed space beyond this goes back to the workstation.
     pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
-        let Space { capacity_bytes, used_bytes, owed_bytes, .. } = self.space(index);
-        let unused = hard_limit_bytes(capacity_bytes).saturating_sub(used_bytes - owed_bytes);
+        let space = self.space(index);
+        let unused = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.stored_bytes());
         unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
     }
 

@@ -71,7 +71,7 @@ impl Store {
             return Err(PutError::Invalid);
         }
         if purpose == Purpose::User {
-            self.note_save();
+            self.note_save(body.len());
         }
         self.put(fragment, body, purpose).await
     }

@@ -11,7 +11,7 @@ use crate::studio::{LOST_AFTER, Studio, empty_file, seconds};
 
 const BLOCK_BYTES: usize = 64 * KIB;
 
-fn small_studio(seed: u64, count: usize, capacity_bytes: usize) -> Studio {
+pub fn small_studio(seed: u64, count: usize, capacity_bytes: usize) -> Studio {
     let mut studio = Studio::empty(seed);
     studio.capacity_bytes = capacity_bytes as u64;
     (0..count).for_each(|_| drop(studio.add()));
@@ -19,7 +19,7 @@ fn small_studio(seed: u64, count: usize, capacity_bytes: usize) -> Studio {
     studio
 }
 
-fn used_bytes(studio: &Studio) -> usize {
+pub fn used_bytes(studio: &Studio) -> usize {
     studio.running().map(|node| node.view().report().space.used_bytes as usize).sum()
 }
 

@@ -6,5 +6,6 @@ mod joining;
 mod leases;
 mod losses;
 mod old_disks;
+mod room;
 mod scale;
 mod studio;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use larkfs_base::{KIB, MIB, Segment};
 use larkfs_host::Class;
+use larkfs_map::Garbage;
 use larkfs_repair::fetch;
 use larkfs_stripe::Fragment;
 
@@ -171,6 +172,27 @@ fn writers_do_not_take_the_room_that_a_rebuild_needs() {
     rig.assert_whole(&segments);
 }
 
+/// Found on real nodes: after a loss at 85% full, every save waited for the whole rebuild's room, and then failed.
+#[test]
+fn a_rebuild_that_garbage_will_pay_for_does_not_lock_users_out() {
+    let mut rig = Rig::new(3, 1, |index| if index == 4 { 12 * MIB } else { 64 * MIB });
+    let mut segments: Vec<Segment> = (0..43).map(|_| rig.save(256 * KIB)).collect();
+    let garbage = Garbage { bytes: 20 * MIB as u64, ..Garbage::default() };
+    rig.nodes.iter().for_each(|node| node.view.set_cluster_garbage(garbage));
+    rig.switch_off(1);
+    rig.move_slot(1, 4);
+    for _ in 0..2 {
+        rig.run_for(seconds(5));
+        let began = rig.world.now();
+        segments.push(rig.save(64 * KIB));
+        assert!(rig.world.now() - began < seconds(2) && !rig.is_settled());
+    }
+    // Nor does it wait for ever for a cleaner that does nothing.
+    rig.run_for(seconds(40));
+    assert!(rig.is_settled());
+    rig.assert_whole(&segments);
+}
+
 /// Rebuilds a slot of 16 MiB on a link of 50 MB/s, while the heir's user pulls `blocks` at a time on each of
 /// `streams`. Returns the shares of the link that the rebuild and the user had.
 fn rebuild_beside_a_user(streams: usize, blocks: u32, pause: Duration) -> (f64, f64) {
@@ -180,10 +202,13 @@ fn rebuild_beside_a_user(streams: usize, blocks: u32, pause: Duration) -> (f64, 
     rig.nodes.iter().for_each(|node| node.computer.set_link_rate(Some(LINK_BYTES_PER_SECOND * 8)));
     let pulled = Rc::new(Cell::new(0));
     for fragment in Fragment::all_of(segments[0]).filter(|&it| rig.owner(it) != 1).take(streams) {
-        let (view, pulled) = (rig.nodes[11].view.clone(), pulled.clone());
+        let (view, store, pulled) = (rig.nodes[11].view.clone(), rig.nodes[11].store.clone(), pulled.clone());
         rig.nodes[11].view.host().spawn(async move {
             while fetch(&view, fragment, 0..blocks, Class::Read).await.is_ok() {
                 pulled.update(|bytes| bytes + blocks as usize * 4 * KIB);
+                if pause.is_zero() {
+                    store.note_loading();
+                }
                 view.host().sleep(pause).await;
             }
         });

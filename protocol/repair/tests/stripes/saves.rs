@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use larkfs_base::{KIB, MIB, ShardId};
+use larkfs_base::{GroupId, KIB, Layout, MIB, Segment, SegmentId, ShardId};
 use larkfs_host::Class;
 use larkfs_log::{LowestPending, Rewrite, SaveError};
+use larkfs_map::Garbage;
 use larkfs_world::DiskFaults;
 
 use crate::rig::{Rig, contents, id, seconds};
@@ -145,4 +146,63 @@ fn a_cleaners_copy_is_refused_rather_than_made_so_narrow_that_it_costs_space() {
         rig.nodes[0].computer.run(copy).map(|saved| saved.segment().layout.fragments())
     };
     assert_eq!((copy(2 * MIB), copy(3 * MIB)), (Err(SaveError::NoSpace), Ok(4)));
+}
+
+/// Fills the store of node `index` as far as it will take fragments that replace nothing.
+fn fill_behind_the_writers_back(rig: &Rig, index: usize) {
+    let store = rig.nodes[index].store.clone();
+    rig.nodes[index].computer.run(async move {
+        for counter in 0.. {
+            let (id, layout) =
+                (SegmentId { counter, ..SegmentId::default() }, Layout::new(0b111, 0).unwrap());
+            let segment = Segment { id, shard: ShardId(0), group: GroupId(9), layout, len: 16 * KIB as u32 };
+            let blocks = larkfs_stripe::encode(segment, &contents(16 * KIB).into()).remove(0);
+            if store.restore(blocks).await.is_err() {
+                break;
+            }
+        }
+    });
+}
+
+/// Found by the simulator: it was saved a fragment short, which that disk could never rebuild.
+#[test]
+fn a_stripe_that_a_full_disk_refuses_is_placed_again() {
+    let mut rig = Rig::new(5, 0, |_| 8 * MIB);
+    fill_behind_the_writers_back(&rig, 2);
+    let segment = rig.save(300 * KIB);
+    rig.run_for(seconds(1));
+    rig.assert_whole(&[segment]);
+}
+
+/// Found by the simulator, twice: repair or copies had filled disks to the brim, and the cleaner could make no room.
+#[test]
+fn disks_that_are_as_full_as_they_can_get_still_lend_room_to_a_copy_of_what_they_hold() {
+    let rig = Rig::new(4, 0, |_| 8 * MIB);
+    let victim = rig.save(400 * KIB);
+    (1..=4).for_each(|index| fill_behind_the_writers_back(&rig, index));
+    let copy = |victims: Vec<Segment>| {
+        let (log, rewrite) = (rig.nodes[0].log.clone(), Rewrite { victims, ..taking_at_most(usize::MAX) });
+        rig.world.run_for(seconds(1));
+        let data = contents(300 * KIB).into();
+        rig.nodes[0]
+            .computer
+            .run(async move { log.save_copy(ShardId(0), data, &rewrite, Class::Read).await.is_ok() })
+    };
+    let stranger = Segment { id: SegmentId { counter: 99, ..victim.id }, ..victim };
+    assert_eq!([vec![victim], vec![stranger]].map(copy), [true, false]);
+}
+
+/// Found on real mounts: saves waited for up to 40 s, for room that the cleaner could not make.
+#[test]
+fn a_save_fails_soon_unless_there_is_garbage_worth_waiting_for() {
+    let rig = Rig::new(4, 0, |_| 8 * MIB);
+    (1..=2).for_each(|index| fill_behind_the_writers_back(&rig, index));
+    let wait_with = |garbage_bytes: usize| {
+        rig.nodes[0].view.set_cluster_garbage(Garbage { bytes: garbage_bytes as u64, ..Garbage::default() });
+        rig.world.run_for(seconds(2));
+        let began = rig.world.now();
+        assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
+        (rig.world.now() - began).as_secs()
+    };
+    assert_eq!([0, 300 * KIB, 3 * MIB].map(wait_with), [2, 2, 40]);
 }

@@ -1,0 +1,42 @@
+//! Repair on disks that have next to no room for it.
+
+use larkfs_base::{KIB, MIB};
+use larkfs_map::Petition;
+
+use crate::cleaning::{small_studio, used_bytes};
+use crate::studio::{Studio, seconds};
+
+const DISK_BYTES: usize = 8 * MIB;
+
+/// The operator gives up on it at once, so that the cleaner has no head start.
+fn lose_for_good(studio: &Studio, index: usize) {
+    let (node, view) = (studio.id(index), studio.node(0).view().clone());
+    studio.lose_power(index);
+    studio.run_for(seconds(4.0));
+    studio
+        .finish(studio.computers[0].spawn(async move { view.petition(&Petition::Forget(node)).await }))
+        .unwrap();
+    studio.wait_until_ok(0, seconds(120.0));
+}
+
+/// Saves files of all sizes until the nodes that will be left would be that full, and loses one.
+fn repair_at(seed: u64, count: usize, percent: usize) {
+    let (studio, mut files) = (small_studio(seed, count, DISK_BYTES), Vec::new());
+    let goal = (count - 1) * DISK_BYTES * percent / 100;
+    for _settled_by_the_cleaner in 0..3 {
+        while let room @ 100_000.. = goal.saturating_sub(used_bytes(&studio)) {
+            let draw = (seed as usize * 7919 + files.len()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
+            let len = 8 * KIB + draw % [128 * KIB, MIB][files.len() % 2].min(room / 4);
+            files.push((format!("frame {}", files.len()), len));
+            studio.save(files.len() % count, &files[files.len() - 1].0, len);
+        }
+        studio.run_for(seconds(25.0));
+    }
+    lose_for_good(&studio, count - 1);
+    files.iter().for_each(|(name, len)| studio.assert_holds(1, name, *len));
+}
+
+#[test]
+fn a_loss_that_leaves_the_disks_94_percent_full_is_repaired() {
+    (5..=7).for_each(|count| repair_at(count as u64, count, 94));
+}
