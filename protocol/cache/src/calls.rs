@@ -7,6 +7,7 @@ use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Chunk;
+use crate::rosters::SHARES;
 
 /// To the node that stores the chunk.
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,13 +105,16 @@ impl Request for Share {
     type Reply = Option<u32>;
 }
 
-/// To the holder of a segment's first fragment, from a reader that is about to load the segment.
+/// To the holder of a segment's first fragment, from a reader that is about to load the segment. It goes
+/// by datagram, since every segment has another such holder, and so it may arrive twice.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Sign {
     pub segment: SegmentId,
     /// What the segment takes on the reader's link.
     pub segment_time: Duration,
     pub stay: Stay,
+    /// Those that it was given for the segment before.
+    pub last_sources: [Option<NodeId>; SHARES],
 }
 
 impl Request for Sign {

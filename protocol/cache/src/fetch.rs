@@ -5,21 +5,26 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{NodeId, Rope};
-use larkfs_host::TimedOut;
+use futures::future::{Either, select};
+use larkfs_base::{Instant, NodeId, Rope};
 use larkfs_host::rpc::{CallError, Request};
 use larkfs_map::Slot;
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Cache;
-use crate::calls::{Answer, Fetch, Referral, Share, Terms};
+use crate::calls::{Answer, Claim, Fetch, Referral, Share, Terms};
 use crate::chunk::Chunk;
 use crate::flight::{Failure, Flight, Progress, Urgency};
 use crate::window::Seat;
 
 /// A silent node fails a call much sooner, and parity stands in for a slow one sooner still.
 pub const HOLDER_TIME_MAX: Duration = Duration::from_secs(10);
-pub const PEER_TIME_MAX: Duration = Duration::from_secs(2);
+pub const PEER_TIME_MAX: Duration = Duration::from_secs(5);
+const REPLY_TIMES_WAITED: u32 = 4;
+/// In times the [patience](Cache::patience_with_peers), which gives parity its chance first: all who wait behind a
+/// stuck peer would go to the holder at once. Behind a roster's source there may be a whole crowd, and before it too.
+const REFERRAL_LIMIT: f64 = 1.5;
+const SOURCE_LIMIT: f64 = 7.5;
 /// What is told of a peer that did not answer in time.
 const STUCK_LOAD: u32 = 32;
 
@@ -57,21 +62,26 @@ impl Cache {
 
     /// A flight without a seat goes to this node's own disk.
     async fn fly(self, flight: Rc<Flight>, seat: Option<Seat>) {
+        let source = if seat.is_some() { self.choose_source(flight.chunk.fragment).await } else { None };
         let began = self.host().now();
         let is_cheap_to_rebuild = self.is_cheap_to_rebuild(&flight.chunk);
         flight.may_be_declined.update(|may| may && is_cheap_to_rebuild);
-        let source = seat.as_ref().and_then(|_| self.0.sources.borrow_mut().choose(flight.chunk.fragment));
         let mut trip = pin!(async {
             match &seat {
                 Some(seat) => self.fetch(&flight, seat, source).await,
                 None => self.load(&flight).await.map(Some),
             }
         });
-        // A source is often waiting for its own copy, and parity would then only come on top of it.
-        let patience = self.0.pace.borrow().patience(is_cheap_to_rebuild && source.is_none());
-        let outcome = match self.host().timeout(patience, &mut trip).await {
-            Ok(outcome) => outcome,
-            Err(TimedOut) => {
+        let lateness = pin!(async {
+            let patience = self.0.pace.borrow().patience(is_cheap_to_rebuild || source.is_some());
+            match source {
+                Some(_) => self.until_left_behind(began, patience).await,
+                None => self.host().sleep(patience).await,
+            }
+        });
+        let outcome = match select(&mut trip, lateness).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right(_) => {
                 self.host().meters().add("cache_late_fetches", 1);
                 flight.advance(Progress::Late);
                 seat.iter().for_each(Seat::vacate);
@@ -92,6 +102,21 @@ impl Cache {
             }
             Err(failure) => flight.advance(Progress::Failed(failure)),
         }
+    }
+
+    /// Ends at least `patience` after a flight that left later than `began` has landed. A source is often waiting
+    /// for its own copy. While all of them are, parity could not help, and would only add to a crowd's troubles.
+    async fn until_left_behind(&self, began: Instant, patience: Duration) {
+        self.host().sleep(patience).await;
+        while !self.0.pace.borrow().has_overtaken(began) {
+            self.host().sleep(patience).await;
+        }
+        self.host().sleep(patience).await;
+    }
+
+    /// It grows at once when all replies are slow, as on an overloaded machine.
+    pub(crate) fn patience_with_peers(&self) -> Duration {
+        self.0.pace.borrow().patience(false).max(self.0.view.rpc().reply_time() * REPLY_TIMES_WAITED)
     }
 
     async fn load(&self, flight: &Flight) -> Result<Blocks, Failure> {
@@ -186,8 +211,8 @@ impl Cache {
         if !self.0.view.is_responsive(peer) {
             return None;
         }
-        // Parity gets its chance first: all who wait behind a stuck peer would go to the holder at once.
-        let limit = PEER_TIME_MAX.min(self.0.pace.borrow().patience(false) * 3 / 2);
+        let factor = if referral.claim == Claim::Roster { SOURCE_LIMIT } else { REFERRAL_LIMIT };
+        let limit = PEER_TIME_MAX.min(self.patience_with_peers().mul_f64(factor));
         let request = Share { chunk: chunk.clone(), claim: referral.claim };
         let reply = self.call(peer, &request, flight.urgency.get(), limit).await;
         let load = reply.as_ref().map_or(Some(STUCK_LOAD), |(load, _)| *load)?;

@@ -39,7 +39,7 @@ use std::rc::Rc;
 
 use futures::future::try_join_all;
 use larkfs_base::{KIB, MIB, Rope, SEGMENT_BYTES_MAX, Segment, Span};
-use larkfs_host::{Class, Host};
+use larkfs_host::{Class, Host, Signal};
 use larkfs_map::View;
 use larkfs_store::Store;
 use larkfs_stripe::Blocks;
@@ -91,6 +91,7 @@ struct Shared {
     referrals: RefCell<Referrals>,
     rosters: RefCell<Rosters>,
     sources: RefCell<Sources>,
+    roster_answered: Signal,
     spills: Spills,
     hearsay: RefCell<Hearsay>,
 }
@@ -110,6 +111,7 @@ impl Cache {
             referrals: RefCell::default(),
             rosters: RefCell::default(),
             sources: RefCell::default(),
+            roster_answered: Signal::default(),
             spills: Spills::default(),
             hearsay: RefCell::default(),
         }));

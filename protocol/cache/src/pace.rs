@@ -45,6 +45,8 @@ pub struct Pace {
     sample_began: Instant,
     sample_bytes: usize,
     last_landing: Option<Instant>,
+    /// Of the flights that have landed.
+    latest_start: Instant,
     /// Near the median, which a few slow nodes do not move.
     latency: Duration,
     pub is_amid_saves: bool,
@@ -93,6 +95,7 @@ impl Default for Pace {
             sample_began: Instant::default(),
             sample_bytes: 0,
             last_landing: None,
+            latest_start: Instant::default(),
             latency: LATENCY_AT_FIRST,
             is_amid_saves: false,
             trim: Trim {
@@ -107,6 +110,7 @@ impl Default for Pace {
 
 impl Pace {
     pub fn landed(&mut self, bytes: usize, began: Instant, now: Instant) {
+        self.latest_start = self.latest_start.max(began);
         self.latency =
             if now - began > self.latency { self.latency * 17 / 16 } else { self.latency * 16 / 17 }
                 .max(PATIENCE_MIN / PATIENCE_PER_LATENCY);
@@ -134,6 +138,11 @@ impl Pace {
             }
             (self.sample_began, self.sample_bytes) = (now, 0);
         }
+    }
+
+    /// Whether a flight that left after `began` has landed.
+    pub fn has_overtaken(&self, began: Instant) -> bool {
+        self.latest_start > began
     }
 
     pub fn is_fetching(&self, now: Instant) -> bool {

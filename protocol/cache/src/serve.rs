@@ -29,8 +29,7 @@ impl Cache {
         });
         let cache = self.clone();
         rpc.serve(move |caller, sign| {
-            let (nodes, now) = (cache.0.view.map().members.len(), cache.host().now());
-            std::future::ready(cache.0.rosters.borrow_mut().sign(caller.node, &sign, nodes, now))
+            std::future::ready(cache.0.rosters.borrow_mut().sign(caller.node, &sign, cache.host().now()))
         });
     }
 
