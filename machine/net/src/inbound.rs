@@ -65,6 +65,13 @@ impl Inbound {
         self.partial = scratch[start..end].to_vec();
         Ok(if end == scratch.len() { Progress::Filled } else { Progress::Drained })
     }
+
+    /// No message that has begun can be whole before this much more has come.
+    pub(crate) fn missing_bytes(&self) -> usize {
+        let of_record = record::measure(&self.partial).ok().flatten();
+        let of_message = self.assembler.0.iter().flatten().map(|assembly| assembly.missing_bytes()).min();
+        of_record.max(of_message).unwrap_or(0).saturating_sub(self.partial.len())
+    }
 }
 
 #[derive(Default)]

@@ -1,6 +1,10 @@
 //! The connections from peers that one thread reads, each in its turn.
+//!
+//! On a full link a message comes a few packets at a time, and waking costs more than reading does. So a
+//! connection *dozes* until the rest of its message is there. It is looked at soon in any case, since the
+//! sender may have abandoned that message, or put a shorter one ahead of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +16,7 @@ use crate::inbound::{End, Inbound, Progress};
 use crate::record::RECORD_BYTES_MAX;
 use crate::sender::{IDLE_LIMIT, SWEEP_INTERVAL};
 use crate::threads::Source;
-use crate::{Event, Local};
+use crate::{Event, Local, socket};
 
 const CONNECTIONS_MAX: usize = 4096;
 /// A live dialler says goodbye well before this.
@@ -20,6 +24,8 @@ const SILENCE_LIMIT: Duration = IDLE_LIMIT.saturating_mul(3);
 const SCRATCH_BYTES: usize = 4 * RECORD_BYTES_MAX;
 /// Before what has arrived is handed over, and other sockets are looked at.
 const READS_PER_TURN_MAX: usize = 8;
+const DOZE_BYTES_MAX: usize = 128 << 10;
+const DOZE_TIME_MAX: Duration = Duration::from_millis(30);
 
 pub(crate) struct Receiver {
     local: Arc<Local>,
@@ -27,6 +33,8 @@ pub(crate) struct Receiver {
     connections: Slab<Connection>,
     by_peer: BTreeMap<SocketAddr, usize>,
     readable: VecDeque<usize>,
+    /// By when each is to be looked at.
+    dozing: BTreeSet<(Instant, usize)>,
     scratch: Vec<u8>,
     next_sweep: Instant,
 }
@@ -37,6 +45,7 @@ struct Connection {
     in_line: bool,
     /// The peer has closed, so a short read is not the last word.
     closed: bool,
+    dozes_until: Option<Instant>,
 }
 
 impl Receiver {
@@ -47,6 +56,7 @@ impl Receiver {
             connections: Slab::new(),
             by_peer: BTreeMap::new(),
             readable: VecDeque::new(),
+            dozing: BTreeSet::new(),
             scratch: vec![0; SCRATCH_BYTES],
             next_sweep: Instant::now(),
         }
@@ -67,7 +77,13 @@ impl Receiver {
         let id = self.connections.vacant_key();
         if self.registry.register(&mut inbound.stream, Source::Inbound(id).into(), Interest::READABLE).is_ok()
         {
-            self.connections.insert(Connection { inbound, last_heard: now, in_line: false, closed: false });
+            self.connections.insert(Connection {
+                inbound,
+                last_heard: now,
+                in_line: false,
+                closed: false,
+                dozes_until: None,
+            });
             self.by_peer.insert(peer, id);
         }
     }
@@ -82,6 +98,11 @@ impl Receiver {
 
     /// Reads a bounded amount. Returns when to call it again.
     pub(crate) fn turn(&mut self, now: Instant, events: &mut Vec<Event>) -> Option<Instant> {
+        while let Some(&(until, id)) = self.dozing.first()
+            && until <= now
+        {
+            self.doze(id, 0, now);
+        }
         for _ in 0..READS_PER_TURN_MAX {
             let Some(id) = self.readable.pop_front() else { break };
             if self.read(id, now, events) {
@@ -94,7 +115,20 @@ impl Receiver {
         if self.next_sweep <= now {
             self.sweep(now, events);
         }
-        (!self.connections.is_empty()).then_some(self.next_sweep)
+        let next = self.dozing.first().map_or(self.next_sweep, |&(until, _)| until.min(self.next_sweep));
+        (!self.connections.is_empty()).then_some(next)
+    }
+
+    /// Until `bytes` have come. With none, it stops dozing, and the kernel reports whatever is there.
+    fn doze(&mut self, id: usize, bytes: usize, now: Instant) {
+        let connection = &mut self.connections[id];
+        let until = (bytes > 0).then_some(now + DOZE_TIME_MAX);
+        let before = std::mem::replace(&mut connection.dozes_until, until);
+        if before.or(until).is_some() {
+            socket::wake_at(&connection.inbound.stream, bytes.clamp(1, DOZE_BYTES_MAX));
+        }
+        before.map(|before| self.dozing.remove(&(before, id)));
+        self.dozing.extend(until.map(|until| (until, id)));
     }
 
     /// Returns true if there may be more.
@@ -107,7 +141,12 @@ impl Receiver {
             .read(&mut self.scratch, &mut |message| events.push(Event::Message(peer, message)))
         {
             Ok(Progress::Filled) => true,
-            Ok(Progress::Drained) => std::mem::take(&mut connection.closed),
+            Ok(Progress::Drained) => {
+                let (closed, missing_bytes) =
+                    (std::mem::take(&mut connection.closed), connection.inbound.missing_bytes());
+                self.doze(id, missing_bytes, now);
+                closed
+            }
             Err(end) => {
                 self.close(id, end, events);
                 false
@@ -129,6 +168,7 @@ impl Receiver {
         let Some(connection) = self.connections.try_remove(id) else { return };
         let peer = connection.inbound.hello.address;
         self.by_peer.remove(&peer);
+        self.dozing.retain(|&(_, other)| other != id);
         match end {
             End::Goodbye => return,
             End::Broken => {}

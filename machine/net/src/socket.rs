@@ -50,13 +50,20 @@ pub(crate) fn dial(peer: SocketAddr, channel: Channel) -> io::Result<TcpStream> 
     Ok(stream)
 }
 
-#[expect(unsafe_code)]
+/// The socket counts as readable only once it has this many bytes, or has been closed.
+pub(crate) fn wake_at(stream: &TcpStream, bytes: usize) {
+    set_option(stream, libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as i32);
+}
+
 fn set_tcp_option(stream: &TcpStream, option: i32, value: i32) {
+    set_option(stream, libc::IPPROTO_TCP, option, value);
+}
+
+#[expect(unsafe_code)]
+fn set_option(stream: &TcpStream, level: i32, option: i32, value: i32) {
     let size = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the pointer and size are those of `value`, which the kernel only reads.
-    unsafe {
-        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), size)
-    };
+    unsafe { libc::setsockopt(stream.as_raw_fd(), level, option, (&raw const value).cast(), size) };
 }
 
 /// Where the bytes that were written to a socket are.
