@@ -25,6 +25,8 @@ const REPLY_TIMES_WAITED: u32 = 4;
 /// stuck peer would go to the holder at once. Behind a roster's source there may be a whole crowd, and before it too.
 const REFERRAL_LIMIT: f64 = 1.5;
 const SOURCE_LIMIT: f64 = 7.5;
+/// Windows full of flights that wait for each other's lines are emptied after this many.
+const STUCK_LIMIT: u32 = 2;
 /// What is told of a peer that did not answer in time.
 const STUCK_LOAD: u32 = 32;
 
@@ -64,7 +66,7 @@ impl Cache {
     async fn fly(self, flight: Rc<Flight>, seat: Option<Seat>) {
         let source = if seat.is_some() { self.choose_source(flight.chunk.fragment).await } else { None };
         let began = self.host().now();
-        let is_cheap_to_rebuild = self.is_cheap_to_rebuild(&flight.chunk);
+        let is_cheap_to_rebuild = source.is_none() && self.is_cheap_to_rebuild(&flight.chunk);
         flight.may_be_declined.update(|may| may && is_cheap_to_rebuild);
         let mut trip = pin!(async {
             match &seat {
@@ -104,11 +106,12 @@ impl Cache {
         }
     }
 
-    /// Ends at least `patience` after a flight that left later than `began` has landed. A source is often waiting
-    /// for its own copy. While all of them are, parity could not help, and would only add to a crowd's troubles.
+    /// Ends `patience` after it has seen a flight land that left later than `began`. A source is often waiting for
+    /// its own copy. While all of them are, parity could not help, and would only add to a crowd's troubles.
     async fn until_left_behind(&self, began: Instant, patience: Duration) {
+        let is_stuck = || self.host().now() - began > self.patience_with_peers() * STUCK_LIMIT;
         self.host().sleep(patience).await;
-        while !self.0.pace.borrow().has_overtaken(began) {
+        while !self.0.pace.borrow().has_overtaken(began) && !is_stuck() {
             self.host().sleep(patience).await;
         }
         self.host().sleep(patience).await;

@@ -71,6 +71,8 @@ pub struct Flight {
     /// Of the most urgent who waits for it.
     pub urgency: Cell<Urgency>,
     pub may_be_declined: Cell<bool>,
+    /// It has had a seat in the window, at least once.
+    pub has_left: Cell<bool>,
     progress: RefCell<Progress>,
     changed: Signal,
     table: Table,
@@ -125,6 +127,7 @@ impl Flights {
             serial: self.next_serial.replace(self.next_serial.get() + 1),
             urgency: Cell::new(urgency),
             may_be_declined: Cell::new(true),
+            has_left: Cell::new(false),
             progress: RefCell::new(Progress::Coming),
             changed: Signal::default(),
             table: self.table.clone(),

@@ -37,7 +37,8 @@ mod window;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use futures::future::try_join_all;
+use futures::TryStreamExt;
+use futures::stream::FuturesOrdered;
 use larkfs_base::{KIB, MIB, Rope, SEGMENT_BYTES_MAX, Segment, Span};
 use larkfs_host::{Class, Host, Signal};
 use larkfs_map::View;
@@ -153,10 +154,12 @@ impl Cache {
                 Ok(blocks.bytes(bytes))
             }
         });
-        let parts: Vec<_> = parts.collect();
+        let mut parts: FuturesOrdered<_> = parts.collect();
         self.grant_wishes();
         let mut all = Rope::new();
-        try_join_all(parts).await?.into_iter().for_each(|part| all.append(part));
+        while let Some(part) = parts.try_next().await? {
+            all.append(part);
+        }
         Ok(all)
     }
 

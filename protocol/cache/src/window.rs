@@ -76,15 +76,16 @@ impl Line {
         }
         let (segment, class) = (fragment.segment, urgency.class());
         let at = self.segments.iter().position(|rows| rows.segment == segment).unwrap_or_else(|| {
+            let is_parity = usize::from(fragment.index) >= segment.layout.data_fragments();
+            // A straggler of a segment that has left the line goes first. Peers may be waiting for it, and if
+            // this node's later flights waited for those peers in turn, nobody would move.
+            let at = if is_parity || flight.has_left.get() { 0 } else { self.segments.len() };
             let by_block_and_fragment = BTreeMap::new();
-            self.segments.push_back(Rows {
-                segment,
-                class,
-                ahead_bytes: 0,
-                is_announced: false,
-                by_block_and_fragment,
-            });
-            self.segments.len() - 1
+            self.segments.insert(
+                at,
+                Rows { segment, class, ahead_bytes: 0, is_announced: false, by_block_and_fragment },
+            );
+            at
         });
         let rows = &mut self.segments[at];
         rows.class = rows.class.min(class);
@@ -157,6 +158,7 @@ impl Window {
     /// Waits until a flight may leave.
     pub async fn next(&self) -> (Rc<Flight>, Seat) {
         let flight = self.0.changed.wait_for(|| self.choose()).await;
+        flight.has_left.set(true);
         let bytes = flight.chunk.bytes();
         self.0.flying_bytes.update(|flying| flying + bytes);
         (flight, Seat { window: self.clone(), bytes, blamed: Cell::new(None), is_late: Cell::new(false) })
