@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, KIB, MIB};
+use larkfs_world::Weather;
 
 use crate::studio::{File, Studio};
 
@@ -115,4 +116,17 @@ fn readers_who_load_the_same_files_in_opposite_orders_do_not_wait_for_each_other
     let to_wire = studio.finish(loads.collect()).div_duration_f64(Duration::from_millis(1280));
     println!("{to_wire:.2} times wire time in opposite orders");
     assert!(to_wire <= 2.0);
+}
+
+#[test]
+fn a_large_crowd_does_not_take_its_own_depth_for_lateness() {
+    let (readers, millisecond) = (160, Duration::from_millis(1));
+    let studio = Studio::new(8, HOLDERS, readers, |_| 64 * MIB);
+    studio.world.set_weather(Weather { latency: millisecond, jitter: 4 * millisecond, ..Weather::default() });
+    let file = studio.publish(4 * MIB);
+    studio.set_links(100);
+    let took = studio.load(HOLDERS..HOLDERS + readers, &[file]);
+    let (late, chunks) = (studio.total("cache_late_fetches"), readers as u64 * 64);
+    println!("{late} of {chunks} late, in {took:?}");
+    assert!(late < chunks / 50);
 }
