@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 /// How often a full queue is looked at again.
-pub(crate) const PAUSE: Duration = Duration::from_millis(1);
+const PAUSE: Duration = Duration::from_millis(1);
 
 const TARGET_BYTES_MIN: usize = 24 << 10;
 const TARGET_BYTES_MAX: usize = 4 << 20;
@@ -42,6 +42,16 @@ impl Pacer {
         self.quantum_bytes == QUANTUM_BYTES_MAX
     }
 
+    /// How long to leave a full link alone.
+    pub(crate) fn pause(&self) -> Duration {
+        PAUSE * self.pauses_at_once()
+    }
+
+    /// Only a slow link gets such short writes, and it has little to show after one pause.
+    fn pauses_at_once(&self) -> u32 {
+        if self.quantum_bytes < 2 * QUANTUM_BYTES_MIN { 2 } else { 1 }
+    }
+
     /// How much may be written now, by a sender that has something to write.
     pub(crate) fn allowance_bytes(&mut self, at_link_bytes: usize) -> usize {
         let is_dry = at_link_bytes == 0;
@@ -49,7 +59,7 @@ impl Pacer {
             self.adjust_target(is_dry);
         }
         if at_link_bytes >= self.target_bytes {
-            self.pauses += 1;
+            self.pauses += self.pauses_at_once();
             return 0;
         }
         self.adjust_quantum(is_dry);
@@ -86,9 +96,13 @@ mod tests {
     /// Feeds a link for ten seconds. Returns the share of it that was used, and its longest queue in the last.
     fn feed(bytes_per_pause: usize) -> (f64, Duration) {
         let (mut pacer, mut queue, mut carried, mut longest) = (Pacer::new(), 0, 0, 0);
+        let mut next_look = Duration::ZERO;
         for pause in 0..10_000 {
-            while pacer.allowance_bytes(queue) > 0 {
-                queue += pacer.quantum_bytes();
+            if PAUSE * pause >= next_look {
+                while pacer.allowance_bytes(queue) > 0 {
+                    queue += pacer.quantum_bytes();
+                }
+                next_look += pacer.pause();
             }
             longest = if pause < 9000 { 0 } else { longest.max(queue) };
             carried += queue.min(bytes_per_pause);
@@ -102,7 +116,7 @@ mod tests {
 
     #[test]
     fn a_link_of_any_speed_is_kept_full_with_a_short_queue() {
-        for (mbit_s, queue_ms_max) in [(20, 20), (100, 4), (1000, 3), (10_000, 2)] {
+        for (mbit_s, queue_ms_max) in [(20, 20), (100, 5), (1000, 3), (10_000, 2)] {
             let (used, queue) = feed(mbit_s * 125);
             assert!(used > 0.98 && queue.as_millis() <= queue_ms_max, "{mbit_s} Mbit/s: {used}, {queue:?}");
         }

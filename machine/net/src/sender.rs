@@ -12,7 +12,7 @@ use slab::Slab;
 
 use crate::handshake::HandshakeError;
 use crate::outbound::{Outbound, Queued};
-use crate::pacer::{self, Pacer};
+use crate::pacer::Pacer;
 use crate::shares::{Shares, Turn};
 use crate::threads::Source;
 use crate::{Boot, Channel, Event, Local, lock, socket};
@@ -219,7 +219,7 @@ impl Connections {
             }
             if written >= allowed {
                 match self.allowance_bytes() {
-                    0 => return Some(now + pacer::PAUSE),
+                    0 => return Some(now + self.pacer.pause()),
                     allowance => allowed = written + allowance,
                 }
             }
