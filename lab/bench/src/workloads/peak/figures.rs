@@ -25,6 +25,8 @@ pub struct Figures {
     save_calls_s: CallTimes,
     slowest_hundredth_calls_s: CallTimes,
     pack_load: Latency,
+    /// The one that all readers begin with, at the same instant.
+    first_pack_load: Latency,
     save_p99_to_wire: Option<f64>,
     pack_load_p99_to_wire: Option<f64>,
     /// Bytes that were new to their node, within the run's seconds.
@@ -113,11 +115,14 @@ impl Figures {
         };
         let wire = |bytes| shape.link_bits_per_second.map(|link| wire_time(bytes, link));
         let calls = spared.iter().map(|outcome| outcome.log.longest_call);
+        let first_loads =
+            spared.iter().filter_map(|it| it.log.tasks.first()).filter(|task| task.what == LOAD);
         Figures {
             save,
             save_calls_s: mean_calls(spared, 0.0),
             slowest_hundredth_calls_s: mean_calls(spared, save.p99_s),
             pack_load,
+            first_pack_load: Latency::of(first_loads.map(|task| task.took_s)),
             save_p99_to_wire: wire(shape.save_bytes).map(|wire| save.p99_s / (wire * SAVE_OVERHEAD)),
             pack_load_p99_to_wire: wire(shape.pack_bytes).map(|wire| pack_load.p99_s / wire),
             read_mb_s: rate(0, |second| second.read_bytes),
