@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 
-use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::process::{Pid, getpriority_process};
 
 /// Worth 28 ordinary threads. Not real-time, since a flood of datagrams must not take a core from the user.
 const NICE: i32 = -15;
@@ -15,6 +15,7 @@ const NICE: i32 = -15;
 const NICE_FOR_LEASES: i32 = -20;
 /// A short slice brings a thread's turn forward without enlarging its share. Since Linux 6.12.
 const SLICE_NANOS: u64 = 300_000;
+const USUAL_SLICE: u64 = 0;
 
 thread_local! {
     static IS_HASTENED: Cell<bool> = const { Cell::new(false) };
@@ -24,7 +25,7 @@ pub fn is_this_thread_hastened() -> bool {
     IS_HASTENED.get()
 }
 
-/// Hastens another thread of this process, until it is dropped.
+/// Hastens a thread of this process, until it is dropped.
 pub struct Loan {
     thread: Pid,
     own_nice: i32,
@@ -34,17 +35,17 @@ impl Loan {
     /// `None` if the thread is hastened already, or may not be.
     pub fn to(thread: Pid) -> Option<Loan> {
         let own_nice = getpriority_process(Some(thread)).ok().filter(|&nice| nice > NICE)?;
-        setpriority_process(Some(thread), NICE).ok().map(|()| Loan { thread, own_nice })
+        schedule(Some(thread), NICE, SLICE_NANOS).then(|| Loan { thread, own_nice })
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        let _may_have_ended = setpriority_process(Some(self.thread), self.own_nice);
+        let _may_have_ended = schedule(Some(self.thread), self.own_nice, USUAL_SLICE);
     }
 }
 
-/// Without the right to raise its priority, the thread only asks for short slices. Threads that it starts are ordinary.
+/// Without the right to raise its priority, the thread only asks for short slices.
 pub fn hasten_this_thread() {
     hasten_to(NICE);
 }
@@ -53,22 +54,25 @@ pub(crate) fn hasten_this_thread_most() {
     hasten_to(NICE_FOR_LEASES);
 }
 
-#[expect(unsafe_code)]
 fn hasten_to(nice: i32) {
     IS_HASTENED.set(true);
-    let ask = |sched_nice| {
-        let wanted = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: libc::SCHED_OTHER as u32,
-            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
-            sched_nice,
-            sched_priority: 0,
-            sched_runtime: SLICE_NANOS,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        // SAFETY: the kernel only reads `wanted`, which states its own size.
-        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wanted, 0) == 0 }
-    };
+    let ask = |nice| schedule(None, nice, SLICE_NANOS);
     let _may_stay_ordinary = ask(nice) || getpriority_process(None).is_ok_and(ask);
+}
+
+/// `None` is this thread. Threads that it starts do not inherit the priority.
+#[expect(unsafe_code)]
+fn schedule(thread: Option<Pid>, nice: i32, slice_nanos: u64) -> bool {
+    let wanted = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+        sched_nice: nice,
+        sched_priority: 0,
+        sched_runtime: slice_nanos,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `wanted`, which states its own size.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(thread), &raw const wanted, 0) == 0 }
 }

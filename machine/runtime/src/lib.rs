@@ -11,8 +11,13 @@ mod lock;
 mod machine;
 pub mod memory;
 mod origin;
+mod rescue;
 
 pub use baton::{Baton, Nudge, defer};
 pub use clock::now;
 pub use directory::{DataDirectory, DirectoryError};
 pub use machine::{HALT_EXIT_CODE, start};
+
+/// Held by each test that changes or checks the priority of threads.
+#[cfg(test)]
+static PRIORITIES: std::sync::Mutex<()> = std::sync::Mutex::new(());

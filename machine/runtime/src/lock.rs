@@ -80,6 +80,7 @@ mod tests {
 
     #[test]
     fn a_holder_that_keeps_a_hastened_thread_waiting_has_its_priority_until_it_lets_go() {
+        let _alone = crate::PRIORITIES.lock();
         let (lock, nice) = (Lock::new(()), || getpriority_process(None).unwrap());
         let own = nice();
         let may_hasten = thread::spawn(move || setpriority_process(None, -15).is_ok()).join().unwrap();

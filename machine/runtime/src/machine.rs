@@ -13,6 +13,7 @@ use larkfs_net::{Event, Network, Threads, hasten_this_thread, is_this_thread_has
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::lanes::{Lanes, SHARED_THREADS_MAX};
+use crate::rescue::Rescue;
 use crate::{Baton, DataDirectory, clock, defer};
 
 /// `EX_IOERR`.
@@ -32,7 +33,7 @@ pub fn start(
         Rc::new(RealMachine { disk, network, write_ahead, lanes })
     })?;
     let baton = baton.map(|(), host| Rpc::new(host, address));
-    let listener = baton.clone();
+    let (listener, rescue) = (baton.clone(), Rescue::start()?);
     threads.start(move |events| {
         let is_bulk =
             events.iter().any(|it| matches!(it, Event::Message(_, message) if !message.body.is_empty()));
@@ -45,7 +46,15 @@ pub fn start(
             }
         };
         // A lease must not depend on when an ordinary thread next gets a core.
-        if is_bulk || is_this_thread_hastened() { listener.enter(hear) } else { listener.post(hear) }
+        let are_datagrams = is_this_thread_hastened();
+        if is_bulk || are_datagrams {
+            listener.enter(hear)
+        } else {
+            listener.post(hear)
+        }
+        if are_datagrams {
+            rescue.note_heard();
+        }
     })?;
     Ok(baton)
 }

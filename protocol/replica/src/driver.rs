@@ -24,6 +24,13 @@ const MAIL_BYTES: usize = MIB;
 const SLOW_SYNC: Duration = Duration::from_secs(4);
 const SLOW_SYNC_RATIO: u32 = 8;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Post {
+    /// By datagram if it fits, as leases travel: it needs no connection, and queues behind no crowd.
+    Urgent,
+    Ordinary,
+}
+
 pub enum Input {
     Letter(ReplicaId, Letter),
     Complaint,
@@ -66,6 +73,7 @@ impl Agenda {
     }
 }
 
+type Outbox = BTreeMap<(ReplicaId, Post), Vec<(RaftGroup, Letter)>>;
 type Liveness = dyn Fn(ReplicaId) -> bool;
 type OnApply = dyn Fn(Applied);
 type OnLeadership = dyn Fn(Leader);
@@ -89,7 +97,7 @@ pub struct Node {
     /// Notified after each pass.
     pub passed: Signal,
     awaiting_sync: RefCell<BTreeSet<RaftGroup>>,
-    outbox: RefCell<BTreeMap<ReplicaId, Vec<(RaftGroup, Letter)>>>,
+    outbox: RefCell<Outbox>,
 }
 
 /// Replicas and subscribers refer back to the node; a crash must free them all the same.
@@ -163,9 +171,9 @@ impl Node {
         self.store.wal.sync_time(self.host().now()).max(self.lags.peers_sync_time())
     }
 
-    pub fn send(&self, to: ReplicaId, group: RaftGroup, letter: Letter) {
+    pub fn send(&self, to: ReplicaId, post: Post, group: RaftGroup, letter: Letter) {
         if to.node != self.me.node {
-            self.outbox.borrow_mut().entry(to).or_default().push((group, letter));
+            self.outbox.borrow_mut().entry((to, post)).or_default().push((group, letter));
         }
     }
 
@@ -227,7 +235,7 @@ impl Node {
             }
             (None, Input::Letter(from, Letter::Raft { term, body, .. })) => {
                 if matches!(body, Body::Append { .. } | Body::Heartbeat { .. }) {
-                    self.send(from, group, Letter::Absent { term });
+                    self.send(from, Post::Ordinary, group, Letter::Absent { term });
                 }
             }
             (None, _) => {}
@@ -268,20 +276,18 @@ impl Node {
     fn post(&self, now: Instant) {
         let (stamp, lag, sync_time) =
             (self.store.stamps.own(), self.lags.own(), self.store.wal.sync_time(now));
-        let mail = |to, letters| Mail { from: self.me, to, stamp, lag, sync_time, letters };
-        for (to, mut letters) in self.outbox.take().into_iter().filter(|_| !self.store.tables.has_failed()) {
-            // Every death waits for the council, so its letters travel as leases do, and queue behind no crowd.
-            let urgent: Vec<_> = letters.extract_if(.., |(group, _)| *group == RaftGroup::Council).collect();
-            if !urgent.is_empty() {
-                self.rpc.cast_urgently(to.node, &mail(to, urgent));
-            }
+        for ((to, post), letters) in self.outbox.take() {
             let mut letters = letters.into_iter().peekable();
-            while letters.peek().is_some() {
+            while letters.peek().is_some() && !self.store.tables.has_failed() {
                 let mut bytes = 0;
                 let fitting = std::iter::from_fn(|| {
                     letters.next_if(|_| bytes < MAIL_BYTES).inspect(|(_, letter)| bytes += letter.weight())
                 });
-                self.rpc.cast(to.node, &mail(to, fitting.collect()));
+                let mail = Mail { from: self.me, to, stamp, lag, sync_time, letters: fitting.collect() };
+                match post {
+                    Post::Urgent => self.rpc.cast_urgently(to.node, &mail),
+                    Post::Ordinary => self.rpc.cast(to.node, &mail),
+                }
             }
         }
     }

@@ -22,7 +22,7 @@ use self::leading::Leading;
 use self::probation::Probation;
 use self::raft_log::RaftLog;
 use crate::batch::Packed;
-use crate::driver::{Input, Node};
+use crate::driver::{Input, Node, Post};
 use crate::members::{Change, raft_id, replica_id};
 use crate::storage::{Ballot, Entry, Payload, Position, SharedLog, Step};
 use crate::wire::{Body, Letter};
@@ -131,8 +131,12 @@ impl Replica {
         self.log.borrow().head.members.contains(replica)
     }
 
+    /// Every death waits for the council, and for the elections that it causes, up to each term's first entry.
     fn send(&self, to: ReplicaId, letter: Letter) {
-        self.node.send(to, self.group, letter);
+        let is_electing = self.leader_hint().is_none() || self.log.borrow().applied().term < self.raft.term;
+        let is_urgent =
+            self.group == RaftGroup::Council || is_electing || matches!(letter, Letter::Doubt { .. });
+        self.node.send(to, if is_urgent { Post::Urgent } else { Post::Ordinary }, self.group, letter);
     }
 
     pub fn take(&mut self, input: Input) {
