@@ -44,6 +44,18 @@ pub struct Plans {
     shards_edited: u64,
     /// The version at which a full round found nothing to do.
     finished_at: Option<u64>,
+    /// The last case, if placement had nothing to change in it.
+    settled: Option<Case>,
+}
+
+/// All that placement goes by.
+#[derive(PartialEq)]
+struct Case {
+    map_version: u64,
+    absences: Absences,
+    shards: Scope,
+    groups: Scope,
+    holds_data: bool,
 }
 
 impl Plans {
@@ -53,7 +65,23 @@ impl Plans {
             crowd: Some((now, now)),
             shards_edited: map.version,
             finished_at: None,
+            settled: None,
         }
+    }
+
+    /// Rounds go on for as long as any node is away. With a thousand nodes placement takes tens of
+    /// milliseconds, in which this seat grants nothing, so it is not asked the same thing twice.
+    fn place(&mut self, draft: &mut Draft, case: Case) {
+        if !draft.is_changed() && self.settled.as_ref() == Some(&case) {
+            return;
+        }
+        let shard_edits = shards::plan(draft.map(), &case.absences, case.shards);
+        if !shard_edits.is_empty() {
+            self.shards_edited = draft.next_version();
+        }
+        let group_edits = groups::plan(draft.map(), &case.absences, case.groups, case.holds_data);
+        shard_edits.into_iter().chain(group_edits).for_each(|edit| draft.edit(edit));
+        self.settled = (!draft.is_changed()).then_some(case);
     }
 
     fn note_join(&mut self, now: Instant) {
@@ -134,10 +162,6 @@ impl Chair {
             (true, false) => Scope::Grow,
             (true, true) => Scope::Balance,
         };
-        let shard_edits = shards::plan(draft.map(), &absences, scope(progress.are_shards_settled));
-        if !shard_edits.is_empty() {
-            plans.shards_edited = draft.next_version();
-        }
         let holds_data = self
             .local
             .seat
@@ -145,8 +169,8 @@ impl Chair {
             .values()
             .map(|filed| filed.report.space)
             .any(|space| space.used_bytes > space.capacity_bytes / 100 * HOLDS_DATA_FROM_PERCENT);
-        let group_edits = groups::plan(draft.map(), &absences, scope(true), holds_data);
-        shard_edits.into_iter().chain(group_edits).for_each(|edit| draft.edit(edit));
+        let (shards, groups) = (scope(progress.are_shards_settled), scope(true));
+        plans.place(draft, Case { map_version: draft.map().version, absences, shards, groups, holds_data });
 
         let is_full_round =
             is_calm && seats_may_change && progress.are_shards_settled && self.leader.is_settled();

@@ -19,7 +19,7 @@ use larkfs_map::{ClusterMap, Group, Standing};
 pub const NODES_MIN: usize = PARITY_FRAGMENTS + 1;
 
 /// Nodes that are down but not yet [`Standing::Lost`], or cannot be counted on otherwise.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Absences {
     /// For longer than a restart takes. They are replaced where one more loss would stop work.
     pub noticed: BTreeSet<NodeId>,
