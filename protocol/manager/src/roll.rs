@@ -5,12 +5,16 @@
 //! until each has promised to ignore the old term or has ended.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::LeaseId;
 use larkfs_meta::Redirect;
 use larkfs_shard::Presence;
 
 use crate::Manager;
+
+/// Changes that have waited for a lease to end go into the log first, and so do not wait for one more sync.
+const STRIKE_DELAY: Duration = Duration::from_millis(1);
 
 impl Manager {
     pub(crate) async fn call_roll(self: Rc<Self>, roll: Vec<LeaseId>) {
@@ -55,6 +59,7 @@ impl Manager {
                 ended.into_iter().for_each(|lease| self.forget_lease(lease));
             }
             map_changed.await;
+            self.host().sleep(STRIKE_DELAY).await;
         }
     }
 

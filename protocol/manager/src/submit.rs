@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_meta::{Answer, Change, Done, Redirect, Refusal, Submit, Token};
-use larkfs_shard::{Draft, Obstacle, Presence, Receipt};
+use larkfs_shard::{Draft, Obstacle, Presence, Receipt, State};
 
 use crate::ask::{Answering, EXTENTS_ASKED_MAX};
 use crate::{Failure, Manager};
@@ -47,8 +47,13 @@ impl Manager {
         let mut pause = RETRY_PAUSE_MIN;
         loop {
             self.enrol(submit.lease).await?;
-            if let Some(receipt) = self.tip(|state| state.receipt(submit.lease.node, submit.id)) {
-                // It may be still in flight, or come from a term whose readers have yet to hear of ours.
+            let find = |state: State<'_>| state.receipt(submit.lease.node, submit.id);
+            if let Some(receipt) = self.tip(find) {
+                // Still in flight, on disks so slow that the client has asked again. A barrier would double its wait.
+                if self.applied(find).is_none() {
+                    return Ok(self.proposal_applied.wait_for(|| self.applied(find)).await);
+                }
+                // It may come from a term whose readers have yet to hear of ours.
                 self.unblocked.wait_until(|| self.roll_called.get()).await;
                 return self.barrier().await.map(|()| receipt);
             }
