@@ -12,6 +12,8 @@ not tick. Ticking only after a complaint would add a whole election timeout. Ins
 Done one after the other, the candidate's check and the voters' would take two silences; so a follower whose check is 30 ms overdue tells the
 others to start theirs. (Reasoned; only this side was built.)
 
+An election's letters go by datagram, and it costs two syncs ([failover-under-load.md](failover-under-load.md)).
+
 Held by tests, in simulated time with 1 ms disks:
 
 | Event | New leader within |
@@ -35,4 +37,5 @@ I assumed that a leader is never removed, since it hands over first. But a new l
 stepped down, its followers went on trusting it, and nothing woke them. Three seeds of the first few hundred showed it; followers now notice.
 After that fix, 4,000 seeds (7 nodes, 3 groups, 80 faults or moves each, pipelined writes) lost and forked nothing, and all settled and fell silent.
 
-A leader that abdicated chose whichever follower answered first, which then had to pass the group on. It now gives a better one two beats.
+A leader that abdicated chose whichever follower answered first, which then had to pass the group on. It now gives a better one two beats,
+and a stand-in yields to nobody but the preferred leader.
