@@ -39,9 +39,9 @@ impl From<Bytes> for Pieces {
 }
 
 impl Pieces {
-    fn append(&mut self, more: Pieces) {
-        self.len += more.len;
-        for piece in more.pieces {
+    fn append(&mut self, more: impl IntoIterator<Item = Bytes>) {
+        for piece in more.into_iter().filter(|piece| !piece.is_empty()) {
+            self.len += piece.len() as u64;
             match self.pieces.last_mut() {
                 Some(last) if last.len() + piece.len() <= PIECE_BYTES_MIN => {
                     *last = [&last[..], &piece].concat().into()
@@ -49,6 +49,28 @@ impl Pieces {
                 _ => self.pieces.push(piece),
             }
         }
+    }
+
+    /// Takes off all from `at` on. It walks from the end, which is where most patches fall.
+    fn split_off(&mut self, at: u64) -> Vec<Bytes> {
+        let mut rest = Vec::new();
+        while self.len > at
+            && let Some(mut piece) = self.pieces.pop()
+        {
+            let taken = piece.split_off(piece.len().saturating_sub((self.len - at) as usize));
+            self.pieces.extend((!piece.is_empty()).then_some(piece));
+            self.len -= taken.len() as u64;
+            rest.push(taken);
+        }
+        rest.reverse();
+        rest
+    }
+
+    /// `at` is within these bytes, or just after them.
+    fn write(&mut self, at: u64, more: Pieces) {
+        let rest = self.split_off(at + more.len);
+        self.split_off(at);
+        self.append(more.pieces.into_iter().chain(rest));
     }
 
     fn rope(&self) -> Rope {
@@ -83,6 +105,7 @@ pub(crate) enum Stage {
 pub(crate) struct Batch {
     pub number: u64,
     pub begun: Instant,
+    /// Written to it, including any that were written over since.
     pub bytes: usize,
     pub stage: Stage,
     /// Why it cannot be saved for now.
@@ -192,12 +215,13 @@ impl Buffer {
         batch.mtime = mtime;
         batch.small_file &= small_file;
         batch.room.extend(room);
+        // A batch is published whole, so a header that is filled in afterwards need not be an extent of its own.
         match (batch.edits.last_mut(), edit) {
-            (Some(Edit::Put(Place::End, data)), Edit::Put(Place::End, more)) => data.append(more),
+            (Some(Edit::Put(Place::End, data)), Edit::Put(Place::End, more)) => data.append(more.pieces),
             (Some(Edit::Put(Place::At(start), data)), Edit::Put(Place::At(next), more))
-                if *start + data.len == next =>
+                if (*start..=*start + data.len).contains(&next) =>
             {
-                data.append(more)
+                data.write(next - *start, more)
             }
             (_, edit) => batch.edits.push(edit),
         }
@@ -242,5 +266,23 @@ impl Buffer {
             size = edit.size_after(size);
         }
         size
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_that_go_back_over_the_last_one_stay_one_edit() {
+        let (mut buffer, mut file, mut random) = (Buffer::default(), Vec::new(), fastrand::Rng::with_seed(1));
+        for fill in 0..=u8::MAX {
+            let (at, len) = (random.usize(file.len() / 2..=file.len()), random.usize(1..2 * PIECE_BYTES_MIN));
+            file.resize(file.len().max(at + len), 0);
+            file[at..at + len].fill(fill);
+            let edit = Edit::Put(Place::At(at as u64), Bytes::from(vec![fill; len]).into());
+            buffer.push(edit, None, Instant::default(), Timestamp::default());
+            assert!(buffer.edits().count() == 1 && buffer.batches[0].data().to_bytes() == file);
+        }
     }
 }
