@@ -40,6 +40,7 @@ enum Command {
     Send(Queued),
     /// Whatever run of the peer's process came before this one is gone.
     Running(SocketAddr, Boot),
+    Expect(SocketAddr),
 }
 
 impl Sender {
@@ -71,6 +72,12 @@ impl Sender {
 
     pub(crate) fn peer_is_running(&self, peer: SocketAddr, boot: Boot) {
         lock(&self.inbox).push(Command::Running(peer, boot));
+        self.wake();
+    }
+
+    /// Dials ahead, for a message that is about to be sent.
+    pub(crate) fn expect(&self, peer: SocketAddr) {
+        lock(&self.inbox).push(Command::Expect(peer));
         self.wake();
     }
 
@@ -142,6 +149,7 @@ impl Connections {
         for command in commands {
             match command {
                 Command::Send(queued) => self.push(queued, now),
+                Command::Expect(peer) => drop(self.connection_to(peer, now)),
                 Command::Running(peer, boot) => {
                     if let Some(&id) = self.by_peer.get(&peer)
                         && self.all[id].outbound.boot().is_some_and(|known| known != boot)
@@ -159,7 +167,7 @@ impl Connections {
             self.local.complaints.warn("dropped a message", to, "it is too long to send");
             return self.lost.push(to);
         }
-        let Some(id) = self.by_peer.get(&to).copied().or_else(|| self.dial(to, now)) else {
+        let Some(id) = self.connection_to(to, now) else {
             return self.lost.push(to);
         };
         let connection = &mut self.all[id];
@@ -170,6 +178,10 @@ impl Connections {
         } else {
             self.line_up(id)
         }
+    }
+
+    fn connection_to(&mut self, peer: SocketAddr, now: Instant) -> Option<usize> {
+        self.by_peer.get(&peer).copied().or_else(|| self.dial(peer, now))
     }
 
     fn dial(&mut self, peer: SocketAddr, now: Instant) -> Option<usize> {

@@ -16,7 +16,7 @@ use larkfs_host::Class;
 const SHORT_SAVE_BYTES: usize = 128 << 10;
 const LONG_SAVE_SLACK: Duration = Duration::from_millis(500);
 /// A spare waits for the rest of its file, but not for the whole of a stream.
-const SPARE_SLACK: Duration = Duration::from_millis(1500);
+const LONG_SPARE_SLACK: Duration = Duration::from_millis(1500);
 /// Messages that are due this close together are taken to be of one segment.
 const TOGETHER: Duration = Duration::from_millis(1);
 
@@ -24,7 +24,8 @@ const TOGETHER: Duration = Duration::from_millis(1);
 pub(crate) fn due(class: Class, bytes: usize, now: Instant) -> Instant {
     match class {
         Class::Save if bytes > SHORT_SAVE_BYTES => now + LONG_SAVE_SLACK,
-        Class::Spare => now + SPARE_SLACK,
+        Class::Spare if bytes > SHORT_SAVE_BYTES => now + LONG_SPARE_SLACK,
+        Class::Spare => now + TOGETHER * 2,
         _ => now,
     }
 }

@@ -133,6 +133,8 @@ impl Threads {
                         if inbound.hello.channel == Channel::Control {
                             receiver.adopt(inbound, now, events);
                         } else {
+                            // A fragment's receipt then need not wait for a handshake.
+                            hub.control.expect(inbound.hello.address);
                             lock(&hub.admitted).push(inbound);
                             hub.wake_receiver();
                         }

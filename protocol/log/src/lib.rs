@@ -5,7 +5,7 @@
 //!
 //! | File | Mechanism |
 //! |---|---|
-//! | `place`, `peers` | where a segment goes |
+//! | `place`, `peers`, `stay` | where a segment goes |
 //! | `rewrite` | what a copy may count on getting back |
 //! | `spread` | sending its fragments, and how many to wait for |
 //! | `ids` | naming it, so that an orphan can be told from a save under way |
@@ -17,6 +17,7 @@ mod place;
 mod rewrite;
 mod space;
 mod spread;
+mod stay;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -62,6 +63,7 @@ struct Shared {
     ids: Rc<Ids>,
     peers: RefCell<Peers>,
     own_groups: OwnGroups,
+    stay: stay::Stay,
     long: Budget,
     short: Budget,
     copies: Budget,
@@ -78,6 +80,7 @@ impl Log {
             ids: Ids::start(view),
             peers: RefCell::default(),
             own_groups: OwnGroups::default(),
+            stay: Default::default(),
             long: Budget::new(LONG_BYTES_IN_FLIGHT_MAX),
             short: Budget::new(SHORT_BYTES_IN_FLIGHT_MAX),
             copies: Budget::new(COPIED_BYTES_IN_FLIGHT_MAX),

@@ -41,6 +41,8 @@ const OWN_EXCESS_MAX: f64 = 1.0;
 const LOADING_COST: f64 = 0.8;
 /// Disks that are emptier than this are no keener to be level.
 const EMPTY_FILL: f64 = 0.05;
+/// For each fragment, on the same scale. Strangers look cheap, as nothing is known against them.
+const STAY_DISCOUNT: f64 = 1.0;
 const OWN_GROUPS_DRAWN: usize = 3;
 
 pub struct Placement {
@@ -86,6 +88,7 @@ struct Chooser<'a> {
     view: &'a View,
     map: &'a ClusterMap,
     own_groups: &'a [GroupId],
+    stay: Option<GroupId>,
     peers: &'a Peers,
     now: Instant,
     bytes: usize,
@@ -146,6 +149,7 @@ impl Log {
                 view,
                 map: &map,
                 own_groups: &own_groups,
+                stay: self.0.stay.group_for(bytes).filter(|_| mean_fill < CROWDED_FILL),
                 peers: &peers,
                 now,
                 bytes,
@@ -161,6 +165,7 @@ impl Log {
             };
             (chooser.choose(), chooser.full.take())
         };
+        placement.iter().for_each(|it| self.0.stay.note_placed(it.group, bytes));
         full.into_iter().for_each(|node| self.refresh_fill(node, FULL_NEWS_AGE_MAX));
         if let Some(group) = placement.as_ref().ok().and_then(|it| map.group(it.group))
             && mean_fill > CROWDED_FILL
@@ -201,7 +206,7 @@ impl OwnGroups {
 }
 
 impl Chooser<'_> {
-    /// A few of the writer's own groups, then any, and at last the one that must have room for a copy.
+    /// The last one, a few of the writer's own, then any, and at last the one that must have room for a copy.
     fn draw_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
         let draw = |count: usize, wanted: usize| {
             self.view
@@ -213,7 +218,12 @@ impl Chooser<'_> {
         let own = draw(self.own_groups.len(), own_wanted).map(|index| self.own_groups[index]);
         let any = draw(self.map.groups.len(), GROUPS_TRIED_MAX).map(|index| GroupId(index as u32));
         let victims = self.rewrite.and_then(|it| it.victims.first()).map(|victim| victim.group);
-        own.chain(any).chain(victims).filter_map(|id| Some((id, self.map.group(id)?)))
+        self.stay
+            .into_iter()
+            .chain(own)
+            .chain(any)
+            .chain(victims)
+            .filter_map(|id| Some((id, self.map.group(id)?)))
     }
 
     fn choose(&self) -> Result<Placement, Unplaced> {
@@ -279,7 +289,13 @@ impl Chooser<'_> {
         let purpose = self.rewrite.map_or(Purpose::User, |it| Purpose::Replacing(it.victims.clone()));
         let placement = Placement { group: id, group_version: group.version, layout, purpose, nodes };
         let all_remote = own_slot.is_none() || !self.prefers_own_disk();
-        Ok(Offer { fitness, all_remote, cost: ranked.iter().map(|member| member.1).sum(), placement })
+        let discount = if self.stay == Some(id) { STAY_DISCOUNT } else { 0.0 };
+        Ok(Offer {
+            fitness,
+            all_remote,
+            cost: ranked.iter().map(|member| member.1 - discount).sum(),
+            placement,
+        })
     }
 
     fn fitness(&self, node: NodeId) -> Fitness {

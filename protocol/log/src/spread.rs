@@ -19,8 +19,8 @@ use crate::place::Placement;
 
 /// Shorter segments are encoded in less time than it takes to wake another thread.
 const ENCODE_IN_PLACE_BYTES_MAX: usize = 128 * KIB;
-/// A shorter fragment takes less time on the wire than one store may lag behind another.
-const SPARE_BYTES_MIN: usize = 128 * KIB;
+/// A shorter fragment leaves in one write, and so delays no other by much.
+const SPARE_BYTES_MIN: usize = 32 * KIB;
 /// A steady stream has no pause in which to send its spares, and so soon sends them with the rest.
 const SPARE_BACKLOG_BYTES_MAX: usize = 8 * MIB;
 const PUT_TIME_MAX: Duration = Duration::from_secs(120);
