@@ -149,7 +149,7 @@ impl Log {
                 view,
                 map: &map,
                 own_groups: &own_groups,
-                stay: self.0.stay.group_for(bytes).filter(|_| mean_fill < CROWDED_FILL),
+                stay: self.0.stay.group_for(bytes),
                 peers: &peers,
                 now,
                 bytes,
@@ -165,7 +165,9 @@ impl Log {
             };
             (chooser.choose(), chooser.full.take())
         };
-        placement.iter().for_each(|it| self.0.stay.note_placed(it.group, bytes));
+        if let Ok(Placement { group, .. }) = placement {
+            self.0.stay.note_placed(group, bytes, view.report().space.capacity_bytes);
+        }
         full.into_iter().for_each(|node| self.refresh_fill(node, FULL_NEWS_AGE_MAX));
         if let Some(group) = placement.as_ref().ok().and_then(|it| map.group(it.group))
             && mean_fill > CROWDED_FILL
