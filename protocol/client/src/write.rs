@@ -40,14 +40,21 @@ impl Client {
     /// Takes all of `data`, which may be as long as a segment, or none. It is kept as it is, so it
     /// should own no more memory than it shows.
     pub async fn write(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
-        let ino = self.put(handle, place, data).await?;
-        self.drop_pages(ino).await;
+        let file = self.writable(handle)?;
+        if !data.is_empty() {
+            self.check_space(&file)?;
+        }
+        self.put(handle, place, data).await?;
+        self.drop_pages(file.ino).await;
         Ok(())
     }
 
-    /// A write of the kernel's own dirty pages.
+    /// A write of the kernel's own dirty pages. Their writer was told long ago that it had succeeded, and the
+    /// kernel reports a failure to whoever next touches the file. So they are taken even on a full cluster, and
+    /// if they cannot be, every handle that could have mapped them fails.
     pub async fn write_back(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
-        self.put(handle, Place::At(offset), data).await.map(drop)
+        let file = self.opened(handle)?.file().clone();
+        self.put(handle, Place::At(offset), data).await.inspect_err(|&error| self.fail_handles(&file, error))
     }
 
     /// Is committed before it returns.
@@ -139,7 +146,7 @@ impl Client {
         if opened.writable { Ok(opened.file().clone()) } else { Err(Error::BadHandle) }
     }
 
-    async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<Ino> {
+    async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
         let start = if let Place::At(offset) = place { offset } else { 0 };
         if start.saturating_add(data.len() as u64) > FILE_BYTES_MAX {
             return Err(Refusal::FileTooLarge.into());
@@ -156,16 +163,16 @@ impl Client {
             file.kernel_size.update(|size| edit.size_after(size));
             self.buffer(&file, edit, room);
         }
-        Ok(file.ino)
+        Ok(())
+    }
+
+    fn check_space(&self, file: &File) -> Result<()> {
+        let stuck = file.buffer.borrow().batches.front().and_then(|first| first.stuck);
+        stuck.or(self.0.log.space().is_full.then_some(Error::NoSpace)).map_or(Ok(()), Err)
     }
 
     /// `None` lets the kernel write out pages that it is dropping, which a commit may be waiting for.
     async fn wait_for_room(&self, file: &File, bytes: usize) -> Result<Option<Permit>> {
-        let refusal = || {
-            let stuck = file.buffer.borrow().batches.front().and_then(|first| first.stuck);
-            stuck.or(self.0.log.space().is_full.then_some(Error::NoSpace)).map_or(Ok(()), Err)
-        };
-        refusal()?;
         if let Some(room) = self.0.dirty.try_take(bytes) {
             return Ok(Some(room));
         }
@@ -179,7 +186,7 @@ impl Client {
             match self.host().timeout(STUCK_RETRY_PAUSE, select(room.as_mut(), dropping)).await {
                 Ok(Either::Left((room, _))) => return Ok(Some(room)),
                 Ok(Either::Right(_)) => return Ok(None),
-                Err(_) => refusal()?,
+                Err(_) => self.check_space(file)?,
             }
         }
     }
@@ -372,6 +379,10 @@ impl Client {
         }
         drop(buffer);
         file.discard_writes();
+        self.fail_handles(file, error);
+    }
+
+    fn fail_handles(&self, file: &File, error: Error) {
         for opened in file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()) {
             if opened.writable || opened.locker.get().is_some() && error == Error::LockLost {
                 opened.failure.set(Some(error));

@@ -403,6 +403,29 @@ fn a_full_cluster_fails_the_writer_and_keeps_what_was_saved() {
 }
 
 #[test]
+fn a_store_to_a_mapping_on_a_full_cluster_is_saved_or_else_fails_its_close() {
+    let (world, ws) = cluster_with_disks(15, 5, 24 * MIB as u64);
+    let [canvas, frames] = ["canvas", "frames"].map(|name| ws[0].save(ROOT, name, noise(0, MIB)));
+    let (mapped, filler) = (ws[0].open(canvas, Access::Write), ws[0].open(frames, Access::Write));
+    let (stored, closed) = ws[0].run(async move |fs| {
+        while fs.write(filler, Place::End, noise(1, MIB)).await.and(fs.fsync(filler).await).is_ok() {}
+        // The kernel may report the first result to anybody.
+        (fs.write_back(mapped, 0, noise(2, MIB)).await, fs.flush(mapped, None).await)
+    });
+    assert_eq!((stored, closed), (Ok(()), Err(Error::NoSpace)));
+
+    ws[0].open(frames, Access::Truncate);
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(ws[0].run(async move |fs| fs.flush(mapped, None).await), Ok(()));
+    assert!(ws[1].read_all(ws[1].open(canvas, Access::Read)) == noise(2, MIB));
+
+    let refused = ws[0].run(async move |fs| {
+        (fs.write_back(mapped, u64::MAX, "x".into()).await, fs.flush(mapped, None).await)
+    });
+    assert!(refused.0.is_err() && refused.1 == refused.0);
+}
+
+#[test]
 fn an_idle_node_gives_back_its_tokens_and_a_change_no_longer_waits_for_it() {
     let (world, ws) = cluster(16, 5);
     let ino = ws[0].save(ROOT, "texture", "old".into());
