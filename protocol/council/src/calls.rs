@@ -122,6 +122,8 @@ pub struct Filed {
 #[derive(Serialize, Deserialize)]
 pub struct Renewed {
     pub granted: Option<LeaseId>,
+    /// False from a seat that has restarted, until the council has committed something since.
+    pub can_grant: bool,
     pub sent: Instant,
     pub council: u64,
     pub is_chair: bool,

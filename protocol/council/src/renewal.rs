@@ -165,6 +165,10 @@ impl Local {
             self.view.set_cluster_garbage(answer.cluster_garbage);
         }
 
+        // While too few seats can grant, leases lapse as if they were silent, and must be forgiven alike.
+        if !answer.can_grant {
+            return;
+        }
         let mut holder = renewal.holder.borrow_mut();
         holder.follow(&self.view.map().council);
         let was_in_touch = holder.is_in_touch(now);

@@ -113,6 +113,7 @@ impl Local {
             granted: request
                 .lease
                 .filter(|&lease| is_seated && seat.grantor.borrow_mut().grant(&map, lease, now)),
+            can_grant: seat.grantor.borrow().can_grant(&map),
             sent: request.sent,
             council: map.council.version,
             is_chair: self.chair().is_some(),

@@ -33,9 +33,13 @@ impl Grantor {
             map.members.iter().map(|(&node, member)| (node, (member.lease_epoch, now + TERM))).collect();
     }
 
+    pub fn can_grant(&self, map: &ClusterMap) -> bool {
+        self.trusted_from.is_some_and(|oldest| map.version >= oldest)
+    }
+
     /// Returns whether the lease is granted, in the name of `map`'s council, in which the caller sits.
     pub fn grant(&mut self, map: &ClusterMap, lease: LeaseId, now: Instant) -> bool {
-        let granted = self.trusted_from.is_some_and(|oldest| map.version >= oldest) && map.is_live(lease);
+        let granted = self.can_grant(map) && map.is_live(lease);
         if granted {
             self.grants.insert(lease.node, (lease.epoch, now + TERM));
         }

@@ -75,7 +75,7 @@ impl Holder {
         }
     }
 
-    /// Notes an answer of any kind.
+    /// Notes an answer from a seat that is able to grant, whether it does or not.
     pub fn hear(&mut self, seat: NodeId, now: Instant) {
         let Some(answers) = self.answers_of(seat) else { return };
         answers.heard = Some(now);

@@ -102,3 +102,16 @@ fn a_node_that_stops_cleanly_is_waited_for_by_nobody() {
         assert!(!studio.computers[index].is_running());
     }
 }
+
+/// Found by the simulator: restarted seats answered all through their probation, so the council passed for steady.
+#[test]
+fn a_council_whose_seats_answer_but_cannot_grant_yet_ends_no_lease_once_it_can() {
+    let studio = Studio::up(8, 9);
+    let seats = studio.seats(0);
+    let bystander = (0..9).find(|index| !seats.contains(index)).unwrap();
+    let before = lease(&studio, bystander);
+    seats[..4].iter().for_each(|&seat| studio.lose_power(seat));
+    seats[..2].iter().for_each(|&seat| drop(studio.start(seat, studio.through(seats[4]))));
+    studio.run_for(seconds(30.0));
+    assert_eq!(studio.node(bystander).view().valid_lease().map(|held| held.id), Some(before));
+}
