@@ -110,8 +110,8 @@ fn a_council_whose_seats_answer_but_cannot_grant_yet_ends_no_lease_once_it_can()
     let seats = studio.seats(0);
     let bystander = (0..9).find(|index| !seats.contains(index)).unwrap();
     let before = lease(&studio, bystander);
-    seats[..4].iter().for_each(|&seat| studio.lose_power(seat));
-    seats[..2].iter().for_each(|&seat| drop(studio.start(seat, studio.through(seats[4]))));
+    seats.iter().for_each(|&seat| studio.lose_power(seat));
+    seats[..3].iter().for_each(|&seat| drop(studio.start(seat, studio.through(bystander))));
     studio.run_for(seconds(30.0));
     assert_eq!(studio.node(bystander).view().valid_lease().map(|held| held.id), Some(before));
 }
