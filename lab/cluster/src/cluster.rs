@@ -151,6 +151,14 @@ impl Cluster {
         each(&stopped, Node::wait_mounted)
     }
 
+    /// Kills `nodes` if need be, starts them all at once, and waits until each mount takes a write.
+    pub fn restart(&self, nodes: &[Node]) -> Result<()> {
+        each(nodes, Node::clear)?;
+        each(nodes, Node::start)?;
+        each(nodes, Node::wait_mounted)?;
+        each(nodes, Node::wait_usable)
+    }
+
     pub fn node(&self, index: usize) -> Result<Node<'_>> {
         if index >= self.plan.nodes {
             return Err(Error::Usage(format!("no node {index}: they are 0 to {}", self.plan.nodes - 1)));

@@ -145,12 +145,16 @@ impl Node<'_> {
 
     /// Like `restart`, but does not wait, for when the cluster has no quorum yet.
     pub fn start(&self) -> Result<()> {
-        self.kill(Scope::WithGuard)?;
-        self.unmount()?;
+        self.clear()?;
         let others = || self.cluster.nodes().into_iter().filter(|node| node.index != self.index);
         let running = others().filter(|node| node.pid().is_some());
         let seeds = running.chain(others().filter(|node| node.pid().is_none()));
         self.spawn(&seeds.take(MAX_SEEDS).collect::<Vec<_>>())
+    }
+
+    pub(crate) fn clear(&self) -> Result<()> {
+        self.kill(Scope::WithGuard)?;
+        self.unmount()
     }
 
     /// With no seeds, founds the cluster.

@@ -1,7 +1,7 @@
 //! The verbs that harm and mend nodes.
 
 use anyhow::Result;
-use larkfs_cluster::{Cut, Direction, Link, Node, Scope};
+use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Scope};
 
 use crate::cluster::{Dir, parse_link};
 
@@ -60,9 +60,13 @@ pub struct Targets {
 
 impl Targets {
     fn each(&self, action: impl Fn(&Node) -> larkfs_cluster::Result<()>) -> Result<()> {
+        self.together(|_, nodes| nodes.iter().try_for_each(action))
+    }
+
+    fn together(&self, action: impl FnOnce(&Cluster, &[Node]) -> larkfs_cluster::Result<()>) -> Result<()> {
         let cluster = self.dir.open()?;
         let nodes = self.nodes.iter().map(|&index| cluster.node(index)).collect::<Result<Vec<_>, _>>()?;
-        Ok(nodes.iter().try_for_each(action)?)
+        Ok(action(&cluster, &nodes)?)
     }
 }
 
@@ -88,11 +92,7 @@ impl Fault {
             Fault::Stop(targets) => targets.each(|node| node.stop()),
             Fault::Pause(which) => which.targets.each(|node| node.pause(which.scope())),
             Fault::Resume(targets) => targets.each(|node| node.resume()),
-            Fault::Restart(targets) => {
-                // All start before any is waited for: they may need one another for a quorum.
-                targets.each(|node| node.start())?;
-                targets.each(|node| node.wait_mounted().and_then(|()| node.wait_usable()))
-            }
+            Fault::Restart(targets) => targets.together(Cluster::restart),
             Fault::Cut { targets, from, outgoing, incoming } => {
                 let direction = match (outgoing, incoming) {
                     (true, _) => Direction::Outgoing,
