@@ -196,7 +196,7 @@ impl Event {
         use Call::*;
         match &self.call {
             Write { .. } | Save { .. } | Rewrite { .. } | Keep { .. } | Publish { .. } => true,
-            Read { file, .. } => matches!(file, Shared::Log(_) | Shared::Canvas),
+            Read { file, .. } => matches!(file, Shared::Log(_)),
             Step(what) => what.starts_with("write"),
             _ => false,
         }

@@ -1,6 +1,7 @@
 //! Answers that are wrong on their face, errors that no fault excuses, and calls that hang.
 
 use super::{Promise, Report};
+use crate::history::Shared;
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
 /// How long after a node is back it may still learn that it lost a lock, or a file.
@@ -19,7 +20,8 @@ pub(super) fn check(history: &History, report: &mut Report) {
             Some(Reply::Garbage(_)) => report.blame(Promise::RightBytes, "wrong bytes", &[event]),
             Some(Reply::Absurd(_)) => report.blame(Promise::Namespace, "an impossible answer", &[event]),
             Some(Reply::Runs(_) | Reply::Records(_) | Reply::Holds(_)) => report.count(Promise::RightBytes),
-            Some(Reply::Failed(Fault::NoSpace)) if history.may_fill => {}
+            Some(Reply::Failed(Fault::NoSpace)) if history.may_fill && !must_go_on_when_full(&event.call) => {
+            }
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
@@ -47,6 +49,17 @@ pub(super) fn check(history: &History, report: &mut Report) {
     }
     if !report.checked.contains_key(&Promise::Progress) {
         report.fail(Promise::Progress, "no node finished an audit");
+    }
+}
+
+/// Reads and deletes. But a node must place its own appends before it can read past them.
+fn must_go_on_when_full(call: &Call) -> bool {
+    use Call::*;
+    match call {
+        Read { file, .. } => !matches!(file, Shared::Log(_)),
+        Touch { .. } | Size { .. } | Load { .. } | Reread { .. } | Exists { .. } | Fetch { .. } => true,
+        Inventory | Peek { .. } | ReadLabel { .. } | Knock { .. } | Remove { .. } | Discard { .. } => true,
+        _ => false,
     }
 }
 

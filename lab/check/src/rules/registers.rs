@@ -114,9 +114,19 @@ pub(super) fn check(history: &History, report: &mut Report) {
             _ => None,
         })
         .collect();
+    // Whoever comes next reads a counter first. So a swap in doubt that nobody read has not happened.
+    let peeked: BTreeSet<Mark> = (history.events.iter())
+        .filter_map(|event| match (&event.call, &event.reply) {
+            (Call::Peek { .. }, &Some(Reply::Holds(mark))) => Some(mark),
+            _ => None,
+        })
+        .collect();
     let mut registers: BTreeMap<_, (Vec<&Event>, Vec<Operation<Step>>)> = BTreeMap::new();
     for event in &history.events {
         if matches!(event.reply, Some(Reply::Holds(mark)) if unsaved.contains(&(event.node, mark))) {
+            continue;
+        }
+        if matches!(event.call, Call::Swap { mark, .. } if !event.is_done() && !peeked.contains(&mark)) {
             continue;
         }
         let Some((register, effect)) = interpret(event) else { continue };

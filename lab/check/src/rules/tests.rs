@@ -290,3 +290,14 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
     assert!(is_clean(601, stale()) && is_clean(601, Reply::Holds(A)));
     assert!(!is_clean(599, stale()) && !is_clean(601, Reply::Holds(NONE)));
 }
+
+#[test]
+fn a_full_cluster_may_refuse_a_save_but_not_a_read_or_a_delete() {
+    let is_clean = |call| {
+        let event = |call, reply| Event { node: 0, call, began: 0, ended: 5, reply };
+        let events = vec![event(call, Some(Reply::Failed(Fault::NoSpace))), event(Call::Audit, DONE)];
+        check(&History { events, outages: Vec::new(), may_fill: true }).violations.is_empty()
+    };
+    assert!(is_clean(Call::Keep { mark: A }));
+    assert!(!is_clean(Call::Fetch { mark: A }) && !is_clean(Call::Discard { mark: A }));
+}
