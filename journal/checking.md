@@ -56,6 +56,7 @@ Someone else again, who wrote none of larkfs either, listed the promises afresh 
 | Ten minutes for deleted files that are open on an absent node | A cut of 570 s failed no call. A pause of 640 s failed three, and misread nothing |
 | 5 s on full disks | `larkfs-lab sim --cramped --lone-fault 8`, and `larkfs-lab check --stall-seconds 5` |
 | Three or four nodes, which is the README's first example | `--nodes`, in both worlds |
+| Reads and deletes go on when the cluster is full | `ENOSPC` used to be excused for any call. Now it is not for those |
 | Power that fails again during the start; a drain | The drills `flicker` and `retire` |
 
 The new steps changed every seed's history, and take an eighth of the drills' steps from the old ones.
@@ -90,6 +91,8 @@ So a short run of the drills is weak evidence about narrow races. The simulator 
 | One host, once in 1.2 million calls | Two winners of one `rename`, during a failover | A file moved there and back between the manager's two looks, and taken for two links; reproduced in [mount.md](mount.md). 9cf4e5c would have hidden it | 957ab48 |
 | The simulator, once it no longer excused damaged metadata | After a blackout with two nodes missing, the cluster did not start | The scrub read neither the identity file nor the log's header, so their damage showed only at a start, as a third failure | 42db331 |
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
+| One host, full disks, the new `Stores` rule | A store to a mapping was lost, and `close` returned 0. Other programs' reads failed with `ENOSPC` | The kernel's write-back was refused for space. Linux gives that error to whoever next touches the file | 6c24159 |
+| The simulator, 2 seeds in 54,000 | A healthy node lost its lock | Restarted seats answered but could not yet grant. The council took itself for steady, and ended every lease as soon as it had a chair | 45540cc |
 
 The checks were wrong too. Each cure was read or proposed by someone else.
 - A node was blamed for a mapping made before it crashed; and a watcher went on using the dead mount's directory.
