@@ -31,6 +31,8 @@ pub enum Drill {
     ThreeDown,
     KillAll,
     Cut,
+    /// A node is cut off, and its programs are killed in the calls where they wait
+    KillCallers,
     OneWayCut,
     PartialCut,
     /// Two nodes see only each other
@@ -62,7 +64,7 @@ pub enum Drill {
 impl Drill {
     pub fn needs_links(self) -> bool {
         use Drill::*;
-        matches!(self, Cut | OneWayCut | PartialCut | Partition | SlowLink)
+        matches!(self, Cut | KillCallers | OneWayCut | PartialCut | Partition | SlowLink)
     }
 
     pub fn needs_volumes(self) -> bool {
@@ -92,6 +94,7 @@ impl Drill {
         match self {
             Calm | FullDisk | BitFlips => &[],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
+            KillCallers => &[Absence, Crash],
             Suspend => &[Absence, GuardFrozen],
             Kill | KillLeader | CleanStop | DiskErrors | OldDisk | OldImage | Wipe | GoneForGood | Retire => {
                 &[Crash]
@@ -106,6 +109,7 @@ impl Drill {
         recording: &Recording,
         span: Duration,
         earlier: &[Struck],
+        kill_callers: impl FnOnce(usize) -> Result<()>,
     ) -> Result<Struck> {
         // A save survives the loss of one disk, so the last loss must have been made good.
         if self.destroys() {
@@ -127,9 +131,12 @@ impl Drill {
         let (from, indexes) = (PosixMount::wall_clock(), indexes(victims));
         eprintln!("{:9.3} {self:?} {indexes:?} for {span:.1?}", (from / 1_000_000 % 3_600_000) as f64 / 1e3);
 
-        let outcome = self.strike(victims, others).and_then(|()| {
+        let outcome = self.strike(victims, others).map_err(anyhow::Error::from).and_then(|()| {
             sleep(span);
-            self.undo(cluster, victims, late)
+            if self == Drill::KillCallers {
+                kill_callers(indexes[0])?;
+            }
+            Ok(self.undo(cluster, victims, late)?)
         });
         let until = PosixMount::wall_clock();
         for (&node, &kind) in
@@ -180,7 +187,7 @@ impl Drill {
                 Drill::Blackout.strike(victims, others)
             }
             Drill::Retire => node.drain().and_then(|()| node.stop()).and_then(|()| node.wipe()),
-            Drill::Cut => node.cut(&Cut::default()),
+            Drill::Cut | Drill::KillCallers => node.cut(&Cut::default()),
             Drill::OneWayCut => {
                 let direction = if fastrand::bool() { Direction::Outgoing } else { Direction::Incoming };
                 node.cut(&Cut { direction, peers: Vec::new() })

@@ -16,6 +16,7 @@ use super::steps::{Load, read_records};
 
 /// After this, a recorder is taken to be stuck for good.
 const FINISH_LIMIT: Duration = Duration::from_secs(180);
+const DYING_LIMIT: Duration = Duration::from_secs(30);
 const BETWEEN_DRILLS: Duration = Duration::from_secs(2);
 const LOST_AFTER_SECONDS: u32 = 15;
 const SCRUB_PERIOD_SECONDS: u32 = 30;
@@ -55,6 +56,18 @@ pub struct Local {
 
 /// A process and its node. Killed if it is dropped unfinished.
 struct Recorder(Child, usize);
+
+impl Recorder {
+    fn kill(&mut self) -> Result<()> {
+        let deadline = Instant::now() + DYING_LIMIT;
+        self.0.kill()?;
+        while self.0.try_wait()?.is_none() {
+            ensure!(Instant::now() < deadline, "a program on node {} could not be killed", self.1);
+            sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+}
 
 impl Drop for Recorder {
     fn drop(&mut self) {
@@ -141,15 +154,20 @@ impl Local {
         };
         let on_all = |step| (0..mounts.len()).map(|node| start(step, node)).collect::<Result<Vec<_>>>();
         finish(vec![start("prepare", 0)?])?;
-        let (recorders, faults) = (on_all("record")?, Recording::append_to(&dir.join("faults.jsonl"))?);
+        let (mut recorders, faults) = (on_all("record")?, Recording::append_to(&dir.join("faults.jsonl"))?);
         let mut drills = self.faults.clone();
         for round in 0..self.rounds {
             // Later, a fault may end before or just as the others give up, or strike before they have recovered.
             let vary = |span: Duration| if round == 0 { span } else { span.mul_f64(fastrand::f64()) };
             for drill in &drills {
                 sleep(vary(BETWEEN_DRILLS));
-                let run =
-                    drill.run(cluster, &faults, vary(Duration::from_secs(self.fault_seconds)), struck)?;
+                let span = vary(Duration::from_secs(self.fault_seconds));
+                let run = drill.run(cluster, &faults, span, struck, |node| recorders[node].kill())?;
+                if run.drill == Drill::KillCallers {
+                    // What the dead had asked for may still take effect, and a cell must have one writer.
+                    sleep(BETWEEN_DRILLS);
+                    recorders[run.victims[0]] = start("record", run.victims[0])?;
+                }
                 struck.push(run);
             }
             fastrand::shuffle(&mut drills);
