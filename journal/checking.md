@@ -57,7 +57,7 @@ Someone else again, who wrote none of larkfs either, listed the promises afresh 
 | 5 s on full disks | `larkfs-lab sim --cramped --lone-fault 8`, and `larkfs-lab check --stall-seconds 5` |
 | Three or four nodes, which is the README's first example | `--nodes`, in both worlds |
 | Reads and deletes go on when the cluster is full | `ENOSPC` used to be excused for any call. Now it is not for those |
-| Power that fails again during the start; a drain | The drills `flicker` and `retire` |
+| Power that fails again during the start; a drain; killing a program that waits | The drills `flicker`, `retire` and `kill-callers` |
 
 The new steps changed every seed's history, and take an eighth of the drills' steps from the old ones.
 

@@ -58,9 +58,9 @@ fn a_death_on_full_disks_with_the_cleaner_running_breaks_no_promise() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn flickering_power_old_images_and_retirements_break_no_promise() {
+fn flickering_power_old_images_retirements_and_killed_programs_break_no_promise() {
     if may(&["losetup", "--find"], "loop devices") && may(&["unshare", "--mount", "true"], "mounts") {
-        drill("flicker,old-image,retire", &["--rounds=3"]);
+        drill("flicker,old-image,retire,kill-callers", &["--rounds=3"]);
     }
 }
 
