@@ -57,8 +57,8 @@ and 5.6 s, and the new one 0.90 s and 4.8 s. So the smooth pace is justified by 
 the disks were and what the cleaner copied, so that a run with no cleaning shows.
 
 ## ENOSPC
-A save that finds no room waits, which is what slows writers to the cleaner's pace. It fails after 6 s if nothing promises room, and
-after 40 s at most. At first, room on *any* disk counted as a promise. On small disks a stripe may fit nowhere though the mean has
+A save that finds no room waits, which is what slows writers to the cleaner's pace. It fails after 2 s if nothing promises room, and
+after 40 s at most ([room.md](room.md)). At first, room on *any* disk counted as a promise. On small disks a stripe may fit nowhere though the mean has
 room, and each save then waited its 40 s. Now only garbage counts, or room that moving slots or returning nodes will bring in reach.
 
 ## Results

@@ -9,8 +9,8 @@ deltas. Placement is a pure function from a map to its next step, so tests run i
 With groups as wide as a small cluster, a lost node's slots have no heir, and a cluster of up to 12 nodes could never
 return to full redundancy without rewriting every stripe. So a group has min(12, N - 1) slots, and 3 at three nodes. By
 arithmetic that costs 3x instead of 2x the user's bytes at four nodes, 2x instead of 1.67x at five, 1.29x instead of 1.25x
-at ten, and nothing from eleven. Groups never narrow, so a second loss in a small cluster has no heir, and status says
-to add a node.
+at ten, and nothing from eleven. A second loss in a small cluster has no heir, and does mean rewriting
+([room.md](room.md)).
 
 ## Zones against shares
 "No two in one zone" alone puts the only node of its zone into every set. The aims are therefore ordered: nobody over 1.5

@@ -69,45 +69,7 @@ slows sixteen nodes by an eighth. With 1 GbE, multiply the times by ten. Small f
 fragment, eight at a time; the cleaner's repacking keeps their number down.
 
 ## The room
-**The problem.** On the simulator's cramped disks (8 MiB, five to nine nodes), 10 seeds of 1,500 never became fully redundant again.
-We expected one cause. There were six, and one of our cures made a seventh.
-
-| What happened | Cure |
-|---|---|
-| A disk with much to rebuild looked the emptiest, so writers filled it first. | What it *owes* counts as used, from the moment that the audit has listed it. |
-| One node had no room, others had, and no stripe's worth of them could take a copy. | The council moves one of its slots. |
-| The council slept, because a report of no room is not a change of the map. | It looks every 2 s. |
-| Copies came out narrower than their victims, and ate the reserve. | A copy is refused if it would take more room than it frees. |
-| A save was confirmed although a disk had refused its fragment as full. | That stripe is given up and placed again. |
-| Deleted files kept their space for ten minutes from the *delete*, for a node that had long been dead. | The ten minutes run from its death. |
-| With owed room counted as used, the cleaner found none to copy into. Repair then took the last of the reserve, and a fifth of the disks was garbage that could never be collected. | The cleaner may borrow owed room. Repair takes the reserve only if it can then finish. |
-
-The last is the lesson: "redundancy before cleaning" sounds right, and deadlocks, because cleaning is where the room comes from.
-
-| `larkfs-lab sim --cramped` | Seeds | Never redundant again |
-|---|---|---|
-| Before | 1,500 | 10 |
-| With the first three cures | 2,500 | 3 |
-| With all of the table | 4,000 | 0 |
-| The same, within a general run of 100,000 | about 14,600 | 3 |
-| Slots may also move into an heir's reserve (`a52f538`, undone) | under 1,500 | at least 4 |
-| As it is now: rewrites leave the cleaner half of each reserve, if there is garbage | 4,000 | 1 |
-| The same, within a general run of 100,000 | about 14,600 | 1 |
-
-The last two changes tried to cure those three. Moving slots into reserves made each heir the next to lack room. The last cures the causes
-that we traced, but these counts cannot show that it is better.
-
-**Still open.** Seed 2086242 at `c840108` stays two fragments short at 92% full. In the other (72416 at `ca4b684`, 83% full), moves to relieve a node and moves to even out the number of slots
-chased each other, and 24 fragments were still missing after two minutes. Nothing was lost. The council counts slots and not bytes,
-and that is what should change. We have seen this only on disks so small that one fragment is 6% of them.
+[room.md](room.md) says where a rebuild finds room on full disks, and what becomes of a slot that has no heir.
 
 The sweeps also found that a group with three disks *replaced by empty ones* waited for them for ever. Heirs now wait only for
 nodes that could still return.
-
-**A cluster in steady use is always nearly full,** since the cleaner leaves garbage until it needs the room. At 85% live the disks
-are 94% used, and a slot is another 6%, so an heir often cannot take it at once. It then rewrites whole segments onto other disks
-(`cleaner/relieve.rs`), at the same pace, which also drops their garbage. Status says that room is being made, and asks for
-files to be deleted only if the live data no longer fits.
-
-**Not done.** No room is kept beforehand for a node that may die. In a large cluster the reserve covers it. In a small one, a
-cluster that is fuller than (N - 1)/N stays degraded after a loss, and says so, until files are deleted.

@@ -36,7 +36,7 @@ fn price(class: Class) -> u64 {
         Class::Control | Class::Save | Class::Spare => 1,
         Class::Read => 6,
         Class::Prefetch => 8,
-        Class::Background => 32,
+        Class::Background => 64,
     }
 }
 

@@ -1,6 +1,7 @@
 //! A manager's side of compaction: deciding when, and handing jobs to other nodes.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::iter::repeat_n;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use larkfs_map::{Garbage, Standing};
 use rand::seq::IteratorRandom;
 
 use crate::Cleaner;
-use crate::copy::{COPY_TIME_MAX, Copy, CopyError};
+use crate::copy::{Activity, COPY_TIME_MAX, Copy, CopyError};
 use crate::pressure::{Pressure, copying_room_bytes};
 use crate::quota::{Quota, SCORE_UNITS};
 use crate::survey::{Survey, Victim, disk_bytes};
@@ -26,9 +27,9 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 /// Victims whose copy fits nowhere stand back for this long, or the best would bar the way for all the rest.
 const REST_WITHOUT_ROOM: Duration = Duration::from_secs(2);
 const SPANS_PER_JOB_MAX: usize = 2048;
-/// Nodes asked in search of one whose user is idle, and then in search of any.
-const IDLE_WORKERS_SOUGHT: usize = 12;
-const WORKERS_TRIED_MAX: usize = 4;
+/// How many nodes are offered a job, on ever easier terms.
+const WORKERS_TRIED: [(Activity, usize); 3] =
+    [(Activity::Idle, 10), (Activity::Loading, 4), (Activity::Saving, 4)];
 
 impl Cleaner {
     pub(crate) async fn compact(self, manager: Rc<Manager>) {
@@ -124,10 +125,10 @@ impl Cleaner {
         let disk_bytes_max = job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1;
         let rewrite = Rewrite { victims: victims.into_iter().collect(), disk_bytes_max, avoid: None };
         let mut copy =
-            Copy { shard: manager.shard(), spans, rewrite, class: pressure.class(), insist: false };
+            Copy { shard: manager.shard(), spans, rewrite, class: pressure.class(), busiest: Activity::Idle };
         let mut outcome = Err(CopyError::Busy);
-        for tried in 0..IDLE_WORKERS_SOUGHT + WORKERS_TRIED_MAX {
-            copy.insist = tried >= IDLE_WORKERS_SOUGHT;
+        for busiest in WORKERS_TRIED.into_iter().flat_map(|(busiest, count)| repeat_n(busiest, count)) {
+            copy.busiest = busiest;
             if outcome == Err(CopyError::Busy) && !copy.spans.is_empty() {
                 let reply = view.rpc().call(self.draw_worker(), &copy, COPY_TIME_MAX * 2).await;
                 outcome = reply.unwrap_or(Err(CopyError::Busy));

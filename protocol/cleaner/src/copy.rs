@@ -39,8 +39,17 @@ pub struct Copy {
     pub spans: Vec<Span>,
     pub rewrite: Rewrite,
     pub class: Class,
-    /// Even if its own user is loading or saving.
-    pub insist: bool,
+    /// A node whose user is busier than this declines.
+    pub busiest: Activity,
+}
+
+/// What a worker's own user is doing, by how much a job would cost others. A reader that is slowed holds up those
+/// who draw on it. The little that a saving node can send besides is what all readers wait for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Activity {
+    Idle,
+    Loading,
+    Saving,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +83,7 @@ impl Cleaner {
         self.0.view.rpc().serve(move |_, copy: Copy| {
             let cleaner = cleaner.clone();
             async move {
-                let is_free = copy.insist || !cleaner.is_user_busy();
+                let is_free = cleaner.activity() <= copy.busiest;
                 let _place = cleaner.0.copying.try_take(1).filter(|_| is_free).ok_or(CopyError::Busy)?;
                 let copied = cleaner.0.view.host().timeout(COPY_TIME_MAX, cleaner.copy(copy)).await;
                 copied.unwrap_or(Err(CopyError::Failed))
@@ -87,9 +96,12 @@ impl Cleaner {
         );
     }
 
-    /// A reader that is slowed holds up all those who draw on it, too.
-    fn is_user_busy(&self) -> bool {
-        self.0.store.is_loading() || self.0.view.host().machine().backlog_bytes(Class::Save) > 0
+    fn activity(&self) -> Activity {
+        match (self.0.log.is_saving(), self.0.store.is_loading()) {
+            (true, _) => Activity::Saving,
+            (false, true) => Activity::Loading,
+            (false, false) => Activity::Idle,
+        }
     }
 
     pub(crate) async fn copy(

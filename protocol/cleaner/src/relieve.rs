@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
 use crate::compact::live_spans;
-use crate::copy::{COPY_TIME_MAX, Copy};
+use crate::copy::{Activity, COPY_TIME_MAX, Copy};
 use crate::survey::disk_bytes;
 
 const CANDIDATES_PER_GROUP: usize = 4;
@@ -100,7 +100,7 @@ impl Cleaner {
                 spans,
                 rewrite: rewrite.clone(),
                 class: Class::Background,
-                insist: true,
+                busiest: Activity::Saving,
             })
             .await
             .ok()

@@ -44,6 +44,7 @@ const SHORT_BYTES: usize = 256 * KIB;
 const COPIED_BYTES_IN_FLIGHT_MAX: usize = 16 * MIB;
 /// Last fragments that are still being sent after their segments were saved.
 const STRAGGLER_BYTES_MAX: usize = 32 * MIB;
+const SAVING_MEMORY: Duration = Duration::from_secs(1);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 
@@ -69,6 +70,7 @@ struct Shared {
     copies: Budget,
     stragglers: Budget,
     reminders: Reminders,
+    saving_until: Cell<Instant>,
     /// When a user's save last failed for want of room, unless one has found some since.
     failed_for_room: Cell<Option<Instant>>,
 }
@@ -86,6 +88,7 @@ impl Log {
             copies: Budget::new(COPIED_BYTES_IN_FLIGHT_MAX),
             stragglers: Budget::new(STRAGGLER_BYTES_MAX),
             reminders: Reminders::start(view),
+            saving_until: Cell::default(),
             failed_for_room: Cell::new(None),
         }))
     }
@@ -111,6 +114,11 @@ impl Log {
     /// Whether a copy of so many bytes seems to fit anywhere, which is worth knowing before they are read.
     pub fn can_place(&self, bytes: usize, rewrite: &Rewrite) -> bool {
         self.place(bytes, Some(rewrite), None).is_ok()
+    }
+
+    /// Whether this node's user is saving, or has just been.
+    pub fn is_saving(&self) -> bool {
+        self.0.long.in_use() > 0 || self.0.view.host().now() < self.0.saving_until.get()
     }
 
     /// Those that this node's saves are going round because they have lately been slow.
@@ -165,6 +173,7 @@ impl Log {
         match rewrite {
             None => {
                 self.0.failed_for_room.set(None);
+                self.0.saving_until.set(self.0.view.host().now() + SAVING_MEMORY);
                 meters.add("log_saved_bytes", bytes as u64);
                 meters.observe("log_save_time", took);
             }

@@ -100,7 +100,7 @@ struct Chooser<'a> {
     fragment_bytes: u64,
     mean_fill: f64,
     may_narrow: bool,
-    seniority: f64,
+    urgency: f64,
     /// The members that were passed over for want of room.
     full: RefCell<Vec<NodeId>>,
 }
@@ -160,7 +160,7 @@ impl Log {
                 fragment_bytes,
                 mean_fill,
                 may_narrow,
-                seniority: wait.map_or(0.0, Wait::seniority),
+                urgency: wait.map_or(0.0, Wait::urgency),
                 full,
             };
             (chooser.choose(), chooser.full.take())
@@ -321,7 +321,7 @@ impl Chooser<'_> {
     fn has_room(&self, node: NodeId, bytes: u64) -> bool {
         let has_room = self.peers.get(node).has_room(|space| match self.rewrite {
             Some(_) => admits_upkeep(space, bytes, self.refunds.get(&node).copied().unwrap_or_default()),
-            None => bytes <= room_for_users(self.view, space, self.seniority),
+            None => bytes <= room_for_users(self.view, space, self.urgency),
         });
         self.full.borrow_mut().extend((!has_room).then_some(node));
         has_room && self.rewrite.is_none_or(|it| it.avoid != Some(node))

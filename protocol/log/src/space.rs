@@ -11,12 +11,14 @@ use crate::{Log, SaveError, disk_bytes_for, full_width};
 
 const PATIENCE_FOR_WIDTH: Duration = Duration::from_secs(1);
 /// Within this time, files that have just been deleted are free.
-const PATIENCE_WITH_DELETES: Duration = Duration::from_millis(2500);
+const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
-/// By then a save that waits for the cleaner may take all that the stores allow users.
+/// By then a save that waits for the cleaner is as urgent as it gets.
 const SENIORITY_TIME: Duration = Duration::from_secs(4);
+/// Any more, and those that have waited would all rush at the same room and be refused.
+const URGENCY_MAX: f64 = 0.5;
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -33,17 +35,18 @@ pub struct UserSpace {
 #[derive(Clone, Copy)]
 pub(crate) struct Wait {
     began: Instant,
-    /// When the cluster last seemed able to make room.
-    hopeful: Instant,
+    last: Instant,
+    /// The part of it in which the cluster did not seem able to make room.
+    hopeless: Duration,
     /// Whether to do without the members that are full, at the price of a narrower stripe.
     pub may_narrow: bool,
 }
 
 impl Wait {
-    /// From 0 to 1. Those that have waited longer may fill the disks a little further, so room that comes free
+    /// Those that have waited longer may fill the disks a little further, so room that comes free
     /// goes to them first, though there is no queue.
-    pub fn seniority(self) -> f64 {
-        (self.hopeful - self.began).div_duration_f64(SENIORITY_TIME).min(1.0)
+    pub fn urgency(self) -> f64 {
+        (self.last - self.began - self.hopeless).div_duration_f64(SENIORITY_TIME).min(1.0) * URGENCY_MAX
     }
 }
 
@@ -68,18 +71,20 @@ impl Log {
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
     pub(crate) fn wait_for_room(&self, so_far: Option<Wait>) -> Result<Wait, SaveError> {
         let (host, now) = (self.0.view.host(), self.0.view.host().now());
-        let (began, hopeful) = so_far.map_or((now, now), |it| (it.began, it.hopeful));
+        let (began, last, hopeless) =
+            so_far.map_or((now, now, Duration::ZERO), |it| (it.began, it.last, it.hopeless));
         let may_get_room = self.may_get_room();
-        let hopeful = if may_get_room { now } else { hopeful };
+        let hopeless = if may_get_room { hopeless } else { hopeless + (now - last) };
         host.meters().add("log_waits_for_space", 1);
-        if now - hopeful >= PATIENCE_WITH_DELETES
+        if hopeless >= PATIENCE_WITH_DELETES
             || now - began >= PATIENCE_WITH_CLEANER
             || !may_get_room && self.has_lately_failed()
         {
             self.0.failed_for_room.set(Some(now));
             return Err(SaveError::NoSpace);
         }
-        Ok(Wait { began, hopeful, may_narrow: now - began > PATIENCE_FOR_WIDTH && self.has_room_elsewhere() })
+        let may_narrow = now - began > PATIENCE_FOR_WIDTH && self.has_room_elsewhere();
+        Ok(Wait { began, last: now, hopeless, may_narrow })
     }
 
     /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.

@@ -16,11 +16,11 @@ use crate::{Chore, FetchError, Pace, Repair, fetch_at, slices};
 /// Each needs up to eight times its size in memory while it is rebuilt.
 pub const RESTORING_BYTES_MAX: usize = 2 * MIB;
 const RESTORES_AT_ONCE: usize = 8;
-/// About sixteen nodes rebuild a lost one. This share of a busy link each makes 2% of all the cluster's links,
-const SHARE_PER_MEMBER: f64 = 0.02 / 16.0;
+/// About sixteen nodes rebuild a lost one. This share of a busy link each makes 1.25% of all the cluster's links,
+const SHARE_PER_MEMBER: f64 = 0.0125 / 16.0;
 /// but no user is slowed by more than this.
 const SHARE_MAX: f64 = 1.0 / 8.0;
-const SHARE_MIN: f64 = 1.0 / 32.0;
+const SHARE_MIN: f64 = 1.0 / 64.0;
 const PRESSING_SHARE: f64 = 0.5;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const RETRIES_KEPT_MAX: usize = 65_536;

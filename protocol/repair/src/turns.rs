@@ -28,8 +28,10 @@ impl Repair {
     pub(crate) async fn take_turn_with_users(&self, fragment: Fragment) {
         let (view, store, turns) = (&self.0.view, &self.0.store, &self.0.turns);
         let (host, bytes) = (view.host(), fragment.bytes() as u64);
+        let leaves_room_for_a_save =
+            || room_for_users(view, store.space(), 0.0) >= self.0.restoring.in_use() as u64 + bytes;
         while garbage_covers_debts(view)
-            && room_for_users(view, store.space(), 0.0) < self.0.restoring.in_use() as u64
+            && !leaves_room_for_a_save()
             && store.saved_bytes() - turns.saved_bytes.get() < bytes * SAVED_PER_RESTORED_BYTE
         {
             let since = turns.waiting_since.get().unwrap_or(host.now());

@@ -185,7 +185,8 @@ fn a_rebuild_that_garbage_will_pay_for_does_not_lock_users_out() {
         rig.run_for(seconds(5));
         let began = rig.world.now();
         segments.push(rig.save(64 * KIB));
-        assert!(rig.world.now() - began < seconds(2) && !rig.is_settled());
+        let took = rig.world.now() - began;
+        assert!(took < seconds(2) && !rig.is_settled(), "{took:?}, {:?}", rig.nodes[4].store.space());
     }
     // Nor does it wait for ever for a cleaner that does nothing.
     rig.run_for(seconds(40));
@@ -234,5 +235,5 @@ fn a_rebuild_takes_what_a_light_user_leaves_of_the_link() {
 #[test]
 fn a_rebuild_takes_a_small_and_steady_share_of_a_full_link() {
     let (rebuild, user) = rebuild_beside_a_user(6, 16, Duration::ZERO);
-    assert!((0.025..0.05).contains(&rebuild) && user > 0.93, "{rebuild} and {user}");
+    assert!((0.0125..0.025).contains(&rebuild) && user > 0.93, "{rebuild} and {user}");
 }

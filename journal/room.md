@@ -1,0 +1,85 @@
+# Room on full disks: lend the last of it, and never give it
+
+A cluster in steady use is always nearly full, since the cleaner leaves garbage until it needs the room. At 85% live the disks are 94 to
+96% used. A lost node's slot is another 6% of a disk. So "no room to rebuild in" is the usual case, not a corner.
+
+## Seven patches
+On the simulator's cramped disks (8 MiB, five to nine nodes), 10 seeds of 1,500 never became fully redundant again. We cured one cause at a time.
+
+| What happened | Patch | Now |
+|---|---|---|
+| A disk with much to rebuild looked the emptiest, so writers filled it first. | What it *owes* counts as used. | Kept, but see "Saves during a repair" |
+| One node had no room, and no stripe's worth of others could take a copy. | The council moves one of its slots to any node with room. | Only to a node with fewer slots |
+| The council slept, because a report of no room is not a change of the map. | It looks every 2 s. | Kept |
+| Copies came out narrower than their victims, and ate the reserve. | A copy may not take more room than it frees. | Kept |
+| A save was confirmed although a disk had refused its fragment as full. | That stripe is placed again. | Kept |
+| Deleted files kept their space for ten minutes from the *delete*, for a node long dead. | The minutes run from its death. | Kept |
+| Repair took the last of the reserve, and the garbage could never be collected. | Three kinds of put with a limit each; a test of whether repair "can finish"; 15 s for the cleaner's turn. | Deleted |
+
+After all seven, about one cramped seed in 4,000 to 15,000 still stuck. We read two.
+- **Seed 2086242 at `d4aea34`.** Five disks were 92% full, and no node was gone. One had been filled to the brim, and a copy that would have
+  fitted on the other four was refused, most likely because every group included the full one.
+- **Seed 72416 at `ca4b684`.** Moves that relieved a node and moves that evened out the slots undid each other.
+
+The first shows the real fault. A reserve was something that upkeep could *use up*. A copy frees more than it takes in all, but not on each disk.
+
+## The rule
+**Nothing stays above the settled limit** (`store/limits.rs`), which is a quarter of the reserve short of the brim. A put names the
+segments that it replaces. It may go above that limit only on a disk that holds at least as much of them. That room comes back when they
+die, or when the copy is swept as an orphan. The store checks this itself, so old news at the writer cannot break it.
+
+It follows that any segment can always be rewritten on its own disks. So garbage can always be collected. And a node that lacks room can move a
+fragment's worth to any node that has some, since the rest of the stripe only borrows. Each such move lets it pay a part of its debt, so they end.
+
+That left one way of making room, which is to rewrite a segment (`cleaner/relieve.rs`), and a division of labour:
+**the council evens out slots, and nodes even out bytes.** Every slot that the council moves of its own accord goes to a node that has
+fewer for its size. So its moves cannot chase each other, and in the end some group leaves each node out.
+
+**Where this is no proof.** The lent room must hold one fragment. It is 3 MiB or more from disks of 96 MiB, and 8 MiB, the longest fragment
+there is, from 1.3 GiB. On the simulator's disks it is 256 KiB, so there the rule covers only the shorter segments, and the seeds have to show the rest.
+Something else that fills a disk, or metadata that grows, can take the lent room too.
+
+| Option | Why not |
+|---|---|
+| Admit only what fits without one node | That is 92.5% at 24 nodes, but 80% at six, where users are promised 92%. At 600 the reserve is already fifteen nodes' worth. |
+| Have the council count bytes | A slot is 6% of a disk, and in steady use no disk has that much free. It also takes room on two nodes while it moves. |
+| Shorter segments on tiny disks, to make the proof whole | A write is never split between segments, and it would serve only disks that nobody has. |
+
+**The price.** Repair stops at 98.4% of a disk, not 99%. A small cluster that is fuller than (N - 1)/N still stays degraded after a loss, and says so.
+
+| `larkfs-lab sim --cramped`, with only the faults that leave something to rebuild | Seeds | Never redundant again |
+|---|---|---|
+| `d4aea34`, `--faults GoneForGood,EmptyDisk,OldDisk,FullDisk,Kill` | 3,000 | 2 |
+| The rule as first built (`604e4db`), with `TwoDown` as well | 6,000 | 0 |
+| With all that follows (`9704d94`) | 3,000 | 0 |
+
+## A group that has no heir
+Groups have one node fewer than a small cluster, so the first loss finds heirs and the second does not. That left clusters of up to 13 nodes
+degraded for ever. Now the council gives such a slot to *nobody*. One of the group's nodes audits it as an heir with no room at all would, so every
+segment that uses it is rewritten, narrower if need be. It needed no new mechanism. The slot stays vacant until a node joins or returns. Groups go down to three.
+
+We thought of retiring whole groups instead. But in a small cluster all groups are hit at once, and there would be none to write to.
+
+## Saves during a repair
+**The problem.** We cut a node off at the peak with the disks 85% live. When it was given up, saves stopped for 40 s, and then failed.
+
+Sixteen of 23 disks suddenly owed 6%, and had 1% free. Owed room counted as used, so no save fitted until the cleaner had made room for the whole rebuild.
+
+| `scripts/bench-space cut --capacity 512MiB`, one run each | Slowest save | Failed |
+|---|---|---|
+| Owed room is never for users | 41 s | yes |
+| It is, while the garbage covers the debt | 33 s | no |
+| And repair takes turns with users | 1.8 s | no |
+
+The second row was a surprise. Repair may fill a disk further than users may. It outran the cleaner, whose reads were queueing behind its own, and
+held the disks above the users' limit. So on a disk that is full for users it now takes one byte for every four of theirs, or else
+waits for the cleaner (`repair/turns.rs`). A segment with no parity left does not wait.
+
+## The long calls on full disks
+The drills showed calls of 18 to 32 s "when a node was paused". The pause had nothing to do with it. That workload offers more than the disks hold. Nearly all
+the long calls were saves, in and out of the faults alike, that waited and then got `ENOSPC`. A save waited for 6 s if nothing promised room, and for up to
+40 s if half a percent of the disks was garbage, which it nearly always is.
+
+Now it waits 2 s, which covers a delete, unless 1.5% is garbage. The 6 s had been for a new manager to report its garbage; the council
+now keeps its old figure until all shards are in. A save that does wait for the cleaner may aim a little higher on the disks the longer it has
+waited. So freed room goes to the oldest first, with no queue, and short saves cannot starve a long one.
