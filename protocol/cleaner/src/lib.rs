@@ -3,7 +3,7 @@
 //! A segment belongs to one shard, whose manager knows exactly what is live in it. So each manager deletes
 //! its own dead segments (`reap`), and chooses which of its partly dead ones to compact (`survey`,
 //! `compact`) and how many (`pressure`, `quota`), while any node may do the copying (`copy`).
-//! A node that has no room for a repair rewrites segments elsewhere (`relieve`). Stores find what nobody
+//! A repair that has no room, or no disk, has segments rewritten (`relieve`). Stores find what nobody
 //! ever committed by asking the managers about what they hold (`sweep`, `fence`).
 //!
 //! A fragment is deleted only on a shard's committed word that nothing points to its segment and nothing

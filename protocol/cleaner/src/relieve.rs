@@ -95,15 +95,10 @@ impl Cleaner {
             let ask = |complaint| AskLiveSpans { segment, complaint };
             let spans = self.0.managers.router().call(segment.shard, ask).await.ok()?;
             let _place = self.0.copying.take(1).await;
-            self.copy(Copy {
-                shard: segment.shard,
-                spans,
-                rewrite: rewrite.clone(),
-                class: Class::Background,
-                busiest: Activity::Saving,
-            })
-            .await
-            .ok()
+            let (shard, rewrite) = (segment.shard, rewrite.clone());
+            self.copy(Copy { shard, spans, rewrite, class: Class::Background, busiest: Activity::Saving })
+                .await
+                .ok()
         };
         let is_rewritten = self.0.log.can_place(segment.len as usize, &rewrite)
             && matches!(host.timeout(COPY_TIME_MAX, rewriting).await, Ok(Some(_)));

@@ -30,17 +30,21 @@ const BYTES_PER_SECOND_AT_FIRST: f64 = 12.5e6;
 /// Timers are late, and this much of that is made up for.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(5);
 
-/// Each has its own line, or cleaning that writers wait for would queue behind a leisurely rebuild.
+/// Each has its own line, or what is urgent would queue behind a leisurely rebuild.
 #[derive(Clone, Copy)]
 pub enum Chore {
     Repair,
+    /// Of a segment that has no parity left.
+    Rescue,
     Cleaning,
 }
+
+const CHORES: usize = 3;
 
 pub struct Intake {
     view: View,
     store: Store,
-    turns: [Budget; 2],
+    turns: [Budget; CHORES],
     state: RefCell<State>,
 }
 
@@ -50,7 +54,7 @@ struct State {
     next_probe: Instant,
     probe_pause: Duration,
     /// For each chore, when all that it has asked for is paid for.
-    paid_at: [Instant; 2],
+    paid_at: [Instant; CHORES],
     sample: Sample,
 }
 
@@ -67,7 +71,7 @@ impl Intake {
         Intake {
             view: view.clone(),
             store: store.clone(),
-            turns: [1, 1].map(Budget::new),
+            turns: [1; CHORES].map(Budget::new),
             state: RefCell::new(state),
         }
     }
@@ -103,7 +107,7 @@ impl State {
             others_bytes_per_second: None,
             next_probe: now,
             probe_pause: PROBE_PAUSE_MIN,
-            paid_at: [Instant::default(); 2],
+            paid_at: [Instant::default(); CHORES],
             sample: Sample { began: now, received_bytes_before: received_bytes, own_bytes: 0 },
         }
     }
@@ -123,8 +127,9 @@ impl State {
         let load = if now >= self.next_probe { LOAD_WHILE_PROBING } else { LOAD_MAX };
         let unused =
             self.others_bytes_per_second.map_or(0.0, |others| self.link_bytes_per_second * load - others);
-        let is_shared = self.paid_at[1 - chore as usize] > now;
-        let rate = (unused / if is_shared { 2.0 } else { 1.0 }).max(self.link_bytes_per_second * share);
+        let rivals =
+            (0..CHORES).filter(|&other| other != chore as usize && self.paid_at[other] > now).count();
+        let rate = (unused / (1 + rivals) as f64).max(self.link_bytes_per_second * share);
         let paid_at = &mut self.paid_at[chore as usize];
         let late = (now - *paid_at).min(CATCH_UP_TIME_MAX);
         *paid_at = now + Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(late);

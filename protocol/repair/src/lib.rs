@@ -49,8 +49,9 @@ pub struct Repair(Rc<Shared>);
 struct Shared {
     view: View,
     store: Store,
-    /// Bytes of fragments that are being restored.
+    /// Bytes of fragments that are being restored; and of those that must not wait behind them.
     restoring: Budget,
+    rescuing: Budget,
     intake: Intake,
     audits: Budget,
     reminders: Reminders,
@@ -65,6 +66,7 @@ impl Repair {
             view: view.clone(),
             store: store.clone(),
             restoring: Budget::new(mend::RESTORING_BYTES_MAX),
+            rescuing: Budget::new(mend::RESTORING_BYTES_MAX),
             intake: Intake::new(view, store),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
             reminders: Reminders::start(view),

@@ -42,8 +42,9 @@ impl Repair {
     /// Returns false if it should be tried again.
     async fn restore(&self, want @ Want { need, fragment }: Want) -> bool {
         let (store, host) = (&self.0.store, self.0.view.host());
+        let budget = if need == Need::Pressing { &self.0.rescuing } else { &self.0.restoring };
         let _memory = loop {
-            let memory = self.0.restoring.take(fragment.bytes()).await;
+            let memory = budget.take(fragment.bytes()).await;
             if need != Need::Rewrite {
                 if !store.owns(fragment) || store.is_sound(fragment).await {
                     return true;
@@ -80,12 +81,12 @@ impl Repair {
         let view = &self.0.view;
         let sources = if need == Need::Copy { 1 } else { fragment.segment.layout.data_fragments() };
         let routine_share = (SHARE_PER_MEMBER * view.map().members.len() as f64).clamp(SHARE_MIN, SHARE_MAX);
-        let (class, share) = match need {
-            Need::Pressing => (Class::Read, PRESSING_SHARE),
-            _ => (Class::Background, routine_share),
+        let (chore, class, share) = match need {
+            Need::Pressing => (Chore::Rescue, Class::Read, PRESSING_SHARE),
+            _ => (Chore::Repair, Class::Background, routine_share),
         };
         self.0.store.pay_for_upkeep(fragment.bytes() * sources).await;
-        let pace = Some(Pace { intake: &self.0.intake, chore: Chore::Repair, share });
+        let pace = Some(Pace { intake: &self.0.intake, chore, share });
         let slices = slices(0..fragment.blocks()).map(|blocks| fetch_at(view, fragment, blocks, class, pace));
         try_join_all(slices).await?.into_iter().reduce(Blocks::joined).ok_or(FetchError::TooLittle)
     }
