@@ -17,16 +17,23 @@ impl Client {
     /// `mknod`, `mkdir` and `symlink`.
     pub async fn make(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<Named> {
         let name = Name::new(name)?;
-        let change = self.creation(dir, &name, inode).await?;
-        let done = self.see_through(async move |client| client.change_names(change).await).await?;
-        Ok(self.named(dir, &name, attr_after(done)?))
+        self.require_room_to_create().await?;
+        let kind = inode.kind;
+        let make = async |home| {
+            let change = Change::Create { dir, name: name.clone(), inode, home };
+            attr_after(self.see_through(async move |client| client.change_names(change).await).await?)
+        };
+        let attr =
+            if kind == Kind::Directory { self.with_home(dir, make).await? } else { make(None).await? };
+        Ok(self.named(dir, &name, attr))
     }
 
     /// Makes a file and opens it for writing. Always exclusive, because opening a file that exists
     /// needs a permission check: after `Exists`, look the name up again.
     pub async fn create(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<(Named, Handle)> {
         let name = Name::new(name)?;
-        let change = self.creation(dir, &name, inode).await?;
+        self.require_room_to_create().await?;
+        let change = Change::Create { dir, name: name.clone(), inode, home: None };
         let created = self.see_through(async move |client| {
             let _creating = client.begin_creating();
             let attr = attr_after(client.change_names(change).await?)?;
@@ -138,13 +145,12 @@ impl Client {
         Ok(())
     }
 
-    async fn creation(&self, dir: Ino, name: &Name, inode: NewInode) -> Result<Change> {
+    async fn require_room_to_create(&self) -> Result<()> {
         self.require_shards().await?;
         if self.0.log.space().is_full {
             return Err(Error::NoSpace);
         }
-        let home = if inode.kind == Kind::Directory { self.home_for_directory() } else { None };
-        Ok(Change::Create { dir, name: name.clone(), inode, home })
+        Ok(())
     }
 
     async fn remove(&self, dir: Ino, name: Name, directory: bool) -> Result<()> {

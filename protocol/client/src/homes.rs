@@ -6,14 +6,15 @@
 //!
 //! A node that unpacks a tree, or lays out shots for the whole studio, must not come to manage it all. So it
 //! keeps a directory only after a pause since the last one that it kept, and each pause is longer than the last:
-//! that is one of a burst, and at most 416 in a day and 8,000 in a year. The rest are spread at random.
+//! that is one of a burst, some hundreds in a day and some thousands in a year. The rest are spread at random.
 
 use std::time::Duration;
 
-use larkfs_base::{Instant, ShardId};
+use larkfs_base::{Ino, Instant, ShardId};
+use larkfs_meta::Attr;
 use rand::seq::IteratorRandom;
 
-use crate::Client;
+use crate::{Client, Result};
 
 const PAUSE_STEP: Duration = Duration::from_secs(1);
 
@@ -21,24 +22,40 @@ const PAUSE_STEP: Duration = Duration::from_secs(1);
 pub(crate) struct Homes {
     kept: u32,
     pause_ends: Instant,
+    /// The last one that was kept. Its first child needs no pause: after `mkdir -p`, the work is in the deepest.
+    newest: Option<Ino>,
 }
 
 impl Homes {
-    fn keep(self, now: Instant) -> Option<Homes> {
+    fn keep(self, parent: Ino, now: Instant) -> Option<Homes> {
         let kept = self.kept.saturating_add(1);
-        (now >= self.pause_ends).then(|| Homes { kept, pause_ends: now + PAUSE_STEP * kept })
+        let is_allowed = now >= self.pause_ends || self.newest == Some(parent);
+        is_allowed.then(|| Homes { kept, pause_ends: now + PAUSE_STEP * kept, newest: None })
     }
 }
 
 impl Client {
-    /// A shard that this node should be managing, if its next directory may go there.
-    pub(crate) fn home_for_directory(&self) -> Option<ShardId> {
-        let (homes, map) = (self.0.homes.get().keep(self.host().now())?, self.0.view.map());
-        let me = self.0.view.replica();
+    /// Runs `make` with a shard that this node should be managing, if its next directory may go there.
+    pub(crate) async fn with_home(
+        &self,
+        parent: Ino,
+        make: impl AsyncFnOnce(Option<ShardId>) -> Result<Attr>,
+    ) -> Result<Attr> {
+        let before = self.0.homes.get();
+        let kept = before.keep(parent, self.host().now());
+        let Some((after, home)) = kept.and_then(|after| Some((after, self.own_shard()?))) else {
+            return make(None).await;
+        };
+        self.0.homes.set(after);
+        let made = make(Some(home)).await;
+        self.0.homes.set(made.as_ref().map_or(before, |attr| Homes { newest: Some(attr.ino), ..after }));
+        made
+    }
+
+    fn own_shard(&self) -> Option<ShardId> {
+        let (map, me) = (self.0.view.map(), self.0.view.replica());
         let own = (0..).zip(&map.shards).filter(|(_, shard)| shard.replicas.first() == Some(&me));
-        let (index, _) = self.host().random(|random| own.choose(random))?;
-        self.0.homes.set(homes);
-        Some(ShardId(index))
+        self.host().random(|random| own.choose(random)).map(|(index, _)| ShardId(index))
     }
 }
 
@@ -49,6 +66,7 @@ mod tests {
     #[test]
     fn a_node_that_makes_directories_all_day_keeps_few_of_them() {
         let tenths = (0..24 * 36_000).map(|tenth| Instant::default() + Duration::from_millis(100) * tenth);
-        assert_eq!(tenths.fold(Homes::default(), |homes, now| homes.keep(now).unwrap_or(homes)).kept, 416);
+        let homes = tenths.fold(Homes::default(), |homes, now| homes.keep(Ino(1), now).unwrap_or(homes));
+        assert_eq!(homes.kept, 416);
     }
 }

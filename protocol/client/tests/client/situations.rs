@@ -426,6 +426,21 @@ fn a_store_to_a_mapping_on_a_full_cluster_is_saved_or_else_fails_its_close() {
 }
 
 #[test]
+fn a_node_manages_the_path_that_it_makes_but_not_a_burst_of_directories() {
+    let (world, ws) = cluster(17, 9);
+    world.run_for(Duration::from_secs(10));
+    let shot = ["film", "scene", "shot"].into_iter().fold(ROOT, |dir, name| ws[3].mkdir(dir, name));
+    let managed = ws[3].count("manager_changes");
+    ws[3].save(shot, "scene", "bytes".into());
+    assert!(ws[3].count("manager_changes") > managed);
+
+    let dirs: Vec<_> = (0..30).map(|number| ws[4].mkdir(ROOT, &format!("shot-{number}"))).collect();
+    let managed = ws[4].count("manager_changes");
+    dirs.into_iter().for_each(|dir| _ = ws[4].mkdir(dir, "x"));
+    assert!(ws[4].count("manager_changes") < managed + 15);
+}
+
+#[test]
 fn an_idle_node_gives_back_its_tokens_and_a_change_no_longer_waits_for_it() {
     let (world, ws) = cluster(16, 5);
     let ino = ws[0].save(ROOT, "texture", "old".into());
