@@ -1,7 +1,10 @@
 """What the benchmark scripts share: where the programs are, how they are run, and how figures are printed."""
 import json
 import os
+import re
 import subprocess
+import tempfile
+import time
 from pathlib import Path
 
 PROGRAMS = Path(os.environ.get("PROGRAMS") or Path(__file__).resolve().parent.parent / "target/release")
@@ -21,6 +24,26 @@ def run(*words, env=None, check=True):
 def ask(*words):
     """For a command that prints JSON, and says there what went wrong: a status, or a benchmark's figures."""
     return json.loads(run(*words, check=False))
+
+
+def run_peak(words, cpu_seconds, events={}):
+    """Returns the figures, and the cores that `cpu_seconds` found busy from the start to the last report of progress.
+    Each of `events` is set when the benchmark says a line that begins with its key."""
+    with tempfile.TemporaryFile() as output:
+        bench = subprocess.Popen([LAB, *map(str, words)], stdout=output, stderr=subprocess.PIPE, text=True)
+        said, samples = [], []
+        for line in bench.stderr:
+            said.append(line)
+            for start in filter(line.startswith, events):
+                events[start].set()
+            if re.match(r"running for| +\d+ of \d+ s", line):
+                samples.append((time.monotonic(), cpu_seconds()))
+        bench.wait()
+        if not output.seek(0, os.SEEK_END):
+            raise SystemExit("".join(said))
+        output.seek(0)
+        (began, before), (ended, after) = samples[0], samples[-1]
+        return json.load(output), (after - before) / max(ended - began, 1e-9)
 
 
 def report(figures):
