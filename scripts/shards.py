@@ -8,7 +8,7 @@ from pathlib import Path
 
 from programs import LARKFS, ask
 
-INODE_COUNT_BITS = 48
+INODE_COUNT_BITS, LOOK_UPS_AT_ONCE = 48, 8
 OTHER_SHARDS_PROBED, PROBE_GAP_S, PROBE_S = 8, 0.1, 5
 
 
@@ -25,7 +25,9 @@ def use_every_shard(mount):
 def managed_by(victim, paths):
     """Those of `paths` whose manager is the node of the mount `victim`."""
     suffix = "(n{})".format(ask(LARKFS, "status", "--json", victim)["node"])
-    return [path for path in paths if ask(LARKFS, "where", "--json", path)["manager"].endswith(suffix)]
+    with ThreadPoolExecutor(LOOK_UPS_AT_ONCE) as pool:
+        managers = pool.map(lambda path: (path, ask(LARKFS, "where", "--json", path)["manager"]), paths)
+        return [path for path, manager in managers if manager.endswith(suffix)]
 
 
 def time_all_at_once(struck, directories):
@@ -36,7 +38,7 @@ def time_all_at_once(struck, directories):
     return {"all_shards_s": time.monotonic() - began}
 
 
-def time_steadily(running, struck, victim, directories, its):
+def time_steadily(running, nearly_due, struck, victim, directories, its):
     """Makes files in each of the victim's shards, and in some others, until a while after it is struck."""
     def longest_wait(directory):
         handle, longest, end = os.open(directory, os.O_PATH), 0, None
@@ -54,8 +56,7 @@ def time_steadily(running, struck, victim, directories, its):
     probed = its + [directory for directory in directories if directory not in its][:OTHER_SHARDS_PROBED]
     with ThreadPoolExecutor(len(probed)) as pool:
         waits = pool.map(longest_wait, probed)
-        # Shards move by themselves too, so look again nearer the time.
-        time.sleep(2)
+        nearly_due.wait()
         its = managed_by(victim, probed)
         waits = dict(zip(probed, waits))
     its = sorted(waits.pop(directory) for directory in its)
