@@ -71,6 +71,7 @@ impl Manager {
                 .for_each(|decision| manager.spawn(manager.clone().announce(decision)));
             manager.spawn(manager.clone().call_roll(state.roll().collect()));
         });
+        manager.spawn(manager.clone().rehearse_before_moving());
         manager.spawn(manager.clone().strike_ended_leases());
         manager.spawn(manager.clone().recall_lagging_times());
         manager.spawn(manager.clone().reap_orphans());

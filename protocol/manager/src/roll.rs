@@ -7,14 +7,21 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::LeaseId;
-use larkfs_meta::Redirect;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use larkfs_base::{Instant, LeaseId};
+use larkfs_meta::{Redirect, WhichOpen};
 use larkfs_shard::Presence;
 
 use crate::Manager;
 
 /// Changes that have waited for a lease to end go into the log first, and so do not wait for one more sync.
 const STRIKE_DELAY: Duration = Duration::from_millis(1);
+/// A dead node's lease has ended by then.
+const REHEARSAL_TIME_MAX: Duration = Duration::from_millis(2500);
+const REHEARSAL_PAUSE: Duration = Duration::from_millis(50);
+/// Long enough for a successor to be found ready once more.
+const CONSENT_TIME: Duration = Duration::from_millis(500);
 
 impl Manager {
     pub(crate) async fn call_roll(self: Rc<Self>, roll: Vec<LeaseId>) {
@@ -23,6 +30,25 @@ impl Manager {
         tracing::debug!(group = %self.leader.group(), "called the roll");
         self.roll_called.set(true);
         self.unblocked.notify();
+    }
+
+    /// A shard that moved just after a death would wait for the dead node's lease, for nothing. So it moves only
+    /// once its whole roll has answered.
+    pub(crate) async fn rehearse_before_moving(self: Rc<Self>) {
+        let (view, mut deadline) = (&self.view, Instant::default());
+        loop {
+            self.leader.consent_until(deadline).await;
+            let answers = self.applied(|state| state.roll()).map(async |lease| {
+                while !view.map().has_ended(lease)
+                    && view.rpc().hail(lease.node, &WhichOpen(Vec::new())).await.is_none()
+                {
+                    self.host().sleep(REHEARSAL_PAUSE).await;
+                }
+            });
+            let all = answers.collect::<FuturesUnordered<_>>().count();
+            let _or_move_anyway = self.host().timeout(REHEARSAL_TIME_MAX, all).await;
+            deadline = self.host().now() + CONSENT_TIME;
+        }
     }
 
     /// A lease counts from when its joining is applied, until its leaving is proposed.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use larkfs_base::{Bytes, ReplicaId};
+use larkfs_base::{Bytes, Instant, ReplicaId};
 use larkfs_host::Signal;
 
 use crate::batch::{Packed, key_range, overlay};
@@ -34,6 +34,17 @@ struct Term {
     settled: Cell<bool>,
     deposed: Cell<bool>,
     ended: Signal,
+    consent: Cell<Consent>,
+    consent_asked: Signal,
+}
+
+/// Of the term's user, to a change of leader that could as well come a little later.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Consent {
+    #[default]
+    Needless,
+    Asked,
+    GivenUntil(Instant),
 }
 
 #[derive(Default)]
@@ -101,8 +112,17 @@ impl Leader {
     /// Passes the leadership on, if another voter will take it, and declines it for a while.
     pub fn abdicate(&self) {
         if !self.is_deposed() {
+            self.0.consent.set(Consent::Needless);
             self.0.agenda.push(self.0.group, Input::Abdicate);
         }
+    }
+
+    /// Lets the leadership be passed on until `deadline`. Afterwards a node that is not stopping asks first, and
+    /// then this returns.
+    pub async fn consent_until(&self, deadline: Instant) {
+        self.0.consent.set(Consent::GivenUntil(deadline));
+        self.0.agenda.wake(self.0.group);
+        self.0.consent_asked.wait_until(|| self.0.consent.get() == Consent::Asked).await;
     }
 
     /// Whether the voters are the wanted ones.
@@ -118,8 +138,33 @@ impl Leader {
 /// The replica's side.
 impl Leader {
     pub(crate) fn new(group: RaftGroup, term: u64, state: State, agenda: Rc<Agenda>) -> Leader {
-        let (proposals, voters, settled, deposed, ended) = Default::default();
-        Leader(Rc::new(Term { group, term, state, agenda, proposals, voters, settled, deposed, ended }))
+        let (proposals, voters, settled, deposed, ended, consent, consent_asked) = Default::default();
+        Leader(Rc::new(Term {
+            group,
+            term,
+            state,
+            agenda,
+            proposals,
+            voters,
+            settled,
+            deposed,
+            ended,
+            consent,
+            consent_asked,
+        }))
+    }
+
+    /// Asks for consent, if it has none.
+    pub(crate) fn may_pass_on(&self, now: Instant) -> bool {
+        match self.0.consent.get() {
+            Consent::Needless => true,
+            Consent::GivenUntil(deadline) if now < deadline => true,
+            _ => {
+                self.0.consent.set(Consent::Asked);
+                self.0.consent_asked.notify();
+                false
+            }
+        }
     }
 
     pub(crate) fn has_unlogged(&self) -> bool {

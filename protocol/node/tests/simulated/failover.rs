@@ -67,3 +67,24 @@ fn a_client_and_the_replicas_find_a_manager_silent_side_by_side() {
     studio.save(writer, "second", 1);
     assert!(taken() < seconds(0.65), "{:?}", taken());
 }
+
+/// Its successor's roll call waited two seconds for a node that the saves had nothing to do with.
+#[test]
+fn a_slow_manager_keeps_its_shard_until_a_dead_readers_lease_has_ended() {
+    let studio = Studio::up(3, 8);
+    let replicas = studio.map(0).shards[0].replicas.clone();
+    let others: Vec<_> =
+        (0..8).filter(|&index| !replicas.contains(&studio.node(index).view().replica())).collect();
+    studio.save(others[0], "first", 1);
+    studio.save(others[1], "second", 1);
+    studio.run_for(seconds(1.0));
+    studio.computers[studio.index_of(replicas[0].node)].set_link_delay(seconds(0.02));
+    studio.run_for(seconds(2.5));
+    studio.lose_power(others[0]);
+    for file in 0..30 {
+        let taken = studio.stopwatch();
+        studio.save(others[1], &file.to_string(), 1);
+        assert!(taken() < seconds(0.5), "save {file} took {:?}", taken());
+    }
+    assert_eq!(studio.count("replica_abdications_for_lag"), 1);
+}

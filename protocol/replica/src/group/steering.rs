@@ -242,7 +242,9 @@ impl Replica {
             !self.is_fresh(*voter, now) && leading.followers.get(voter).is_some_and(Follower::may_yet_answer)
         };
         let best = better.find(|voter| is_ready(voter) || may_yet_answer(voter));
-        best.filter(|voter| has_settled_in && is_ready(voter)).map_or(Plan::Wait, Plan::Do)
+        let is_pressing = self.node.handing_over.get() || !self.node.is_live(me);
+        let has_consent = || is_pressing || leading.leader.as_ref().is_none_or(|it| it.may_pass_on(now));
+        best.filter(|voter| has_settled_in && is_ready(voter) && has_consent()).map_or(Plan::Wait, Plan::Do)
     }
 
     /// Waits for all that is in the log to be applied, so that no proposal there ends in doubt.
