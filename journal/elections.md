@@ -10,7 +10,7 @@ client's complaint, a peer's pre-vote, or entries left uncommitted for 700 ms. V
 The library's own protection against disruption (`check_quorum`) refuses votes until enough ticks have passed, and so never in a group that does
 not tick. Ticking only after a complaint would add a whole election timeout. Instead a voter holds a pre-vote until its own check has failed.
 Done one after the other, the candidate's check and the voters' would take two silences; so a follower whose check is 30 ms overdue tells the
-others to start theirs. (Reasoned; only this side was built.)
+others to start theirs. (Reasoned; only this side was built.) For the same reason a client complains at its first missed probe.
 
 An election's letters go by datagram, and it costs two syncs ([failover-under-load.md](failover-under-load.md)).
 

@@ -53,11 +53,25 @@ At 96 nodes the lost 9 MB are rebuilt in 3 s, so the second column is mostly aft
 
 At adfa678, on disk, the deaf writer cost one call 2.9 s, and the paused one 0.96 s.
 
-The time is the lease's: 2 s from the last renewal, and 1 s more for a node that can still send ([leases.md](leases.md)). A call waits that long only if it changes
-something that the victim holds a token on, or is in a shard that it both managed and used. Others lose about the 350 ms that it takes to find a node silent.
+## Where the time went
+A call waits for the lease (2 s from the last renewal, and 1 s more for a node that can still send: [leases.md](leases.md)) only if it changes something
+that the victim holds a token on, or is in a shard that it both managed and used. Timing the other calls apart found these.
 
-In one run, saves took 0.85 s instead of 0.45 in the two seconds after the victim was given up. The likely cause is that its groups get new versions then, and stores
-refuse stripes that are in flight under the old ones. It happens once for each lost node, so I left it.
+| Seen | Cause | Cure |
+|---|---|---|
+| A dead manager cost 860 ms, with nobody to wait for (simulated) | The client took 350 ms to find it silent, and only then did the replicas begin their own 350 | The client complains at the first missed probe: 590 ms |
+| At 96 nodes, saves that needed nothing of the victim took 1.9 to 3.7 s, in 5 runs of 5 with `--probe` | Managers that lag give their shards away, about two a second there. Each successor's roll call waited for the dead node | A shard moves by choice only once its whole roll has answered a datagram: 1.1 to 1.5 s against 2.4 to 3.7, on a host short of CPU (three runs each) |
+| Saves took 0.7 to 0.85 s instead of 0.45 when the victim was given up | Its groups got new versions, and stores refused the stripes in flight, though those had left the victim out | A put names its stripe's nodes, and may be one version behind if they are unchanged: 0.52 to 0.56 s |
+| "Settling" for 45 s after the victim was given up | Nothing to do with it. A manager that gives way declines for 30 s, and status counted that as a move under way, until 30 s after the load ended | Nodes report the shards that they decline. "Ok" now comes with the end of the repair |
+| A clean stop seemed to cost 5% before repair | The benchmark's. With no lease to run out, repair begins 2 s sooner, inside the window called "before" | The window ends sooner for a stop |
+| A clean stop added 0.9 s to the probe of all shards | That probe is 384 threads at once, and takes 0.5 to 1.9 s with no fault | It is kept. A second probe times single calls |
+
+Not cured:
+- **A shard that the victim both managed and used waits for its lease.** A finer roll, by directory, would let most changes pass. But it costs a commit
+  for each directory that a node first looks at, on the path of every cold walk. Keeping a manager's own client off its roll would leave a fifth of a
+  five-node cluster's names uncached. Neither was built.
+- **Reads fall by a quarter in the first second of a repair,** while sixteen nodes try their links at 150%. Trying at 120% where the link is busy gave
+  237-244 MB/s in that second against 201-231, and 397 against 396 MB/s over the whole repair (three runs each). Not worth a second constant.
 
 ## Bugs found
 Each has a named test. Those marked * were not run against the code as it was; the others were, and failed.
@@ -71,6 +85,7 @@ Each has a named test. Those marked * were not run against the code as it was; t
 | seed 1670 | Status said "ok" 94 ms after a save whose last fragment had been refused. | The first missing fragment starts a renewal, which carries the report. | `the_cluster_is_not_ok_straight_after_…` * |
 | seed 2071196, 1 in 100,000 | A machine rejoined with an emptied disk while its old lease lived. The old node's last, unsaved commit landed on top of the new one's. | It joins only once that lease has ended. | `a_machine_with_an_emptied_disk_starts_only_…` |
 | seeds with flipped bits | Only a start read the identity file and the log's spare sectors, so damage there came to light after a power cut, as one failure too many. | The scrub rewrites them. | `damage_in_files_that_only_a_start_reads_…` * |
+| 5 seeds in 54,000 | After a probation, the new chair ended every lease in the studio. Restarted seats had answered renewals all along without being able to grant them, so the council passed for steady. | Only seats that can grant count. | `a_council_whose_seats_answer_but_cannot_grant_…` |
 | tiny bounds | A stripe stayed a fragment short while status said "ok". Its owner had given up while too few others were at hand, and was not told when one came back. | A fragment that comes back reminds every owner. | `a_fragment_that_is_handed_in_sends_…` |
 | faults ten times as dense | One machine, emptied three times, left three dark slots in a group, which then never counted as rebuilt. Each new identity had been given a new slot. | Only a whole group is widened. | `a_group_is_not_widened_while_…` |
 | tiny bounds | In a huge directory, `create` on a paused node failed though it had made the file. The file's shard had not heard of its creator, and had deleted it after an unlink. The kernel then made it again. | The creator joins that shard's roll when the file is prepared. | `a_file_made_in_a_huge_directory_…` * |

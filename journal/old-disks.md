@@ -47,4 +47,9 @@ Two narrower cases could be closed, and are not:
   the group must not wait for it for ever. So a witness that answers, but for that long cannot win an election, stops counting.
 
 ## What went wrong
-I first made a replica wait for a voter that had been erased since. It can never answer; an existing test of three replicas showed it.
+- I first made a replica wait for a voter that had been erased since. It can never answer; an existing test of three replicas showed it.
+- Moving the wait from the node's start into its replicas let a seat answer renewals while it could not grant them ([failover.md](failover.md)).
+- Any file whose change time was not that of a write counted as a copy. A backup program that resets access times would then have marked the idle
+  one of the two logs on every machine. Now only the latest change counts.
+- With the stamps ignored, 3 seeds of another 1,500 stayed "settling". In the one that I traced, an idle shard's leader had been wound back to before it
+  had the shard, and its followers wait for a client to complain. The stamps catch such a disk, so I left it.
