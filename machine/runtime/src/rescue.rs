@@ -58,13 +58,14 @@ impl Rescue {
     fn hasten_all(&self) {
         let (began, threads) =
             (clock::now(), fs::read_dir("/proc/self/task").into_iter().flatten().flatten());
+        let after = began - self.heard_at();
         let threads = threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
         let loans: Vec<Loan> = threads.filter_map(Loan::to).collect();
         while clock::now() - self.heard_at() >= SILENCE_MAX && clock::now() - began < LOAN_TIME_MAX {
             thread::sleep(RESOLUTION);
         }
         drop(loans);
-        tracing::debug!(took = ?(clock::now() - began), "heard no datagrams, and hastened every thread");
+        tracing::debug!(?after, took = ?(clock::now() - began), "heard no datagrams, and hastened every thread");
     }
 }
 
