@@ -53,6 +53,10 @@ Something else that fills a disk, or metadata that grows, can take the lent room
 | The rule as first built (`604e4db`), with `TwoDown` as well | 6,000 | 0 |
 | With all that follows (`9704d94`) | 3,000 | 0 |
 
+One more seed (9003733 at `c3c2bb3`) had nothing to do with room. A store's sync failed, and the node halted before it could erase that batch. At its
+next start the fragment read back well, from the kernel's memory, and was counted. A power cut took it, and the cluster had said "ok" a parity short.
+A start now writes the last batch again before it syncs.
+
 ## A group that has no heir
 Groups have one node fewer than a small cluster, so the first loss finds heirs and the second does not. That left clusters of up to 13 nodes
 degraded for ever. Now the council gives such a slot to *nobody*. One of the group's nodes audits it as an heir with no room at all would, so every

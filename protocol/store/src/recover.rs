@@ -51,7 +51,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
             && (space.start <= offset && end <= space.end && offset.is_multiple_of(BLOCK_BYTES as u64))
             && taken.range(..end).next_back().is_none_or(|(_, &taken_end)| taken_end <= offset)
             && (batch < last_batch
-                || format::read_blocks(&*file, offset, fragment, 0..fragment.blocks()).is_some())
+                || verify_and_write_again(&*file, cell, Entry { fragment, offset, batch }))
             && seen.insert((fragment.segment.id, fragment.index));
         if is_sound {
             taken.insert(offset, end);
@@ -69,6 +69,18 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
         let _only_costs_space = file.punch_hole(gap.start, gap.end.min(size) - gap.start);
     }
     Ok(Recovered { file, index, next_batch: last_batch.saturating_add(1) })
+}
+
+/// If the batch's sync failed, the kernel still shows its pages but will never write them, unless they are
+/// written anew. Where that fails, the fragment may well be the only good copy, so it is kept all the same.
+fn verify_and_write_again(file: &dyn File, cell: u32, entry: Entry) -> bool {
+    let Entry { fragment, offset, .. } = entry;
+    let Some(blocks) = format::read_blocks(file, offset, fragment, 0..fragment.blocks()) else {
+        return false;
+    };
+    let _ = file.write_at(offset, &[&blocks.into_body().to_bytes()]);
+    let _ = file.write_at(format::cell_offset(cell), &[&format::encode_cell(&entry)]);
+    true
 }
 
 /// A missing or damaged label is written anew: every entry and block vouches for itself.

@@ -249,3 +249,23 @@ fn a_table_of_noise_with_good_checksums_opens_without_harm() {
         });
     }
 }
+
+/// Found by the simulator: the fragment was only in the kernel's memory, so the cluster said "ok" a parity short.
+#[test]
+fn a_fragment_whose_sync_failed_just_before_a_crash_is_not_taken_for_durable() {
+    let world = World::new(7);
+    let computer = world.add_computer();
+    let (view, _) = open(&computer);
+    computer.disk().set_faults(DiskFaults { sync_errors: 1.0, ..DiskFaults::default() });
+    let fragment = blocks(1, 60 * KIB).fragment();
+    assert!(computer.run(async move { put(&view, blocks(1, 60 * KIB), 1, Purpose::User).await }).is_err());
+    computer.kill();
+    computer.disk().set_faults(DiskFaults::default());
+    computer.restart();
+    let is_listed = open(&computer).1.has(fragment);
+
+    computer.lose_power();
+    computer.restart();
+    let (_, store) = open(&computer);
+    assert_eq!(computer.run(async move { store.is_sound(fragment).await }), is_listed);
+}
