@@ -60,8 +60,8 @@ pub enum JoinError {
     IdentityLost,
     #[error("the data directory is damaged ({0}), and no other node has a copy: found the cluster anew")]
     OnlyCopyDamaged(String),
-    #[error("the data directory has format {0}, which needs a newer larkfs")]
-    NewerFormat(u32),
+    #[error("the data directory has format {0}, which needs the version of larkfs that wrote it")]
+    OtherFormat(u32),
     #[error("the data directory cannot be read or written: {0}")]
     Disk(#[from] std::io::Error),
 }

@@ -44,8 +44,8 @@ const DISK_FULL_PAUSE: Duration = Duration::from_millis(500);
 pub enum OpenError {
     #[error("the metadata on this disk is damaged: {0}")]
     Damaged(String),
-    #[error("the metadata on this disk has format {0}, which needs a newer larkfs")]
-    NewerFormat(u32),
+    #[error("the metadata on this disk has format {0}, which needs the version of larkfs that wrote it")]
+    OtherFormat(u32),
     #[error("the metadata on this disk cannot be read or written: {0}")]
     Io(#[from] io::Error),
 }

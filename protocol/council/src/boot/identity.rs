@@ -81,7 +81,7 @@ impl Identity {
         let (first, second) = file.split_at(file.len() / 2);
         let (format, fields) = checked(first).or_else(|| checked(second)).ok_or(JoinError::IdentityLost)?;
         if format > FORMAT {
-            return Err(JoinError::NewerFormat(format));
+            return Err(JoinError::OtherFormat(format));
         }
         codec::decode(fields).map_err(|_| JoinError::IdentityLost)
     }

@@ -174,7 +174,7 @@ impl From<OpenError> for JoinError {
     fn from(error: OpenError) -> JoinError {
         match error {
             OpenError::Damaged(damage) => JoinError::OnlyCopyDamaged(damage),
-            OpenError::NewerFormat(format) => JoinError::NewerFormat(format),
+            OpenError::OtherFormat(format) => JoinError::OtherFormat(format),
             OpenError::Io(error) => JoinError::Disk(error),
         }
     }

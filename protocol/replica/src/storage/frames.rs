@@ -17,8 +17,8 @@ const LABEL_BYTES: usize = 4 + 8 + 4 + 4;
 const PAYLOAD_BYTES: usize = SECTOR_BYTES - LABEL_BYTES;
 
 const MAGIC: &[u8; 12] = b"larkfs raft\n";
-/// Of the log and the database together. 1: the first.
-const FORMAT: u32 = 1;
+/// Of the log and the database together. 2: entries are packed, receipts live in slots, and a group may have vacant slots.
+const FORMAT: u32 = 2;
 
 /// The first sector of each file.
 pub fn header() -> [u8; SECTOR_BYTES] {
@@ -33,7 +33,7 @@ pub fn check_header(file: &[u8]) -> Result<(), OpenError> {
     match file.first_chunk::<SECTOR_BYTES>() {
         Some(sector) if *sector == header() => Ok(()),
         Some(sector) if is_sealed(sector) && sector[4..16] == *MAGIC => {
-            Err(OpenError::NewerFormat(u32::from_le_bytes(field(sector, 16))))
+            Err(OpenError::OtherFormat(u32::from_le_bytes(field(sector, 16))))
         }
         _ => Err(OpenError::Damaged("the log has no header".into())),
     }
@@ -204,11 +204,11 @@ mod tests {
     }
 
     #[test]
-    fn a_newer_format_is_not_taken_for_damage() {
+    fn another_format_is_not_taken_for_damage() {
         let mut newer = header();
         newer[16] += 1;
         assert!(matches!(check_header(&newer), Err(OpenError::Damaged(_))));
         seal(&mut newer);
-        assert!(matches!(check_header(&newer), Err(OpenError::NewerFormat(2))));
+        assert!(matches!(check_header(&newer), Err(OpenError::OtherFormat(found)) if found == FORMAT + 1));
     }
 }
