@@ -6,7 +6,8 @@ Reasoned unless it says measured.
 A map would drop overwritten bytes before they are sent, but it loses the order of writes, and then the only prefix that
 can be published is all of them. So a file's buffer is a list of edits in batches of at most one segment. No write is split
 between batches, a commit takes whole batches from the front, and promise 3 and whole appends follow with no further
-mechanism. The price is that a byte written twice within a second is stored twice, until the cleaner comes.
+mechanism. The price is that a byte written twice within a second may be stored twice, until the cleaner comes. Only a write that
+goes back over the last edit of the open batch is folded into it.
 
 ## Reading while a commit is in flight
 Such a write may or may not be in the manager's answer. Painting it over the answer is harmless for the bytes, until another

@@ -88,6 +88,77 @@ on a busy host, for 6 to 8 s; "slowest" is the slowest save in that time.
 With the spare and its own parity, a save waits for eight fragments and not ten.
 Giving reads a third of their share of a saving link gained 1 ms and cost readers 6%, so we did not.
 
+## The order of a save's bytes
+Peers took turns on the writer's link, whatever they were waiting for. So a file's segments all ended together, and all their syncs were at the end.
+The first segment's spare also took 4% of the link from the second. Now messages go by when they are due (`net/shares.rs`): small saves, then
+segments in order, then spares. Switched in one running peak of 12 nodes on disk, twice; mean ms:
+
+| | Sending | From the last byte to the last receipt | Sum |
+|---|---|---|---|
+| Peers take turns | 43.4, 43.8 | 10.2, 9.6 | 53.6, 53.4 |
+| Spares last | 41.2, 41.3 | 10.3, 10.4 | 51.5, 51.7 |
+| **And segments in order** | 41.8, 42.5 | 8.9, 8.3 | 50.7, 50.8 |
+| And three fragments at a time, the longest round trip first | 43.1, 43.1 | 7.4, 7.0 | 50.5, 50.1 |
+| And one at a time | 43.6, 43.8 | 6.4, 5.8 | 50.0, 49.6 |
+
+The last two send to a loading node at up to the whole rate of its port. At 100 Mbit/s, three at a time raised the p90 from 437 to 456 ms, so we left them.
+Where the link keeps up with the sender, a fragment is too short a burst to matter, and they do go one at a time. With 50 MB saves at 10 Gbit/s the
+median was then 62.9, 65.5 and 65.6 ms, against 67.8, 66.9 and 67.4. The p99 there follows the shared disk, and told nothing.
+
+**Reads on a saving link: a trade that we lost.** What is left of a slow save on a slow link is the reads that its node must serve meanwhile: up to 22% of the link.
+`3a66eed` gives them a third of that share, and `df45d44` takes that out. In a switched run it looked free. Whole runs showed otherwise:
+
+| 24 nodes, 200 Mbit/s, in memory, two runs | Save p99, ms | Pack p99, s | Read, MB/s |
+|---|---|---|---|
+| Reads' usual share (kept) | 483, 479 | 4.0, 4.2 | 275, 271 |
+| A third of it | 441, 442 | **12.8, 15.6** | 192, 156 |
+
+The writers then served *more* read bytes in each save, not fewer. Most likely a late chunk is rebuilt from parity, which asks the writers again.
+
+## What a small save costs in a large cluster
+Counted with 192 nodes on eight cores, 48 of them saving 1 MB about once a second, for 20 s, with no packs to speak of. Two runs each.
+
+| For each save | Before | Now (`cebcb75`) |
+|---|---|---|
+| Fragments | 10 | 10 |
+| Syncs: fragments; erasing the old version's; metadata logs | 10; 9.6; 18.2 | 10; 9.1; 18.2 |
+| Messages | 94 | 94 |
+| New connections | 13.1, 12.6 | 5.3, 5.6 |
+| From the last fragment's sync to its receipt, ms | 4.2, 3.5 | 0.7, 0.4 |
+
+A new group costs a connection each way to each store, and later the same between each store and the manager. So a writer now stays with a group for
+a segment's worth of bytes (`log/stay.rs`). The first version did so on disks of 32 MiB too, and two tests of even filling failed: a stay is now at most
+1/256 of a disk. A store dials back as soon as a writer connects, and not when it has the receipt. Fragments from 32 KiB have a spare, not from 128, which
+takes a ninth off the bytes that a 1 MB save waits for: its median fell from 94 to 90 ms at 100 Mbit/s.
+
+The p99 (0.28 to 0.34 s) was that of the first saves, on full processors, and did not move. Nor could we see a change in CPU, which varied from 45 to 86 ms a
+save, idle nodes included. Syncs were not cut: each erasure could wait for a put to share its sync, but would hold up a full disk.
+
+## Other ways to save
+`bench peak` can save in other ways, and `scripts/long-wire.c` models a worse network. The lab's links always have an MTU of 1,500; with loss, packets really
+are that small. 12 nodes at 400 Mbit/s, 5 MB saves (wire time 125 ms), on disk, on eight cores. Save p99 in ms, two runs each, alternately.
+
+| Options | Before | `6c24159` |
+|---|---|---|
+| none | 165, 167 | 157, 153 |
+| `--wire 2 0` (2 ms more of round trip) | 187, 179 | 166, 151 |
+| `-- --in-step 0.3` (all start at once) | 152, 174 | 150, 153 |
+| `-- --writers-read` | 217, 186 | 168, 175 |
+| `-- --write-size 4KiB` | 208, 191 | 176, 211 |
+| `-- --section-size 4KiB --in-place` (seek back to each header) | 548, 457 | 333, 476 |
+
+```
+scripts/bench-peak --nodes 12 --link 400mbit --save-size 5MB --pack-size 80MB --seconds 8 --pack-budget 500MB OPTIONS
+```
+
+One cliff was ours. A header that is filled in afterwards made two extents for each section, and the slowest `fsync`s took 250 to 300 ms. A write that goes back over
+the last one is now folded into it (`client/buffer.rs`), and they take 70 to 100. The rest of that row is its 3,700 calls.
+
+**Tiny writes stay slow.** Each call is a round trip through FUSE, about 45 µs on that busy machine: with writes of 300 bytes the p99 was 883 ms. The kernel's
+write-back cache would cure that, but it writes whole pages in any order, which the promises forbid. Without `fsync`, or with sections of 64 KiB, nothing changed. Loss is no cliff: at
+100 Mbit/s, 2 MB saves had a p99 of 302 ms, and 360 and 362 with 2 ms more and 0.1% or 1% lost (one run each, before these changes). That needs Linux 6.15,
+or a lost packet can cost 200 ms and not 50.
+
 ## A dead node, and a slow one
 A stripe needs all but one, so a silent store costs a save nothing but its spare. Only a save whose manager died waits, for the failover.
 
@@ -144,5 +215,8 @@ gave too little to be worth their cost to idle nodes.
 Rows that say "switched" came from throwaway builds that read their constants from a file. To repeat one, change the constant and run the peak.
 
 ## What is left
-A manager on a node that is not reading would make each round 2 or 3 ms shorter, and switches that honour a priority marking would
-remove the readers' queue from it altogether. Neither was built: the first moves leaders whenever a render starts, and the lab's links have one queue.
+Switches that honour a priority marking would take the readers' queue out of every round. It was not built, as the lab's links have one queue.
+
+At 10 Gbit/s the limit is the one thread that seals and sends: 50 MB take it 52 ms, and the wire 42. Two fifths of that is waking the receivers, which
+in the lab happens on the sender's core. A save after a pause of seconds is slower still (a median of 88 ms against 63), and its `write` calls take twice as long.
+The node has given its memory back by then, and touching it again is slow in a virtual machine. Neither has been measured on real hardware.
