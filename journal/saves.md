@@ -105,7 +105,7 @@ The last two send to a loading node at up to the whole rate of its port. At 100 
 Where the link keeps up with the sender, a fragment is too short a burst to matter, and they do go one at a time. With 50 MB saves at 10 Gbit/s the
 median was then 62.9, 65.5 and 65.6 ms, against 67.8, 66.9 and 67.4. The p99 there follows the shared disk, and told nothing.
 
-**Reads on a saving link: a trade that we lost.** What is left of a slow save on a slow link is the reads that its node must serve meanwhile: up to 22% of the link.
+**Reads on a saving link.** What is left of a slow save on a slow link is the reads that its node must serve meanwhile: up to 22% of the link.
 `3a66eed` gives them a third of that share, and `df45d44` takes that out. In a switched run it looked free. Whole runs showed otherwise:
 
 | 24 nodes, 200 Mbit/s, in memory, two runs | Save p99, ms | Pack p99, s | Read, MB/s |
@@ -114,6 +114,13 @@ median was then 62.9, 65.5 and 65.6 ms, against 67.8, 66.9 and 67.4. The p99 the
 | A third of it | 441, 442 | **12.8, 15.6** | 192, 156 |
 
 The writers then served *more* read bytes in each save, not fewer. Most likely a late chunk is rebuilt from parity, which asks the writers again.
+After the readers' patience had been reworked we tried smaller steps, three runs each. It is a plain trade, and the packs have less room below their limit of 5.12 s.
+
+| Reads' share | Save p99, ms | Pack p99, s |
+|---|---|---|
+| usual (kept) | 495, 503, 496 | 4.4, 4.9, 4.5 |
+| two thirds | 465, 469, 475 | 4.9, 5.2, 5.3 |
+| half | 461, 455, 451 | 5.8, 6.5, 8.5 |
 
 ## What a small save costs in a large cluster
 Counted with 192 nodes on eight cores, 48 of them saving 1 MB about once a second, for 20 s, with no packs to speak of. Two runs each.
@@ -176,10 +183,19 @@ In those cuts no save seems to have needed the victim's duties. Two earlier ones
 were on time, so it had waited for a manager. At 1 Gbit/s, one run, the slowest save after a cut took 109 ms. A slow disk there gave a p99
 of 96, 99 and 96 ms, against 96, 100 and 99 without; a slow link 92, 120 and 98, against 102, 87 and 106 (`752ab5c`, the 1 Gbit peak with `--fault-at 3`).
 
-**One miss is known.** A slow node that is *also a writer's manager* keeps its duties unless its round trips pass 16 ms. At 100 Mbit/s
-among links of 1 Gbit/s they do not, but its full link adds about 6 ms to each of six crossings. One run of three at `752ab5c` had a p99
-of 120 ms against 87, with create and rename at 20 ms each. Shorter writes on a full link (`b0b9ecb`) cut that link's queue from about 85 kB
-to 50. A lower threshold was not tried: an ordinary reader's round trips are 2 to 4 ms, and every handover recalls tokens.
+**A slow manager.** One of those runs had a p99 of 120 ms against 87, because the slow node managed a writer and kept its duties. A leader gave way only when
+its round trips passed 16 ms. So we made a writer's manager slow on purpose, at the 1 Gbit peak with `--shared-setup`, in memory. A slow node that is also
+loading has round trips of 15 ms (the median), and gives way under either rule. One that is not has 4.5, and 18 in one sample of ten; the other nodes have 1 to 5, and 7.
+The limit is now 8 ms, and three times the followers' lag instead of twice (`1e009ce`).
+
+| The manager's link is ten times slower | Save p99, ms | Slowest save, before it has given way |
+|---|---|---|
+| no slow link | 85, 85 | 95, 94 |
+| it is loading; the old rule | 88, 88 | 215, 213 |
+| it is loading | 89, 86, 88 | 233, 226, 226 |
+| it is idle (one run) | 88 | 293 |
+
+The price is more handovers where all links are slow and full: about 100 in 16 s, with 96 nodes at 25 Mbit/s and every shard in use.
 
 ## CPU
 At the 1 Gbit peak the nodes use about 6 CPU seconds for each GB read or saved. The profile is flat: 60% is the kernel, and 23 of
