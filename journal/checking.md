@@ -30,7 +30,8 @@ Several tests had been changed after they failed. I read each such change.
 | 0b69d0f | A replica on probation may lack what it acknowledged | **Refused as first written.** That counter was also our one sign of a missing sync. It is now counted apart, and fails any run whose disk was sound |
 | After 0b69d0f | After the last stage's blackout, with two nodes missing, a lone fault's 5 s do not apply for 17 s | My change, read by another. That wait used to come before the mount, where 120 s were allowed. Seed 77000218 met it in a call |
 | 604e4db | A unit test of moving a slot to a roomy node is gone | Its rule is gone too, and the new rule has two tests. No limit or seed was touched |
-| 3d77a81 | Receipts are tested in slots | As strict: a straggler is still never applied twice |
+| c3c2bb3 | A rebuild on a full link takes 1.25 to 2.5% of it, not 2.5 to 5% | A change of policy, not of a failing test, and the band is as narrow. The price is that such a repair takes twice as long |
+| de13dc7 | Receipts are tested in slots | As strict: a straggler is still never applied twice |
 
 I also found these holes, and closed them:
 - **`make test` ran no seed and no drill,** though the documents said that it did. The fixed seeds failed at once, on a full disk.
