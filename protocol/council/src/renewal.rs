@@ -180,6 +180,7 @@ impl Local {
             && holder.accept(seat, answer.council, id, answer.sent)
         {
             if self.view.lease().is_some_and(|lease| lease.valid_until <= now) {
+                tracing::debug!(round_trip = ?(now - answer.sent), "this node's lease had lapsed");
                 self.host().meters().add("council_lease_lapses", 1);
             }
             self.host().meters().observe("council_renewal_seconds", now - answer.sent);
