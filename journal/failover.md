@@ -89,6 +89,7 @@ Each has a named test. Those marked * were not run against the code as it was; t
 | tiny bounds | A stripe stayed a fragment short while status said "ok". Its owner had given up while too few others were at hand, and was not told when one came back. | A fragment that comes back reminds every owner. | `a_fragment_that_is_handed_in_sends_…` |
 | faults ten times as dense | One machine, emptied three times, left three dark slots in a group, which then never counted as rebuilt. Each new identity had been given a new slot. | Only a whole group is widened. | `a_group_is_not_widened_while_…` |
 | tiny bounds | In a huge directory, `create` on a paused node failed though it had made the file. The file's shard had not heard of its creator, and had deleted it after an unlink. The kernel then made it again. | The creator joins that shard's roll when the file is prepared. | `a_file_made_in_a_huge_directory_…` * |
+| tiny bounds, 1 seed in 1,200 | A file made in a huge directory was deleted after an unlink, while its creator was cut off and had it open. Its shard had changed managers between the two phases, and the new one took it for a file of which nobody had been told. | A file is born when it is prepared, and only then. | `an_inode_is_born_when_it_is_prepared_…` * |
 | reading | **`ftruncate` under a lost lock cut the next holder's saved writes.** Writes were bound to the lock's lease, and changes of size were not. | They are bound too, and fail with the descriptor. | `a_truncation_under_a_lost_lock_…` |
 | reading | A file unlinked before its creator was answered was deleted while open. | The creator counts as told of it. | `a_file_that_is_unlinked_before_…` |
 | reading | Truncating a file of a million extents made one Raft entry that no message could carry. Far fewer would hold up five nodes. (Reasoned; the test has 30,000.) | In steps of 2,048 from the end. | `a_file_of_very_many_extents_…` * |

@@ -81,6 +81,8 @@ impl Draft<'_> {
             self.now = intent.now;
             self.take_steps(&intent.steps)
                 .expect("nothing that an intent depends on changes while it stands");
+            // A new inode counts from its preparing, since when its creator may have had it open.
+            self.effects.born = None;
         }
     }
 

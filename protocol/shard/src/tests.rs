@@ -255,6 +255,23 @@ fn an_intent_changes_nothing_until_it_is_resolved_and_then_only_once() {
     assert_eq!(State(&shard).attr(file).unwrap().nlink, 2);
 }
 
+/// Found by the simulator: a new manager resolved the intent, took it that nobody had been told of the file,
+/// and deleted it after an unlink while its creator had it open.
+#[test]
+fn an_inode_is_born_when_it_is_prepared_and_not_again_when_that_is_resolved() {
+    let mut shard = Shard::new();
+    let inode =
+        NewInode { kind: Kind::File, mode: 0, umask: 0, uid: 0, gid: 0, rdev: 0, contents: Bytes::new() };
+    let steps = [Step::Add(State(&shard).newborn(Ino::ROOT, &inode).unwrap())];
+    let transaction = TransactionId { coordinator: ShardId(1), serial: Serial::default() };
+    let (intent, attr) =
+        shard.try_change(|draft| draft.prepare(Ticket::default(), transaction, &steps)).unwrap();
+    assert_eq!(intent.effects.born, attr.map(|attr| attr.ino));
+    let mut draft = Draft::new(&shard, SHARD, NOW);
+    draft.resolve(Ticket::default(), true);
+    assert_eq!(draft.finish().1.born, None);
+}
+
 #[test]
 fn a_lock_splits_on_unlock_and_dies_with_its_lease() {
     let mut shard = Shard::new();
