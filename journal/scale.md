@@ -100,18 +100,7 @@ new leader passed the shard on to the preferred one, gave up before the successo
 one more run on the quiet machine's disk (`703f7be`) gave **13.1 s and 10.9 s**, with 26 elections, no healthy node's lease lost, and nothing found by the check.
 In a test of that disk alone, under 800 writers, I/O priority cut a log's sync from 59 to 48 ms, and `O_DIRECT` from 78 to 36. Neither was built.
 
-Metadata grows with the nodes until the processors are shared out (`112191b`, 24 shared cores, disks in memory; one file at a time on each node).
-Other work on those cores hid how full they were.
-
-| Nodes | 6 | 12 | 24 | 48 | 96 |
-|---|---|---|---|---|---|
-| Empty files a second | 1,801 | 3,856 | 7,519 | 9,286 | 12,707 |
-
-**3.86 million empty files, not ten.** Three nodes on a VM of eight cores, a third of whose time was stolen, made 3,000 a second, and time ran
-out (`7ae601e`). That is a third of a millisecond of CPU on each replica for each file, and we have not looked for where it goes. Each node took 140 MB of memory,
-the same at 1.4 million files as at the end, and 226 B of disk for each file. A restart took 7.2 s straight after the load, and then 0.14 and 0.12 s
-(0.11 s when empty). After a manager was killed its file could be saved in 0.01 s, three times. When empty that took 1.8 s, most likely because
-the victim had just used the shard, and its lease had to end.
+[metadata.md](metadata.md) has the growth of metadata with the nodes, and ten million files. An empty one takes 224 B of disk on each replica.
 
 | Metadata, for each of five replicas | Keys and values |
 |---|---|

@@ -74,21 +74,29 @@ The last two rows are the price of following growth: one more round of recalls i
 A create is two Raft entries, one for the name and one for the bytes, and each is on three disks before its answer. The
 first cannot wait for the second, because a name must be durable and visible when `open` returns (client-writes.md).
 
-Creates of 4 KiB a second, with `fsync`, each client in its own directory. A quiet 32-core machine, at 6f0f55a:
+Creates of 4 KiB a second, with `fsync`, each client in its own directory. A quiet 32-core machine, the systems one after another; three runs on each, but one on Ceph.
+"Now" is just after `01a0193`.
 
-| clients | larkfs | MooseFS |
-| --- | --- | --- |
-| 1 | 326 to 344 | 299 to 314 |
-| 4 | 839 to 917 | 1,020 to 1,240 |
-| 12 | 1,790 to 1,900 | 2,520 to 3,300 |
+| clients | larkfs at `d4aea34` | larkfs now | MooseFS | Ceph |
+| --- | --- | --- | --- | --- |
+| 1 | 330 to 359 | 364 to 406 | 295 to 344 | 117 |
+| 4 | 853 to 934 | 1,030 to 1,050 | 980 to 1,150 | 352 |
+| 12 | 1,730 to 1,930 | 2,320 to 2,350 | 2,570 to 2,880 | 795 |
 
-One client is a little ahead. Twelve get 5.5 times as much, not 12, and are behind MooseFS. Nothing in larkfs is shared between
-them but the host: a create makes ten syncs, on five nodes that here have one disk, and MooseFS's chunkservers make none. That this is
-the limit is reasoned; it has not been measured on separate machines.
+One client is ahead of both. Ceph was once measured at 512, which we do not reach, and which it did not reach here. Gluster was not run.
 
-On 8 cores of the busy host, at 84be50d, one client made 220, 320 and 211 a second, against MooseFS's 231, 197 and 211.
-Ceph made 38 to 40 a second from one client on the busy host, where larkfs and MooseFS had made 119 to 135 half an hour earlier
-(two runs each). Gluster was not run.
+**Twelve get six times as much, not 12, and are behind MooseFS,** whose chunkservers make no syncs. We thought that the one shared disk was the whole
+reason. It is not: with the disks in memory one client makes 673 a second and twelve make 4,545, which is 6.8 times. One client has twelve idle nodes to itself, and
+twelve keep each of them busy as a follower of the others. That load on a node is the same in a cluster of any size; [metadata.md](metadata.md) has the growth from there on.
+
+| One create, from one client | |
+| --- | --- |
+| requests that the caller waits for | 6: the directory's attributes, lookup, create, write, fsync, flush |
+| questions to a manager | 0.02: the listing is held |
+| Raft rounds, messages, syncs | 2, 20, 10 |
+| time | 2.3 ms, of which the two syncs in a row are 1.0; the rest is mostly some twenty threads being woken in turn |
+
+Neither round can go without breaking a promise. A third of the syncs and messages can, and that was no quicker (metadata.md).
 
 ## One directory for all
 96 nodes at 200 Mbit/s save 20 frames each, back to back. The same machine and commit:
