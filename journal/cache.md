@@ -52,6 +52,7 @@ too, and a few small changes elsewhere.
 
 Packs are no quicker: the links were already nine tenths full. The gain is in CPU, though the host's noise is as large, and in saves.
 I hoped for far fewer connections too, and did not get them: in a crowd on 96 nodes a reader still had about 220 sockets, against 240.
+The neighbourhoods turned out to do nothing, and have gone. The rule below of no slack holds only for small crowds ([growth.md](growth.md)).
 
 What failed on the way. These ran in a throwaway copy of the simulator with token-bucket links, which was within 4% of real
 clusters on throughput. It is not in the repository, so take them as directions. The figure is the slowest of 64 readers against one alone.
@@ -82,7 +83,7 @@ its usual size. A limit of 1.75 made packs about 4% quicker at 1 Gbit/s; the eff
 With no saves coming in, the window is left alone. Otherwise slow disks at the holders would pass for a queue.
 
 A flight is late after five times the median. Sources often wait for their own copy, and parity then came on top of it for
-nearly 1% of chunks. They now get twice as long, which also doubles the wait for one that has died.
+nearly 1% of chunks. They now get twice as long, which also doubles the wait for one that has died, and the time counts only once a later flight has landed.
 
 ## Where the targets stand
 At 8fa9390, on 8 or 16 cores of a busy host, disks in memory unless said. The peak on a quiet host, beside the peers, is in `saves.md`.
@@ -107,20 +108,7 @@ While the host was busier, earlier builds with rosters gave up to 1.48 for the c
 worst until a hit got a path of its own, which skips all that waiting needs.
 
 ## Growth
-A quiet 32-core VM, on disk, d868a7d, three rounds; the three smallest clusters ran side by side.
-`scripts/bench-peers RIG larkfs --link 100mbit --save-size 4MB --pack-size 32MB --nodes N`.
-
-| Nodes | MB/s | median, of linear | save p99, s | pack p99, s (wire: 2.56) |
-|---|---|---|---|---|
-| 12 | 103, 103, 104 | | 0.53, 0.49, 0.52 | 4.2, 3.7, 3.6 |
-| 24 | 198, 196, 198 | 96% | 0.50, 0.52, 0.53 | 4.0, 4.0, 4.0 |
-| 48 | 384, 383, 384 | 93% | 0.52, 0.52, 0.52 | 4.5, 4.3, 4.4 |
-| 96 | 759, 752, 753 | 91% | 0.51, 0.51, 0.51 | 4.8, 4.8, 4.9 |
-| 192 | 1,382, 1,429, 1,433 | **86%** | **0.93**, 0.62, 0.60 | 5.5, 5.5, 7.2 |
-
-The 90% is missed at 192, and one round's saves grew by more than half. Before rosters (faf23c8, one run) it was 1,283 MB/s, with the
-nodes using 23 cores; CPU is the likely limit still, but was not recorded here. About 6 points are lost by arithmetic: at 12 nodes a twelfth of
-what a node reads is on its own disk.
+[growth.md](growth.md) has the later work: crowds of hundreds, what a GB costs, and what the slowest loads wait for.
 
 ## Known and left
 - With only uplinks capped, pack p99 is worse than with both directions capped ([cache-memory.md](cache-memory.md)). A studio that mixes link speeds may meet this.

@@ -205,17 +205,17 @@ those points are the lab's own routers and shapers. Encryption is 5%. What costs
 |---|---|---|
 | A reader's chunk leaves in one write, not four, and on the thread that produced it | 12 to 20% less CPU at 200 Mbit/s, 9% at 100, 6% at 1,000 | kept (`44721c2`) |
 | Those long writes on a full link too | 3% less, but the longer queue above | dropped (`b0b9ecb`) |
-| The pacer looks every 2 ms on slow links | none | dropped |
+| The pacer looks every 2 ms on slow links | none that we could see | dropped, and later kept (`growth.md`) |
 | mimalloc | none, and 15 MB more on a writer | dropped |
 | mimalloc for small objects only | 1 to 3% less | dropped |
-| Huge pages for the heap | none at the peak | dropped |
+| Huge pages for the heap | none that we could see | dropped, and later kept (`growth.md`) |
 
 With the studio's real sizes and uncapped links, 24 nodes fill a host of 32 cores: 4.1, 5.9 and 5.0 GB/s, at 6.0, 4.3 and 4.1 CPU seconds a GB
 in the nodes, with a save p99 of 0.31 to 0.34 s (`752ab5c`; the command is in `fragments.md`).
 
 One client's cold read runs at about 1.5 GB/s, where the limit is one thread's copy through FUSE followed by the program's own check. But a
 node's *first* 256 MB came at 0.2 to 1.1 GB/s, while its cache touched memory for the first time, which is slow in a virtual machine. Huge pages
-gave too little to be worth their cost to idle nodes.
+seemed to give too little to be worth their cost to idle nodes. Now only a large heap gets them (`growth.md`).
 
 ## Wrong guesses
 - **TCP's slow start.** Each flow from a writer to a store is idle most of the time, so we expected every fragment to start from a small

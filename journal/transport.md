@@ -41,4 +41,4 @@ Options for making saves win the writer's own link:
    the sum over all sockets is under a target, and choose by class what to write.
 
 We built 4 (`pacer.rs`, `shares.rs`). It needs no wire protocol, and a slow peer's bytes are not in the sum. It costs a
-wake-up each millisecond while the link is full, and nothing otherwise. `journal/saves.md` measures it against option 1.
+wake-up each millisecond while the link is full (each two on a slow link), and nothing otherwise. `journal/saves.md` measures it against option 1.

@@ -17,7 +17,7 @@ use crate::recent::Recent;
 
 /// A reader draws on this many earlier ones, and as many later ones draw on it.
 pub const SHARES: usize = 4;
-/// Of this many close followers, one gives a share more. A crowd of 400 is then some 25 deep, not 160.
+/// Of this many close followers, one gives a share more. A crowd of 400 is then under 40 deep.
 const FOLLOWERS_PER_EXTRA_SHARE: usize = 2;
 /// Nobody draws on a node whose link is this many times slower than its own.
 const SLOWNESS_MAX: u32 = 3;
