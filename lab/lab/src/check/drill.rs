@@ -113,7 +113,7 @@ impl Drill {
     ) -> Result<Struck> {
         // A save survives the loss of one disk, so the last loss must have been made good.
         if self.destroys() {
-            cluster.wait_healthy()?;
+            cluster.wait_redundant()?;
         }
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
@@ -238,7 +238,7 @@ impl Drill {
                 early.iter().try_for_each(Node::wait_mounted)?;
                 sleep(A_WHILE);
             }
-            Drill::GoneForGood => cluster.wait_healthy().and_then(|()| node.wipe())?,
+            Drill::GoneForGood => cluster.wait_redundant().and_then(|()| node.wipe())?,
             _ => {}
         }
         let stopped: Vec<_> = victims.iter().filter(|node| node.pid().is_none()).collect();
