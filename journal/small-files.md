@@ -30,7 +30,7 @@ One later pair of runs there, when the machine under it was losing time to other
 In those runs the walking node sent 1,136 to 1,258 TCP segments in the cold walk, and 8, 2 and 0 in the repeat. In the repeated search it
 sent 283, 0 and 26, and then 332, 4 and 2 in as long a time with nobody using it: it is a manager and a store too. Counting the client's own
 calls to managers instead (`bench tree --counter`, with `larkfs meters`; five nodes, one run) gave 259 for the cold walk, 574 for the cold
-search, and none for either repeat.
+search, and none for either repeat. The cold search has since come to ask twice as often ([metadata.md](metadata.md)).
 
 ### What is left is the kernel
 At first the repeat took nearly as long as the cold walk (1.6 to 1.9 s against 1.8 to 2.2 s), with nothing on the network. A
