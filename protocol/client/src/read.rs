@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use larkfs_base::{Bytes, Ino, KIB, Rope, Span};
 use larkfs_cache::ReadError;
 use larkfs_host::Class;
+use larkfs_map::Standing;
 use larkfs_meta::{Data, INLINE_BYTES_MAX, InodeView};
 
 use crate::files::{File, OpenFile};
@@ -21,6 +22,8 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
 /// A segment that its manager still points to is lost once its holders have denied it this often
 /// in a row, which takes some ten seconds.
 const DENIALS_MAX: u32 = 60;
+/// Machines that died long ago stay in the map, and must not turn every real loss into an endless wait.
+const ABSENCE_AWAITED_MAX: Duration = Duration::from_secs(3600);
 
 static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
 
@@ -176,7 +179,7 @@ impl Client {
             };
             // "Gone" once means that the cleaner was quicker. Only a fresh map that still points there means a loss.
             let is_denial = error == ReadError::Gone && denied.replace(span.segment) == Some(span.segment);
-            denials = if is_denial { denials + 1 } else { 0 };
+            denials = if is_denial && !self.awaits_a_node() { denials + 1 } else { 0 };
             if denials >= DENIALS_MAX {
                 tracing::error!(ino = %file.ino, segment = %span.segment.id, "part of a file is lost");
                 return Err(Error::DataLost);
@@ -186,6 +189,17 @@ impl Client {
             pause = (pause * 2).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
             self.0.tokens.borrow_mut().forget_extents(file.ino);
         }
+    }
+
+    /// A slot counts as filled though its heir could not rebuild some segment, so the heir's "I don't have it"
+    /// proves nothing while the slot's last node may come back. The map no longer says which that was.
+    fn awaits_a_node(&self) -> bool {
+        let (view, map) = (&self.0.view, self.0.view.map());
+        map.members.iter().any(|(&node, member)| {
+            member.standing != Standing::Draining
+                && !map.is_up(node)
+                && view.absence(node) < ABSENCE_AWAITED_MAX
+        })
     }
 
     async fn plan(&self, file: &File, range: Range<u64>) -> Result<Plan> {

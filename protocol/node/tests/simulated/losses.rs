@@ -1,9 +1,10 @@
 //! Nodes that are away, gone for good, or back with the wrong disk.
 
-use larkfs_base::MIB;
+use larkfs_base::{Ino, KIB, MIB};
+use larkfs_client::{Access, Error, Lookup};
 use larkfs_map::{Petition, Standing};
 use larkfs_node::{DataState, Verdict};
-use larkfs_world::DiskFaults;
+use larkfs_world::{DiskFaults, Outcome};
 
 use crate::studio::{LOST_AFTER, Studio, seconds};
 
@@ -300,4 +301,47 @@ fn a_failover_on_disks_that_are_all_slow_costs_a_few_syncs() {
         studio.save(writer, "after", 0);
         assert!(took() < seconds(8.0 * SYNC_S), "{:?}", took());
     }
+}
+
+/// Returns the read, half a minute after it began, of a file whose only copy is on a node that has been given up on.
+fn read_behind_a_lost_node(studio: &Studio) -> (usize, Outcome<Result<usize, Error>>) {
+    studio.save(0, "layer", 32 * KIB);
+    studio.run_for(seconds(1.0));
+    let (holders, others): (Vec<usize>, Vec<usize>) = (0..studio.computers.len())
+        .partition(|&index| studio.node(index).view().report().space.used_bytes > 0);
+    holders.iter().for_each(|&index| studio.kill(index));
+    for &index in &holders[..2] {
+        let fragments = studio.computers[index].disk().mount().open("fragments").unwrap();
+        fragments.write_at(0, &[&[0; 4 * KIB]]).unwrap();
+        studio.restart(index);
+    }
+    studio.run_for(LOST_AFTER + seconds(30.0));
+    let reader = others[others.len() - 1];
+    let client = studio.node(reader).client();
+    let read = studio.computers[reader].spawn(async move {
+        let Lookup::Found(found) = client.lookup(Ino::ROOT, b"layer").await? else { panic!() };
+        let file = client.open(found.stat.attr.ino, Access::Read).await?;
+        client.read(file, 0, MIB).await.map(|bytes| bytes.len())
+    });
+    studio.run_for(seconds(30.0));
+    assert!(!read.is_ready(), "{:?}", read.take());
+    (holders[2], read)
+}
+
+/// Found by the simulator: the lost node's heir had nothing either, and the file was called lost.
+#[test]
+fn a_read_waits_for_a_node_that_was_given_up_on_and_may_have_the_last_copy() {
+    let studio = Studio::up(15, 8);
+    let (lost, read) = read_behind_a_lost_node(&studio);
+    studio.restart(lost);
+    assert_eq!(studio.finish(read), Ok(32 * KIB));
+}
+
+#[test]
+fn a_read_fails_once_the_last_copy_is_known_to_be_gone() {
+    let studio = Studio::up(15, 8);
+    let (lost, read) = read_behind_a_lost_node(&studio);
+    studio.computers[lost].disk().wipe();
+    studio.restart(lost);
+    assert_eq!(studio.finish(read), Err(Error::DataLost));
 }
