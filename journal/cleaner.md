@@ -82,8 +82,34 @@ to `bc5f6ac`. The overwrites and most peaks ran on a disk, and the rest in memor
 | `creep`: 96,000 small files come and go on 12 nodes | 1 GiB | from the 48,000th on, 92 to 94 MB of memory and 8 MB of disk a node | flat |
 | `squeeze`: all 8 disks filled by something else | | ENOSPC after 6.3 s; reads and deletes work; writes 0.9 s after it lets go | resumes |
 
-**The miss.** Behind the peak, the script overwrites 8 MB a second, in the readers' mounts, so that the cleaner has to copy: about 1 GB
-a run at 87%, and 0.2 GB at 30%. Saves hardly notice. The slowest pack loads do: 9.0 and 9.1 s in the last two runs,
-against 5.9 s. Pacing the workers
-did not cure it, nor did halving their urgent share, nor disks in memory. So our guess, that a few readers were doing most of the
-copying, was probably wrong. Not yet looked into: the copies' puts, which no receiver paces, and how a reader's window reacts to them.
+**The miss.** Behind the peak, the script overwrites 8 MB a second, in the readers' mounts, so that the cleaner has to copy: about 1.2 GB
+a run at 87%, and 0.2 GB at 30%. Saves hardly notice, but the slowest pack loads did. Pacing the workers did not cure it.
+
+The nodes' meters showed why loads are so tender here. The script's caches hold one pack, so after the first pack nearly every chunk comes from its holder.
+Six holders are saving flat out, and can send only 15 to 25 MB/s between them besides. A quarter of the cleaner's 20 to 35 MB/s has to come from those six,
+and they were doing up to half of its copying too. Jobs are now offered to idle nodes first, and to saving ones last. That took the copying off them, but not the reading.
+
+| Pack p99 of each run, s; in memory | 87% full | 30% full |
+|---|---|---|
+| 512 MiB disks, 64 MiB caches, before that change | 11.8 | 7.9 |
+| ... after it | 12.8 | |
+| 512 MiB disks, 256 MiB caches as in the other peaks | 10.4, 7.0, 8.4, 8.6 | 5.6, 7.2, 4.4 |
+| 1 GiB disks, 256 MiB caches | 6.6 | 4.6 |
+
+The target of 1.5 is just met by the one pair at the size that it was set for (1.45), and just missed on half that size (1.52 by medians). We cannot show that the change helped. A p99 of a hundred loads is nearly their maximum, and it varies more between runs than between builds. The median load is
+1.2 to 1.3 times as long with the larger caches, and the save p99 1.1 to 1.2 times.
+
+## Measured again after [room.md](room.md)
+At `c3c2bb3` or just after, in memory, with 24 nodes of 512 MiB at 1 Gbit/s. One run each, unless it says otherwise.
+
+| Case | Measured | Target |
+|---|---|---|
+| `churn`, 87% against 30%, three turnovers | 360 against 435 MB/s (83%); save p99 0.32 against 0.22 s (1.46 times); 1.12 written per new byte | 80%; 1.5; 1.2 |
+| ... one turnover at 87%, alternately with `d4aea34` | 380 and 384 MB/s, 1.14 written; it had 373 and 379 MB/s, 1.10 and 1.11 written | |
+| `overwrite` at 85%, three turnovers | 2.96 written per new byte; 144 MB/s; longest fsync 3.4 s | 3.5 |
+| `fill`; on uneven disks | 95.2% and 94.5% full; the space back in 4.5 and 5.5 s | 92%; 60 s |
+| `fill` on 8 nodes of 256 MiB, three runs | **90.0 to 91.6%**; `d4aea34` had 89.7 and 89.8% | |
+| `death` at 85%, overwrites flat out | whole again in 10 s, with no error | completes |
+| `grow`; `squeeze` | old disks 44 to 57% used, new 39 to 46%; ENOSPC after 2.2 s, and writes 1.0 s after it lets go | |
+
+Churn is near all three of its limits on disks this small, where the cleaner's margin is a second or two of writing.

@@ -53,9 +53,17 @@ Something else that fills a disk, or metadata that grows, can take the lent room
 | The rule as first built (`604e4db`), with `TwoDown` as well | 6,000 | 0 |
 | With all that follows (`9704d94`) | 3,000 | 0 |
 
-One more seed (9003733 at `c3c2bb3`) had nothing to do with room. A store's sync failed, and the node halted before it could erase that batch. At its
+With each seed's own faults, 30,000 cramped seeds were clean at `7194311`, which has the rule as first built. [checking.md](checking.md) has the last sweep.
+We also wrote a direct test, which fills disks to 91 or 94% and loses a node. The old code passed all 960 runs of it too, so it proves no
+gain. It does fail if nothing is lent, and is kept for that.
+
+Two more seeds (9003733 and 3048001 at `c3c2bb3`) had nothing to do with room. A store's sync failed, and the node halted before it could erase that batch. At its
 next start the fragment read back well, from the kernel's memory, and was counted. A power cut took it, and the cluster had said "ok" a parity short.
-A start now writes the last batch again before it syncs.
+A start now writes the last batch again before it syncs (`e2d6f08`). With only that change, both seeds meet the same faults and pass.
+
+The last sweep found one more (2041365 at `6d85f61`). A segment was two fragments short, and the node with a third had been given up. Its heir could not
+rebuild that one, called the slot filled, and told a reader that it had nothing. The reader called the file lost, two seconds before the node came back with it.
+Now no file is called lost while a node has been away for under an hour (`2b3f2a8`). A returning node that takes over ten seconds to hand the fragment in can still cause that error.
 
 ## A group that has no heir
 Groups have one node fewer than a small cluster, so the first loss finds heirs and the second does not. That left clusters of up to 13 nodes
@@ -79,6 +87,12 @@ The second row was a surprise. Repair may fill a disk further than users may. It
 held the disks above the users' limit. So on a disk that is full for users it now takes one byte for every four of theirs, or else
 waits for the cleaner (`repair/turns.rs`). A segment with no parity left does not wait.
 
+Two later runs with `--cache 256MiB` (at `c3c2bb3` and `fbd67de`, in memory) had no error. The slowest save took 1.4 and 0.9 s, and the longest call, a
+read, 3.9 and 3.7 s. Status was "ok" 10 and 8 s after the peak's end. With caches of one pack, a read took 5.1 s in the run of the third row.
+
+**Left as it is.** A deleted file keeps its space for ten minutes if a node that is away might have it open. So on nearly full disks, heavy
+churn after a death can end in `ENOSPC` for that long. A drill has met this.
+
 ## The long calls on full disks
 The drills showed calls of 18 to 32 s "when a node was paused". The pause had nothing to do with it. That workload offers more than the disks hold. Nearly all
 the long calls were saves, in and out of the faults alike, that waited and then got `ENOSPC`. A save waited for 6 s if nothing promised room, and for up to
@@ -87,3 +101,13 @@ the long calls were saves, in and out of the faults alike, that waited and then 
 Now it waits 2 s, which covers a delete, unless 1.5% is garbage. The 6 s had been for a new manager to report its garbage; the council
 now keeps its old figure until all shards are in. A save that does wait for the cleaner may aim a little higher on the disks the longer it has
 waited. So freed room goes to the oldest first, with no queue, and short saves cannot starve a long one.
+
+| Longest call on a spared node, s: `larkfs-lab check --rounds 4 --capacity 32MiB --keep 450 --may-fill`, four kinds of fault | Kill | Pause | Cut | Disk filled |
+|---|---|---|---|---|
+| `d4aea34` | 9.8 | 15.1 | 21.1 | 18.5 |
+| With a wait of 2.5 s | 5.8 | 4.6 | 4.8 | 3.4 |
+| With 2 s (`c3c2bb3`) | 2.7 | 5.5 | 5.2 | 4.8 |
+
+Each is one run, and counts an open, its writes and the close as one call. Between the faults one took 7.0 s. **So the 5 s are not quite held while the
+cluster is running out of space.** The simulator agrees: `sim --cramped --lone-fault 8` failed 33 seeds of 80, and at `9704d94` 7 of 160, with saves of 5 to 8 s that then
+succeeded. In most of those that we traced, the last garbage ran out during the wait. We could fail them sooner, but a late save is better than `ENOSPC`.
