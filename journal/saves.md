@@ -35,6 +35,21 @@ The one server's run at 200 Mbit/s shared the machine with both of MooseFS's. Tw
 read of 1.2 GB/s. The save p99 at 1 Gbit/s is also no better than the 1.7 measured below, before the short first segment and later changes to
 the readers' window, though packs are quicker. Those runs were shorter and went through the lab's router, not the rig; we did not separate the causes.
 
+### Real sizes
+`d4aea34` and `6d85f61` alternately, 12 nodes on a machine of eight cores, on disk, with 50 MB saves. Times in ms.
+
+| | Wire time | Before: p50 | p99 | Now: p50 | p99 |
+|---|---|---|---|---|---|
+| The peak at 1 Gbit/s | 500 | 530, 538, 537 | 616, 597, 600 | 522, 535, 539 | 596, 586, 590 |
+| Three writers and no readers at 10 Gbit/s | 50 | 64, 58, 62 | 130, 133, 124 | 57, 57, 56 | 120, 115, 121 |
+
+```
+scripts/bench-peak --nodes 12 --link 1gbit --save-size 50MB --pack-size 200MB --seconds 15 --capacity 4GiB --pack-budget 2GB
+scripts/bench-peak --nodes 12 --link 10gbit --save-size 50MB --pack-size 1MB --seconds 12 --capacity 4GiB --pack-budget 1MB --rest 0.6
+```
+
+The second row has only about a hundred saves, so its p99 is most likely that of the first three, which start together in fresh memory. No host of ours can run the peak at 10 Gbit/s.
+
 ## The steps
 A save by rename has four steps in a row, each with one `fsync`. A save by overwrite has the first three, with a truncation for the create.
 
@@ -195,7 +210,15 @@ The limit is now 8 ms, and three times the followers' lag instead of twice (`1e0
 | it is loading | 89, 86, 88 | 233, 226, 226 |
 | it is idle (one run) | 88 | 293 |
 
-The price is more handovers where all links are slow and full: about 100 in 16 s, with 96 nodes at 25 Mbit/s and every shard in use.
+**That did not cure the miss.** At `6d85f61` we slowed the idle node 0, which makes the directories and so as a rule manages one. Alternately, in memory, the p99 was 88, 77 and 87 ms
+without the fault, and 88, **136** and 99 with it. (Three earlier pairs, which another cluster disturbed, gave 82, 89 and 79 against 91, 108 and 95.) We took no timeline of the
+bad run. Most likely its link was full too seldom for the median of five lease renewals, two a second, to pass 8 ms. A leader could time its own appends instead.
+
+```
+scripts/bench-peak --link 1gbit --save-size 5MB --pack-size 200MB --seconds 18 --pack-budget 2.4GB --fault-at 6 --fault none|slow-link
+```
+
+The lower limit's price is more handovers where all links are slow and full: about 100 in 16 s, with 96 nodes at 25 Mbit/s and every shard in use.
 
 ## CPU
 At the 1 Gbit peak the nodes use about 6 CPU seconds for each GB read or saved. The profile is flat: 60% is the kernel, and 23 of
