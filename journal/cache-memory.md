@@ -26,5 +26,7 @@ holders, and a holder that is saving gives reads a seventh of its link.
 probation, since losing that block costs only a read of the local disk. Protection also lapses after ten minutes without use, so yesterday's
 textures give way. The price: a hot file that is left alone for ten minutes can be pushed out by a scan.
 
+Four clusters of twelve separate machines then gave 232 to 249, 229 to 249 and 228 to 242 MB/s in three peaks (`6d85f61`, with other changes too).
+
 With downlinks capped too, readers stay in step and need their copies only briefly, which is why the rig never showed it. There the change makes
 little difference: 207, 204, 202, 208 MB/s before, and 208, 207, 206, 209 after.
