@@ -4,7 +4,7 @@
 one run unless it says otherwise, because a run takes minutes of the whole machine. The peak has 1 MB saves and 32 MB packs.
 
 A thousand nodes on one host are a thousand *overloaded* workstations: 30 nodes to a core, hundreds of threads waiting to run, and one
-disk on which a sync takes 0.5 to 2 s. The speeds say little about a studio. The run tests whether overload feeds on itself. It did, four ways.
+disk. The speeds say little about a studio. The run tests whether overload feeds on itself. It did, five ways.
 
 ## 1. The seats starved
 The first peak at 600 nodes (24 shared cores, disks in memory) collapsed: 44,808 lease lapses, 3 leases lost, 4,494 elections, and
@@ -28,7 +28,7 @@ holds the node's lock then waits so long for a core that the lease threads stall
 **The lock again.** Of eleven peaks with deaths since the datagram thread, at 600 to 1,000 nodes, two cost one healthy node its lease. Both were on 24
 cores that other work shared; none of the seven on the quiet machine did. Where the logs were kept, it was a seat, and in both the chair had changed
 five times or more. We suspect the same lock, held by a starved thread through a round of the chair's planning. So the lease threads no longer queue
-for the lock, and lend their priority to its holder (`runtime/lock.rs`; `baacf0c` is without it). The allocator's lock gets no such loan.
+for the lock, and lend their priority to its holder (`runtime/lock.rs`; `baacf0c` is without it). The allocator's lock got no such loan (section 5).
 
 | | Plain mutex | With the loan (kept) |
 |---|---|---|
@@ -67,38 +67,60 @@ core, made a failover take 10.9 s at 750 nodes. The roll call now goes by datagr
 The council also synced each commit twice, so that a seat could never go back on a map. Nothing needed that: a restarted seat grants
 nothing by its own old map (`leases.md`), and the model in `lab/model` restarts seats at the first version. It was removed.
 
+## 5. The disk stood idle, and more locks
+A failover in the peak on the one shared disk still took 11 to 21 s. [failover-under-load.md](failover-under-load.md) says why, and what cured it.
+
 ## Measured
-On the quiet machine at `db594d6`, on its disk unless it says otherwise.
+On the quiet machine and its disk, at `6d85f61`, with `scripts/scale --cache 16MiB`, unless it says otherwise.
 
 | Target | Measured |
 |---|---|
-| 1,000 nodes usable in 2 minutes | 12.7 s (11.1 to 17.4 in five runs, at this and earlier commits) |
-| Idle: 30 MB, 16 threads, 0.3% of a core | 3.6 MB of its own (13 MB with the program), 10 threads, 0.08%, guard included (`9097698`) |
-| An idle seat: 10% of a core | 7.4% at 1,000 (`9097698`), 6.7% at 600 with links |
-| Idle traffic | a node sends 2.0 kB/s, a seat 234 kB/s, at 600 |
-| Cold start of 1,000 in 2 minutes | every mount took a write after 53.6 s (52.9 s at `9097698`) |
-| Ten nodes of one stripe lost in turn, at 1,000 | each repaired in 4.2 to 8.5 s (`larkfs forget` in place of the wait); 200 of 200 files right; `fsck` clean |
-| 666 readers of one block at once | 2 queries and 2 fetches each; no node sent it more than 4 times (`9097698`) |
+| 1,000 nodes usable in 2 minutes | 14.8, 15.5 and 20.4 s |
+| Idle: 30 MB, 16 threads, 0.3% of a core | 5.8 MB of its own (16 MB with the program), 11 threads, 0.09%, guard included |
+| An idle seat: 10% of a core | 8.1% at 1,000, 7.0% at 600. The largest had 75 MB just after the founding (17 MB in an earlier run) |
+| Cold start of 1,000 in 2 minutes | every mount took a write after 16.4 s (17.5 s at `b87efce`) |
+| Ten nodes of one stripe lost in turn, at 1,000 | each repaired in 4.3 to 5.7 s (`larkfs forget` in place of the wait); 200 of 200 files right; `fsck` clean |
+| 666 readers of one block at once | 4 queries each, for a path of two names; no node sent it more than 4 times. 636 made 2 requests for it, and 21 made 4 |
+| The same in 12 waves, whose caches of 1 MiB then lose it (24 shared cores) | at most 3 requests; 124 found the copy gone; **the busiest node sent it 172 times** |
 
-The peak, while a manager whose token all readers hold is killed, and then the council's leader. No spared node had an error, and
-`larkfs-lab check` found nothing. The rows on shared cores are later (`112191b`, `90ede43`, and with the loan of priority).
-In the first two of them **one healthy node lost its lease**.
+Four requests are most likely two flights: a reader that finds the first late also asks another holder. When copies are gone the holder
+must serve, so it then sends the block for one reader in four.
 
-| Nodes | Links | Disks | Manager's file can be changed | Leader's lease ended | Elections | Save p99 | MB/s |
-|---|---|---|---|---|---|---|---|
-| 600 | 100 Mbit/s | shared disk | 1.5 s | 2.7 s | 13 | 3.8 s | 762 |
-| 1,000 | loopback | memory | 2.7 s | **5.8 s** | 18 | 1.4 s | 1,101 |
-| 1,000 | loopback | shared disk | **20.8 s** | **7.0 s** | 17 | 10.8 s | 933 |
-| 600, on 24 shared cores | loopback | memory | 2.9 s | 1.8 s | 27 | 1.4 s | 1,161 |
-| 1,000, on 24 shared cores | loopback | memory | 4.3 s | 1.9 s | 334 | 8.0 s | 422 |
-| the same, with the loan | loopback | memory | 3.2 s | 2.2 s | 42 | 4.1 s | 361 |
+The cold start used to be given as 54 s. That was the lab, which started and tried the nodes one after another.
 
-**The bold figures miss the 5 s target.** The leader's times, on the quiet machine, include asking an overloaded node for its status. A failover and the first change
-after it are five or six syncs in a row: the simulator takes 8 to 9 s with syncs of 1.5 s. On the shared disk most syncs took 0.5 to 2 s, and 250
-writers keep it so whatever we save. That explains half of the 20.8 s. The same simulation later took 27 s, and showed a likely other half: the
-new leader passed the shard on to the preferred one, gave up before the successor's slow sync, and was deposed by its late ballot. Since `be80b0b` cured that,
-one more run on the quiet machine's disk (`703f7be`) gave **13.1 s and 10.9 s**, with 26 elections, no healthy node's lease lost, and nothing found by the check.
-In a test of that disk alone, under 800 writers, I/O priority cut a log's sync from 59 to 48 ms, and `O_DIRECT` from 78 to 36. Neither was built.
+**Idle traffic,** with `--link 100mbit`. Only a seat's grows, and in proportion. The first three are at `f960a94`, on 8 cores, in memory.
+
+| Nodes | 24 | 96 | 192 | 600 |
+|---|---|---|---|---|
+| The median node sends, kB/s | 2.00 | 1.97 | 2.00 | 1.98 |
+| The busiest seat | 10.5 | 38.7 | 77.1 | 238 |
+
+**The peak,** while a manager whose token all readers hold is killed, and then the council's leader. The target for both is 5 s. Every run is shown.
+In each, no spared node had an error or lost its lease during the peak, and `larkfs-lab check` found nothing.
+
+| Nodes | Manager's file can be changed, s | Leader's lease ended, s | Save p99, s | Pack p99, s | Longest call, s | MB/s |
+|---|---|---|---|---|---|---|
+| 600 | 2.3, 2.3, 3.2 | 1.8, 1.7, 2.0 | 2.0, 1.9, 2.2 | 25, 25, 27 | 5.0, 4.9, 7.2 | 1,188, 1,049, 893 |
+| 600, at 100 Mbit/s | 0.8 | 1.7 | 2.5 | 34 | 10 | 582 |
+| 1,000 | 3.3, 3.7, 1.3 | 1.8, 1.9, 2.0 | 3.0, 3.5, 3.7 | 36, 37, 36 | 10, 13, 12 | 700, 663, 659 |
+| 1,000, before (`db594d6`; `703f7be`) | 20.8; 13.1 | 7.0; 10.9 | 10.8 | | | 933 |
+
+The old MB/s is higher. It is one run from another day, so I do not know how much of that is real. On one day, on 24 shared cores, it went from 359 (`21a0f91`) to 551 and 624.
+
+**Packs are slow.** One of 32 MB takes 36 s at 1,000 nodes, and I did not cure that. The thread that makes connections
+takes 23 to 29% of the host, and the key exchange about a third of that. A quarter of the host is idle all the same, and I do not know why.
+A studio's packs are 60 times as large, so connections should weigh far less there.
+
+**A healthy node can still lose its lease.** There have been 15 peaks with deaths since the last cure (`f960a94`): 4 at 600 nodes, with no loss, and 11 at 1,000, with two.
+Neither caused an error or a wrong answer.
+- One I could not explain. The machine's own host was taking processors away in that run. The script now reports that, and prints the node's last words.
+  In one later run a node heard nothing for 1.7 s though all its threads were hastened, so the cause may lie outside the process.
+- In the other, on 24 shared cores, a new manager accused the council's leader of answering no recall. It was renewing its lease all along, so most likely its
+  thread of control messages was starved. A manager should try a datagram before it accuses. That is not built.
+
+**Founding on slow links loses leases too:** 9 at 600 nodes and 138 at 1,000, at 100 Mbit/s, in one run each. All nodes join through the founder within two seconds.
+Many then hear nothing from it for seconds, presumably because its link is full of maps, and so do not learn in time that there are new seats. They hold no tokens
+yet, and take new leases at once. On uncapped links it has not happened.
 
 [metadata.md](metadata.md) has the growth of metadata with the nodes, and ten million files. An empty one takes 224 B of disk on each replica.
 
@@ -119,7 +141,7 @@ of memory. That is the only memory that grows with the data. A restart reads the
 
 | | From | Comes to |
 |---|---|---|
-| CPU | 8 s for each GB at 24 nodes, 18 s at 192 on a full host | 0.3 to 0.6 of a core on the mean node |
+| CPU | 4 to 6 s for each GB with real sizes at 24 nodes; 21 to 25 s with tiny ones at 600, on a full host | 0.15 to 0.8 of a core on the mean node |
 | Mean link | 20 GB/s over 600 | 33 MB/s each way, 3% of a link; 50 MB/s into each reader |
 | Busiest link | the busiest sender sent 3.2 to 4.5 times the mean, at 600 to 1,000 nodes | 150 MB/s, 12% of a link |
 | A seat | measured at 600 | 7% of a core and 0.23 MB/s, whatever the load |
