@@ -88,12 +88,12 @@ must serve, so it then sends the block for one reader in four.
 
 The cold start used to be given as 54 s. That was the lab, which started and tried the nodes one after another.
 
-**Idle traffic,** with `--link 100mbit`. Only a seat's grows, and in proportion. The first three are at `f960a94`, on 8 cores, in memory.
+**Idle traffic,** with `--link 100mbit`. Only a seat's grows, and in proportion. The first three are on 8 cores, and 192 is at `f960a94`.
 
 | Nodes | 24 | 96 | 192 | 600 |
 |---|---|---|---|---|
-| The median node sends, kB/s | 2.00 | 1.97 | 2.00 | 1.98 |
-| The busiest seat | 10.5 | 38.7 | 77.1 | 238 |
+| The median node sends, kB/s | 2.00 | 1.98 | 2.00 | 1.98 |
+| The busiest seat | 10.6 | 39.4 | 77.1 | 238 |
 
 **The peak,** while a manager whose token all readers hold is killed, and then the council's leader. The target for both is 5 s. Every run is shown.
 In each, no spared node had an error or lost its lease during the peak, and `larkfs-lab check` found nothing.
@@ -121,6 +121,10 @@ Neither caused an error or a wrong answer.
 **Founding on slow links loses leases too:** 9 at 600 nodes and 138 at 1,000, at 100 Mbit/s, in one run each. All nodes join through the founder within two seconds.
 Many then hear nothing from it for seconds, presumably because its link is full of maps, and so do not learn in time that there are new seats. They hold no tokens
 yet, and take new leases at once. On uncapped links it has not happened.
+
+**Repair can crawl on a starved machine.** With `--nodes 12 --seconds 14 deaths` on eight cores that other work had overloaded, the two victims came back owing some
+thousands of fragments, probably most of them of files since deleted. The count fell steadily, but at the end by only 3 a second. "ok" took about 40 s, about 100 s, and
+once more than the script's 120 s, which failed that run. I suspect that repair's pacing charges for fragments that turn out to be gone. It did not show at 600 or 1,000 nodes.
 
 [metadata.md](metadata.md) has the growth of metadata with the nodes, and ten million files. An empty one takes 224 B of disk on each replica.
 
