@@ -72,20 +72,20 @@ is the logic's memory following the lock from core to core. A thread of its own 
 Three nodes with real mounts on one quiet machine of 8 cores, on its disk. One run of each. For a failover, every node reads a file, and its manager is killed.
 There are three before the load and three after it, the first straight after. Each victim is then restarted.
 
-| | Old | `97c72cf` |
-|---|---|---|
-| Thousands a second, the slowest and the quickest tenth | 3.9 to 4.6 | 8.1 to 10.0 |
-| Most memory on a node: in the first fifth; in the last | 129; 133 MB | 144; 154 MB |
-| Disk for a file, on each replica | 224 B | 224 B |
-| A cold lookup, p99 | 145 ms | 13 ms |
-| Until the new manager answers: empty | 0.02 to 0.03 s | 0.02 to 0.03 s |
-| ... full | 0.00 to 0.03 s | 0.03 to 0.23 s |
-| Until a change goes through: empty | 1.7, 4.3, 2.0 s | 1.7, 4.3, 4.2 s |
-| ... full | 2.1, 1.9, 1.9 s | 1.9, 4.2, 2.0 s |
-| Restart straight after the load | **21.9 s** (until "ok") | 0.12 s (until the mount takes a write) |
-| A wiped node is whole again after | 45 s | 28 s |
-| ... with at most | 125 MB | 126 MB |
-| ... while changes elsewhere take: median; at most | 17; 75 ms | 5.5; 31 ms |
+| | Old | `97c72cf` | `6d85f61` |
+|---|---|---|---|
+| Thousands a second, the slowest and the quickest tenth | 3.9 to 4.6 | 8.1 to 10.0 | 8.6 to 10.4 |
+| Most memory on a node: in the first fifth; ever | 129; 133 MB | 144; 154 MB | 138; 157 MB |
+| Disk for a file, on each replica | 224 B | 224 B | 224 B |
+| A cold lookup, p99 | 145 ms | 13 ms | 11 ms |
+| Until the new manager answers: empty | 0.02 to 0.03 s | 0.02 to 0.03 s | 0.03 s |
+| ... full | 0.00 to 0.03 s | 0.03 to 0.23 s | 0.02 to 0.18 s |
+| Until a change goes through: empty | 1.7, 4.3, 2.0 s | 1.7, 4.3, 4.2 s | 1.95, 2.05, 1.77 s |
+| ... full | 2.1, 1.9, 1.9 s | 1.9, 4.2, 2.0 s | 2.04, 2.00, 1.77 s |
+| Restart straight after the load | **21.9 s** (until "ok") | 0.12 s (until the mount takes a write) | 0.16 s (the same) |
+| A wiped node is whole again after | 45 s | 28 s | 26 s |
+| ... with at most | 125 MB | 126 MB | 127 MB |
+| ... while changes elsewhere take: median; at most | 17; 75 ms | 5.5; 31 ms | 5.0; 13 ms |
 
 The memory is mostly tokens: the cache of each client, which is full after some 200,000 files, and the managers' record of it. The kernel also keeps the inodes that
 its mount has made, until it needs the room.
@@ -95,7 +95,10 @@ frees its inodes, here over three million. The node now leaves that to a thread,
 0.93 s after 166,000. A clean stop still waits for the kernel.
 
 A change waits for the dead node's lease to end, whatever the size. The 4.2 s came when a node was killed within 6 s of the last one's restart: a seat that has just
-restarted helps to end no lease, and of three seats it is needed. The script now waits that out.
+restarted helps to end no lease, and of three seats it is needed. The last run waits that out.
+
+Two things are unexplained or left. The first answer after a failover sometimes took 0.2 s when full, which it never did when empty or on the old code. And under this
+flood each node lags in turn, so a shard is passed on about every four seconds (303 times; 293 in the old code's longer run).
 
 ## Growth
 Every node makes empty files, one at a time, in directories of its own. An otherwise idle machine of 32 cores, at `740f7bc`.
