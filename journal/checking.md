@@ -170,12 +170,15 @@ Times are not judged here, but they are printed, and two are worse than we would
 | 9acbb4f | 10 | One wrong answer (adfa678), three repairs stuck on full disks, and six faults of the checks', listed above |
 | c840108 | 1 | Seed 2086242 |
 | b448f7d | 1 | Seed 2086242 |
+| 6d85f61 | 1 | Seed 2041365: a read gave `EIO` while a node that had been given up held a needed fragment. Nothing was lost |
+| **2b3f2a8** | **0** | With that fixed |
 
-**So the run is not yet clean.** In that seed five disks of 8 MiB are 92% full, and two fragments are never rebuilt because no copy fits. Nothing is lost,
-no answer is wrong, and `larkfs status` asks for room. It is still a broken promise of progress ([repair.md](repair.md)).
+Seed 2086242 was a repair that found no room at 92% full ([room.md](room.md)). Each change gives the seeds new histories, so we also ran others on the way.
+Of 54,000 at `7194311`, two found healthy nodes losing their leases (45540cc), and eight met the wait after a blackout that is listed above. Of 49,500 at
+`c3c2bb3`, one found a failed sync taken for durable (e2d6f08). So a new bug has turned up about once in 50,000 seeds, and the next hundred thousand may hold another.
 
-The last run made 151 million calls under 864,053 faults. It ended 114,254 leases, gave up on 3.0 million Raft leaders, rebuilt 3.1 million
-fragments, and compacted 3.9 million segments.
+The clean run made 156 million calls under 864,297 faults. It ended 115,935 leases, gave up on 4.5 million Raft leaders, rebuilt 2.9 million
+fragments, and compacted 3.7 million segments.
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
