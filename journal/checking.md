@@ -63,25 +63,34 @@ Someone else again, who wrote none of larkfs either, listed the promises afresh 
 The new steps changed every seed's history, and take an eighth of the drills' steps from the old ones.
 
 ## Can they fail?
-`lab/sim/planted/run --mounts` plants eight bugs, one at a time. These figures are from 4688fe0. The simulator stops at about ten
-failures, and uses only the faults that each patch names; the first failing seed must pass without the bug.
+`lab/sim/planted/run --mounts` plants sixteen bugs, one at a time. These figures are from 6d85f61, or for some drills from 2b3f2a8. The simulator
+stops at about ten failures, and uses only the options that each patch names; the first failing seed must pass without the bug.
 
 | Bug | Simulator: runs that failed | First complaint | On real mounts |
 |---|---|---|---|
-| A store replies before its fsync | 17 of 17 | The audit never ends | After a blackout, a call never returns |
-| A recall skips one holder | 17 of 17 | `FsyncSaves` | `FsyncSaves` |
-| A new manager does not wait for its roll | 11 of 583 | `Namespace` | `Namespace` |
-| An old disk votes | 15 of 19 | A replica lacks what it acknowledged | The same |
-| A commit is applied twice | 11 of 30 | `NoErrors` | `Appends` |
-| Checksums are skipped | 16 of 21 | `CloseSaves` | `CloseSaves` |
-| A segment is freed without the fence | 10 of 894 | The audit never ends | `NoErrors`, and calls that never return |
+| A store replies before its fsync | 13 of 14 | Calls never end | After a blackout, a call never returns |
+| A replica replies before its fsync | 13 of 13 | A sound disk has forgotten | The same |
+| A recall skips one holder | 13 of 14 | `CloseSaves` | `FsyncSaves`, and others |
+| A new manager does not wait for its roll | 10 of 453 | `CloseSaves` | `Mappings`, `Namespace`, `Attributes`, `Permissions` |
+| An old disk votes | 11 of 15 | A replica lacks what it acknowledged | The same |
+| A commit is applied twice | 10 of 30 | `NoErrors` | `NoErrors` |
+| Checksums are skipped | 12 of 16 | `CloseSaves` | `CloseSaves`, `RightBytes` |
+| A segment is freed without the fence | 10 of 454 | `NoErrors` | A call never returns |
+| An unlock does not save first | 11 of 30 | `Locks` | `Locks` |
+| An unlock frees too much of a range | 10 of 288 | `RangeLocks` | `RangeLocks` |
+| `O_TRUNC` spares small files | 11 of 30 | `CloseSaves` | `Rewrites` |
+| An absent node's deleted files go after eight minutes | 10 of 62 | `NoErrors` | Not run |
+| `O_DSYNC` is ignored | It has no mount | | `FsyncSaves`, `Mappings` |
+| A recall drops dirty pages | It has no pages | | `Stores`, `Mappings` |
+| A recall leaves rights in the kernel | It has no kernel | | `Permissions`, `Attributes` |
 | The guard drops no pages | It has no guard | | `Mappings` |
 
-The old disk is caught by a counter in larkfs itself, before any client has seen a wrong answer.
+The old disk and the replica's missing fsync are caught by counters in larkfs itself, before any client has seen a wrong answer.
 
-At first the real mounts missed four of these, and "caught" a fifth only because a starved cluster never settled. One miss was the
+At first the real mounts missed four of the first eight, and "caught" a fifth only because a starved cluster never settled. One miss was the
 checker's fault: a watcher reopened its file every 0.3 s, and so stalled on a paused node before the lease had ended. The others needed
 aim: a load of appends, more cuts, or faults that outlast the cleaner's 8 s. The patches' headers now give those options.
+In the second audit they missed three once more (the guard, the fence and the early unlock), until those were aimed better still.
 So a short run of the drills is weak evidence about narrow races. The simulator is the better net for those.
 
 ## What the histories found
@@ -94,6 +103,7 @@ So a short run of the drills is weak evidence about narrow races. The simulator 
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
 | One host, full disks, the new `Stores` rule | A store to a mapping was lost, and `close` returned 0. Other programs' reads failed with `ENOSPC` | The kernel's write-back was refused for space. Linux gives that error to whoever next touches the file | 6c24159 |
 | The simulator, 2 seeds in 54,000 | A healthy node lost its lock | Restarted seats answered but could not yet grant. The council took itself for steady, and ended every lease as soon as it had a chair | 45540cc |
+| The simulator, seed 2041365 | `EIO` from a file that was not lost | Its last copy was on a node that had been given up on, and the heir's "I don't have it" was believed | 2b3f2a8 |
 
 The checks were wrong too. Each cure was read or proposed by someone else.
 - A node was blamed for a mapping made before it crashed; and a watcher went on using the dead mount's directory.
@@ -127,40 +137,60 @@ Each is `larkfs-lab check` with the options shown, on eight cores that other wor
 | c840108 | `--rounds 2 --nodes 7 --keep 200 --file-kib 1024` | 36 | 311,383 | No wrong answer, but it ended at the blackout that held back too many |
 | c840108 | `--rounds 3 --fault-seconds 14 --workers 6`, three kinds | 9 | 72,655 | 0 |
 | c840108 | `--rounds 4 --capacity 32MiB --keep 450 --may-fill`, nine kinds; 90% full at the end | 36 | 151,953 | 0 |
-| b1d5d71 | The three runs of the last check, below | 132 | 866,289 | 0 |
+| b1d5d71 | Three runs: roomy, 85% full, and with large files | 132 | 866,289 | 0 |
+| b448f7d | The same three | 132 | 1,227,472 | 0. On the full disks, one fault held other nodes' saves for 18 to 25 s |
+| 05df476 | `--capacity 32MiB --keep 330 --may-fill`, ten kinds, and then minutes with no room at all | 10 | 361,372 | 42 lost stores to mappings |
+| 6d85f61 | The four runs of the last check, below | 110 | 1,721,518 | 0, once the third had been put right as told there |
 
-### The last check, on b448f7d
+### The last check, on 2b3f2a8
 ```
-larkfs-lab check --rounds 3 --nodes 7 --keep 200 --file-kib 1024
-larkfs-lab check --rounds 4 --capacity 32MiB --keep 450 --may-fill \
-    --faults kill,pause,cut,two-down,power-loss,blackout,full-disk,disk-errors,partition
-larkfs-lab check --rounds 3 --nodes 11 --workers 2 --pause-ms 30 --keep 20 --file-kib 20000 \
-    --faults kill,pause,cut,two-down,partial-cut,blackout,bit-flips,slow-link,stalled-disk,full-disk
+larkfs-lab check --rounds 2 --nodes 7 --keep 200 --file-kib 1024
+larkfs-lab check --rounds 2 --capacity 32MiB --keep 450 --may-fill --faults calm,kill,kill-leader,clean-stop,pause,suspend,two-down,\
+three-down,kill-all,cut,kill-callers,one-way-cut,partial-cut,partition,slow-link,power-loss,blackout,flicker,disk-errors,stalled-disk,full-disk
+larkfs-lab check --nodes 12 --workers 2 --pause-ms 20 --capacity 48MiB --file-kib 4096 --keep 500 --may-fill \
+    --mix 3,5,0,0,3,4,1,6,1,1,1,1,2 --faults calm,calm,calm,calm,bit-flips,old-disk,old-image,wipe,retire,gone-for-good
+larkfs-lab check --nodes 11 --workers 2 --pause-ms 40 --keep 20 --file-kib 20000 \
+    --faults kill,pause,cut,two-down,partial-cut,blackout,power-loss,slow-link,stalled-disk,full-disk,flicker,bit-flips
 ```
-Each ran once: 132 faults of all 22 kinds, and 1,227,472 calls. The second ended 85% full. All three returned to "ok", and then read
-everything back with two nodes down. 1,135 calls failed, each on a crashed node, for a lost lock, or for want of space.
+Each ran once: 110 faults and 1,288,242 calls. All 26 kinds struck roomy disks in the first run, and small ones in the second or third, which both
+ran out of space at times and ended 83% and 66% full. All four returned to "ok", and then read everything back with two nodes down.
+6,971 calls failed, each on a crashed node, for a lost lock, or for want of space. No rule was broken:
 
-| Rule | Answers checked | Violations |
+| Rule | Answers checked | Rule | Answers checked |
+|---|---|---|---|
+| `FsyncSaves` | 544,112 | `Namespace` | 238,441 |
+| `CloseSaves` | 326,845 | `Attributes` | 261,131 |
+| `Mappings` | 220,859 | `Permissions` | 216,853 |
+| `Stores` | 37,515 | `OpenFiles` | 3,124 |
+| `Rewrites` | 8,353 | `Locks` | 2,615 |
+| `OwnWrites` | 2,333 | `RangeLocks` | 16,328 |
+| `WriteOrder` | 35,642 | `NoErrors` | 576,587 |
+| `RightBytes` | 638,476 | `Progress` | 40 |
+| `Appends` | 961,773 | | |
+
+Two runs failed, and both showed real limits. Neither lost data or gave a wrong answer.
+- **A death on nearly full disks can mean `ENOSPC` for ten minutes.** On 6d85f61 the third run waited in vain for "ok" after a node had gone for good.
+  The repair was done. But deleted files keep their space while a node that may have them open is away, so within 20 s the churn had filled the disks.
+  The design says so, and the drill had demanded more. It now accepts "full" there if that is the only concern, as the simulator does. Two others read that change.
+- **Three nodes cannot go round a disk that something else has filled.** `larkfs-lab check --nodes 3 --file-kib 512` fails at `full-disk`: the other two
+  get `ENOSPC` until it is cleared. Its other faults break no rule. The drill is left as it is.
+
+Times were judged once, on 6d85f61, with eight cores to themselves and the disks in memory (`--stall-seconds 5`). The longest call on a spared node:
+
+| Fault | With room | 84% full, and running out |
 |---|---|---|
-| `FsyncSaves` | 1,210,321 | 0 |
-| `CloseSaves` | 1,070,229 | 0 |
-| `Mappings` | 229,786 | 0 |
-| `OwnWrites` | 6,964 | 0 |
-| `WriteOrder` | 79,297 | 0 |
-| `RightBytes` | 685,896 | 0 |
-| `Appends` | 3,312,427 | 0 |
-| `Namespace` | 327,656 | 0 |
-| `Attributes` | 260,917 | 0 |
-| `OpenFiles` | 8,897 | 0 |
-| `Locks` | 5,680 | 0 |
-| `NoErrors` | 460,065 | 0 |
-| `Progress` | 27 | 0 |
+| None | | 5.1 s |
+| A kill, a pause or a power loss | 1.7 to 2.1 s | 2.2 s |
+| A cut | 1.7 s; one way, 2.8 s | 4.5 s |
+| A disk that others fill | 0.02 s | 2.5 s |
+| A link of 2 Mbit/s | 2.5 s | |
+| A clean stop | 0.03 s | |
 
-Times are not judged here, but they are printed, and two are worse than we would like:
-- **On nearly full disks the limit of 5 s does not hold.** With one node paused or cut off, a call on another took up to 18 s (19 s in
-  an earlier run), and with one disk filled by others 25 s (32 s). Writers are paced there by design, but I did not find out which calls those were.
-- With room, one dead, paused or cut-off node cost at most 4.7 s, and mostly about 2. But one link slowed to 2 Mbit/s held a call on another
-  node for 6.8 s, in the run with files of up to 20 MB. Earlier runs that overloaded the cores saw 6.7 s for a clean stop and 10 s for a cut.
+The long calls on full disks are saves that wait for room, and most then fail. Reads and deletes are held to 5 s there too. On overloaded cores it is worse:
+a slow link held a call for 6.9 s, a filled disk a save for 8.2 s. `larkfs-lab sim --cramped --lone-fault 8` still fails a few seeds in a hundred, with saves that succeed
+after 5 to 10 s; when it was written, 33 of 80 failed, with up to 28 s.
+
+The fuzzers ran again on 6d85f61 and found nothing: 1,000 seeds with 5.1 million mangled messages, 2,000 seeds of Raft's, and 50,000 mangled stores.
 
 ### A hundred thousand seeds
 `larkfs-lab sim --seed 2000000 --runs 100000`, the same seeds each time. It takes about twelve hours of one core.
@@ -188,13 +218,15 @@ Eight virtual machines, each running a node and `larkfs-lab check record`. A pow
 | Before 3a37dc9 | Power loss and partitions | 124,218 | No loss, no stale read; longest call 2.1 s. One violation: `link` gave `ESTALE` |
 | 4688fe0 | 19 in five and a half minutes | 483,783 | No violation, and no call failed. `fsck` clean, status "ok" |
 | c840108 | The same 19 | 508,184 | The same |
+| 2b3f2a8 | 17 in six minutes | 912,021 | The same, under all 17 rules |
 
-The later runs had two cores a machine, on Linux 6.18 and 7.3. Their faults were six power losses of single machines (two at once, one
+All but the first had two cores a machine. The second and third ran on Linux 6.18 and 7.3. Their faults were six power losses of single machines (two at once, one
 silent, one with the disk wiped), two of all eight (once with two machines 20 s late), seven partitions (one way, partial, 3 to 5 and 4 to 4),
 a pause, a lossy link, a disk of 20 operations a second, and a clock set a day ahead and back.
 The longest call on a spared machine was 1.7 to 2.3 s for a death, a cut, a pause or the lossy link, and 3.0 to 3.1 s when one machine could send but not hear.
+The last run had no jump of a clock, one partition fewer, and a third blackout, on disks slowed to 200 operations a second. Its times were not looked at.
 
-The machines' clocks differed by up to 17 ms. I measured that ten times a second, moved all records to one clock, and judged with
+The machines' clocks differed by up to 21 ms. I measured that ten times a second, moved all records to one clock, and judged with
 `--skew-ms 3`. So anything that was stale for less than 3 ms would have gone unseen.
 
 ## What is still not checked
