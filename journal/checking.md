@@ -187,8 +187,8 @@ Times were judged once, on 6d85f61, with eight cores to themselves and the disks
 | A clean stop | 0.03 s | |
 
 The long calls on full disks are saves that wait for room, and most then fail. Reads and deletes are held to 5 s there too. On overloaded cores it is worse:
-a slow link held a call for 6.9 s, a filled disk a save for 8.2 s. `larkfs-lab sim --cramped --lone-fault 8` still fails a few seeds in a hundred, with saves that succeed
-after 5 to 10 s; when it was written, 33 of 80 failed, with up to 28 s.
+a slow link held a call for 6.9 s, a filled disk a save for 8.2 s. `larkfs-lab sim --cramped --lone-fault 8 --runs 80` still fails three seeds, with saves that succeed
+after 5.0 to 6.5 s. When it was written, 33 failed, with up to 28 s.
 
 The fuzzers ran again on 6d85f61 and found nothing: 1,000 seeds with 5.1 million mangled messages, 2,000 seeds of Raft's, and 50,000 mangled stores.
 
