@@ -1,45 +1,57 @@
 # Failover: what one failure costs, and the bugs that the search for it found
 
 ## What one failure costs
-`scripts/bench-failover --probe --seconds 30 --fault-at 5`, at adfa678. Medians, with ranges. The victim leads the council, manages and stores.
-It has also used a directory in every shard, so each must wait for its lease: the worst case. "All shards" is the time from the fault until another
-node has made a file in every shard. The victim is given up 12 s after its lease ends, and repair then runs under the peak.
+`scripts/bench-failover --probe --seconds 30 --fault-at 5 --faults none,kill,cut,stop`, at 6d85f61. Medians, with ranges. The victim leads the council, manages
+and stores. It has used a directory in every shard, so each that it manages must wait for its lease. It has also made the writers' directories, and so usually
+manages one of them. That is the worst case. It is given up 12 s after its lease ends, and repair then runs under the peak.
 
-**24 nodes, 200 Mbit/s, 8 MB saves, 64 MB packs, on disk,** alone on a machine of 8 cores. Five runs each, and three of the clean stop. No run had an error.
+**24 nodes, 200 Mbit/s, 8 MB saves, 64 MB packs, on disk,** alone on a machine of 8 cores. Five runs each, in turn. No run had an error.
 
-| Fault | MB/s before repair | MB/s during repair | Repair of 80-86 MB, s | Longest call, s | Slowest save in the next 10 s | All shards, s |
-|---|---|---|---|---|---|---|
-| none | 403 (392-404) | 403 (398-407) | | 0.49 (0.47-0.74) | 0.51 (0.50-0.53) | 0.18 (0.09-0.27) |
-| kill | 399 (395-404) | 380 (375-381) | 17 (16-18) | 0.84 (0.73-1.05) | 0.53 (0.51-0.56) | 2.0 (2.0-2.1) |
-| silent cut | 399 (396-402) | 379 (372-382) | 17 (16-18) | 0.77 (0.75-2.3) | 0.53 (0.50-2.3) | 1.9 (1.8-2.0) |
-| clean stop | 382 (376-384) | 384 (376-388) | 19 (18-19) | 0.69 (0.66-0.81) | 0.53 (0.51-0.55) | 0.34 (0.32-0.39) |
-
-A death costs 1.2% of throughput before repair and 5.8% during it, where 1/N + 3% allows 7.2%. The worst single run lost 7.7%. A clean stop adds 20 ms to
-the slowest save and 160 ms to the probe. Its longest call is 200 ms longer, anywhere in the run; the first column is 5% down, and I do not know why.
-The clean stops were run after the others, not in turn with them.
-
-**96 nodes, 50 Mbit/s, 2 MB saves, 16 MB packs, disks in memory.** Six runs each, three clusters side by side on 32 cores. That host was short of CPU:
-the runs with no fault reach only 80% of the links, and their probe alone takes 1.9 s.
-
-| Fault | MB/s before repair | MB/s afterwards | Longest call, s | All shards, s |
+| | no fault | kill | silent cut | clean stop |
 |---|---|---|---|---|
-| none | 318 (275-355) | 302 (263-364) | 1.3 (0.9-1.9) | 1.9 (1.7-2.4) |
-| kill | 310 (277-357) | 302 (233-353) | 1.9 (1.3-3.4) | 3.5 (2.7-4.9) |
-| silent cut | 315 (292-355) | 300 (250-361) | 2.1 (1.3-4.2) | 3.3 (2.8-4.3) |
+| MB/s before repair | 422 (403-432) | 405 (387-414) | 408 (399-411) | 410 (381-416) |
+| MB/s during repair | 420 (413-434) | 399 (393-402) | 400 (396-407) | 397 (394-404) |
+| Repair of 81-88 MB, and "ok", s | | 18 (17-18) | 17 (16-17) | 19 (18-20) |
+| Longest call, s | 0.47 (0.46-0.48) | 2.1 (1.8-2.2) | 2.3 (2.0-2.4) | 0.58 (0.48-0.61) |
+| Slowest save in the next 10 s | 0.57 (0.56-0.58) | 2.1 (1.9-2.3) | 2.3 (2.0-2.5) | 0.59 (0.56-0.60) |
+| The same, to directories that it did not manage | 0.57 (0.56-0.58) | 0.57 (0.54-0.64) | 0.59 (0.53-0.65) | 0.59 (0.55-0.60) |
+| Slowest read | 0.30 (0.25-0.36) | 0.32 (0.24-0.41) | 0.33 (0.30-0.45) | 0.35 (0.30-0.49) |
+| Slowest create in its shards | 0.07 (0.04-0.09) | 1.9 (1.6-2.0) | 2.0 (1.8-2.1) | 0.09 (0.08-0.12) |
+| Slowest create in eight others | 0.11 (0.05-0.13) | 0.08 (0.05-0.13) | 0.07 (0.05-0.10) | 0.07 (0.05-0.11) |
+| A file in every shard at once | 0.33 (0.25-0.46) | 2.0 (1.8-2.1) | 2.1 (1.9-2.2) | 0.43 (0.34-0.45) |
 
-The same, one cluster at a time on 16 cores of a busy host; each run is shown. No run at 96 nodes had an error. The allowance is 4%.
+A death costs 3-4% of throughput before repair and 5% during it, where 1/N + 3% allows 7.2%. The worst single runs lost 8.3% (a kill) and 9.7% (a stop),
+both before repair, where runs with no fault differ by 7%. Calls that need nothing of the victim lose about 30 ms, where 500 are allowed.
 
-| Fault | MB/s before repair | MB/s afterwards | Longest call, s | Slowest save in the next 10 s | All shards, s |
-|---|---|---|---|---|---|
-| none | 371 | 371 | 0.97 | 0.73 | 0.78 |
-| kill | 373, 371 | 366, 366 | 1.6, 1.7 | 1.7, 1.7 | 2.3, 2.2 |
-| silent cut | 371, 371 | 364, 366 | 2.1, 1.7 | 2.5, 1.7 | 2.4, 2.2 |
-| clean stop | 368 | 371 | 0.98 | 0.68 | 1.6 |
+At adfa678 the slowest save after a death was mostly 0.53 s. The victim then seldom managed a writer's directory; now that a node manages what it makes
+([saves.md](saves.md)), this benchmark has it manage one in every run at 24 nodes.
 
-The clean stop misses its 200 ms in the probe, though not in the peak. There the victim has 384 rolls to leave while the probe changes every shard.
+**96 nodes, 50 Mbit/s, 2 MB saves, 16 MB packs, disks in memory,** two clusters side by side (`--capacity 512MiB --seconds 26 --fault-at 6 --at-once 2`).
+First on a quiet machine of 32 cores: five runs each, four of the stop. My time limit cut off the last run and the summary, so only these two figures survive.
 
-At 96 nodes the lost 9 MB are rebuilt in 3 s, so the second column is mostly after the repair. Status then says "settling", with the data safe, until about
-45 s after the node was given up. I did not find out why.
+| | no fault | kill | silent cut | clean stop |
+|---|---|---|---|---|
+| Slowest save to directories that it did not manage | 0.65 (0.63-0.75) | 0.63 (0.61-0.71) | 0.63 (0.62-0.74) | 0.65 (0.63-0.67) |
+| A file in every shard at once | 0.47 (0.40-0.60) | 2.1 (2.0-2.3) | 2.1 (2.0-2.2) | 0.71 (0.65-0.78) |
+
+Then three runs each on 24 cores of a busy host. None had an error.
+
+| | no fault | kill | silent cut | clean stop |
+|---|---|---|---|---|
+| MB/s before repair | 388 (387-389) | 386 (384-387) | 385 (384-387) | 385 (383-388) |
+| MB/s during and after repair | 393 (388-398) | 381 (380-382) | 387 (384-388) | 385 (381-388) |
+| From giving it up to "ok", s | | 3.2 (3.1-3.8) | 3.3 (3.2-3.6) | 2.7 (2.6-2.7) |
+| Longest call of the whole run, s | 0.90 (0.76-2.4) | 1.1 (0.98-2.5) | 2.0 (1.1-2.2) | 0.98 (0.97-3.5) |
+| Slowest save in the next 10 s | 0.61 (0.61-0.65) | 0.75 (0.67-2.5) | 2.2 (0.73-2.5) | 0.72 (0.70-0.82) |
+| The same, to directories that it did not manage | 0.61 (0.61-0.65) | 0.75 (0.67-0.85) | 0.70 (0.69-0.73) | 0.72 (0.70-0.82) |
+| Slowest read | 0.67 (0.64-2.4) | 1.0 (0.85-1.1) | 1.1 (0.78-1.3) | 0.79 (0.67-0.99) |
+| Slowest create in its shards | 0.12 (0.08-0.13) | 2.2 (2.1-2.2) | 2.0 (2.0-2.0) | 0.19 (0.15-0.24) |
+| Slowest create in eight others | 0.17 (0.14-0.22) | 0.19 (0.16-0.22) | 0.25 (0.17-0.44) | 0.21 (0.17-0.23) |
+| A file in every shard at once | 0.89 (0.82-0.92) | 2.3 (2.3-2.4) | 2.3 (2.2-2.4) | 1.3 (1.0-1.5) |
+
+Throughput falls by at most 3.1%, where 4% is allowed. Reads lose 0.3 to 0.4 s at the median, and 0.6 s in the worst cut, which is over the 500 ms.
+A clean stop adds about 0.1 s to single calls. It adds 0.24 s (0.4 on the busy host) to the 384 creates at once, and so misses its 200 ms there: the victim is leaving
+384 rolls at the same moment. The call of 3.5 s in one stop was neither a save nor a read of the 10 s after it; I did not find out what it was.
 
 **Other victims and cuts.** 24 nodes, one run each, disks in memory, at a3321ae. No errors. With no fault the longest call was 0.62 s.
 
