@@ -79,7 +79,7 @@ wakes among a thousand others finds nothing of its own in the caches. At 1 Gbit/
 | The same, when its record is whole | a third of that gain in wake-ups | dropped |
 | The pacer looks at a slow link every 2 ms | its wake-ups 46 → 33 a MB; its queue is 1 ms longer | kept (`3ba2ceb`) |
 | Huge pages once the heap is large | 1.4 s/GB less | kept (`66d0b05`) |
-| Optimising the program as a whole | 7 to 8% less, in four pairs of four; a build takes 3 minutes, not 1 | kept |
+| Optimising the program as a whole | 7 to 8% less, in four pairs of four; a build takes 3 minutes, not 1 | not the default: the fault drills have not been run on it |
 | The same, thinly | 1 to 2% less | dropped |
 | Chunks of 128 KiB | 1 to 1.5 s/GB less, but three times the lost packets, and save p99 1.41 against 1.30 | dropped |
 | Reno for CUBIC | 8% fewer packets, twice the lost ones, no clear gain | dropped |
@@ -89,6 +89,28 @@ showed what seconds could not.
 
 First touch of memory was a sixth of the profile, since the caches are still filling throughout a run of 30 s. A GB of small pages costs 0.75 s, and of huge pages 0.13 s.
 But where the VM itself has never touched that memory, huge pages cost 2 to 2.6 s. That is the likely reason why a VM's first run is its worst.
+
+Huge pages halve a cold tile's median (0.8 ms against 1.3 to 1.5) and lengthen its p99 (10.2 and 10.9 ms against 9.2 and 9.9). In turn with `d4aea34` on a busy host,
+all the changes together took that p99 from 8.3 to 9.1 ms to 10.3 to 10.9.
+
+## Where it stands
+`0d82f7d`, **optimised as a whole**, on a quiet VM's disk; three rounds of 30 s, by the commands in [docs/benchmarks.md](../docs/benchmarks.md). The default build was not measured.
+
+| Nodes | MB/s | Of linear | Before | Save p99, s | Pack p99, s (wire: 2.56) | The host's CPU s/GB |
+|---|---|---|---|---|---|---|
+| 12 | 106, 105, 106 | | | 0.47, 0.50, 0.50 | 3.7, 3.7, 3.7 | |
+| 24 | 205, 208, 204 | 97% | 96% | 0.49, 0.48, 0.51 | 4.0, 4.2, 4.6 | |
+| 48 | 400, 398, 400 | 94% | 93% | 0.49, 0.48, 0.49 | 4.6, 4.9, 4.4 | |
+| 96 | 788, 789, 788 | 93% | 91% | 0.47, 0.48, 0.47 | 4.7, 4.5, 5.7 | 15.1, 13.5, 13.7 |
+| 192 | 1,468, 1,504, 1,529 | **87, 89**, 90% | 84 to 87% | 0.60, 0.58, 0.58 | 5.2, 5.0, 4.9 | 16.9, 15.5, 15.4 |
+
+**The 90% is still missed at 192, in two rounds of three.** The VM had 61, 33 and 3 processor seconds stolen during each round's last two runs. On a worse VM, runs of 15 s through the lab's
+own router gave only 62 and 79 MB/s a dozen. Pack p99 at 24 to 96 nodes is no better than before, and its worst runs are worse. "Before" was another VM.
+
+In the same build one client reads cold at 1,208, 1,232 and 1,247 MB/s (`scripts/bench-peers RIG larkfs --stream --nodes 12`). A re-read gives only 1,440 to 1,550, so the mount's one copy and the
+program's check are most of the time. The slowest of 64 readers takes 1.26 to 1.28 times as long as one alone (`scripts/bench-reads crowd`).
+
+Left to try: replying on the caller's connection, which would halve the handshakes; and asking a source for two chunks in one message.
 
 ## What the slowest pack loads wait for
 Each load of two runs at 24 nodes and 200 Mbit/s was traced. The median was 1.33 times wire time, which is the floor that saves leave. The slowest were of three kinds.
