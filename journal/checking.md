@@ -190,6 +190,11 @@ The long calls on full disks are saves that wait for room, and most then fail. R
 a slow link held a call for 6.9 s, a filled disk a save for 8.2 s. `larkfs-lab sim --cramped --lone-fault 8 --runs 80` still fails three seeds, with saves that succeed
 after 5.0 to 6.5 s. When it was written, 33 failed, with up to 28 s.
 
+**The same source, optimised as a whole (12fa261's settings),** then met all 26 kinds once more on roomy disks, and nine on full ones: 675,542 calls. One broke
+`Permissions`, with no fault under way. A node was denied a directory 4 ms after another's `chmod` had opened it, while a third node's `chmod` overtook the call.
+It fits the last row of [what can still be stale](../docs/semantics.md#what-can-still-be-stale): the kernel discards attributes that a recall overtakes, and judges by
+those that it had. I inferred that from the record, and did not trace the kernel. It could as well have let someone in. It came once in over a million such checks.
+
 The fuzzers ran again on 6d85f61 and found nothing: 1,000 seeds with 5.1 million mangled messages, 2,000 seeds of Raft's, and 50,000 mangled stores.
 
 ### A hundred thousand seeds
