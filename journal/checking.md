@@ -195,6 +195,16 @@ after 5.0 to 6.5 s. When it was written, 33 failed, with up to 28 s.
 It fits the last row of [what can still be stale](../docs/semantics.md#what-can-still-be-stale): the kernel discards attributes that a recall overtakes, and judges by
 those that it had. I inferred that from the record, and did not trace the kernel. It could as well have let someone in. It came once in over a million such checks.
 
+| Node | Call on the directory | Seconds | Answer |
+|---|---|---|---|
+| 2 | A stranger's check | 1151.2698 to .2700 | Denied, rightly |
+| 6 | `chmod 755` | 1151.2953 to .3009 | Done |
+| 2 | A stranger's check | 1151.3048 to .3128 | **Denied** |
+| 3 | `chmod 755` | 1151.3073 to .3152 | Done |
+
+**This violation is open.** I proposed to excuse such a call, and that was refused: the rule would be less strict, and the cause is not proven. So the drills
+can fail in this way again. Another run of all 26 kinds on the released build (575,066 calls) did not, which cures nothing.
+
 The fuzzers ran again on 6d85f61 and found nothing: 1,000 seeds with 5.1 million mangled messages, 2,000 seeds of Raft's, and 50,000 mangled stores.
 
 ### A hundred thousand seeds
