@@ -9,6 +9,17 @@ scripts/bench-peak                                                              
 ```
 
 ## Where it stands
+`d4aea34` and `c744530` alternately, on a quiet machine, on disk. `docs/benchmarks.md` has the commands, the packs and the CPU.
+
+| Save p99 / wire | 1 Gbit/s | 200 Mbit/s |
+|---|---|---|
+| before | 1.80, 1.78, 1.80 | 1.21, 1.17, 1.22 |
+| now | 1.44, 1.44, 1.42 | 1.16, 1.22, 1.14 |
+| now, in a directory that another node made | 1.70, 1.66, 1.74 | |
+
+Most of the gain is from managing a directory where it was made (`first-writer.md`). At 200 Mbit/s only the median moved for certain, from 0.40 to 0.385 s.
+
+### Beside the peers, earlier
 `c840108` and the baseline were run alternately on one quiet machine, on disk, and each peer once. No run had an error or a wrong byte.
 
 | p99 / wire | 1 Gbit/s: save | pack | 200 Mbit/s: save | pack |
@@ -31,7 +42,7 @@ scripts/bench-peers RIG SYSTEM... --link 1gbit --save-size 5MB --pack-size 200MB
 scripts/bench-peers RIG SYSTEM... --stream --nodes 12
 ```
 
-The one server's run at 200 Mbit/s shared the machine with both of MooseFS's. Two aims are missed: 1.5 times wire time at 1 Gbit/s, and a cold
+The one server's run at 200 Mbit/s shared the machine with both of MooseFS's. Two aims were missed then: 1.5 times wire time at 1 Gbit/s, and a cold
 read of 1.2 GB/s. The save p99 at 1 Gbit/s is also no better than the 1.7 measured below, before the short first segment and later changes to
 the readers' window, though packs are quicker. Those runs were shorter and went through the lab's router, not the rig; we did not separate the causes.
 
