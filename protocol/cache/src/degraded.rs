@@ -13,7 +13,7 @@ use larkfs_store::{Read, Suspect};
 use larkfs_stripe::{Blocks, Fragment, rebuild};
 
 use crate::chunk::Chunk;
-use crate::fetch::{HOLDER_TIME_MAX, holders};
+use crate::fetch::HOLDER_TIME_MAX;
 use crate::flight::{Failure, Gathering, Progress, Urgency};
 use crate::{Cache, ReadError};
 
@@ -140,7 +140,7 @@ impl Cache {
         let (view, rpc) = (&self.0.view, self.0.view.rpc());
         let class = urgency.class();
         let request = Read { fragment: chunk.fragment, blocks: chunk.blocks.clone() };
-        for holder in holders(self.slot_of(chunk.fragment)?) {
+        for holder in self.slot_of(chunk.fragment)?.holders() {
             let mut reply = rpc.call_with_body(holder, class, &request, Rope::new(), HOLDER_TIME_MAX).await;
             let fellows = Fragment::all_of(chunk.fragment.segment).filter_map(|other| self.slot_of(other));
             let mut relays = fellows

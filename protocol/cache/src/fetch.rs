@@ -44,7 +44,7 @@ impl Cache {
         let Some(slot) = self.slot_of(fragment) else {
             return flight.advance(Progress::Failed(Failure::OldMap(self.0.view.map().version + 1)));
         };
-        match holders(slot).find(|&holder| self.0.view.is_responsive(holder)) {
+        match slot.holders().find(|&holder| self.0.view.is_responsive(holder)) {
             Some(holder) => self.0.window.enqueue(flight, holder),
             None => flight.advance(Progress::Failed(Failure::Unreachable)),
         }
@@ -149,7 +149,7 @@ impl Cache {
             }
         }
         let mut failure = Failure::Absent;
-        for holder in holders(self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?) {
+        for holder in self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?.holders() {
             let outcome = match self.0.view.is_responsive(holder) {
                 true => self.fetch_from(holder, flight, seat, source).await,
                 false => Err(Failure::Unreachable),
@@ -246,8 +246,4 @@ impl Cache {
         }
         checked.ok()
     }
-}
-
-pub fn holders(slot: Slot) -> impl Iterator<Item = NodeId> {
-    [Some(slot.node), slot.previous].into_iter().flatten()
 }

@@ -58,7 +58,7 @@ impl Cleaner {
                 undeleted.insert(fragment.segment.id);
                 continue;
             };
-            for holder in [slot.node].into_iter().chain(slot.previous).filter(|&node| map.is_up(node)) {
+            for holder in slot.holders().filter(|&node| map.is_up(node)) {
                 by_holder.entry(holder).or_default().push(fragment);
             }
         }

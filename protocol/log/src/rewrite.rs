@@ -24,7 +24,7 @@ impl Rewrite {
         let mut refunds: BTreeMap<NodeId, u64> = BTreeMap::new();
         for fragment in self.victims.iter().flat_map(|&victim| Fragment::all_of(victim)) {
             let Some(slot) = slot_of(map, fragment) else { continue };
-            for node in [slot.node].into_iter().chain(slot.previous) {
+            for node in slot.holders() {
                 *refunds.entry(node).or_default() += footprint(fragment.blocks());
             }
         }

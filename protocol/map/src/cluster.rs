@@ -165,6 +165,11 @@ impl Slot {
     pub fn is_vacant(self) -> bool {
         self.node == Slot::NOBODY
     }
+
+    /// Where its fragments may be: with its node, or else with the previous one.
+    pub fn holders(self) -> impl Iterator<Item = NodeId> {
+        [self.node].into_iter().chain(self.previous)
+    }
 }
 
 impl Group {

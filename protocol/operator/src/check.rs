@@ -181,7 +181,7 @@ impl Operator {
             .group(fragment.segment.group)
             .zip(fragment.slot())
             .and_then(|(group, slot)| group.slots.get(slot));
-        slot.into_iter().flat_map(|slot| [Some(slot.node), slot.previous]).flatten().collect()
+        slot.into_iter().flat_map(|slot| slot.holders()).collect()
     }
 
     pub(crate) fn serve_holdings(&self) {

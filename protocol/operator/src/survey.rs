@@ -112,7 +112,7 @@ impl Operator {
         let map = self.view.map();
         let replicas = tally(map.shards.iter().flat_map(|shard| &shard.replicas).map(|replica| replica.node));
         let slots = map.groups.iter().flat_map(|group| &group.slots);
-        let slots = tally(slots.flat_map(|slot| [Some(slot.node), slot.previous]).flatten());
+        let slots = tally(slots.flat_map(|slot| slot.holders()));
         let nodes = map.members.iter().map(|(&id, member)| {
             let vitals = vitals.remove(&id);
             let state = match (member.standing, member.lease_state) {

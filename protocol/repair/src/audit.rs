@@ -127,7 +127,7 @@ impl Repair {
         let view = &self.0.view;
         // Whoever audits a vacant slot has another in the group.
         let unasked = Some(view.me()).filter(|&me| group.slots[slot].node == me);
-        let holders = group.slots.iter().flat_map(|slot| [slot.node].into_iter().chain(slot.previous));
+        let holders = group.slots.iter().flat_map(|slot| slot.holders());
         let asked = holders.filter(|&node| Some(node) != unasked && view.map().members.contains_key(&node));
         let list = List { group: id, group_version: group.version, after };
         let pages = join_all(asked.filter(|node| !unheard.contains(node)).map(async |node| {

@@ -115,7 +115,7 @@ async fn copy(
     let slot = slot_of(&view.map(), fragment).ok_or(Miss::Unheard)?;
     let read = Read { fragment, blocks: blocks.clone() };
     let mut miss = Miss::Absent;
-    for node in [slot.node].into_iter().chain(slot.previous) {
+    for node in slot.holders() {
         if !view.is_responsive(node) {
             // A lost node's slot is not waited for. If it does return, it hands in what its successor lacks.
             if node == slot.node || view.map().is_up(node) {

@@ -49,7 +49,7 @@ pub fn without_duties(map: &ClusterMap, mut nodes: BTreeSet<NodeId>) -> BTreeSet
     if !nodes.is_empty() {
         let replicas = map.council.seats.iter().chain(map.shards.iter().flat_map(|shard| &shard.replicas));
         let slots = map.groups.iter().flat_map(|group| &group.slots);
-        let holders = slots.flat_map(|slot| [Some(slot.node), slot.previous]).flatten();
+        let holders = slots.flat_map(|slot| slot.holders());
         for node in replicas.map(|replica| replica.node).chain(holders) {
             nodes.remove(&node);
         }
