@@ -228,7 +228,7 @@ fn rebuild_beside_a_user(streams: usize, blocks: u32, pause: Duration) -> (f64, 
 fn a_rebuild_takes_what_a_light_user_leaves_of_the_link() {
     for (streams, blocks, pause_ms) in [(1, 16, 20), (3, 256, 300), (4, 256, 450), (2, 256, 400)] {
         let (rebuild, _) = rebuild_beside_a_user(streams, blocks, Duration::from_millis(pause_ms));
-        assert!(rebuild > 0.35, "{rebuild} beside {streams} streams of {blocks} blocks");
+        assert!(rebuild > 0.4, "{rebuild} beside {streams} streams of {blocks} blocks");
     }
 }
 
