@@ -147,7 +147,7 @@ impl Client {
 
     async fn require_room_to_create(&self) -> Result<()> {
         self.require_shards().await?;
-        if self.0.log.space().is_full {
+        if self.0.log.is_full() {
             return Err(Error::NoSpace);
         }
         Ok(())

@@ -168,7 +168,7 @@ impl Client {
 
     fn check_space(&self, file: &File) -> Result<()> {
         let stuck = file.buffer.borrow().batches.front().and_then(|first| first.stuck);
-        stuck.or(self.0.log.space().is_full.then_some(Error::NoSpace)).map_or(Ok(()), Err)
+        stuck.or(self.0.log.is_full().then_some(Error::NoSpace)).map_or(Ok(()), Err)
     }
 
     /// `None` lets the kernel write out pages that it is dropping, which a commit may be waiting for.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Instant, SEGMENT_BYTES_MAX};
+use larkfs_map::Standing;
 
 use crate::{Log, SaveError, disk_bytes_for, full_width};
 
@@ -27,8 +28,6 @@ const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 pub struct UserSpace {
     pub total_bytes: u64,
     pub free_bytes: u64,
-    /// If set, writes and creates should fail at once. It clears by itself.
-    pub is_full: bool,
 }
 
 /// One save's wait for room.
@@ -51,21 +50,31 @@ impl Wait {
 }
 
 impl Log {
+    /// After a cold start, some disks or all have yet to report. They are taken to be like the rest, or else empty.
     pub fn space(&self) -> UserSpace {
-        let view = &self.0.view;
-        let per_segment = disk_bytes_for(SEGMENT_BYTES_MAX, full_width(&view.map()));
-        let as_data =
-            |disk_bytes: u64| (disk_bytes as f64 / per_segment as f64 * SEGMENT_BYTES_MAX as f64) as u64;
-        let disks = view.cluster_space();
-        let limit = disks.usable_bytes;
-        let live = disks.used_bytes.saturating_sub(view.cluster_garbage().bytes);
+        let (map, heard) = (self.0.view.map(), self.0.view.cluster_space());
+        let members = map.members.values().filter(|member| member.standing != Standing::Lost);
+        let configured_bytes: f64 = members.map(|member| member.capacity_bytes as f64).sum();
+        let [total, free] = match heard.configured_bytes {
+            0 => [configured_bytes; 2],
+            part => [heard.usable_bytes, self.free_disk_bytes()]
+                .map(|bytes| bytes as f64 * (configured_bytes / part as f64).max(1.0)),
+        };
+        let data_share =
+            SEGMENT_BYTES_MAX as f64 / disk_bytes_for(SEGMENT_BYTES_MAX, full_width(&map)) as f64;
+        UserSpace { total_bytes: (total * data_share) as u64, free_bytes: (free * data_share) as u64 }
+    }
+
+    /// If so, writes and creates should fail at once. It clears by itself.
+    pub fn is_full(&self) -> bool {
         // Small files make no segments, so no save would find out that they have filled the cluster.
-        let is_full_of_metadata = disks.metadata_bytes > 0 && live >= limit;
-        UserSpace {
-            total_bytes: as_data(limit),
-            free_bytes: as_data(limit.saturating_sub(live)),
-            is_full: is_full_of_metadata || self.has_lately_failed(),
-        }
+        self.0.view.cluster_space().metadata_bytes > 0 && self.free_disk_bytes() == 0
+            || self.has_lately_failed()
+    }
+
+    fn free_disk_bytes(&self) -> u64 {
+        let (disks, garbage) = (self.0.view.cluster_space(), self.0.view.cluster_garbage());
+        disks.usable_bytes.saturating_sub(disks.used_bytes.saturating_sub(garbage.bytes))
     }
 
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.

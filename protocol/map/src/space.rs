@@ -25,6 +25,8 @@ pub struct Report {
 /// Disk space for fragments, parity included: of one node, or of all.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
+    /// As in the map. The capacity is less if others have filled the disk.
+    pub configured_bytes: u64,
     pub capacity_bytes: u64,
     /// The part of the capacity that users may fill. The rest is kept for cleaning, repair and metadata.
     pub usable_bytes: u64,
@@ -47,6 +49,7 @@ impl Space {
 impl std::iter::Sum for Space {
     fn sum<I: Iterator<Item = Space>>(parts: I) -> Space {
         parts.fold(Space::default(), |all, part| Space {
+            configured_bytes: all.configured_bytes.saturating_add(part.configured_bytes),
             capacity_bytes: all.capacity_bytes.saturating_add(part.capacity_bytes),
             usable_bytes: all.usable_bytes.saturating_add(part.usable_bytes),
             used_bytes: all.used_bytes.saturating_add(part.used_bytes),

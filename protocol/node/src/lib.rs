@@ -104,7 +104,7 @@ impl Node {
     /// Answers within two seconds, with what the node knows if the council cannot be reached.
     pub async fn status(&self) -> Status {
         let mut health = self.0.membership.health().await;
-        if health.verdict < Verdict::Forming && self.0.log.space().is_full {
+        if health.verdict < Verdict::Forming && self.0.log.is_full() {
             health.raise(Verdict::Full, "the cluster is full: delete files or add nodes");
         }
         Status::new(&self.0.view, health, self.0.membership.chair())

@@ -80,6 +80,7 @@ impl Room {
         let used_bytes = index.used_bytes() + owed_bytes + metadata_bytes;
         let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
         Space {
+            configured_bytes: self.configured_bytes,
             capacity_bytes,
             usable_bytes,
             used_bytes,

@@ -81,7 +81,7 @@ fn disks_of_different_sizes_fill_evenly_until_there_is_no_space_and_saves_resume
         saved += u64::from(segment.len);
     }
     assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
-    assert!(rig.nodes[0].log.space().is_full);
+    assert!(rig.nodes[0].log.is_full());
     let capacity: u64 = rig.nodes[1..].iter().map(|node| node.store.space().capacity_bytes).sum();
     assert!(saved * 10 / 8 > capacity * 80 / 100, "{saved} of {capacity}");
 
@@ -90,7 +90,7 @@ fn disks_of_different_sizes_fill_evenly_until_there_is_no_space_and_saves_resume
         node.computer.run(async move { store.delete(store.list(Default::default(), None, 9999)).await });
     }
     rig.run_for(seconds(2));
-    assert!(!rig.nodes[0].log.space().is_full && rig.try_save(MIB).is_ok());
+    assert!(!rig.nodes[0].log.is_full() && rig.try_save(MIB).is_ok());
 }
 
 #[test]
@@ -205,4 +205,16 @@ fn a_save_fails_soon_unless_there_is_garbage_worth_waiting_for() {
         (rig.world.now() - began).as_secs()
     };
     assert_eq!([0, 300 * KIB, 3 * MIB].map(wait_with), [2, 2, 40]);
+}
+
+/// Found by the simulator: just after a blackout, `fallocate` found an empty cluster full.
+#[test]
+fn disks_that_have_yet_to_report_are_not_taken_for_full() {
+    let rig = Rig::roomy(5, 0);
+    let free_with = |reports: usize| {
+        rig.nodes[0].view.set_cluster_space(rig.nodes[..reports].iter().map(|it| it.store.space()).sum());
+        rig.nodes[0].log.space().free_bytes
+    };
+    let free = free_with(6);
+    assert!([0, 1, 5].map(free_with).iter().all(|guess| guess.abs_diff(free) < free / 20));
 }
