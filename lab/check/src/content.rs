@@ -79,6 +79,12 @@ pub fn runs(bytes: &[u8], first: u64) -> Result<Vec<Run>, String> {
     Ok(runs)
 }
 
+/// Of bytes that lie at `offset`. Zeroes add nothing, and the digests of parts combine by exclusive or.
+pub fn digest(bytes: &[u8], offset: u64) -> u64 {
+    let words = bytes.as_chunks::<8>().0.iter().map(|&word| u64::from_le_bytes(word)).zip(offset / 8..);
+    words.filter(|&(word, _)| word != 0).fold(0, |sum, (word, at)| sum ^ seal(seal(word, at), at))
+}
+
 /// Reads bytes that should be exactly one write's, or none.
 pub fn whole(bytes: &[u8]) -> Result<Mark, String> {
     match runs(bytes, 0)?[..] {

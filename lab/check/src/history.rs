@@ -36,6 +36,64 @@ pub struct Place {
     pub side: u8,
 }
 
+impl Place {
+    /// The pairs from this one on are for symbolic links.
+    pub const FIRST_LINK: u8 = 5;
+    pub const LINKS: u8 = 2;
+}
+
+/// A change to a sparse file. All but writes save what came before them, and themselves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    Write {
+        cell: u64,
+        mark: Mark,
+    },
+    /// `count` writes, to every other cell.
+    Speckle {
+        cell: u64,
+        count: u64,
+        mark: Mark,
+    },
+    Punch {
+        cell: u64,
+        cells: u64,
+        grow: bool,
+    },
+    Resize {
+        cells: u64,
+    },
+    /// `fallocate`, which can only lengthen it.
+    Reserve {
+        cells: u64,
+    },
+    Save,
+}
+
+impl Edit {
+    pub(crate) fn specks(first: u64, count: u64) -> impl Iterator<Item = u64> {
+        (0..count).map(move |speck| first + 2 * speck)
+    }
+}
+
+/// A way to look at a sparse file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Gaze {
+    /// All of it, in one call.
+    Read,
+    Size,
+    /// `SEEK_DATA` or `SEEK_HOLE`.
+    Seek {
+        from: u64,
+        for_data: bool,
+    },
+    /// All of it, as far as the kernel thinks that it goes: by `copy_file_range`, or else by `sendfile`.
+    Pages {
+        opened_at: Nanos,
+        by_copy: bool,
+    },
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Call {
     /// `cell` is zero for an append.
@@ -71,6 +129,22 @@ pub enum Call {
     Rewrite {
         sheet: u8,
         mark: Mark,
+    },
+
+    Edit {
+        id: u64,
+        edit: Edit,
+    },
+    Look {
+        id: u64,
+        gaze: Gaze,
+    },
+    /// One that was just listed.
+    OpenStencil {
+        id: u64,
+    },
+    RemoveStencil {
+        id: u64,
     },
 
     /// Gives a closed file the name, by `rename` or `link`, or makes an empty one with `O_EXCL`.
@@ -166,6 +240,12 @@ pub enum Reply {
     Runs(Vec<Run>),
     Records(Vec<Mark>),
     Holds(Mark),
+    Shape {
+        size: u64,
+        digest: u64,
+    },
+    /// `None` for `ENXIO`.
+    Offset(Option<u64>),
     /// A lock was in the way, or a permission was lacking.
     Denied,
     /// Bytes that nobody wrote there.
@@ -196,6 +276,8 @@ impl Event {
         use Call::*;
         match &self.call {
             Write { .. } | Save { .. } | Rewrite { .. } | Keep { .. } | Publish { .. } => true,
+            Edit { .. } => true,
+            Look { gaze, .. } => matches!(gaze, Gaze::Pages { by_copy: true, .. }),
             Read { file, .. } => matches!(file, Shared::Log(_)),
             Step(what) => what.starts_with("write"),
             _ => false,
@@ -273,6 +355,7 @@ impl History {
     pub fn longest_call(&self, chosen: impl Fn(&Event) -> bool) -> Option<&Event> {
         let is_timed = |event: &&Event| match &event.call {
             Call::Step(what) => !UNHURRIED_STEPS.contains(&what.as_str()),
+            Call::Edit { edit: Edit::Speckle { .. }, .. } => false,
             call => !matches!(call, Call::Swap { .. } | Call::Grip { wait: true, .. } | Call::Audit),
         };
         let returned = self.events.iter().filter(|event| event.reply.is_some() && chosen(event));

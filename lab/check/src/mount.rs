@@ -83,6 +83,11 @@ pub trait Mount {
     /// `offset` is ignored if the file was opened to append.
     async fn write(&self, file: &Self::File, offset: u64, bytes: Vec<u8>) -> Result<(), Fault>;
     async fn truncate(&self, file: &Self::File, size: u64) -> Result<(), Fault>;
+    /// With `grow`, the file is made to reach the end of the hole.
+    async fn punch(&self, file: &Self::File, bytes: Range<u64>, grow: bool) -> Result<(), Fault>;
+    async fn reserve(&self, file: &Self::File, size: u64) -> Result<(), Fault>;
+    /// The next data, or the next hole.
+    async fn seek(&self, file: &Self::File, from: u64, for_data: bool) -> Result<Option<u64>, Fault>;
     async fn size(&self, file: &Self::File) -> Result<u64, Fault>;
     async fn fsync(&self, file: &Self::File) -> Result<(), Fault>;
     async fn close(&self, file: Self::File) -> Result<(), Fault>;
@@ -101,6 +106,8 @@ pub trait Mount {
     async fn mkdir(&self, path: &str) -> Result<(), Fault>;
     async fn rmdir(&self, path: &str) -> Result<(), Fault>;
     async fn link(&self, from: &str, to: &str) -> Result<(), Fault>;
+    async fn symlink(&self, target: &str, path: &str) -> Result<(), Fault>;
+    async fn read_link(&self, path: &str) -> Result<String, Fault>;
     async fn unlink(&self, path: &str) -> Result<(), Fault>;
     async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Fault>;
 }

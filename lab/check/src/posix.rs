@@ -11,7 +11,8 @@ use std::time::{Duration, SystemTime};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use rustix::fs::{
-    self, AtFlags, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags,
+    self, AtFlags, FallocateFlags, FlockOperation, Mode, OFlags, RenameFlags, SeekFrom, Timespec, Timestamps,
+    XattrFlags,
 };
 use rustix::io::Errno;
 
@@ -106,6 +107,23 @@ impl Mount for PosixMount {
         Ok(fs::ftruncate(file, size)?)
     }
 
+    async fn punch(&self, file: &File, bytes: Range<u64>, grow: bool) -> Result<(), Fault> {
+        let keep_size = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let how = if grow { FallocateFlags::ZERO_RANGE } else { keep_size };
+        Ok(fs::fallocate(file, how, bytes.start, bytes.end - bytes.start)?)
+    }
+
+    async fn reserve(&self, file: &File, size: u64) -> Result<(), Fault> {
+        Ok(fs::fallocate(file, FallocateFlags::empty(), 0, size)?)
+    }
+
+    async fn seek(&self, file: &File, from: u64, for_data: bool) -> Result<Option<u64>, Fault> {
+        match fs::seek(file, if for_data { SeekFrom::Data(from) } else { SeekFrom::Hole(from) }) {
+            Err(Errno::NXIO) => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
     async fn size(&self, file: &File) -> Result<u64, Fault> {
         Ok(fs::fstat(file)?.st_size as u64)
     }
@@ -193,6 +211,16 @@ impl Mount for PosixMount {
 
     async fn link(&self, from: &str, to: &str) -> Result<(), Fault> {
         self.within(|dir| fs::linkat(dir, from, dir, to, AtFlags::empty()))
+    }
+
+    async fn symlink(&self, target: &str, path: &str) -> Result<(), Fault> {
+        self.within(|dir| fs::symlinkat(target, dir, path))
+    }
+
+    async fn read_link(&self, path: &str) -> Result<String, Fault> {
+        // With room for any target, so that it is asked for once.
+        let room = Vec::with_capacity(2 * libc::PATH_MAX as usize);
+        Ok(self.within(|dir| fs::readlinkat(dir, path, room))?.to_string_lossy().into_owned())
     }
 
     async fn unlink(&self, path: &str) -> Result<(), Fault> {

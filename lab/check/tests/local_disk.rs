@@ -30,7 +30,7 @@ fn a_local_disk_breaks_no_promise() {
         scope.spawn(|| recording.work(&dir, plan, 0, is_over));
         for _ in 0..3 {
             // Names, whole files and locks of descriptors are safe to race on.
-            let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1, 1, 0], ..plan };
+            let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1, 1, 0, 0, 1], ..plan };
             let (recording, dir) = (&recording, &dir);
             scope.spawn(move || recording.work(dir, names_only, 0, is_over));
         }
@@ -40,4 +40,5 @@ fn a_local_disk_breaks_no_promise() {
     let report = check(&History::merge(Recording::read(&record).unwrap(), 0));
     assert!(report.violations.is_empty(), "{}", report.violations[0]);
     assert!(report.checked[&Promise::Namespace] > 100 && report.checked[&Promise::RangeLocks] > 100);
+    assert!(report.checked[&Promise::Holes] > 10 && report.checked[&Promise::Symlinks] > 10);
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_check::{Access, Fault, Grip, Label, LockKind, Mount, Nanos};
 use larkfs_client::{
-    self as client, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named, NewInode,
-    Place, Refusal, SetAttr, XattrMode,
+    self as client, Allocate, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named,
+    NewInode, Place, Refusal, Seek, SetAttr, XattrMode,
 };
 use larkfs_host::Host;
 
@@ -125,6 +125,12 @@ impl SimulatedMount {
         Ok(stat.attr)
     }
 
+    async fn allocate(&self, file: &OpenFile, bytes: Range<u64>, how: Allocate) -> Result<(), Fault> {
+        let outcome = self.client.fallocate(file.handle, bytes, how).await;
+        self.kernel.drop_stat(file.ino);
+        outcome.map_err(fault)
+    }
+
     async fn open_once(&self, path: &str, access: Access, cached: bool) -> client::Result<(Ino, Handle)> {
         let (dir, name) = self.parent(path, cached).await?;
         let how = match access {
@@ -180,6 +186,21 @@ impl Mount for SimulatedMount {
         let set = SetAttr { size: Some(size), ..SetAttr::default() };
         let stat = self.client.setattr_through(file.handle, set).await;
         stat.map(|stat| self.kernel.keep_stat(stat)).map_err(fault)
+    }
+
+    async fn punch(&self, file: &OpenFile, bytes: Range<u64>, grow: bool) -> Result<(), Fault> {
+        self.allocate(file, bytes, Allocate { zero: true, grow }).await
+    }
+
+    async fn reserve(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {
+        self.allocate(file, 0..size, Allocate { zero: false, grow: true }).await
+    }
+
+    async fn seek(&self, file: &OpenFile, from: u64, for_data: bool) -> Result<Option<u64>, Fault> {
+        match self.client.seek(file.handle, from, if for_data { Seek::Data } else { Seek::Hole }).await {
+            Err(Error::PastEnd) => Ok(None),
+            found => found.map(Some).map_err(fault),
+        }
     }
 
     async fn size(&self, file: &OpenFile) -> Result<u64, Fault> {
@@ -278,6 +299,21 @@ impl Mount for SimulatedMount {
             Ok(())
         })
         .await
+    }
+
+    async fn symlink(&self, target: &str, path: &str) -> Result<(), Fault> {
+        twice(async |cached| {
+            let (dir, name) = self.parent(path, cached).await?;
+            let link = NewInode { contents: target.to_owned().into(), ..new_inode(Kind::Symlink) };
+            self.keep(dir, name, self.client.make(dir, name, link).await?);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn read_link(&self, path: &str) -> Result<String, Fault> {
+        let target = twice(async |cached| self.client.readlink(self.find(path, cached).await?).await).await?;
+        Ok(String::from_utf8_lossy(&target).into_owned())
     }
 
     async fn unlink(&self, path: &str) -> Result<(), Fault> {

@@ -126,6 +126,8 @@ impl Scenario {
         let drawn = LONE_HARMS[self.seed as usize % LONE_HARMS.len()];
         // From comfortable to overfull.
         let keepsakes = self.plan.keepsakes * (3 + self.seed as usize % 7) / 10;
+        let mut mix = self.plan.mix;
+        mix[Plan::STENCILS..].fill(0);
         Scenario {
             harms: vec![drawn],
             lone_fault: true,
@@ -134,7 +136,7 @@ impl Scenario {
             duration: self.duration + span + LONE_FAULT_SPAN,
             weather: Weather::default(),
             drains: false,
-            plan: Plan { nodes: self.plan.nodes - self.latecomers, keepsakes, ..self.plan },
+            plan: Plan { nodes: self.plan.nodes - self.latecomers, keepsakes, mix, ..self.plan },
             latecomers: 0,
             ..self
         }
@@ -207,6 +209,12 @@ impl Scenario {
             scenario.duration *= 2;
         }
         scenario.plan.mix[FIRST_SHARES..].fill_with(|| one_of(random, &[0, 0, 1, 4]));
+        // Half of the seeds keep the load that they had before these two kinds of step were written.
+        if random.bool() {
+            scenario.plan.mix[Plan::STENCILS..].fill(0);
+        } else {
+            scenario.plan.mix[Plan::STENCILS] = one_of(random, &[2, 8, 24]);
+        }
         scenario
     }
 }

@@ -1,7 +1,7 @@
 //! Answers that are wrong on their face, errors that no fault excuses, and calls that hang.
 
 use super::{Promise, Report};
-use crate::history::Shared;
+use crate::history::{Gaze, Shared};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
 /// How long after a node is back it may still learn that it lost a lock, or a file.
@@ -28,7 +28,9 @@ pub(super) fn check(history: &History, report: &mut Report) {
                     report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
                 }
             }
-            Some(Reply::Done | Reply::Denied | Reply::Size(_)) => report.count(Promise::NoErrors),
+            Some(Reply::Done | Reply::Denied | Reply::Size(_) | Reply::Shape { .. } | Reply::Offset(_)) => {
+                report.count(Promise::NoErrors)
+            }
             None => {
                 let crashed =
                     |outage: &Outage| outage.kind == OutageKind::Crash && outage.until >= event.began;
@@ -59,6 +61,8 @@ fn must_go_on_when_full(call: &Call) -> bool {
         Read { file, .. } => !matches!(file, Shared::Log(_)),
         Touch { .. } | Size { .. } | Load { .. } | Reread { .. } | Exists { .. } | Fetch { .. } => true,
         Inventory | Peek { .. } | ReadLabel { .. } | Knock { .. } | Remove { .. } | Discard { .. } => true,
+        OpenStencil { .. } | RemoveStencil { .. } => true,
+        Look { gaze, .. } => !matches!(gaze, Gaze::Pages { by_copy: true, .. }),
         _ => false,
     }
 }
@@ -72,6 +76,7 @@ fn is_an_answer(call: &Call, fault: &Fault) -> bool {
         Call::Load { .. } | Call::Exists { .. } | Call::Fetch { .. } | Call::Discard { .. } => {
             *fault == Fault::NotFound
         }
+        Call::OpenStencil { .. } | Call::RemoveStencil { .. } => *fault == Fault::NotFound,
         // Somebody may discard it half made, between its two opens.
         Call::Keep { .. } => *fault == Fault::NotFound,
         _ => false,
@@ -85,6 +90,7 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
     );
     let may_be_deleted = match &event.call {
         Call::Step(what) => what == "read an open scene",
+        Call::Edit { .. } | Call::Look { .. } => true,
         call => matches!(call, Call::Reread { .. } | Call::Keep { .. } | Call::Fetch { .. }),
     };
     outage.from <= event.ended

@@ -10,7 +10,7 @@ use crate::history::Shared;
 use crate::{Call, Event, History, Nanos, OutageKind, Reply};
 
 /// The "moment" that docs/semantics.md allows a guard that can run again.
-const GUARD_WAKING_TIME: Nanos = 500_000_000;
+pub(super) const GUARD_WAKING_TIME: Nanos = 500_000_000;
 
 pub(super) fn check(history: &History, writes: &Writes, report: &mut Report) {
     for event in &history.events {
@@ -76,7 +76,7 @@ fn check_read(read: &Event, file: Shared, first: u64, runs: Vec<Run>, writes: &W
     }
 }
 
-fn is_guarded(history: &History, touch: &Event, mapped_at: Nanos) -> bool {
+pub(super) fn is_guarded(history: &History, touch: &Event, mapped_at: Nanos) -> bool {
     let mut earlier = history.outages.iter().filter(|it| it.node == touch.node && it.from <= touch.ended);
     !earlier.any(|outage| match outage.kind {
         OutageKind::GuardFrozen => touch.began <= outage.until.saturating_add(GUARD_WAKING_TIME),

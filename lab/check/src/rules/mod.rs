@@ -9,6 +9,7 @@ mod orderings;
 mod ranges;
 mod registers;
 mod sheets;
+mod stencils;
 #[cfg(test)]
 mod tests;
 mod writes;
@@ -33,6 +34,11 @@ pub enum Promise {
     Stores,
     /// A file that was saved over, in place, shows the new contents and nothing of the old.
     Rewrites,
+    /// Punching, truncating and lengthening are atomic, ordered among the writes, and saved when they return.
+    /// `SEEK_DATA` and `SEEK_HOLE` never pass data off as a hole.
+    Holes,
+    /// `sendfile` and `copy_file_range` give what was last saved, to its end.
+    Copies,
     /// A node reads its own writes before they are saved.
     OwnWrites,
     /// A reader sees a prefix of each client's writes, and never less than was seen before.
@@ -43,6 +49,8 @@ pub enum Promise {
     Appends,
     /// Changes of names are atomic, durable, applied once, and visible everywhere when they return.
     Namespace,
+    /// The same for symbolic links, and where they lead.
+    Symlinks,
     /// The same for changes of attributes.
     Attributes,
     /// A right that was given or taken away, by mode, owner or ACL, is so on every node at once.
@@ -99,6 +107,7 @@ pub fn check(history: &History) -> Report {
     ledgers::check(history, &writes, &mut report);
     logs::check(history, &writes, &mut report);
     sheets::check(history, &mut report);
+    stencils::check(history, &mut report);
     ranges::check(history, &mut report);
     registers::check(history, &mut report);
     keepsakes::check(history, &mut report);

@@ -103,7 +103,7 @@ fn interpret(event: &Event) -> Option<((Promise, u8), Step)> {
             _ => return None,
         },
     };
-    Some(((Promise::Namespace, pair), step))
+    Some(((if pair < Place::FIRST_LINK { Promise::Namespace } else { Promise::Symlinks }, pair), step))
 }
 
 pub(super) fn check(history: &History, report: &mut Report) {

@@ -10,6 +10,8 @@ mod ranges;
 mod scenes;
 mod shared;
 mod sheets;
+mod stencils;
+mod symlinks;
 mod tree;
 mod watchers;
 
@@ -38,12 +40,15 @@ pub struct Plan {
     /// About how many files are kept.
     pub keepsakes: usize,
     /// How often each kind of step is taken: ledger writes, ledger reads, appends, log reads, scene
-    /// changes, scene reads, counters, keepsakes, directories, labels, held scenes, range locks and sheets.
-    pub mix: [u32; 13],
+    /// changes, scene reads, counters, keepsakes, directories, labels, held scenes, range locks, sheets,
+    /// stencils and symbolic links.
+    pub mix: [u32; 15],
 }
 
 impl Plan {
-    pub const EVEN_MIX: [u32; 13] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1, 1, 1, 2];
+    pub const EVEN_MIX: [u32; 15] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1, 1, 1, 2, 2, 1];
+    pub const STENCILS: usize = 13;
+    pub const LINKS: usize = 14;
 }
 
 pub struct Worker<M: Mount, N> {
@@ -77,6 +82,9 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         {
             self.mount.close(self.mount.open(&path, Access::Create).await?).await?;
         }
+        if self.plan.mix[Plan::STENCILS] > 0 {
+            self.mount.mkdir(stencils::DIR).await?;
+        }
         self.prepare_labels().await
     }
 
@@ -85,7 +93,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         while !is_over() {
             if self.mount.attach().await.is_ok() {
                 let (mut readers, mut held) = (shared::Readers::default(), None);
-                while !is_over() && self.step(rank, &mut readers, &mut held).await.is_ok() {
+                let mut stencils = stencils::Stencils::default();
+                while !is_over() && self.step(rank, &mut readers, &mut held, &mut stencils).await.is_ok() {
                     self.linger().await;
                 }
             }
@@ -99,6 +108,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         rank: usize,
         readers: &mut shared::Readers<M::File>,
         held: &mut held::Held<M::File>,
+        stencils: &mut stencils::Stencils<M::File>,
     ) -> Result<(), Fault> {
         let mut ticket = self.below(self.plan.mix.iter().sum::<u32>().into()) as i64;
         let kind = self.plan.mix.iter().take_while(|&&share| {
@@ -119,6 +129,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             (9, _) => self.use_label().await,
             (10, _) => self.hold_a_scene(held).await,
             (11, _) => self.lock_ranges().await,
+            (Plan::STENCILS, _) => self.use_stencils(stencils).await,
+            (Plan::LINKS, _) => self.use_link().await,
             _ => self.use_sheet(rank, readers).await,
         }
     }
@@ -133,6 +145,12 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             self.audit_counters().await?;
             self.audit_labels().await?;
             self.audit_keepsakes().await?;
+            if self.plan.mix[Plan::STENCILS] > 0 {
+                self.audit_stencils().await?;
+            }
+            if self.plan.mix[Plan::LINKS] > 0 {
+                self.audit_links().await?;
+            }
             self.audit_tree().await
         };
         drop(self.record(Call::Audit, audit).await);

@@ -8,10 +8,11 @@ use crate::{Access, Call, Fault, Line, Mount, Reply};
 
 pub(super) const DIRS: [&str; 3] = ["a", "b", "c"];
 /// The directories of each pair's two names.
-const PAIRS: [[usize; 2]; 5] = [[0, 0], [0, 1], [1, 2], [2, 0], [1, 0]];
+const PAIRS: [[usize; 2]; (Place::FIRST_LINK + Place::LINKS) as usize] =
+    [[0, 0], [0, 1], [1, 2], [2, 0], [1, 0], [2, 2], [0, 1]];
 
 fn places() -> impl Iterator<Item = Place> {
-    (0..PAIRS.len() as u8).flat_map(|pair| [0, 1].map(|side| Place { pair, side }))
+    (0..Place::FIRST_LINK).flat_map(|pair| [0, 1].map(|side| Place { pair, side }))
 }
 
 fn dir(place: Place) -> &'static str {
@@ -32,7 +33,7 @@ pub(super) fn draft(beside: Place, mark: Mark) -> String {
 
 impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     pub(super) fn any_place(&self) -> Place {
-        Place { pair: self.below(PAIRS.len() as u64) as u8, side: self.below(2) as u8 }
+        Place { pair: self.below(Place::FIRST_LINK.into()) as u8, side: self.below(2) as u8 }
     }
 
     pub(super) async fn change_scene(&self) -> Result<(), Fault> {

@@ -3,14 +3,17 @@
 //! On a paused node an ordinary worker soon makes a call that waits, and so never finds out what
 //! the kernel would have told it. A watcher waits only once the kernel has let go of its copy.
 
+use std::fs::File;
 use std::time::Duration;
 
+use rustix::fs::{MemfdFlags, copy_file_range, memfd_create, sendfile};
 use rustix::mm::ProtFlags;
 
 use super::shared::{self, LANE_CELLS};
-use super::{REATTACH_PAUSE, Worker, labels, scenes};
+use super::stencils::{self, Stencil};
+use super::{Plan, READ_BYTES, REATTACH_PAUSE, Worker, labels, scenes};
 use crate::content::{self, CELL_BYTES};
-use crate::history::Shared;
+use crate::history::{Gaze, Shared};
 use crate::mapping::{MappedPage, PAGE_BYTES};
 use crate::{Access, Call, Fault, Label, Line, Mount, PosixMount, Reply};
 
@@ -26,10 +29,13 @@ pub(crate) enum Sight {
     Time,
     Name,
     Door,
+    Stencil,
+    Link,
 }
 
 impl Sight {
-    pub const ALL: [Sight; 4] = [Sight::Page, Sight::Time, Sight::Name, Sight::Door];
+    pub const ALL: [Sight; 6] =
+        [Sight::Page, Sight::Time, Sight::Name, Sight::Door, Sight::Stencil, Sight::Link];
 }
 
 impl<N: Fn(Line)> Worker<PosixMount, N> {
@@ -73,6 +79,16 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
                 let door = self.any_door();
                 self.keep_looking(is_over, async || self.knock(door).await).await
             }
+            Sight::Stencil if self.plan.mix[Plan::STENCILS] > 0 => {
+                let Some(stencil) = self.open_any_stencil().await? else { return Ok(()) };
+                let by_copy = self.one_in(4);
+                self.keep_looking(is_over, async || self.pass_on(&stencil, by_copy).await).await
+            }
+            Sight::Link if self.plan.mix[Plan::LINKS] > 0 => {
+                let at = self.any_link();
+                self.keep_looking(is_over, async || self.look_at_link(at).await).await
+            }
+            Sight::Stencil | Sight::Link => Ok(()),
         }
     }
 
@@ -98,6 +114,38 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
             self.record(Call::Touch { file, cell, cells, mapped_at }, read()).await.map(drop)
         })
         .await
+    }
+
+    /// Has the kernel copy all of a stencil to another file, and reads that.
+    async fn pass_on(&self, stencil: &Stencil<File>, by_copy: bool) -> Result<(), Fault> {
+        let copy = if by_copy {
+            self.scratch_file().await?
+        } else {
+            memfd_create("copy", MemfdFlags::CLOEXEC)?.into()
+        };
+        let pass = async {
+            let mut at = 0;
+            let mut step = || match by_copy {
+                true => copy_file_range(&stencil.file, Some(&mut at), &copy, None, READ_BYTES),
+                false => sendfile(&copy, &stencil.file, Some(&mut at), READ_BYTES),
+            };
+            while step()? > 0 {}
+            Ok(stencils::shape(&self.mount.read(&copy, 0, READ_BYTES).await?))
+        };
+        let gaze = Gaze::Pages { opened_at: stencil.opened_at, by_copy };
+        self.record(Call::Look { id: stencil.id, gaze }, pass).await?;
+        if by_copy {
+            // A copy is a save, and must not crowd out the other load.
+            self.mount.sleep(MEDDLING_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// On the mount, with no name.
+    async fn scratch_file(&self) -> Result<File, Fault> {
+        let path = format!("copy{:x}", self.below(u64::MAX));
+        let file = self.must("write a scratch file", self.mount.open(&path, Access::Create)).await?;
+        self.must("remove a scratch file", self.mount.unlink(&path)).await.map(|()| file)
     }
 
     async fn keep_looking(

@@ -1,0 +1,201 @@
+//! Sparse files. Every look must show the file as some prefix of its edits left it: no shorter a prefix
+//! than was saved, or read on another node, before the look began.
+
+use std::collections::BTreeMap;
+
+use super::ledgers::{GUARD_WAKING_TIME, is_guarded};
+use super::{Promise, Report};
+use crate::content::{self, CELL_BYTES, Mark};
+use crate::history::{Edit, Gaze};
+use crate::{Call, Event, Fault, History, OutageKind, Reply};
+
+/// How long a node that is back may take to tell its kernel the sizes of open files.
+const SIZE_NEWS_TIME: u64 = 6 * GUARD_WAKING_TIME;
+
+#[derive(Default)]
+struct Life<'a> {
+    /// Each is atomic. Version `n` of the file is what the first `n` make.
+    edits: Vec<(&'a Event, Edit)>,
+    looks: Vec<(&'a Event, Gaze, &'a Reply)>,
+    is_removed: bool,
+}
+
+#[derive(Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    digest: u64,
+}
+
+impl Contents {
+    fn put(&mut self, at: u64, bytes: &[u8]) {
+        let place = &mut self.bytes[at as usize..][..bytes.len()];
+        self.digest ^= content::digest(place, at) ^ content::digest(bytes, at);
+        place.copy_from_slice(bytes);
+    }
+
+    fn clear(&mut self, from: u64, to: u64) {
+        let to = to.min(self.size());
+        if from < to {
+            self.put(from, &vec![0; (to - from) as usize]);
+        }
+    }
+
+    fn size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    fn grow(&mut self, size: u64) {
+        self.bytes.resize(self.size().max(size) as usize, 0);
+    }
+
+    fn apply(&mut self, edit: Edit) {
+        let bytes = |cells| cells * CELL_BYTES;
+        match edit {
+            Edit::Write { cell, mark } => {
+                self.grow(bytes(cell) + mark.bytes());
+                self.put(bytes(cell), &mark.fill(cell));
+            }
+            Edit::Punch { cell, cells, grow } => {
+                self.grow(if grow { bytes(cell + cells) } else { 0 });
+                self.clear(bytes(cell), bytes(cell + cells));
+            }
+            Edit::Resize { cells } => {
+                self.clear(bytes(cells), u64::MAX);
+                self.bytes.resize(bytes(cells) as usize, 0);
+            }
+            Edit::Reserve { cells } => self.grow(bytes(cells)),
+            Edit::Speckle { .. } | Edit::Save => {}
+        }
+    }
+
+    /// Whether no cell that touches these bytes has been written.
+    fn is_blank(&self, from: u64, to: u64) -> bool {
+        let cells = self.bytes.as_chunks::<{ CELL_BYTES as usize }>().0.iter();
+        let mut cells = cells.take(to.div_ceil(CELL_BYTES) as usize).skip((from / CELL_BYTES) as usize);
+        cells.all(|cell| cell[..8] == Mark::BLANK.0.to_le_bytes())
+    }
+
+    /// A hole may be passed off as data, but never data as a hole.
+    fn explains(&self, gaze: Gaze, reply: &Reply, may_be_short: bool) -> bool {
+        let end = self.size();
+        match (gaze, reply) {
+            (_, &Reply::Size(size)) => size == end,
+            (_, &Reply::Shape { size, digest }) if may_be_short && size < end => {
+                digest == content::digest(&self.bytes[..size as usize], 0)
+            }
+            (_, &Reply::Shape { size, digest }) => (size, digest) == (end, self.digest),
+            (Gaze::Seek { from, for_data }, &Reply::Offset(found)) => match (found, for_data) {
+                (None, true) => self.is_blank(from, end),
+                (None, false) => from >= end,
+                (Some(at), true) => (from..end).contains(&at) && (at == from || self.is_blank(from, at)),
+                (Some(at), false) => from < end && (from..=end).contains(&at) && self.is_blank(at, at + 1),
+            },
+            _ => false,
+        }
+    }
+}
+
+pub(super) fn check(history: &History, report: &mut Report) {
+    let mut lives: BTreeMap<u64, Life> = BTreeMap::new();
+    for event in &history.events {
+        match (&event.call, &event.reply) {
+            (&Call::Edit { id, edit: Edit::Speckle { cell, count, mark } }, _) => {
+                let writes = Edit::specks(cell, count).map(|cell| (event, Edit::Write { cell, mark }));
+                lives.entry(id).or_default().edits.extend(writes);
+            }
+            (&Call::Edit { id, edit }, _) => lives.entry(id).or_default().edits.push((event, edit)),
+            (&Call::Look { id, gaze }, Some(reply)) if event.fault().is_none() => {
+                lives.entry(id).or_default().looks.push((event, gaze, reply));
+            }
+            (&Call::RemoveStencil { id }, _) => lives.entry(id).or_default().is_removed = true,
+            _ => {}
+        }
+    }
+    for event in history.events.iter().filter(|event| event.fault() == Some(&Fault::NotFound)) {
+        if matches!(event.call, Call::OpenStencil { id } if lives.get(&id).is_none_or(|it| !it.is_removed)) {
+            report.blame(Promise::Namespace, "a file that was listed is missing", &[event]);
+        }
+    }
+    lives.values().for_each(|life| life.check(history, report));
+}
+
+impl Life<'_> {
+    /// The oldest version that `look` may show on account of saves and its own node's edits, and the newest.
+    fn bounds(&self, look: &Event) -> (usize, usize) {
+        let saves = |&(event, edit): &(&Event, Edit)| event.is_done() && !matches!(edit, Edit::Write { .. });
+        let before = &self.edits[..self.edits.partition_point(|(event, _)| event.ended < look.began)];
+        // That they were saved in the end proves that their node had not crashed by the time of the look.
+        let is_own = before.last().is_some_and(|(event, _)| event.node == look.node)
+            && self.edits[before.len()..].iter().any(saves);
+        let oldest =
+            if is_own { before.len() } else { before.iter().rposition(saves).map_or(0, |at| at + 1) };
+        (oldest, self.edits.partition_point(|(event, _)| event.began <= look.ended))
+    }
+
+    /// For each look, the versions within its bounds that explain it.
+    fn explanations(&self, history: &History, bounds: &[(usize, usize)]) -> Vec<Vec<usize>> {
+        let (mut contents, mut found) = (Contents::default(), vec![Vec::new(); self.looks.len()]);
+        for version in 0..=self.edits.len() {
+            for (index, &(look, gaze, reply)) in self.looks.iter().enumerate() {
+                let may_be_short = || matches!(gaze, Gaze::Pages { .. }) && is_away(history, look);
+                if (bounds[index].0..=bounds[index].1).contains(&version)
+                    && contents.explains(gaze, reply, may_be_short())
+                {
+                    found[index].push(version);
+                }
+            }
+            self.edits.get(version).into_iter().for_each(|&(_, edit)| contents.apply(edit));
+        }
+        found
+    }
+
+    fn check(&self, history: &History, report: &mut Report) {
+        let bounds: Vec<_> = self.looks.iter().map(|(look, ..)| self.bounds(look)).collect();
+        let (writer, mut seen) = (self.edits.first().map(|(event, _)| event.node), Vec::new());
+        let explanations = self.explanations(history, &bounds);
+        for ((&(look, gaze, _), &(saved, newest)), versions) in
+            self.looks.iter().zip(&bounds).zip(explanations)
+        {
+            let sighting = seen.iter().filter(|(_, read): &&(usize, &Event)| read.ended < look.began);
+            let sighting =
+                sighting.max_by_key(|(version, _)| *version).filter(|(version, _)| *version > saved);
+            let promise = match gaze {
+                // These take a page at a time, so only a file at rest has one right answer.
+                Gaze::Pages { opened_at, .. } if saved < newest || !is_guarded(history, look, opened_at) => {
+                    continue;
+                }
+                Gaze::Pages { .. } => Promise::Copies,
+                _ => Promise::Holes,
+            };
+            report.count(promise);
+            let oldest = sighting.map_or(saved, |&(version, _)| version);
+            match versions.into_iter().find(|&version| version >= oldest) {
+                Some(version) if gaze == Gaze::Read && Some(look.node) != writer => {
+                    seen.push((version, look))
+                }
+                Some(_) => {}
+                None => {
+                    let mut edits: Vec<&Event> = self.edits[..newest].iter().rev().map(|it| it.0).collect();
+                    edits.dedup();
+                    let shown =
+                        [look].into_iter().chain(sighting.map(|it| it.1)).chain(edits.into_iter().take(6));
+                    let what =
+                        format!("no version from {oldest} to {newest} explains this (latest edits first)");
+                    report.blame(promise, &what, &shown.collect::<Vec<_>>());
+                }
+            }
+        }
+    }
+}
+
+/// Its kernel may then stop at an old size, as docs/semantics.md says.
+fn is_away(history: &History, look: &Event) -> bool {
+    history.outages.iter().any(|outage| {
+        let until = if outage.kind == OutageKind::Crash {
+            outage.until
+        } else {
+            outage.until.saturating_add(SIZE_NEWS_TIME)
+        };
+        outage.node == look.node && outage.from <= look.ended && look.began <= until
+    })
+}
