@@ -27,6 +27,8 @@ pub struct Options {
     pub cache: Option<String>,
     /// Gives each node a [`Volume`] of this size. Otherwise they share the directory's disk.
     pub volume_bytes: Option<u64>,
+    /// Nodes take turns at this many zones. With 0 they name none.
+    pub zones: usize,
     pub node_args: Vec<String>,
     /// By default `$LARKFS`, or else the `larkfs` beside the running program.
     pub binary: Option<PathBuf>,
@@ -42,6 +44,8 @@ pub(crate) struct Plan {
     pub binary: PathBuf,
     #[serde(default)]
     pub capacities: Vec<String>,
+    #[serde(default)]
+    pub zones: usize,
     pub node_args: Vec<String>,
 }
 
@@ -84,7 +88,7 @@ impl Cluster {
         node_args.extend(options.node_args.iter().cloned());
         let binary = find_binary(options)?;
         let (network, has_volumes) = (Network::plan(nodes, options.link)?, options.volume_bytes.is_some());
-        let plan = Plan { nodes, network, has_volumes, binary, capacities, node_args };
+        let plan = Plan { nodes, network, has_volumes, binary, capacities, zones: options.zones, node_args };
 
         fs::create_dir_all(dir).at(dir)?;
         if fs::read_dir(dir).at(dir)?.next().is_some() {
@@ -186,6 +190,14 @@ impl Cluster {
 
     pub fn key_file(&self) -> PathBuf {
         self.dir.join("key")
+    }
+
+    /// A key that no node has yet, as a line of a key file.
+    pub fn fresh_key(&self) -> Result<String> {
+        let file = self.key_file().with_extension("fresh");
+        run(Command::new(&self.plan.binary).arg("keygen").arg(&file))?;
+        let key = fs::read_to_string(&file).at(&file)?;
+        fs::remove_file(&file).at(&file).map(|()| key)
     }
 
     /// How many may be down.

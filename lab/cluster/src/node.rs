@@ -26,6 +26,7 @@ const PROBE_LIMIT: Duration = Duration::from_secs(20);
 const MAX_SEEDS: usize = 8;
 const FLIP_TRIES: usize = 100;
 const LOG_LINES_SHOWN: usize = 15;
+const RELOADED: &str = "read the key file again";
 const PROBE: &str = r#"echo ok | dd of="$0" conv=fsync status=none && grep -q ok "$0" && rm "$0""#;
 
 /// Which of a node's processes a fault strikes.
@@ -66,6 +67,10 @@ impl Node<'_> {
     pub fn volume(&self) -> Result<Volume> {
         let volume = self.cluster.plan.has_volumes.then(|| Volume { root: self.dir().join("volume") });
         volume.ok_or_else(|| Error::Usage("this cluster's nodes have no disks of their own".into()))
+    }
+
+    pub fn zone(&self) -> Option<usize> {
+        self.index.checked_rem(self.cluster.plan.zones)
     }
 
     pub fn log_file(&self) -> PathBuf {
@@ -180,6 +185,7 @@ impl Node<'_> {
         if let Some(capacity) = self.cluster.plan.capacities.iter().cycle().nth(self.index) {
             command.args(["--capacity", capacity]);
         }
+        command.args(self.zone().map(|zone| format!("--zone=zone-{zone}")));
         command.env("LARKFS_NAME", format!("node-{}", self.index));
         command.args(&self.cluster.plan.node_args).current_dir(self.dir()).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone().at(&self.dir())?).stderr(log);
@@ -286,6 +292,23 @@ impl Node<'_> {
     pub fn drain(&self) -> Result<()> {
         let (id, mut command) = (format!("n{}", self.status()?["node"]), self.command(self.cluster.binary()));
         run_with(command.args(["drain", &id]).arg(self.mount()), "", READY_LIMIT).map(drop)
+    }
+
+    /// Has it read the key file again.
+    pub fn reload(&self) -> Result<()> {
+        let readings = || fs::read_to_string(self.log_file()).unwrap_or_default().matches(RELOADED).count();
+        let before = readings();
+        self.signal_running(Scope::NodeOnly, Signal::HUP)?;
+        self.wait_for("read the key file", || Ok(Poll::when(readings() > before, "its log does not say so")))
+    }
+
+    /// Asks that the dead node `id` be given up at once. That is refused until its lease has ended.
+    pub fn forget(&self, id: u64) -> Result<()> {
+        self.wait_for(&format!("forget n{id}"), || {
+            let mut command = self.command(self.cluster.binary());
+            run_with(command.args(["forget", &format!("n{id}")]).arg(self.mount()), "", READY_LIMIT)
+                .map(|_| Poll::Ready)
+        })
     }
 
     fn end(&self, scope: Scope, signal: Signal) -> Result<()> {

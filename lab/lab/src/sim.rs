@@ -29,6 +29,9 @@ pub struct Sim {
     /// Begin with this many nodes, instead of each seed's own 5 to 9
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..))]
     nodes: Option<u8>,
+    /// Put them in this many zones, and at the end take a whole zone down instead of two nodes
+    #[arg(long, default_value_t = 0)]
+    zones: usize,
     /// Skip the seeds whose disks are roomy
     #[arg(long)]
     cramped: bool,
@@ -52,7 +55,7 @@ impl Sim {
     pub fn run(&self) -> Result<()> {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
         let scenarios = seeds.take(self.runs).map(|seed| {
-            let drawn = Scenario { fuzzed: self.fuzz, ..Scenario::draw(seed) };
+            let drawn = Scenario { fuzzed: self.fuzz, zones: self.zones, ..Scenario::draw(seed) };
             let struck = match self.lone_fault {
                 Some(seconds) => drawn.with_lone_fault(Duration::from_secs(seconds)),
                 None if self.faults.is_empty() => drawn,

@@ -65,6 +65,12 @@ fn flickering_power_old_images_retirements_and_killed_programs_break_no_promise(
 }
 
 #[test]
+#[ignore = "takes minutes"]
+fn a_change_of_key_a_forgotten_node_and_the_loss_of_a_zone_break_no_promise() {
+    drill("key-change,forget,zone-loss,key-change", &["--nodes=18", "--zones=6"]);
+}
+
+#[test]
 #[ignore = "takes over twenty minutes"]
 fn a_node_that_is_away_keeps_its_deleted_files_for_ten_minutes_and_never_misreads_them() {
     for span in ["--fault-seconds=570", "--fault-seconds=640"] {

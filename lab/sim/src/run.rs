@@ -117,16 +117,21 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     }
 }
 
-/// "Ok" means that any two nodes may go, also if the others lose power with them and come back.
+/// "Ok" means that any two nodes may go, or a zone, also if the others lose power with them and come back.
 fn lose_any_two(studio: &mut Studio) -> Result<(), String> {
     studio.tick_until(SETTLING_TIME, |_| false);
     let mut up = studio.up();
     studio.random.shuffle(&mut up);
     let is_blackout = studio.random.u8(..4) == 0;
-    tracing::info!(down = ?&up[..2], is_blackout, "TWO DOWN");
-    up[..2].iter().for_each(|&index| studio.take_down(index, Duration::MAX));
+    let zone = |index: usize| index.checked_rem(studio.scenario.zones);
+    let (down, up): (Vec<usize>, Vec<usize>) = match zone(up[0]) {
+        None => (up[..2].into(), up[2..].into()),
+        doomed => up.iter().partition(|&&index| zone(index) == doomed),
+    };
+    tracing::info!(?down, is_blackout, "TWO DOWN");
+    down.iter().for_each(|&index| studio.take_down(index, Duration::MAX));
     if is_blackout {
-        for &index in &up[2..] {
+        for &index in &up {
             let pause = SETTLING_TIME.mul_f64(3.0 * studio.random.f64());
             lose_power(studio, index, pause);
             studio.power_back_at = studio.power_back_at.max(Some(studio.world.now() + pause));

@@ -94,6 +94,8 @@ pub struct Scenario {
     pub aimed: bool,
     /// Multiplies how long faults last, so that some outlast the cleaner's patience.
     pub stretch: u32,
+    /// Nodes take turns at this many zones, or name none. With zones, a whole one goes down at the end.
+    pub zones: usize,
     /// Set to mangle messages. Then nothing is promised, except that no node panics.
     pub fuzzed: bool,
 }
@@ -196,6 +198,7 @@ impl Scenario {
             drains: false,
             aimed: false,
             stretch: 1,
+            zones: 0,
         };
         if !lone_fault && !cramped {
             scenario.latecomers = one_of(random, &[0, 0, 0, 0, 0, 0, 1, 3]);

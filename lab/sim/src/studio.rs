@@ -120,6 +120,7 @@ impl Studio {
         let mut settings = Settings::new(entry, format!("c{index}"), scenario.capacity_bytes);
         (settings.data_fragments_max, settings.lost_after) =
             (scenario.data_fragments_max, scenario.lost_after);
+        settings.zone = index.checked_rem(scenario.zones).map(|zone| format!("z{zone}"));
         let config = Config { scrub_period: SCRUB_PERIOD, ..Config::new(settings, scenario.cache_bytes) };
         let (rpc, kernel) = (station.computer.rpc(), Rc::new(GreedyKernel::default()));
         let for_node = kernel.clone();

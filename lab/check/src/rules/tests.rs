@@ -1,9 +1,9 @@
 //! Each rule can fail, and lets the nearest right history pass.
 
 use super::{Promise, check};
-use crate::content::{Mark, Run};
+use crate::content::{self, CELL_BYTES, Mark, Run};
 use crate::doors::Door;
-use crate::history::{Place, Shared};
+use crate::history::{Edit, Gaze, Place, Shared};
 use crate::{Call, Event, Fault, Grip, History, Label, Outage, OutageKind, Reply};
 
 const LEDGER: Shared = Shared::Ledger(0);
@@ -300,4 +300,69 @@ fn a_full_cluster_may_refuse_a_save_but_not_a_read_or_a_delete() {
     };
     assert!(is_clean(Call::Keep { mark: A }));
     assert!(!is_clean(Call::Fetch { mark: A }) && !is_clean(Call::Discard { mark: A }));
+}
+
+fn edit(edit: Edit) -> Step {
+    (0, Call::Edit { id: 0, edit }, DONE)
+}
+
+fn look(gaze: Gaze, reply: Reply) -> Step {
+    (1, Call::Look { id: 0, gaze }, Some(reply))
+}
+
+/// Of a file with these cells.
+fn shape(marks: &[Mark]) -> Reply {
+    let cell =
+        |(&mark, at): (&Mark, u64)| if mark == NONE { vec![0; CELL_BYTES as usize] } else { mark.fill(at) };
+    let bytes: Vec<u8> = marks.iter().zip(0..).flat_map(cell).collect();
+    Reply::Shape { size: bytes.len() as u64, digest: content::digest(&bytes, 0) }
+}
+
+#[test]
+fn a_hole_that_is_stale_half_made_or_full_of_old_bytes_is_caught() {
+    let read = |marks: &[Mark]| look(Gaze::Read, shape(marks));
+    let [a, b] = [(0, A), (1, B)].map(|(cell, mark)| edit(Edit::Write { cell, mark }));
+    let then = |rest: &[Step]| broken(&[&[a.clone(), b.clone()], rest].concat());
+    assert_eq!(then(&[read(&[]), read(&[A]), read(&[A, B])]), []);
+    assert_eq!(then(&[read(&[A, B]), read(&[A])]), [Promise::Holes]);
+    let punch = edit(Edit::Punch { cell: 0, cells: 9, grow: false });
+    assert_eq!(then(&[punch.clone(), read(&[NONE, NONE])]), []);
+    for wrong in [&[A, B][..], &[NONE, B], &[]] {
+        assert_eq!(then(&[punch.clone(), read(wrong)]), [Promise::Holes]);
+    }
+    let [shorten, lengthen] = [1, 2].map(|cells| edit(Edit::Resize { cells }));
+    assert_eq!(then(&[shorten.clone(), lengthen.clone(), read(&[A, NONE])]), []);
+    assert_eq!(then(&[shorten, lengthen, read(&[A, B])]), [Promise::Holes]);
+}
+
+#[test]
+fn a_seek_that_takes_data_for_a_hole_is_caught() {
+    let seek = |for_data, found| {
+        let seek = look(Gaze::Seek { from: 0, for_data }, Reply::Offset(found));
+        broken(&[edit(Edit::Write { cell: 1, mark: A }), edit(Edit::Resize { cells: 3 }), seek])
+    };
+    for (for_data, right) in [(true, 0), (true, 24), (false, 0), (false, 72)] {
+        assert_eq!(seek(for_data, Some(right)), []);
+    }
+    for (for_data, wrong) in [(true, Some(48)), (true, None), (false, Some(30)), (false, None)] {
+        assert_eq!(seek(for_data, wrong), [Promise::Holes]);
+    }
+}
+
+#[test]
+fn a_copy_that_is_old_or_short_is_caught() {
+    let copy = |marks: &[Mark]| {
+        let [a, b] = [(0, A), (1, B)].map(|(cell, mark)| edit(Edit::Write { cell, mark }));
+        broken(&[a, b, edit(Edit::Save), look(Gaze::Pages { opened_at: 0, by_copy: false }, shape(marks))])
+    };
+    assert_eq!(copy(&[A, B]), []);
+    assert_eq!([copy(&[A]), copy(&[A, NONE])], [[Promise::Copies]; 2]);
+}
+
+#[test]
+fn a_link_that_leads_to_its_old_target_is_caught() {
+    let to = Place { pair: Place::FIRST_LINK, side: 0 };
+    let [a, b] = [A, B].map(|mark| (0, Call::Publish { to, mark, replace: true }, DONE));
+    assert_eq!(broken(&[a.clone(), b.clone(), load(to, B)]), []);
+    assert_eq!(broken(&[a, b, load(to, A)]), [Promise::Symlinks]);
 }

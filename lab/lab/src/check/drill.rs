@@ -1,10 +1,11 @@
 //! The faults of a check on a local cluster. Each is struck, held for a while, and undone.
 
+use std::fs;
 use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use larkfs_check::{Line, Nanos, Outage, OutageKind, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Scope};
 use larkfs_sim::SIGNS_OF_FORGETTING;
@@ -59,6 +60,12 @@ pub enum Drill {
     GoneForGood,
     /// A node is drained, and its disk is then emptied
     Retire,
+    /// A node is killed, and an operator gives it up at once
+    Forget,
+    /// The key is changed in its three steps, node by node, and one node is killed during each
+    KeyChange,
+    /// A whole zone is killed. The others must go on, and return to "ok" without it
+    ZoneLoss,
 }
 
 impl Drill {
@@ -75,11 +82,13 @@ impl Drill {
     /// Whether it can destroy what a node has synced.
     fn destroys(self) -> bool {
         use Drill::*;
-        matches!(self, BitFlips | OldDisk | OldImage | Wipe | GoneForGood | Retire)
+        matches!(self, BitFlips | OldDisk | OldImage | Wipe | GoneForGood | Retire | Forget | ZoneLoss)
     }
 
-    pub fn victims(self, nodes: usize) -> usize {
+    fn victims(self, cluster: &[Node]) -> usize {
+        let nodes = cluster.len();
         match self {
+            Drill::ZoneLoss => cluster.iter().filter(|node| node.zone() == cluster[0].zone()).count(),
             Drill::TwoDown | Drill::Partition => 2,
             Drill::ThreeDown | Drill::PartialCut => 3,
             Drill::KillAll | Drill::Blackout | Drill::Flicker => nodes,
@@ -99,7 +108,10 @@ impl Drill {
             Kill | KillLeader | CleanStop | DiskErrors | OldDisk | OldImage | Wipe | GoneForGood | Retire => {
                 &[Crash]
             }
-            TwoDown | ThreeDown | KillAll | PowerLoss | Blackout | Flicker => &[Crash, GuardKilled],
+            Forget | KeyChange => &[Crash],
+            TwoDown | ThreeDown | KillAll | PowerLoss | Blackout | Flicker | ZoneLoss => {
+                &[Crash, GuardKilled]
+            }
         }
     }
 
@@ -121,7 +133,11 @@ impl Drill {
             nodes
                 .sort_by_cached_key(|node| !node.status().is_ok_and(|it| it["node"] == it["council_leader"]));
         }
-        let (victims, others) = nodes.split_at(self.victims(nodes.len()));
+        if self == Drill::ZoneLoss {
+            let zone = nodes[0].zone().context("this fault needs --zones")?;
+            nodes.sort_by_key(|node| node.zone() != Some(zone));
+        }
+        let (victims, others) = nodes.split_at(self.victims(&nodes));
         // A start is promised with two nodes missing, and a disk that has not been made good yet is one.
         let is_one_missing = self == Drill::Blackout
             && earlier.iter().any(|run| run.drill.destroys())
@@ -132,7 +148,10 @@ impl Drill {
         eprintln!("{:9.3} {self:?} {indexes:?} for {span:.1?}", (from / 1_000_000 % 3_600_000) as f64 / 1e3);
 
         let outcome = self.strike(victims, others).map_err(anyhow::Error::from).and_then(|()| {
-            sleep(span);
+            match self {
+                Drill::KeyChange => change_key(cluster, victims[0], others, span)?,
+                _ => sleep(span),
+            }
             if self == Drill::KillCallers {
                 kill_callers(indexes[0])?;
             }
@@ -164,11 +183,20 @@ impl Drill {
         let from = |peers| Cut { direction: Direction::Both, peers: indexes(peers) };
         match self {
             Drill::Kill | Drill::KillLeader | Drill::GoneForGood => node.kill(Scope::NodeOnly),
-            Drill::Calm => Ok(()),
+            Drill::Calm | Drill::KeyChange => Ok(()),
+            Drill::Forget => {
+                let id = node.status()?["node"].as_u64().unwrap_or_default();
+                node.kill(Scope::NodeOnly).and_then(|()| others[0].forget(id))
+            }
             Drill::CleanStop => node.stop(),
             Drill::Pause => node.pause(Scope::NodeOnly),
             Drill::Suspend => node.pause(Scope::WithGuard),
-            Drill::TwoDown | Drill::ThreeDown | Drill::KillAll | Drill::PowerLoss | Drill::Blackout => {
+            Drill::TwoDown
+            | Drill::ThreeDown
+            | Drill::KillAll
+            | Drill::PowerLoss
+            | Drill::Blackout
+            | Drill::ZoneLoss => {
                 // Frozen first, so that none outlives the others by enough to react.
                 victims.iter().try_for_each(|node| node.pause(Scope::WithGuard))?;
                 if self.needs_volumes() {
@@ -238,13 +266,28 @@ impl Drill {
                 early.iter().try_for_each(Node::wait_mounted)?;
                 sleep(A_WHILE);
             }
-            Drill::GoneForGood => cluster.wait_redundant().and_then(|()| node.wipe())?,
+            Drill::GoneForGood | Drill::Forget => cluster.wait_redundant().and_then(|()| node.wipe())?,
+            Drill::ZoneLoss => cluster.wait_redundant()?,
             _ => {}
         }
         let stopped: Vec<_> = victims.iter().filter(|node| node.pid().is_none()).collect();
         stopped.iter().try_for_each(|node| node.start())?;
         stopped.iter().try_for_each(|node| node.wait_mounted())
     }
+}
+
+/// As docs/security.md says. The victim makes new connections while the others are half way through each step.
+fn change_key(cluster: &Cluster, victim: Node, others: &[Node], span: Duration) -> Result<()> {
+    let (old, new) = (fs::read_to_string(cluster.key_file())?, cluster.fresh_key()?);
+    let (early, late) = others.split_at(others.len() / 2);
+    for keys in [old.clone() + &new, new.clone() + &old, new.clone()] {
+        fs::write(cluster.key_file(), keys)?;
+        early.iter().try_for_each(Node::reload)?;
+        victim.start().and_then(|()| victim.wait_mounted())?;
+        sleep(span / 2);
+        late.iter().try_for_each(Node::reload)?;
+    }
+    Ok(())
 }
 
 /// A drill that has been run.

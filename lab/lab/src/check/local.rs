@@ -29,6 +29,9 @@ const SETTLING_TIME: Duration = Duration::from_secs(1);
 pub struct Local {
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..))]
     nodes: u16,
+    /// Put the nodes in this many zones. At the end, a whole zone then goes down instead of two nodes
+    #[arg(long, default_value_t = 0)]
+    zones: usize,
     /// A new directory, kept with its records and logs if the check fails [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -79,8 +82,10 @@ impl Local {
     pub fn run(mut self) -> Result<()> {
         if self.faults.is_empty() {
             self.faults = Drill::value_variants().to_vec();
-            self.faults
-                .retain(|drill| self.nodes >= 5 || !matches!(drill, Drill::GoneForGood | Drill::Retire));
+            self.faults.retain(|drill| {
+                self.nodes >= 5 || !matches!(drill, Drill::GoneForGood | Drill::Retire | Drill::Forget)
+            });
+            self.faults.retain(|&drill| self.zones > 0 || drill != Drill::ZoneLoss);
         }
         let temporary = || env::temp_dir().join(format!("larkfs-check-{:08x}", fastrand::u32(..)));
         let dir = self.dir.clone().unwrap_or_else(temporary);
@@ -91,6 +96,7 @@ impl Local {
             capacity: Some(self.capacity.clone()),
             cache: Some("16MiB".into()),
             volume_bytes: self.faults.iter().any(|drill| drill.needs_volumes()).then_some(VOLUME_BYTES),
+            zones: self.zones,
             node_args: vec![
                 format!("--lost-after={LOST_AFTER_SECONDS}"),
                 format!("--scrub-period={SCRUB_PERIOD_SECONDS}"),
@@ -136,7 +142,7 @@ impl Local {
             println!("  {:12} {:>8.2} s  {:.100}", format!("{drill:?}"), seconds(call), call.to_string());
             let judged = history.longest_call(|call| is_spared(call) && !(is_full && call.needs_room()));
             let is_late = judged.zip(self.stall_seconds).is_some_and(|(call, max)| seconds(call) > max);
-            if is_late && drill.victims(self.nodes.into()) == 1 {
+            if is_late && struck.iter().any(|run| run.drill == drill && run.victims.len() == 1) {
                 too_slow.push(drill);
             }
         }
@@ -182,14 +188,19 @@ impl Local {
         wait_for_scrubs(struck);
         cluster.wait_ready().context("after healing, the cluster never became healthy")?;
 
-        // "Ok" means that any two nodes may go, or one of three or four.
+        // "Ok" means that any two nodes may go, or one of three or four, or a zone.
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
         sleep(SETTLING_TIME);
         let fsck = nodes[0].ask("fsck")?;
         ensure!(fsck["unreadable"] == 0, "fsck says {fsck}");
-        nodes[1..=cluster.spare_nodes()].iter().try_for_each(|node| node.kill(Scope::WithGuard))?;
-        finish(vec![start("read-back", nodes[0].index())?]).context("with nodes down")
+        let (reader, spare) = (nodes.remove(0), cluster.spare_nodes());
+        match reader.zone() {
+            Some(zone) => nodes.retain(|node| node.zone() == Some((zone + 1) % self.zones)),
+            None => nodes.truncate(spare),
+        }
+        nodes.iter().try_for_each(|node| node.kill(Scope::WithGuard))?;
+        finish(vec![start("read-back", reader.index())?]).context("with nodes down")
     }
 }
 
