@@ -9,9 +9,8 @@ use crate::{Fault, PosixMount};
 
 const STRANGER: u32 = 65_534;
 
-/// Each guards a file of its own, and is shut at first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Door {
+pub enum Latch {
     Mode,
     Owner,
     Acl,
@@ -19,16 +18,39 @@ pub enum Door {
     Directory,
 }
 
+/// Each guards a file of its own, and is shut at first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Door {
+    pub latch: Latch,
+    /// Whether other calls are made on it too. A quiet one is cached for longer.
+    pub is_noisy: bool,
+}
+
+impl Latch {
+    pub const ALL: [Latch; 4] = [Latch::Mode, Latch::Owner, Latch::Acl, Latch::Directory];
+}
+
 impl Door {
-    pub const ALL: [Door; 4] = [Door::Mode, Door::Owner, Door::Acl, Door::Directory];
-    pub const ROOM: &str = "room";
+    pub fn all() -> impl Iterator<Item = Door> {
+        Latch::ALL.into_iter().flat_map(|latch| [false, true].map(|is_noisy| Door { latch, is_noisy }))
+    }
+
+    pub fn number(self) -> u8 {
+        2 * self.latch as u8 + u8::from(self.is_noisy)
+    }
 
     pub fn can_knock() -> bool {
         geteuid().is_root()
     }
 
-    pub fn path(self) -> &'static str {
-        ["a/by-mode", "b/by-owner", "c/by-acl", "room/file"][self as usize]
+    /// Of the file or directory whose rights are changed.
+    pub fn guard(self) -> String {
+        let name = ["a/by-mode", "b/by-owner", "c/by-acl", "room"][self.latch as usize];
+        format!("{name}{}", if self.is_noisy { "-noisy" } else { "" })
+    }
+
+    pub fn path(self) -> String {
+        self.guard() + if self.latch == Latch::Directory { "/file" } else { "" }
     }
 }
 
@@ -47,13 +69,12 @@ impl PosixMount {
     pub(crate) fn permit(&self, door: Door, admitted: bool) -> Result<(), Fault> {
         let either = |open, shut| if admitted { open } else { shut };
         self.within(|dir| {
-            let path = if door == Door::Directory { Door::ROOM } else { door.path() };
-            let file = fs::openat(dir, path, OFlags::CLOEXEC, Mode::empty())?;
-            match door {
-                Door::Mode => fs::fchmod(file, Mode::from(either(0o644, 0o600))),
-                Door::Directory => fs::fchmod(file, Mode::from(either(0o755, 0o700))),
-                Door::Owner => fs::fchown(file, Some(fs::Uid::from_raw(either(STRANGER, 0))), None),
-                Door::Acl => {
+            let file = fs::openat(dir, door.guard(), OFlags::CLOEXEC, Mode::empty())?;
+            match door.latch {
+                Latch::Mode => fs::fchmod(file, Mode::from(either(0o644, 0o600))),
+                Latch::Directory => fs::fchmod(file, Mode::from(either(0o755, 0o700))),
+                Latch::Owner => fs::fchown(file, Some(fs::Uid::from_raw(either(STRANGER, 0))), None),
+                Latch::Acl => {
                     let acl = acl(if admitted { 4 } else { 0 });
                     fs::fsetxattr(file, "system.posix_acl_access", &acl, XattrFlags::empty())
                 }

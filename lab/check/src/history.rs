@@ -279,7 +279,7 @@ impl Event {
             Edit { .. } => true,
             Look { gaze, .. } => matches!(gaze, Gaze::Pages { by_copy: true, .. }),
             Read { file, .. } => matches!(file, Shared::Log(_)),
-            Step(what) => what.starts_with("write"),
+            Step(what) => what.starts_with("write") || what == "make noise",
             _ => false,
         }
     }

@@ -9,6 +9,7 @@ mod doors;
 mod history;
 mod mapping;
 mod mount;
+mod noise;
 mod posix;
 mod recorder;
 mod rules;

@@ -73,11 +73,14 @@ fn interpret(event: &Event) -> Option<((Promise, u8), Step)> {
             return Some(((Promise::Attributes, label as u8), Step::Holds { side: 0, mark: written(mark) }));
         }
         Call::Permit { door, admitted } => {
-            return Some(((Promise::Permissions, door as u8), Step::Set { mark: admitted.then_some(OPEN) }));
+            return Some((
+                (Promise::Permissions, door.number()),
+                Step::Set { mark: admitted.then_some(OPEN) },
+            ));
         }
         Call::Knock { door } if event.reply.is_some() && event.fault().is_none() => {
             let mark = event.is_done().then_some(OPEN);
-            return Some(((Promise::Permissions, door as u8), Step::Holds { side: 0, mark }));
+            return Some(((Promise::Permissions, door.number()), Step::Holds { side: 0, mark }));
         }
         Call::Publish { to: at, .. } | Call::Move { from: at, .. } | Call::Remove { at } => at,
         Call::Load { at } | Call::Exists { at } => at,

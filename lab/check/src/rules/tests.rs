@@ -2,7 +2,7 @@
 
 use super::{Promise, check};
 use crate::content::{self, CELL_BYTES, Mark, Run};
-use crate::doors::Door;
+use crate::doors::{Door, Latch};
 use crate::history::{Edit, Gaze, Place, Shared};
 use crate::{Call, Event, Fault, Grip, History, Label, Outage, OutageKind, Reply};
 
@@ -249,7 +249,7 @@ fn a_rewritten_file_that_is_old_empty_or_too_long_is_caught() {
 
 #[test]
 fn a_stranger_who_is_let_in_or_shut_out_too_late_is_caught() {
-    let door = Door::Acl;
+    let door = Door { latch: Latch::Acl, is_noisy: false };
     let permit = |admitted| (0, Call::Permit { door, admitted }, DONE);
     let knock = |admitted: bool| (1, Call::Knock { door }, Some(admitted.into()));
     assert_eq!(broken(&[knock(false), permit(true), knock(true), permit(false), knock(false)]), []);

@@ -3,27 +3,29 @@
 use rustix::fs::{Mode, fchmod};
 
 use super::Worker;
-use crate::doors::Door;
+use crate::doors::{Door, Latch};
 use crate::{Access, Call, Fault, Line, Mount, PosixMount};
 
 impl<N: Fn(Line)> Worker<PosixMount, N> {
     pub(crate) async fn prepare_doors(&self) -> Result<(), Fault> {
-        self.mount.mkdir(Door::ROOM).await?;
-        for door in Door::ALL.into_iter().filter(|_| Door::can_knock()) {
-            let file = self.mount.open(door.path(), Access::Create).await?;
-            fchmod(file, Mode::from(if door == Door::Directory { 0o644 } else { 0o600 }))?;
+        for door in Door::all().filter(|_| Door::can_knock()) {
+            if door.latch == Latch::Directory {
+                self.mount.mkdir(&door.guard()).await?;
+            }
+            let file = self.mount.open(&door.path(), Access::Create).await?;
+            fchmod(file, Mode::from(if door.latch == Latch::Directory { 0o644 } else { 0o600 }))?;
             self.mount.permit(door, false)?;
         }
         Ok(())
     }
 
-    pub(super) fn any_door(&self) -> Door {
-        Door::ALL[self.below(Door::ALL.len() as u64) as usize]
+    pub(super) fn any_door(&self, is_noisy: bool) -> Door {
+        Door { latch: Latch::ALL[self.below(Latch::ALL.len() as u64) as usize], is_noisy }
     }
 
     /// Seldom, so that the kernels have time to cache what they are told.
-    pub(super) async fn turn_a_key(&self) -> Result<(), Fault> {
-        let (door, admitted) = (self.any_door(), self.one_in(2));
+    pub(super) async fn turn_a_key(&self, door: Door) -> Result<(), Fault> {
+        let admitted = self.one_in(2);
         if Door::can_knock() && self.one_in(self.plan.nodes as u64) {
             self.record(Call::Permit { door, admitted }, async { self.mount.permit(door, admitted) }).await?;
         }
@@ -38,7 +40,7 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
     }
 
     pub(crate) async fn audit_doors(&self) -> Result<(), Fault> {
-        for door in Door::ALL {
+        for door in Door::all() {
             self.knock(door).await?;
         }
         Ok(())

@@ -6,21 +6,25 @@
 use std::fs::File;
 use std::time::Duration;
 
-use rustix::fs::{MemfdFlags, copy_file_range, memfd_create, sendfile};
+use rustix::fs::{MemfdFlags, SeekFrom, copy_file_range, memfd_create, seek, sendfile};
 use rustix::mm::ProtFlags;
 
 use super::shared::{self, LANE_CELLS};
 use super::stencils::{self, Stencil};
 use super::{Plan, READ_BYTES, REATTACH_PAUSE, Worker, labels, scenes};
 use crate::content::{self, CELL_BYTES};
+use crate::doors::{Door, Latch};
 use crate::history::{Gaze, Shared};
 use crate::mapping::{MappedPage, PAGE_BYTES};
+use crate::noise::{Noise, Racket};
 use crate::{Access, Call, Fault, Label, Line, Mount, PosixMount, Reply};
 
 /// A long watch outlasts a lease, and a short one meets more changes in the making.
 const WATCH_TIMES: [Duration; 4] = [SHORT, SHORT, SHORT, Duration::from_secs(12)];
 const SHORT: Duration = Duration::from_millis(300);
 const LOOK_GAP_MEAN: Duration = Duration::from_millis(20);
+const STARE_GAP_MAX: Duration = Duration::from_millis(6);
+const NOISY_ODDS: u64 = 2;
 const MEDDLING_PAUSE: Duration = Duration::from_millis(150);
 
 #[derive(Debug, Clone, Copy)]
@@ -31,11 +35,13 @@ pub(crate) enum Sight {
     Door,
     Stencil,
     Link,
+    /// A door, or the end of a log, while another thread here uses the same file.
+    Noisy,
 }
 
 impl Sight {
-    pub const ALL: [Sight; 6] =
-        [Sight::Page, Sight::Time, Sight::Name, Sight::Door, Sight::Stencil, Sight::Link];
+    pub const ALL: [Sight; 7] =
+        [Sight::Page, Sight::Time, Sight::Name, Sight::Door, Sight::Stencil, Sight::Link, Sight::Noisy];
 }
 
 impl<N: Fn(Line)> Worker<PosixMount, N> {
@@ -44,7 +50,7 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
         while !is_over() {
             self.mount.sleep(MEDDLING_PAUSE).await;
             if self.mount.attach().await.is_ok() && self.paint().await.is_ok() {
-                drop(self.turn_a_key().await);
+                drop(self.turn_a_key(self.any_door(false)).await);
             }
         }
     }
@@ -76,7 +82,7 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
                 self.keep_looking(is_over, look).await
             }
             Sight::Door => {
-                let door = self.any_door();
+                let door = self.any_door(false);
                 self.keep_looking(is_over, async || self.knock(door).await).await
             }
             Sight::Stencil if self.plan.mix[Plan::STENCILS] > 0 => {
@@ -88,7 +94,11 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
                 let at = self.any_link();
                 self.keep_looking(is_over, async || self.look_at_link(at).await).await
             }
-            Sight::Stencil | Sight::Link => Ok(()),
+            Sight::Noisy if self.one_in(NOISY_ODDS) => self.watch_in_noise(is_over).await,
+            Sight::Stencil | Sight::Link | Sight::Noisy => {
+                self.mount.sleep(SHORT).await;
+                Ok(())
+            }
         }
     }
 
@@ -114,6 +124,49 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
             self.record(Call::Touch { file, cell, cells, mapped_at }, read()).await.map(drop)
         })
         .await
+    }
+
+    async fn watch_in_noise(&self, is_over: impl Fn() -> bool) -> Result<(), Fault> {
+        // For a second, all nodes choose the same door, and so change it under one another.
+        let second = self.mount.now() / 1_000_000_000;
+        let door = Door { latch: Latch::ALL[second as usize % Latch::ALL.len()], is_noisy: true };
+        let is_over = || is_over() || self.mount.now() / 1_000_000_000 > second;
+        let top = self.must("find the top", async { self.mount.within(|top| rustix::io::dup(top)) }).await?;
+        let (racket, watched);
+        if Door::can_knock() && !self.one_in(4) {
+            let noise = Noise::ALL[self.below(Noise::ALL.len() as u64) as usize];
+            racket = Racket::start(noise, top, door.path(), door.guard());
+            let look =
+                async || if self.one_in(2) { self.turn_a_key(door).await } else { self.knock(door).await };
+            watched = self.keep_staring(is_over, look).await;
+        } else {
+            let file = Shared::Log(0);
+            let path = shared::path(file);
+            let open = self.must("open to read", self.mount.open(&path, Access::Read)).await?;
+            racket = Racket::start(
+                [Noise::Stat, Noise::Open, Noise::List][self.below(3) as usize],
+                top,
+                path.clone(),
+                path,
+            );
+            let end = async || Ok(seek(&open, SeekFrom::End(0))?);
+            watched = self
+                .keep_staring(is_over, async || self.record(Call::Size { file }, end()).await.map(drop))
+                .await;
+        }
+        self.must("make noise", async { racket.hush() }).await.and(watched)
+    }
+
+    async fn keep_staring(
+        &self,
+        is_over: impl Fn() -> bool,
+        look: impl AsyncFn() -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        while !is_over() {
+            look().await?;
+            self.mount.sleep(Duration::from_nanos(self.below(STARE_GAP_MAX.as_nanos() as u64))).await;
+        }
+        Ok(())
     }
 
     /// Has the kernel copy all of a stencil to another file, and reads that.

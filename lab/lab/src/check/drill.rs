@@ -12,6 +12,7 @@ use larkfs_sim::SIGNS_OF_FORGETTING;
 
 /// Long enough for every node to have saved something.
 const A_WHILE: Duration = Duration::from_millis(2500);
+const GUARD_TIME: Duration = Duration::from_millis(500);
 const SLOW_LINK: Link = Link::BitsPerSecond(2_000_000);
 const BITS_FLIPPED: usize = 300;
 const FLICKERS: usize = 3;
@@ -283,6 +284,9 @@ fn change_key(cluster: &Cluster, victim: Node, others: &[Node], span: Duration) 
     for keys in [old.clone() + &new, new.clone() + &old, new.clone()] {
         fs::write(cluster.key_file(), keys)?;
         early.iter().try_for_each(Node::reload)?;
+        victim.kill(Scope::NodeOnly)?;
+        // A start clears away the guard, which must have done its work by then.
+        sleep(GUARD_TIME);
         victim.start().and_then(|()| victim.wait_mounted())?;
         sleep(span / 2);
         late.iter().try_for_each(Node::reload)?;
