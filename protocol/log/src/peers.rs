@@ -57,6 +57,10 @@ impl Peer {
         !self.has_refused && self.space.is_none_or(|(_, space)| fits(space))
     }
 
+    pub fn has_less_than(&self, capacity_bytes: u64) -> bool {
+        self.space.is_some_and(|(_, space)| space.capacity_bytes < capacity_bytes)
+    }
+
     /// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.
     pub fn should_ask(&mut self, now: Instant, age: Duration) -> bool {
         let last = self.asked_at.max(self.space.map(|(heard, _)| heard));

@@ -52,6 +52,8 @@ pub struct Placement {
     pub purpose: Purpose,
     /// The node of each fragment.
     pub nodes: Vec<NodeId>,
+    /// One of them that is expected to refuse its fragment, and will have to rebuild it.
+    pub squeezed_out: Option<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -252,6 +254,10 @@ impl Chooser<'_> {
             .map(|(slot, member)| (self.fitness(member.node), self.cost(member.node), slot))
             .collect();
         ranked.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let squeezed_out = self.squeezed_out(group, &ranked);
+        if squeezed_out.is_some() {
+            ranked[NARROWEST - 1].0 = Fitness::Down;
+        }
         let count = |worst: Fitness| ranked.iter().filter(|member| member.0 <= worst).count();
 
         let unhindered =
@@ -289,7 +295,8 @@ impl Chooser<'_> {
         let layout = Layout::new(slots, first).ok_or(Unplaced::TooManyDown)?;
         let nodes = layout.slots().map(|slot| group.slots[slot].node).collect();
         let purpose = self.rewrite.map_or(Purpose::User, |it| Purpose::Replacing(it.victims.clone()));
-        let placement = Placement { group: id, group_version: group.version, layout, purpose, nodes };
+        let placement =
+            Placement { group: id, group_version: group.version, layout, purpose, nodes, squeezed_out };
         let all_remote = own_slot.is_none() || !self.prefers_own_disk();
         let discount = if self.stay == Some(id) { STAY_DISCOUNT } else { 0.0 };
         Ok(Offer {
@@ -298,6 +305,24 @@ impl Chooser<'_> {
             cost: ranked.iter().map(|member| member.1 - discount).sum(),
             placement,
         })
+    }
+
+    /// A group of three can leave nobody out. If something else has filled the disk of one, saves go on as if it
+    /// were down. A disk that is full of our own data, or a second that others fill, means that the cluster is full.
+    fn squeezed_out(&self, group: &Group, ranked: &[(Fitness, f64, usize)]) -> Option<NodeId> {
+        let &[(_, _, first), (Fitness::Good | Fitness::Slow, _, second), (Fitness::Full, _, third)] = ranked
+        else {
+            return None;
+        };
+        let is_squeezed = |slot: usize| {
+            let node = group.slots[slot].node;
+            self.map
+                .members
+                .get(&node)
+                .is_some_and(|it| self.peers.get(node).has_less_than(it.capacity_bytes))
+        };
+        (self.rewrite.is_none() && [first, second, third].map(is_squeezed) == [false, false, true])
+            .then_some(group.slots[third].node)
     }
 
     fn fitness(&self, node: NodeId) -> Fitness {

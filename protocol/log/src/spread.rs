@@ -100,7 +100,8 @@ impl Log {
             };
             if !is_stored {
                 // A disk that is full could not rebuild the fragment either, so the stripe would stay short of it.
-                if self.0.peers.borrow().get(nodes[index]).has_refused {
+                let has_refused = self.0.peers.borrow().get(nodes[index]).has_refused;
+                if has_refused && placement.squeezed_out != Some(nodes[index]) {
                     return false;
                 }
                 failed += 1;
@@ -125,8 +126,10 @@ impl Log {
     fn spare(&self, segment: Segment, placement: &Placement, class: Class) -> Option<usize> {
         let (view, bytes) = (&self.0.view, Fragment { segment, index: 0 }.bytes());
         let backlog = view.host().machine().backlog_bytes(Class::Spare);
-        let is_worthwhile =
-            class == Class::Save && bytes >= SPARE_BYTES_MIN && backlog + bytes <= SPARE_BACKLOG_BYTES_MAX;
+        let is_worthwhile = class == Class::Save
+            && placement.squeezed_out.is_none()
+            && bytes >= SPARE_BYTES_MIN
+            && backlog + bytes <= SPARE_BACKLOG_BYTES_MAX;
         placement.nodes.iter().rposition(|&node| node != view.me()).filter(|_| is_worthwhile)
     }
 

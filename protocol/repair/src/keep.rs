@@ -2,8 +2,9 @@
 //!
 //! A slot is audited when it is given to this node, and the council is then told that it is filled. All are
 //! audited whenever the node has a new lease, because writers stop telling a node that is down what it has
-//! missed; and now and then regardless. A group that is founded under this node's eyes has missed
-//! nothing. Audits that fill no slot take turns, or a cluster that starts would open every connection at once.
+//! missed; when it is told of more than it can remember; and now and then regardless. A group that is founded
+//! under this node's eyes has missed nothing. Audits that fill no slot take turns, or a cluster that starts
+//! would open every connection at once.
 //!
 //! A vacant slot is audited by one of its group's nodes, as if by an heir that has no room.
 
@@ -35,6 +36,10 @@ fn charges(map: &ClusterMap, id: GroupId, group: &Group, me: NodeId) -> Vec<usiz
 }
 
 impl Repair {
+    pub(crate) fn audit_all_slots(&self) {
+        self.0.audits_wanted.notify();
+    }
+
     pub(crate) async fn keep_slots(self) {
         let (view, host) = (&self.0.view, self.0.view.host());
         // Each with the group's version while its slot has yet to be filled. It starts over if that changes.
@@ -71,8 +76,9 @@ impl Repair {
 
     async fn keep(self, id: GroupId, slot: usize, is_whole: bool) {
         let (view, host) = (&self.0.view, self.0.view.host());
+        let rest = async |wanted| _ = host.timeout(host.jitter(ROUTINE_AUDIT_INTERVAL), wanted).await;
         if is_whole {
-            host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
+            rest(self.0.audits_wanted.notified()).await;
         }
         if view.map().group(id).is_some_and(|group| group.slots[slot].previous.is_some()) {
             // What it has kept from an earlier turn at the slot may have died since.
@@ -81,7 +87,7 @@ impl Repair {
         let debt = Debt::new(view, &self.0.store);
         debt.reset(view.map().group(id).map_or(0, |group| self.doubt_of(group, slot)), [].iter());
         loop {
-            let mut pause = RETRY_PAUSE_MIN;
+            let (mut pause, wanted) = (RETRY_PAUSE_MIN, self.0.audits_wanted.notified());
             loop {
                 let is_filling =
                     view.map().group(id).is_some_and(|group| group.slots[slot].previous.is_some());
@@ -100,7 +106,7 @@ impl Repair {
                 pause = (pause * 2).min(RETRY_PAUSE_MAX);
             }
             debt.reset(0, [].iter());
-            host.sleep(host.jitter(ROUTINE_AUDIT_INTERVAL)).await;
+            rest(wanted).await;
         }
     }
 

@@ -30,7 +30,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_host::Budget;
+use larkfs_host::{Budget, Signal};
 use larkfs_map::View;
 use larkfs_store::{Reminders, Store};
 use larkfs_stripe::Fragment;
@@ -54,6 +54,7 @@ struct Shared {
     rescuing: Budget,
     intake: Intake,
     audits: Budget,
+    audits_wanted: Signal,
     reminders: Reminders,
     shortage: room::Shortage,
     turns: turns::Turns,
@@ -69,6 +70,7 @@ impl Repair {
             rescuing: Budget::new(mend::RESTORING_BYTES_MAX),
             intake: Intake::new(view, store),
             audits: Budget::new(keep::AUDITS_AT_ONCE),
+            audits_wanted: Signal::default(),
             reminders: Reminders::start(view),
             shortage: room::Shortage::default(),
             turns: turns::Turns::default(),

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use larkfs_base::MIB;
 use larkfs_host::Class;
+use larkfs_store::SUSPECTS_MAX;
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::debt::{Debt, Need, Want};
@@ -23,7 +24,6 @@ const SHARE_MAX: f64 = 1.0 / 8.0;
 const SHARE_MIN: f64 = 1.0 / 64.0;
 const PRESSING_SHARE: f64 = 0.5;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
-const RETRIES_KEPT_MAX: usize = 65_536;
 
 impl Repair {
     /// Takes the worst first, and settles each in `debt`. Returns those that should be tried again.
@@ -108,10 +108,14 @@ impl Repair {
                 suspects
                     .extend(host.timeout(Duration::ZERO, store.take_suspects()).await.unwrap_or_default());
             }
+            // Some may have been dropped, as when a disk has been full for long.
+            if suspects.len() >= SUSPECTS_MAX {
+                self.audit_all_slots();
+            }
             let wants: Vec<Want> = suspects.into_iter().map(want).collect();
             debt.reset(0, wants.iter());
             let left = self.restore_all(wants, &debt).await;
-            suspects = left.iter().map(|want| want.fragment).take(RETRIES_KEPT_MAX).collect();
+            suspects = left.iter().map(|want| want.fragment).take(SUSPECTS_MAX).collect();
             if suspects.is_empty() {
                 host.sleep(RETRY_PAUSE / 10).await;
             }

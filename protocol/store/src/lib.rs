@@ -50,7 +50,7 @@ pub use crate::room::Owed;
 pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.
-const SUSPECTS_MAX: usize = 16_384;
+pub const SUSPECTS_MAX: usize = 16_384;
 
 #[derive(Clone)]
 pub struct Store(Rc<Shared>);

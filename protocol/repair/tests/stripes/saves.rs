@@ -6,6 +6,8 @@ use larkfs_base::{GroupId, KIB, Layout, MIB, Segment, SegmentId, ShardId};
 use larkfs_host::Class;
 use larkfs_log::{LowestPending, Rewrite, SaveError};
 use larkfs_map::Garbage;
+use larkfs_store::SUSPECTS_MAX;
+use larkfs_stripe::Fragment;
 use larkfs_world::DiskFaults;
 
 use crate::rig::{Rig, contents, id, seconds};
@@ -217,4 +219,51 @@ fn disks_that_have_yet_to_report_are_not_taken_for_full() {
     };
     let free = free_with(6);
     assert!([0, 1, 5].map(free_with).iter().all(|guess| guess.abs_diff(free) < free / 20));
+}
+
+/// Lets something else fill the disk under node `index`, and waits until its store has noticed.
+fn squeeze(rig: &Rig, index: usize) {
+    let disk = rig.nodes[index].computer.disk();
+    disk.set_capacity(disk.used_bytes());
+    rig.world.run_for(seconds(10));
+}
+
+/// Found by the drill `full-disk`: the other two got `ENOSPC`, though they would have saved had it been dead.
+#[test]
+fn three_nodes_save_without_one_whose_disk_others_have_filled_and_say_so() {
+    let mut rig = Rig::roomy(3, 0);
+    squeeze(&rig, 2);
+    let segments = [rig.save(MIB), rig.save(9)];
+    rig.run_for(seconds(30));
+    assert!(segments.map(|it| rig.sound_fragments(it)) == [2, 2] && !rig.is_settled());
+
+    squeeze(&rig, 3);
+    assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
+    (2..=3).for_each(|index| rig.nodes[index].computer.disk().set_capacity(1 << 40));
+    rig.run_for(seconds(15));
+    assert!(rig.is_settled());
+    rig.assert_whole(&segments);
+}
+
+#[test]
+fn three_nodes_are_full_when_one_is_full_of_their_own_data() {
+    let rig = Rig::new(3, 0, |index| if index == 2 { 8 * MIB } else { 64 * MIB });
+    fill_behind_the_writers_back(&rig, 2);
+    assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
+}
+
+#[test]
+fn a_full_disk_that_has_missed_more_than_it_can_remember_finds_it_by_an_audit() {
+    let mut rig = Rig::roomy(3, 0);
+    let segment = rig.save(9);
+    rig.run_for(seconds(10));
+    let (store, lost) = (rig.nodes[2].store.clone(), rig.nodes[2].store.list(segment.group, None, 1)[0]);
+    rig.nodes[2].computer.run(async move {
+        store.delete(vec![lost]).await;
+        let deleted = |counter| Segment { id: SegmentId { counter, ..SegmentId::default() }, ..segment };
+        (0..SUSPECTS_MAX as u64).for_each(|it| store.suspect(Fragment { segment: deleted(it), ..lost }));
+        store.suspect(lost);
+    });
+    rig.run_for(seconds(30));
+    rig.assert_whole(&[segment]);
 }
