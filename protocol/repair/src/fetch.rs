@@ -123,21 +123,24 @@ async fn copy(
             }
             continue;
         }
-        let call = async { view.rpc().call_with_body(node, class, &read, Rope::new(), READ_TIME_MAX).await };
-        let reply = match pace.filter(|_| node != view.me()) {
+        let call = async {
+            match view.rpc().call_with_body(node, class, &read, Rope::new(), READ_TIME_MAX).await {
+                Ok((Ok(()), body)) => Ok(body),
+                Ok((Err(ReadError::Absent), _)) => Err(Miss::Absent),
+                Ok((Err(ReadError::Damaged), _)) => Err(Miss::Damaged),
+                Err(_) => Err(Miss::Unheard),
+            }
+        };
+        let body = match pace.filter(|_| node != view.me()) {
             Some(Pace { intake, chore, share }) => {
                 intake.admit(chore, blocks.len() * BLOCK_BYTES, share, call).await
             }
             None => call.await,
         };
-        match reply {
-            Ok((Ok(()), body)) => match Blocks::from_body(fragment, blocks.clone(), &body) {
-                Ok(copied) => return Ok(copied),
-                Err(_) => miss = Miss::Damaged,
-            },
-            Ok((Err(ReadError::Absent), _)) => {}
-            Ok((Err(ReadError::Damaged), _)) => miss = Miss::Damaged,
-            Err(_) => miss = Miss::Unheard,
+        match body.and_then(|it| Blocks::from_body(fragment, blocks.clone(), &it).or(Err(Miss::Damaged))) {
+            Ok(copied) => return Ok(copied),
+            Err(Miss::Absent) => {}
+            Err(worse) => miss = worse,
         }
     }
     Err(miss)

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use larkfs_base::Instant;
-use larkfs_host::Budget;
+use larkfs_host::{Budget, Signal};
 use larkfs_map::View;
 use larkfs_store::Store;
 
@@ -46,6 +46,7 @@ pub struct Intake {
     store: Store,
     turns: [Budget; CHORES],
     state: RefCell<State>,
+    refunded: Signal,
 }
 
 struct State {
@@ -73,28 +74,36 @@ impl Intake {
             store: store.clone(),
             turns: [1; CHORES].map(Budget::new),
             state: RefCell::new(state),
+            refunded: Signal::default(),
         }
     }
 
-    /// Runs `pull`, which brings in about `bytes`, once there is room for that. It gets at least `share` of the link.
-    pub(crate) async fn admit<T>(
+    /// Runs `pull` once there is room for `bytes`. It gets at least `share` of the link. A pull that fails has
+    /// brought nothing, as when its segment has been deleted, and so holds up no other.
+    pub(crate) async fn admit<T, E>(
         &self,
         chore: Chore,
         bytes: usize,
         share: f64,
-        pull: impl Future<Output = T>,
-    ) -> T {
+        pull: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         let (host, turn) = (self.view.host(), self.turns[chore as usize].take(1).await);
-        let paid_at = self.state.borrow().paid_at[chore as usize];
-        host.sleep_until(paid_at).await;
-        {
+        let paid_at = || self.state.borrow().paid_at[chore as usize];
+        while host.until(paid_at(), self.refunded.notified()).await.is_ok() {}
+        let price = {
             let (now, mut state) = (host.now(), self.state.borrow_mut());
             state.observe(now, self.view.rpc().received_bytes(), self.store.is_loading());
-            state.charge(now, chore, bytes, share);
-        }
+            state.charge(now, chore, bytes, share)
+        };
         drop(turn);
         let pulled = pull.await;
-        self.state.borrow_mut().sample.own_bytes += bytes as u64;
+        let mut state = self.state.borrow_mut();
+        if pulled.is_ok() {
+            state.sample.own_bytes += bytes as u64;
+        } else {
+            state.refund(chore, price);
+            self.refunded.notify();
+        }
         pulled
     }
 }
@@ -123,7 +132,7 @@ impl State {
         }
     }
 
-    fn charge(&mut self, now: Instant, chore: Chore, bytes: usize, share: f64) {
+    fn charge(&mut self, now: Instant, chore: Chore, bytes: usize, share: f64) -> Duration {
         let load = if now >= self.next_probe { LOAD_WHILE_PROBING } else { LOAD_MAX };
         let unused =
             self.others_bytes_per_second.map_or(0.0, |others| self.link_bytes_per_second * load - others);
@@ -132,7 +141,14 @@ impl State {
         let rate = (unused / (1 + rivals) as f64).max(self.link_bytes_per_second * share);
         let paid_at = &mut self.paid_at[chore as usize];
         let late = (now - *paid_at).min(CATCH_UP_TIME_MAX);
-        *paid_at = now + Duration::from_secs_f64(bytes as f64 / rate).saturating_sub(late);
+        let price = Duration::from_secs_f64(bytes as f64 / rate);
+        *paid_at = now + price.saturating_sub(late);
+        price
+    }
+
+    fn refund(&mut self, chore: Chore, price: Duration) {
+        let Instant(nanos) = &mut self.paid_at[chore as usize];
+        *nanos = nanos.saturating_sub(price.as_nanos() as u64);
     }
 
     fn end_sample(&mut self, now: Instant, received_bytes: u64) {

@@ -237,3 +237,30 @@ fn a_rebuild_takes_a_small_and_steady_share_of_a_full_link() {
     let (rebuild, user) = rebuild_beside_a_user(6, 16, Duration::ZERO);
     assert!((0.0125..0.025).contains(&rebuild) && user > 0.93, "{rebuild} and {user}");
 }
+
+/// Found on real nodes: reads that brought nothing were paid for, and a repair took minutes.
+#[test]
+fn a_rebuild_spends_no_time_on_segments_that_are_deleted_while_it_runs() {
+    let mut rig = Rig::roomy(10, 1);
+    (0..8).for_each(|_| _ = rig.save(8 * MIB));
+    let store = rig.nodes[11].store.clone();
+    let host = rig.nodes[11].view.host().clone();
+    rig.nodes[11].view.host().spawn(async move {
+        loop {
+            store.note_loading();
+            host.sleep(Duration::from_millis(100)).await;
+        }
+    });
+    rig.switch_off(1);
+    rig.move_slot(1, 11);
+    rig.run_for(Duration::from_millis(100));
+    for node in &rig.nodes[2..] {
+        let store = node.store.clone();
+        node.computer.run(async move { store.delete(store.list(Default::default(), None, 99)).await });
+    }
+    let began = rig.world.now();
+    while !rig.is_settled() {
+        rig.run_for(Duration::from_millis(100));
+    }
+    assert!(rig.world.now() - began < seconds(2), "{:?}", rig.world.now() - began);
+}
