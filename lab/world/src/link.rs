@@ -18,6 +18,7 @@ const PRICES: [u64; Class::ALL.len()] = [0, 1, 2, 6, 8, 32];
 pub(crate) struct Link {
     bits_per_second: Option<u64>,
     pub(crate) extra_delay: Duration,
+    pub(crate) connection_delay: Duration,
     pub(crate) sent_bytes: u64,
     /// By class: parcels, each with its bytes yet to leave.
     queues: [VecDeque<(Parcel, usize)>; Class::ALL.len()],
@@ -124,6 +125,11 @@ impl Computer {
     /// Added to all that it sends and receives.
     pub fn set_link_delay(&self, delay: Duration) {
         self.hardware.link.borrow_mut().extra_delay = delay;
+    }
+
+    /// Added to all but datagrams, as when the thread that serves its connections is starved.
+    pub fn set_connection_delay(&self, delay: Duration) {
+        self.hardware.link.borrow_mut().connection_delay = delay;
     }
 
     /// Datagrams included.

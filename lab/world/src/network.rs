@@ -116,7 +116,8 @@ impl Core {
     pub(crate) fn transmit(&self, from: &Hardware, chunk: Chunk) {
         from.link.borrow_mut().sent_bytes += chunk.bytes as u64;
         let Some(to) = self.find(chunk.to) else { return };
-        let arrival = self.now() + self.delay(from, &to);
+        let congestion = from.link.borrow().connection_delay + to.link.borrow().connection_delay;
+        let arrival = self.now() + self.delay(from, &to) + congestion;
         let arrival = to.link.borrow_mut().receive(arrival, chunk.class, chunk.bytes);
         let Some(message) = chunk.ends else { return };
         let path = (from.index, to.index);

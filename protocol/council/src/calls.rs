@@ -10,6 +10,7 @@ use larkfs_replica::Stamp;
 use serde::{Deserialize, Serialize};
 
 use crate::Health;
+use crate::contacts::AddressBook;
 
 macro_rules! calls {
     ($($number:literal: $request:ty => $reply:ty,)*) => {$(
@@ -132,6 +133,8 @@ pub struct Renewed {
     pub map_version: u64,
     /// All that the holder's map lacks, if that fits.
     pub deltas: Vec<Bytes>,
+    /// If it does not, the seats, so that the holder's lease does not wait for the map.
+    pub seats: Option<AddressBook>,
 }
 
 /// Asks a seat, once its map has reached `map_version`, about its grants.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::NodeId;
+use larkfs_base::{NodeId, ReplicaId};
 use larkfs_host::rpc::{CallError, Peer, Refusal, Request, Rpc};
 use larkfs_map::{ClusterMap, Council, View};
 use rand::seq::IteratorRandom;
@@ -29,6 +29,13 @@ const JOIN_ADDRESSES_ASKED_MAX: usize = 8;
 pub struct AddressBook {
     pub council: Council,
     pub addresses: BTreeMap<NodeId, SocketAddr>,
+}
+
+impl AddressBook {
+    pub fn of_seats(map: &ClusterMap) -> AddressBook {
+        let entry = |seat: &ReplicaId| Some((seat.node, map.members.get(&seat.node)?.address));
+        AddressBook { council: map.council.clone(), addresses: map.council.seats.iter().filter_map(entry).collect() }
+    }
 }
 
 pub struct Contacts {
@@ -102,6 +109,16 @@ impl Contacts {
             book.council = map.council.clone();
             book.addresses = map.members.iter().map(|(&node, member)| (node, member.address)).collect();
         }
+    }
+
+    /// Returns whether they are new.
+    pub fn learn_seats(&self, seats: AddressBook) -> bool {
+        let is_news = seats.council.version > self.book.borrow().council.version;
+        if is_news {
+            self.book.borrow_mut().council = seats.council;
+            seats.addresses.into_iter().for_each(|(node, address)| self.note_address(node, address));
+        }
+        is_news
     }
 
     /// Asks the seats, likeliest chair first, until `accept` takes a reply.

@@ -169,6 +169,7 @@ impl Membership {
         let host = local.host();
         local.seat.trust_maps_from(lease.epoch);
         let keeper = host.spawn_scoped(local.clone().keep_leases(request, chair, lease));
+        local.view.map_changed().wait_until(|| local.atlas.version() >= lease.epoch).await;
         local.view.wait_for_lease().await;
         host.spawn(local.clone().remember_contacts(identity));
         tracing::info!(cluster = %local.view.map().cluster, node = %lease.node, "joined");

@@ -1,7 +1,7 @@
 //! Holding a lease: renewing it with every seat, and taking another once it has been ended.
 //!
 //! The rounds go on with or without a lease, because their answers also bring news of the map and show
-//! whether the council has a chair.
+//! whether the council has a chair. They need no connection, and so no map: the seats are those of the address book.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -135,7 +135,8 @@ impl Local {
 
     fn send_round(&self, sent: Instant, digested: u64) {
         let (map, mut holder) = (self.view.map(), self.renewal.holder.borrow_mut());
-        holder.follow(&map.council);
+        let council = self.contacts.council();
+        holder.follow(&council);
         let request = Renew {
             lease: holder.lease().filter(|_| holder.is_in_touch(sent)),
             sent,
@@ -144,13 +145,16 @@ impl Local {
             map_version: map.version,
             report: Filed { report: self.view.report(), map_version: digested },
         };
-        map.council.seats.iter().for_each(|seat| self.view.rpc().cast_datagram(seat.node, &request));
+        council.seats.iter().for_each(|seat| self.view.rpc().cast_datagram(seat.node, &request));
     }
 
     fn hear(&self, seat: NodeId, answer: Renewed) {
         let (renewal, now) = (&self.renewal, self.host().now());
         self.atlas.absorb(&answer.deltas);
         self.atlas.hear_of(answer.map_version, seat);
+        if answer.seats.is_some_and(|seats| self.contacts.learn_seats(seats)) {
+            renewal.prompt();
+        }
         // The first answer to a round says most about our own link, and least about the seat's.
         if seat != self.view.me() && answer.sent > renewal.timed.get() && answer.sent <= now {
             renewal.timed.set(answer.sent);
@@ -170,7 +174,6 @@ impl Local {
             return;
         }
         let mut holder = renewal.holder.borrow_mut();
-        holder.follow(&self.view.map().council);
         let was_in_touch = holder.is_in_touch(now);
         holder.hear(seat, now);
         if !was_in_touch && holder.is_in_touch(now) {

@@ -12,6 +12,7 @@ use larkfs_host::rpc::Peer;
 use larkfs_map::{ClusterMap, Garbage, Space, Standing};
 
 use crate::calls::{Filed, Renew, Renewed, Testify, Testimony};
+use crate::contacts::AddressBook;
 use crate::lease::{Grantor, RENEWAL_INTERVAL};
 use crate::membership::Local;
 
@@ -109,6 +110,8 @@ impl Local {
         if is_seated {
             seat.file(node, request.report);
         }
+        let deltas = self.atlas.datagram_after(request.map_version);
+        let stays_behind = deltas.is_empty() && request.map_version < map.version;
         Renewed {
             granted: request
                 .lease
@@ -120,7 +123,8 @@ impl Local {
             cluster_space: seat.cluster_space(&map, now),
             cluster_garbage: seat.garbage.get(),
             map_version: map.version,
-            deltas: self.atlas.datagram_after(request.map_version),
+            deltas,
+            seats: stays_behind.then(|| AddressBook::of_seats(&map)),
         }
     }
 

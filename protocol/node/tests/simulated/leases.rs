@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use larkfs_base::LeaseId;
+use larkfs_base::{Ino, LeaseId};
+use larkfs_client::SetAttr;
 
 use crate::studio::{Studio, seconds};
 
@@ -114,4 +115,51 @@ fn a_council_whose_seats_answer_but_cannot_grant_yet_ends_no_lease_once_it_can()
     seats[..3].iter().for_each(|&seat| drop(studio.start(seat, studio.through(bystander))));
     studio.run_for(seconds(30.0));
     assert_eq!(studio.node(bystander).view().valid_lease().map(|held| held.id), Some(before));
+}
+
+/// Seen at 1,000 nodes: the manager called only by connections, and had the lease ended for deafness.
+#[test]
+fn a_holder_whose_connections_are_stalled_gives_its_token_back_and_keeps_its_lease() {
+    let studio = Studio::up(9, 8);
+    let replicas = studio.map(0).shards[0].replicas.clone();
+    let holder = (0..8).find(|&index| !replicas.contains(&studio.node(index).view().replica())).unwrap();
+    let (writer, before) = ((holder + 1) % 8, lease(&studio, holder));
+    let client = studio.node(holder).client();
+    studio.finish(studio.computers[holder].spawn(async move { client.getattr(Ino::ROOT).await.unwrap() }));
+    studio.computers[holder].set_connection_delay(seconds(20.0));
+
+    let (client, set) = (studio.node(writer).client(), SetAttr { mode: Some(0o700), ..SetAttr::default() });
+    let taken = studio.stopwatch();
+    studio.finish(studio.computers[writer].spawn(async move { client.setattr(Ino::ROOT, set).await.unwrap() }));
+    assert!(taken() < seconds(1.5), "{:?}", taken());
+    studio.run_for(seconds(5.0));
+    assert!(studio.map(writer).is_live(before));
+}
+
+/// Seen when 1,000 nodes joined through one slow link: renewals began only once the map had come.
+#[test]
+fn a_new_node_keeps_its_lease_while_its_first_map_is_on_the_way() {
+    let mut studio = Studio::up(10, 5);
+    let (started, chair) = (studio.add(), studio.node(0).view().clone());
+    assert!(studio.run_until(seconds(5.0), || chair.map().members.len() == 6));
+    studio.computers[5].set_connection_delay(seconds(2.4));
+    studio.finish(started).unwrap();
+    studio.run_for(seconds(5.0));
+    assert_eq!(studio.count("council_leases_ended"), 0);
+}
+
+/// Likewise: only the map named the new seats, and it did not fit in a datagram.
+#[test]
+fn a_node_that_cannot_fetch_the_map_follows_the_council_to_new_seats() {
+    let mut studio = Studio::empty(11);
+    for _ in 0..2 {
+        let started = studio.add();
+        studio.finish(started).unwrap();
+    }
+    let before = lease(&studio, 1);
+    studio.computers[1].set_connection_delay(seconds(30.0));
+    (0..30).for_each(|_| drop(studio.add()));
+    studio.run_for(seconds(15.0));
+    assert_eq!((studio.map(0).council.seats.len(), studio.map(1).council.seats.len()), (5, 1));
+    assert_eq!(studio.node(1).view().valid_lease().map(|held| held.id), Some(before));
 }
