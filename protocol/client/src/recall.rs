@@ -8,8 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use larkfs_base::{Ino, Instant, ShardId};
 use larkfs_host::Signal;
 use larkfs_map::HeldLease;
@@ -24,6 +23,8 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(30);
 /// A holder that dies holds up changes until its lease ends, so tokens are not kept idly.
 const TOKEN_IDLE_MAX: Duration = Duration::from_secs(300);
 const ROLL_IDLE_MAX: Duration = Duration::from_secs(60);
+/// Each is a commit on five nodes. All at once, they would be felt by everybody.
+const ROLLS_LEFT_AT_ONCE: usize = 4;
 /// See [`Client::wait_until_forgotten`].
 const TRUNCATION_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -241,28 +242,28 @@ impl Client {
     }
 
     async fn leave_rolls(&self, idle: Duration) {
+        let shards: Vec<ShardId> = self.0.shards.borrow().keys().copied().collect();
+        stream::iter(shards).for_each_concurrent(ROLLS_LEFT_AT_ONCE, |shard| self.leave_roll(shard, idle)).await;
+    }
+
+    /// Only if it has had nothing to do with the shard for `idle`.
+    async fn leave_roll(&self, shard: ShardId, idle: Duration) {
         // A file that is being created may turn out to be in any shard.
         let Some(lease) = self.valid_lease().filter(|_| !self.is_creating()) else { return };
         let now = self.host().now();
-        let mut quiet = Vec::new();
-        for (&shard, dealings) in self.0.shards.borrow_mut().iter_mut() {
-            if dealings.calls == 0
-                && !dealings.leaving
-                && dealings.last_call.is_some_and(|last| now - last >= idle)
-                && self.0.tokens.borrow().of_shard(shard).next().is_none()
-                && self.files_in(shard).is_empty()
-                && !self.0.unforgotten.any(shard, u64::MAX, |_, _| true)
-            {
-                dealings.leaving = true;
-                quiet.push(shard);
-            }
-        }
-        join_all(quiet.into_iter().map(async |shard| {
+        let is_quiet = self.dealings(shard, |dealings| {
+            dealings.calls == 0 && !dealings.leaving && dealings.last_call.is_some_and(|last| now - last >= idle)
+        });
+        if is_quiet
+            && self.0.tokens.borrow().of_shard(shard).next().is_none()
+            && self.files_in(shard).is_empty()
+            && !self.0.unforgotten.any(shard, u64::MAX, |_, _| true)
+        {
+            self.dealings(shard, |dealings| dealings.leaving = true);
             let leave = Order::new(shard, Change::LeaveRoll, Vec::new());
             self.submit(Order { only_under: Some(lease.id), ..leave }).await;
             self.dealings(shard, |dealings| (dealings.leaving, dealings.last_call) = (false, None));
             self.0.left_roll.notify();
-        }))
-        .await;
+        }
     }
 }

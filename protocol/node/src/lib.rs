@@ -23,7 +23,8 @@ pub use status::{DataState, Status};
 
 /// A stop does not wait for ever for a cluster that is out of reach.
 const FLUSH_TIME_MAX: Duration = Duration::from_secs(20);
-const FAREWELL_TIME_MAX: Duration = Duration::from_secs(1);
+const LEAVING_TIME_MAX: Duration = Duration::from_secs(4);
+const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 /// Calls that were sent before the others heard of the stop are still answered.
 const LINGER_TIME: Duration = Duration::from_millis(100);
 
@@ -120,8 +121,8 @@ impl Node {
             Err(_) => tracing::error!("stopping with unsaved writes, because the cluster is out of reach"),
         }
         // Each of these only saves the others a wait: what is left undone ends with the lease.
-        let _ = host.timeout(FAREWELL_TIME_MAX, client.leave()).await;
-        let _ = host.timeout(FAREWELL_TIME_MAX, membership.replicas().hand_over()).await;
+        let _ = host.timeout(LEAVING_TIME_MAX, client.leave()).await;
+        let _ = host.timeout(HAND_OVER_TIME_MAX, membership.replicas().hand_over()).await;
         membership.leave().await;
         host.sleep(LINGER_TIME).await;
     }
