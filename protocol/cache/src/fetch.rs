@@ -37,7 +37,12 @@ impl Cache {
 
     /// Sends a new flight to the disk, or has it wait for room in the window.
     pub(crate) fn launch(&self, flight: &Rc<Flight>) {
-        let fragment = flight.chunk.fragment;
+        let Chunk { fragment, ref blocks } = flight.chunk;
+        // Only a rebuild asks for it. It would join the back of the line, behind flights that wait for that rebuild.
+        if fragment.is_padding_from(blocks.start) {
+            let zeros = Rope::from_iter([vec![0; flight.chunk.bytes()].into()]);
+            return flight.advance(Progress::Landed(Blocks::seal(fragment, blocks.start, zeros)));
+        }
         if self.0.store.has(fragment) {
             return self.host().spawn(self.clone().fly(flight.clone(), None));
         }

@@ -46,6 +46,12 @@ impl Fragment {
     pub fn bytes(self) -> usize {
         self.blocks() as usize * BLOCK_BYTES
     }
+
+    /// Whether it is all zeros from `block` on, because the segment has ended before.
+    pub fn is_padding_from(self, block: u32) -> bool {
+        let offset = usize::from(self.index) * self.bytes() + block as usize * BLOCK_BYTES;
+        usize::from(self.index) < self.segment.layout.data_fragments() && offset >= self.segment.len as usize
+    }
 }
 
 /// The part of a span that lies in one data fragment.

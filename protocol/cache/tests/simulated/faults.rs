@@ -34,6 +34,16 @@ fn any_two_silent_holders_cost_no_more_traffic_and_little_time() {
     }
 }
 
+/// It went to the back of the reader's line, and whole crowds stood still for a second or more behind such rebuilds.
+#[test]
+fn a_rebuild_fetches_none_of_a_segments_padding() {
+    let (studio, len) = (Studio::new(2, 10, 1, |_| 64 * MIB), 245 * 4 * KIB);
+    let file = studio.publish(len);
+    studio.nodes[0].computer.lose_power();
+    studio.load(READER..READER + 1, &[file]);
+    assert_eq!(studio.nodes[READER].fetched_bytes(), len as u64);
+}
+
 #[test]
 fn a_silent_holder_is_waited_for_once() {
     let (studio, file) = studio();
