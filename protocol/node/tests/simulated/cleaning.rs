@@ -256,15 +256,15 @@ fn a_full_cluster_refuses_writes_harms_nothing_and_takes_them_again_after_a_dele
 
 #[test]
 fn new_nodes_take_their_share_of_old_data() {
-    let mut studio = small_studio(8, 6, 32 * MIB);
-    let blocks = Blocks::create(&studio, 80 * MIB);
+    let mut studio = small_studio(8, 6, 64 * MIB);
+    let blocks = Blocks::create(&studio, 160 * MIB);
     (0..12).for_each(|_| drop(studio.add()));
     studio.run_for(seconds(120.0));
     studio.wait_until_ok(0, seconds(300.0));
     let used: Vec<usize> =
         studio.running().map(|node| node.view().report().space.used_bytes as usize).collect();
     let mean = used_bytes(&studio) / 18;
-    assert!(used.iter().all(|&used| (mean / 3..mean * 2).contains(&used)), "{used:?}");
+    assert!(used.iter().all(|&used| (mean * 2 / 5..mean * 17 / 10).contains(&used)), "{used:?}");
     blocks.check_on(&studio, 17);
 }
 
