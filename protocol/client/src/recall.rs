@@ -243,7 +243,9 @@ impl Client {
 
     async fn leave_rolls(&self, idle: Duration) {
         let shards: Vec<ShardId> = self.0.shards.borrow().keys().copied().collect();
-        stream::iter(shards).for_each_concurrent(ROLLS_LEFT_AT_ONCE, |shard| self.leave_roll(shard, idle)).await;
+        stream::iter(shards)
+            .for_each_concurrent(ROLLS_LEFT_AT_ONCE, |shard| self.leave_roll(shard, idle))
+            .await;
     }
 
     /// Only if it has had nothing to do with the shard for `idle`.
@@ -252,7 +254,9 @@ impl Client {
         let Some(lease) = self.valid_lease().filter(|_| !self.is_creating()) else { return };
         let now = self.host().now();
         let is_quiet = self.dealings(shard, |dealings| {
-            dealings.calls == 0 && !dealings.leaving && dealings.last_call.is_some_and(|last| now - last >= idle)
+            dealings.calls == 0
+                && !dealings.leaving
+                && dealings.last_call.is_some_and(|last| now - last >= idle)
         });
         if is_quiet
             && self.0.tokens.borrow().of_shard(shard).next().is_none()

@@ -34,7 +34,10 @@ pub struct AddressBook {
 impl AddressBook {
     pub fn of_seats(map: &ClusterMap) -> AddressBook {
         let entry = |seat: &ReplicaId| Some((seat.node, map.members.get(&seat.node)?.address));
-        AddressBook { council: map.council.clone(), addresses: map.council.seats.iter().filter_map(entry).collect() }
+        AddressBook {
+            council: map.council.clone(),
+            addresses: map.council.seats.iter().filter_map(entry).collect(),
+        }
     }
 }
 

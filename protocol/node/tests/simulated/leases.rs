@@ -130,7 +130,8 @@ fn a_holder_whose_connections_are_stalled_gives_its_token_back_and_keeps_its_lea
 
     let (client, set) = (studio.node(writer).client(), SetAttr { mode: Some(0o700), ..SetAttr::default() });
     let taken = studio.stopwatch();
-    studio.finish(studio.computers[writer].spawn(async move { client.setattr(Ino::ROOT, set).await.unwrap() }));
+    studio
+        .finish(studio.computers[writer].spawn(async move { client.setattr(Ino::ROOT, set).await.unwrap() }));
     assert!(taken() < seconds(1.5), "{:?}", taken());
     studio.run_for(seconds(5.0));
     assert!(studio.map(writer).is_live(before));
