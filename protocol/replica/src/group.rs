@@ -9,6 +9,7 @@ mod election;
 mod leading;
 pub mod probation;
 mod raft_log;
+pub mod sounding;
 mod steering;
 
 use std::collections::VecDeque;
@@ -151,6 +152,7 @@ impl Replica {
             Input::Complaint => self.doubt_leader(true),
             Input::LivenessChanged => self.take_liveness(),
             Input::Floor(floor) => self.take_floor(floor),
+            Input::Sounded { commit, fence } => self.take_sounding(commit, fence),
             Input::Abdicate => self.abdicate(),
             Input::Checked { term, healthy } => self.take_check(term, healthy),
             Input::SnapshotSent { term, to, index } if term == self.raft.term => {
@@ -209,6 +211,10 @@ impl Replica {
     }
 
     fn step(&mut self, from: ReplicaId, term: u64, body: Body) {
+        // So no candidate gets more than one term ahead of a majority, which a fence relies on.
+        if matches!(body, Body::AskVote { trial: true, .. }) && term - 1 > self.raft.term {
+            self.raft.become_follower(term - 1, raft::INVALID_ID);
+        }
         let _refused = self.raft.step(body.into_raft(raft_id(from), self.raft.id, term));
         self.store_changes();
     }
@@ -257,15 +263,15 @@ impl Replica {
 
     /// An acknowledgement or a vote waits for the sync that makes it true. A leader's words wait only for its term.
     ///
-    /// A trial vote promises nothing. Nor does a request for votes, since only a synced log stands. So the candidate's
+    /// So does a trial vote. A request for votes promises nothing, since only a synced log stands. So the candidate's
     /// own vote is synced while the others are, and if it wins first, it says nothing until that is done.
     fn send_messages(&mut self) {
         for message in std::mem::take(&mut self.raft.msgs) {
             let Some(body) = Body::from_raft(&message) else { continue };
             let to = replica_id(message.to);
             let (stamp, is_free) = match body {
-                Body::AskVote { .. } | Body::Vote { trial: true, .. } => (Stamp::default(), true),
-                Body::Alive { .. } => (self.ballot_stamp, true),
+                Body::AskVote { .. } => (Stamp::default(), true),
+                Body::Alive { .. } | Body::Vote { trial: true, .. } => (self.ballot_stamp, true),
                 _ if body.is_from_leader() => (self.ballot_stamp, true),
                 _ => (self.log_stamp, false),
             };

@@ -9,7 +9,7 @@ use larkfs_host::Signal;
 use larkfs_host::rpc::Rpc;
 
 use crate::driver::{Input, Node};
-use crate::group::probation;
+use crate::group::{probation, sounding};
 use crate::members::Members;
 use crate::storage::{Ballot, Origin, Position, Step};
 use crate::wire::{AreYouLeading, Mail};
@@ -34,7 +34,7 @@ impl Replicas {
         let node = Node::start(rpc, storage.0, me);
         node.store.stamps.serve(rpc);
         snapshot::serve(&node);
-        probation::serve(&node);
+        sounding::serve(&node);
         if node.store.origin == Origin::Copied {
             rpc.host().spawn(probation::claim_when_caught_up(node.clone()));
         }

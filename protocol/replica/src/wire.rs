@@ -2,6 +2,7 @@
 //!
 //! The library trusts its input and panics on nonsense, so nothing reaches it unchecked.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkfs_base::{ReplicaId, codec};
@@ -99,14 +100,21 @@ pub struct Sound {
     pub to: ReplicaId,
     /// Not all have answered before, so a leader must be found, and prove itself.
     pub insists: bool,
+    pub commit: Position,
+    /// Unless zero, a term for a replica that has no leader to move on to.
+    pub fence: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sounding {
     pub floor: Floor,
+    /// As of the last entry applied, and of the last one.
+    pub voters: [BTreeSet<ReplicaId>; 2],
     /// From a leader that has committed an entry since it was asked.
     pub is_proven: bool,
     pub is_led: bool,
+    /// Its term has reached the fence, durably.
+    pub is_fenced: bool,
     /// From a copied disk, which may have forgotten as much as the caller.
     pub is_suspect: bool,
 }

@@ -291,8 +291,8 @@ impl Replica {
 
     fn stand(&mut self, now: Instant) -> Option<Instant> {
         self.election.doubt = None;
-        let may_stand = self.raft.promotable() && self.probation.is_over() && !self.node.handing_over.get();
-        if !may_stand || !self.is_synced() {
+        let is_free = self.probation.is_over() && !self.node.handing_over.get();
+        if !is_free || !self.log.borrow().may_stand(self.node.me) || !self.is_synced() {
             return None;
         }
         let host = self.node.host().clone();

@@ -144,6 +144,13 @@ impl Log {
         })
     }
 
+    /// A learner may have been counted as a voter since its promotion, so it need not know that to be committed.
+    pub fn may_stand(&self, replica: ReplicaId) -> bool {
+        let members = &self.head.members;
+        members.voters.contains(&replica)
+            || members.learners.contains(&replica) && self.latest_members().voters.contains(&replica)
+    }
+
     pub fn weight(&self) -> usize {
         self.weight
     }

@@ -199,11 +199,11 @@ fn an_election_costs_one_sync_for_all_the_votes_and_one_for_the_first_entry() {
 fn a_stand_in_keeps_the_group_until_the_preferred_leader_is_back() {
     let mut cluster = Cluster::with_shard(5, 5);
     cluster.write(SHARD, batch("key", "value"));
-    for node in [0, 1] {
-        cluster.computers[node].lose_power();
-        cluster.declare(node, false);
-    }
-    cluster.wait(ms(1000), || leader_node(&cluster) == Some(2));
+    [0, 1].into_iter().for_each(|node| cluster.computers[node].lose_power());
+    // Word of a death never overtakes the dead node's last messages.
+    cluster.world.run_for(ms(1));
+    [0, 1].into_iter().for_each(|node| cluster.declare(node, false));
+    cluster.wait(ms(999), || leader_node(&cluster) == Some(2));
     for (node, leader) in [(1, 2), (0, 0)] {
         cluster.restart(node);
         cluster.declare(node, true);

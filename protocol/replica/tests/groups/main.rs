@@ -6,3 +6,4 @@ mod disks;
 mod elections;
 mod lies;
 mod moves;
+mod probation;

@@ -1,0 +1,205 @@
+//! Finding a floor for a replica on [probation](super::probation), by asking the rest of its group.
+//!
+//! | Who has answered | It has a floor |
+//! |---|---|
+//! | all the voters, or a leader that has just committed without it | at once |
+//! | a witness in every majority that it could have been part of | once those have passed its *fence* |
+//! | only a bare majority with it, and that has no leader | after a long wait, on trust; a copied disk never |
+//!
+//! A silent voter may still be counting a vote or an acknowledgement that the disk has forgotten. Its term is at
+//! most one above a witness's, since a majority granted its trial, and those had reached the term before. That is
+//! the fence. A witness in that term acknowledges no leader of the past, and the replica votes only in later ones.
+//!
+//! The last row is what lets a cluster start after a power cut with two nodes missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::ReplicaId;
+
+use super::Replica;
+use crate::driver::{Input, Node};
+use crate::storage::{Log, Origin, Position};
+use crate::wire::{Floor, Sound, Sounding};
+use crate::{Batch, RaftGroup};
+
+const PAUSE_MIN: Duration = Duration::from_millis(40);
+const PAUSE_MAX: Duration = Duration::from_millis(600);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
+const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
+/// A fence spoils an election that is under way, so that gets a chance first. Safety does not depend on this.
+const FENCE_AFTER: Duration = Duration::from_secs(1);
+const TRUSTED_AFTER: Duration = Duration::from_secs(12);
+
+impl Replica {
+    /// The caller cannot stand, so what it knows of a change of members must reach those who can.
+    pub(super) fn take_sounding(&mut self, commit: Position, fence: u64) {
+        if self.leading.is_none() {
+            self.raft.raft_log.maybe_commit(commit.index, commit.term);
+        }
+        if self.is_short_of(fence) {
+            self.raft.become_follower(fence, raft::INVALID_ID);
+        }
+    }
+
+    /// A leader is left in peace: it will prove itself, or be given up on.
+    fn is_short_of(&self, fence: u64) -> bool {
+        self.raft.term < fence && self.leader_hint().is_none()
+    }
+
+    fn has_passed(&self, fence: u64) -> bool {
+        self.raft.term >= fence && self.node.store.is_durable(self.ballot_stamp)
+    }
+}
+
+pub fn serve(node: &Rc<Node>) {
+    let asked = node.clone();
+    node.rpc.serve(move |_, request: Sound| answer(asked.clone(), request));
+}
+
+async fn answer(node: Rc<Node>, Sound { group, to, insists, commit, fence }: Sound) -> Option<Sounding> {
+    if to != node.me {
+        return None;
+    }
+    let holds = |test: &dyn Fn(&Replica) -> bool| node.replica(group).is_some_and(|it| test(&it.borrow()));
+    let mut is_proven = false;
+    if insists && commit.is_plausible() && (Floor { term: fence, last: commit }).is_plausible() {
+        // The caller may be the very leader that this replica still believes in.
+        node.agenda.push(group, Input::Complaint);
+        node.agenda.push(group, Input::Sounded { commit, fence });
+        if let Some(leader) = node.replica(group).and_then(|replica| replica.borrow().leader()) {
+            let barrier = node.host().timeout(PROOF_TIME_MAX, leader.propose(Batch::default()));
+            is_proven = matches!(barrier.await, Ok(Ok(())));
+        } else if holds(&|replica| replica.is_short_of(fence)) {
+            let passed = node.passed.wait_until(|| holds(&|replica| replica.has_passed(fence)));
+            let _or_at_the_next_call = node.host().timeout(PROOF_TIME_MAX, passed).await;
+        }
+    }
+    Some(Sounding {
+        is_proven,
+        is_led: holds(&|replica| replica.leader_hint().is_some()),
+        is_fenced: fence > 0 && holds(&|replica| replica.has_passed(fence)),
+        is_suspect: node.store.origin == Origin::Copied && !holds(&|replica| replica.probation.is_over()),
+        ..node.store.log(group).map(|log| describe(&log.borrow(), node.me)).unwrap_or_default()
+    })
+}
+
+/// A floor must be one that somebody can be elected with. A replica that cannot stand has not been counted
+/// beyond what it knows to be committed, so it leaves the rest of its log out.
+fn describe(log: &Log, me: ReplicaId) -> Sounding {
+    let last = log.position(log.head.commit).filter(|_| !log.may_stand(me)).unwrap_or(log.last());
+    Sounding {
+        floor: Floor { term: log.head.ballot.term, last },
+        voters: [log.head.members.voters.clone(), log.latest_members().voters],
+        ..Sounding::default()
+    }
+}
+
+/// What one round of calls has brought.
+struct Round {
+    me: ReplicaId,
+    /// `None` from an incarnation that is over.
+    replies: BTreeMap<ReplicaId, Option<Sounding>>,
+    /// Of the longest log, this replica's included: the changes of members may be among what it has forgotten.
+    longest: Sounding,
+}
+
+impl Round {
+    fn answers(&self) -> impl Iterator<Item = &Sounding> {
+        self.replies.values().flatten()
+    }
+
+    fn answer(&self, voter: ReplicaId) -> Option<&Sounding> {
+        self.replies.get(&voter)?.as_ref()
+    }
+
+    fn other_voters(&self) -> BTreeSet<ReplicaId> {
+        self.longest.voters.iter().flatten().copied().filter(|&voter| voter != self.me).collect()
+    }
+
+    fn has_majority(&self, counts: impl Fn(ReplicaId) -> bool) -> bool {
+        let is_majority =
+            |voters: &BTreeSet<_>| 2 * voters.iter().filter(|&&voter| counts(voter)).count() > voters.len();
+        self.longest.voters.iter().any(is_majority)
+    }
+
+    /// Whether every majority has a witness whose answer passes `test`.
+    fn is_covered(&self, test: fn(&Sounding) -> bool) -> bool {
+        !self.has_majority(|voter| self.answer(voter).is_none_or(|it| it.is_suspect || !test(it)))
+    }
+
+    fn floor(&self) -> Floor {
+        let term = self.answers().map(|answer| answer.floor.term).max().unwrap_or_default();
+        Floor { term, last: self.answers().map(|answer| answer.floor.last).max().unwrap_or_default() }
+    }
+}
+
+/// A floor is taken anew until it has been reached, because whoever set it may have died since.
+pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
+    let (host, is_copy) = (node.host(), node.store.origin == Origin::Copied);
+    let (mut pause, mut stuck_since, mut has_warned) = (PAUSE_MIN, host.now(), false);
+    let (mut voters, mut heard, mut fence) = (BTreeSet::new(), BTreeSet::new(), 0);
+    while let Some(round) = sound(&node, group, voters, pause > PAUSE_MIN, fence).await {
+        voters = round.other_voters();
+        let silent: BTreeSet<_> = voters.iter().copied().filter(|&it| round.answer(it).is_none()).collect();
+        let has_one_fallen_silent = !std::mem::replace(&mut heard, &voters - &silent).is_disjoint(&silent);
+        if !round.has_majority(|voter| !silent.contains(&voter))
+            || has_one_fallen_silent
+            || round.answers().any(|answer| answer.is_led)
+        {
+            stuck_since = host.now();
+        }
+        let stuck = host.now() - stuck_since;
+
+        let proven = round.answers().find(|answer| answer.is_proven).map(|answer| answer.floor);
+        // A voter that has since been erased has nothing to add, however long it is waited for.
+        let is_unanimous = silent.iter().all(|voter| !is_copy && round.replies.contains_key(voter));
+        let is_trusted = !is_copy && stuck >= TRUSTED_AFTER;
+        if proven.is_some() || is_unanimous || round.is_covered(|answer| answer.is_fenced) || is_trusted {
+            node.agenda.push(group, Input::Floor(proven.unwrap_or(round.floor())));
+            pause = PAUSE_MAX;
+        } else if fence == 0 && stuck >= FENCE_AFTER && round.is_covered(|_| true) {
+            fence = round.floor().term + 1;
+            continue;
+        } else if stuck >= TRUSTED_AFTER && !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(
+                %group, silent = ?silent.iter().map(|voter| voter.node).collect::<Vec<_>>(),
+                "this data directory is a copy, and only nodes that are down can tell whether it is up to date: \
+                 start one, or else remove the file `origin` from it and restart this node"
+            );
+        }
+        host.sleep(host.jitter(pause)).await;
+        pause = PAUSE_MAX.min(pause * 2);
+    }
+}
+
+/// Asks `others`, the voters in this replica's log, and whoever has written to it. `None` if it has been dropped.
+async fn sound(
+    node: &Node,
+    group: RaftGroup,
+    mut others: BTreeSet<ReplicaId>,
+    insists: bool,
+    fence: u64,
+) -> Option<Round> {
+    let (own, commit) = {
+        let replica = node.replica(group)?;
+        let replica = replica.borrow();
+        others.extend(replica.probation.callers());
+        let log = replica.log.borrow();
+        (describe(&log, node.me), log.applied())
+    };
+    others.extend(own.voters.iter().flatten());
+    others.remove(&node.me);
+    let ask = async |to: ReplicaId| {
+        let request = Sound { group, to, insists, commit, fence };
+        let answer = node.rpc.call(to.node, &request, ANSWER_TIME_MAX).await.ok()?;
+        answer.as_ref().is_none_or(|it| it.floor.is_plausible()).then_some((to, answer))
+    };
+    let replies: BTreeMap<_, _> = join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect();
+    // A replica that has been dropped knows no voters.
+    let logs = replies.values().flatten().filter(|answer| !answer.voters[0].is_empty());
+    let longest = logs.chain([&own]).max_by_key(|log| log.floor.last)?.clone();
+    Some(Round { me: node.me, replies, longest })
+}

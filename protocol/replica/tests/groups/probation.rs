@@ -1,0 +1,172 @@
+//! Disks that come back without their last votes and acknowledgements, and groups that must start all the same.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use larkfs_replica::{Deposed, Read};
+use larkfs_world::{Computer, DiskImage, Outcome};
+
+use crate::cluster::{Cluster, SHARD, batch, for_seeds, ms};
+
+/// The replica whose disk is wound back.
+const OLD: usize = 4;
+
+fn connect_only(cluster: &Cluster, pairs: &[(usize, usize)]) {
+    cluster.world.heal();
+    for (a, one) in cluster.computers.iter().enumerate() {
+        for (b, other) in cluster.computers.iter().enumerate().skip(a + 1) {
+            if !pairs.contains(&(a, b)) {
+                cluster.world.cut(one, other);
+            }
+        }
+    }
+}
+
+fn wind_back(cluster: &mut Cluster, image: &DiskImage) {
+    cluster.computers[OLD].lose_power();
+    cluster.computers[OLD].disk().restore(image);
+    cluster.restart(OLD);
+}
+
+fn keep_from_standing(cluster: &Cluster, node: usize) {
+    let replicas = cluster.replicas(node).unwrap();
+    cluster.computers[node].spawn(async move { replicas.hand_over().await });
+}
+
+fn propose_scene(cluster: &Cluster) -> Outcome<Result<(), Deposed>> {
+    let (node, leader) = cluster.leader(SHARD).unwrap();
+    let outcome = cluster.computers[node].spawn(async move { leader.propose(batch("scene", "saved")).await });
+    cluster.world.run_for(ms(20));
+    outcome
+}
+
+/// Once all that runs is connected again.
+fn has_scene(cluster: &Cluster) -> bool {
+    cluster.world.heal();
+    cluster.world.run_for(ms(10_000));
+    cluster.write(SHARD, batch("later", "too"));
+    cluster.leader(SHARD).unwrap().1.applied().get(b"scene").is_some()
+}
+
+/// Node 2 bears witness for the old disk, and then hears nothing of the election that follows.
+fn elect_behind_a_witness(cluster: &Cluster, silent: usize) {
+    let other = 1 - silent;
+    keep_from_standing(cluster, OLD);
+    let majority = [(other, 3), (other, OLD), (3, OLD)];
+    connect_only(cluster, &[&majority[..], &[(2, OLD)]].concat());
+    cluster.wait(ms(10_000), || cluster.terms_led() > 1);
+    connect_only(cluster, &[&majority[..], &[(silent, 2)]].concat());
+}
+
+#[test]
+fn a_paused_leader_cannot_commit_on_an_acknowledgement_that_was_forgotten() {
+    let mut cluster = Cluster::with_shard(5, 5);
+    let image = cluster.computers[OLD].disk().copy();
+    connect_only(&cluster, &[(0, OLD)]);
+    let saved = propose_scene(&cluster);
+    cluster.computers[0].pause();
+    wind_back(&mut cluster, &image);
+    elect_behind_a_witness(&cluster, 0);
+    cluster.computers[0].resume();
+    cluster.world.run_for(ms(1000));
+    assert!(saved.take() != Some(Ok(())) || has_scene(&cluster), "a confirmed entry is gone");
+}
+
+/// Node 1 stands again and again, and so is many terms ahead of those who never got its requests.
+#[test]
+fn a_candidate_cannot_win_on_a_vote_that_was_forgotten() {
+    const HELD_UP_MS: u64 = 6000;
+    let mut cluster = Cluster::with_shard(5, 5);
+    let (image, witness) = (cluster.computers[OLD].disk().copy(), cluster.computers[2].clone());
+    connect_only(&cluster, &[(1, 2), (1, OLD)]);
+    keep_from_standing(&cluster, 2);
+    cluster.declare(0, false);
+    // The witness grants the trials. The requests that follow them are lost, and the last is held up.
+    let (delay, has_spoken) = (Rc::new(Cell::new(ms(1_000_000))), Rc::new(Cell::new(false)));
+    let (next_delay, speaks) = (delay.clone(), has_spoken.clone());
+    cluster.world.set_tamperer(move |from, _, _| {
+        if from == witness.address() {
+            witness.set_link_delay(next_delay.get());
+            speaks.set(true);
+        }
+    });
+    for ballot in 1..=8 {
+        if ballot == 8 {
+            delay.set(ms(HELD_UP_MS));
+        }
+        cluster.wait(ms(60_000), || has_spoken.take());
+        cluster.world.run_for(ms(5));
+        cluster.computers[2].set_link_delay(ms(0));
+    }
+    cluster.world.set_tamperer(|_, _, _| {});
+    cluster.declare(0, true);
+
+    wind_back(&mut cluster, &image);
+    elect_behind_a_witness(&cluster, 1);
+    assert_eq!(propose_scene(&cluster).take(), Some(Ok(())));
+    let _or_never = cluster.world.run_until(ms(HELD_UP_MS), || cluster.count(1, "replica_elections_won") > 0);
+    assert!(has_scene(&cluster));
+}
+
+fn forget_a_commit() -> Cluster {
+    let mut cluster = Cluster::with_shard(5, 5);
+    let image = cluster.computers[OLD].disk().copy();
+    connect_only(&cluster, &[(0, 1), (0, OLD)]);
+    assert_eq!(propose_scene(&cluster).take(), Some(Ok(())));
+    cluster.computers[0].kill();
+    cluster.declare(0, false);
+    connect_only(&cluster, &[(1, OLD), (2, OLD), (3, OLD), (2, 3)]);
+    wind_back(&mut cluster, &image);
+    cluster
+}
+
+#[test]
+fn a_witness_counts_for_as_long_as_it_answers_though_it_cannot_be_elected() {
+    let cluster = forget_a_commit();
+    cluster.world.run_for(ms(300_000));
+    assert!(has_scene(&cluster));
+}
+
+#[test]
+fn a_witness_that_falls_silent_is_waited_for_from_then_on() {
+    let cluster = forget_a_commit();
+    cluster.world.run_for(ms(13_000));
+    cluster.world.isolate(&cluster.computers[1]);
+    cluster.world.run_for(ms(8000));
+    assert!(has_scene(&cluster));
+}
+
+/// The longest log may be that of a learner that has not heard of its promotion, or of a voter that has been removed.
+#[test]
+fn a_power_cut_at_any_step_of_a_move_is_survived_with_the_leader_missing() {
+    for_seeds(400, |seed| {
+        let mut cluster = Cluster::new(seed, 6);
+        let mut random = cluster.world.random();
+        cluster.found(SHARD, &[0, 1, 2, 3, 4]);
+        cluster.write(SHARD, batch("scene", "saved"));
+        cluster.world.run_for(ms(2000));
+        // A voter that is down leaves before its successor votes, and one that is up afterwards.
+        let is_down = random.bool();
+        if is_down {
+            cluster.computers[4].lose_power();
+            cluster.declare(4, false);
+        }
+        cluster.computers.iter().for_each(|it| it.set_disk_latency(ms(1 << random.u8(..4))));
+        let (host, (_, leader)) = (cluster.computers[0].host(), cluster.leader(SHARD).unwrap());
+        cluster.computers[0].spawn(async move {
+            loop {
+                drop(leader.propose(batch("load", "more")));
+                host.sleep(ms(1)).await;
+            }
+        });
+        cluster.steer(SHARD, &[0, 1, 2, 3, 5]);
+        cluster.world.run_for(ms(random.u64(..150)));
+        cluster.computers.iter().for_each(Computer::lose_power);
+
+        let missing = [0, if is_down { 4 } else { random.usize(..6) }];
+        missing.into_iter().for_each(|node| cluster.declare(node, false));
+        (0..6).filter(|node| !missing.contains(node)).for_each(|node| cluster.restart(node));
+        cluster.wait(ms(16_000), || cluster.leader(SHARD).is_some());
+        assert!(cluster.leader(SHARD).unwrap().1.applied().get(b"scene").is_some());
+    });
+}
