@@ -8,22 +8,20 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use larkfs_base::{Bytes, Ino, KIB, Rope, Span};
+use larkfs_base::{Bytes, Ino, KIB, Rope, Segment, Span};
 use larkfs_cache::ReadError;
 use larkfs_host::Class;
-use larkfs_map::Standing;
-use larkfs_meta::{Data, INLINE_BYTES_MAX, InodeView};
+use larkfs_meta::{Data, INLINE_BYTES_MAX, InodeView, Purpose, Query};
+use larkfs_store::lost_among;
 
+use crate::facts::inode_in;
 use crate::files::{File, OpenFile};
 use crate::{Client, Error, Handle, Result, Seek};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
-/// A segment that its manager still points to is lost once its holders have denied it this often
-/// in a row, which takes some ten seconds.
-const DENIALS_MAX: u32 = 60;
-/// Machines that died long ago stay in the map, and must not turn every real loss into an endless wait.
-const ABSENCE_AWAITED_MAX: Duration = Duration::from_secs(3600);
+/// Whether a segment is lost is asked of every node, so only after this many denials, which take some ten seconds.
+const DENIALS_PER_CENSUS: u32 = 48;
 
 static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
 
@@ -158,7 +156,7 @@ impl Client {
     ) -> Result<Rope> {
         let file = opened.file();
         let range = offset..offset.saturating_add(len as u64);
-        let (mut pause, mut denials, mut denied) = (Duration::ZERO, 0, None);
+        let (mut pause, mut denials) = (Duration::ZERO, 0);
         loop {
             let plan = match reader {
                 Reader::Direct => {
@@ -170,20 +168,20 @@ impl Client {
             if pause.is_zero() {
                 self.read_ahead(opened, &plan);
             }
-            let (span, error) = match self.fetch(&plan).await {
+            let (at, span, error) = match self.fetch(&plan).await {
                 Ok(bytes) => {
                     self.count_traffic("client_read_bytes", opened.file().ino, bytes.len());
                     return Ok(bytes);
                 }
                 Err(failure) => failure,
             };
-            // "Gone" once means that the cleaner was quicker. Only a fresh map that still points there means a loss.
-            let is_denial = error == ReadError::Gone && denied.replace(span.segment) == Some(span.segment);
-            denials = if is_denial && !self.awaits_a_node() { denials + 1 } else { 0 };
-            if denials >= DENIALS_MAX {
+            // Most often the cleaner was quicker, and a fresh map points elsewhere.
+            denials += u32::from(error == ReadError::Gone);
+            if denials == DENIALS_PER_CENSUS && self.is_lost(file.ino, at, span.segment).await? {
                 tracing::error!(ino = %file.ino, segment = %span.segment.id, "part of a file is lost");
                 return Err(Error::DataLost);
             }
+            denials %= DENIALS_PER_CENSUS;
             self.host().meters().add("client_read_retries", 1);
             self.host().sleep(self.host().jitter(pause)).await;
             pause = (pause * 2).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
@@ -191,15 +189,13 @@ impl Client {
         }
     }
 
-    /// A slot counts as filled though its heir could not rebuild some segment, so the heir's "I don't have it"
-    /// proves nothing while the slot's last node may come back. The map no longer says which that was.
-    fn awaits_a_node(&self) -> bool {
-        let (view, map) = (&self.0.view, self.0.view.map());
-        map.members.iter().any(|(&node, member)| {
-            member.standing != Standing::Draining
-                && !map.is_up(node)
-                && view.absence(node) < ABSENCE_AWAITED_MAX
-        })
+    /// Whether nobody has `segment`, and the manager then says that the file still has it at offset `at`.
+    async fn is_lost(&self, ino: Ino, at: u64, segment: Segment) -> Result<bool> {
+        if lost_among(&self.0.view, &[segment]).await.is_empty() {
+            return Ok(false);
+        }
+        let view = inode_in(self.ask(Query::Inode { ino, from: at, purpose: Purpose::Look }).await, ino)?;
+        Ok(view.extents.iter().any(|it| matches!(it.data, Data::Stored(span) if span.segment == segment)))
     }
 
     async fn plan(&self, file: &File, range: Range<u64>) -> Result<Plan> {
@@ -240,12 +236,14 @@ impl Client {
         }
     }
 
-    async fn fetch(&self, plan: &Plan) -> std::result::Result<Rope, (Span, ReadError)> {
-        let fetch = async |part: &Part| match part {
+    async fn fetch(&self, plan: &Plan) -> std::result::Result<Rope, (u64, Span, ReadError)> {
+        let fetch = async |(&at, part): (&u64, &Part)| match part {
             Part::Here(bytes) => Ok(bytes.clone()),
-            Part::Stored(span) => self.0.cache.read(*span, Class::Read).await.map_err(|error| (*span, error)),
+            Part::Stored(span) => {
+                self.0.cache.read(*span, Class::Read).await.map_err(|error| (at, *span, error))
+            }
         };
-        let fetched = try_join_all(plan.parts.values().map(fetch)).await?;
+        let fetched = try_join_all(plan.parts.iter().map(fetch)).await?;
         let mut bytes = Rope::new();
         for (&start, part) in plan.parts.keys().zip(fetched) {
             pad(&mut bytes, start - plan.range.start);

@@ -82,7 +82,7 @@ impl Node {
         Cleaner::start(&view, &store, &repair, &log, &managers);
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
-        let operator = Operator::start(&view, &client, &cache, &log, &store, &managers);
+        let operator = Operator::start(&view, &client, &cache, &log, &managers);
         Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator })))
     }
 

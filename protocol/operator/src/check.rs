@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use larkfs_base::{Ino, NodeId, PARITY_FRAGMENTS, Segment};
-use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_meta::{Entry, Kind, Name, Refusal};
+use larkfs_store::{Holds, lost_among};
 use larkfs_stripe::Fragment;
 use serde::{Deserialize, Serialize};
 
@@ -55,15 +55,6 @@ pub struct Checked {
     pub findings: Vec<Finding>,
     pub subdirectories: Vec<(Name, Ino)>,
     pub next: Option<Place>,
-}
-
-/// The reply says, of each, whether the node has it.
-#[derive(Serialize, Deserialize)]
-struct Holds(Vec<Fragment>);
-
-impl Request for Holds {
-    const METHOD: Method = Method(Service::Operator, 3);
-    type Reply = Vec<bool>;
 }
 
 impl Operator {
@@ -142,36 +133,22 @@ impl Operator {
         for fragment in segments.iter().flat_map(|&segment| Fragment::all_of(segment)) {
             self.homes(fragment).into_iter().for_each(|node| asked.entry(node).or_default().push(fragment));
         }
-        let questions = asked.iter().map(|(&node, fragments)| (node, Holds(fragments.clone()))).collect();
+        let questions = asked.into_iter().map(|(node, fragments)| (node, Holds(fragments))).collect();
         let mut present = BTreeSet::new();
-        for (node, holds) in self.ask_each(questions, CALL_TIME_MAX).await {
-            let fragments = asked.remove(&node).unwrap_or_default();
-            present.extend(
-                fragments.into_iter().zip(holds).filter_map(|(fragment, held)| held.then_some(fragment)),
-            );
+        for (_, holdings) in self.ask_each(questions, CALL_TIME_MAX).await {
+            present.extend(holdings.fragments);
         }
-        let map = self.view.map();
-        let unknown: BTreeSet<Fragment> = asked
-            .into_iter()
-            .filter(|(node, _)| map.members.contains_key(node))
-            .flat_map(|(_, fragments)| fragments)
-            .collect();
-
-        let judge = |segment| {
-            let missing: Vec<_> =
-                Fragment::all_of(segment).filter(|fragment| !present.contains(fragment)).collect();
-            match missing.len() {
-                0 => Condition::Safe,
-                1..=PARITY_FRAGMENTS => Condition::ReducedRedundancy,
-                _ if missing.iter().filter(|fragment| !unknown.contains(fragment)).count()
-                    > PARITY_FRAGMENTS =>
-                {
-                    Condition::Lost
-                }
-                _ => Condition::Unavailable,
-            }
+        let judge = |segment| match Fragment::all_of(segment).filter(|it| !present.contains(it)).count() {
+            0 => Condition::Safe,
+            1..=PARITY_FRAGMENTS => Condition::ReducedRedundancy,
+            _ => Condition::Unavailable,
         };
-        segments.into_iter().map(|segment| (segment, judge(segment))).collect()
+        let mut conditions: BTreeMap<_, _> = segments.into_iter().map(|it| (it, judge(it))).collect();
+        let unreadable = conditions.iter().filter(|(_, condition)| **condition == Condition::Unavailable);
+        let unreadable: Vec<Segment> = unreadable.map(|(&segment, _)| segment).collect();
+        conditions
+            .extend(lost_among(&self.view, &unreadable).await.into_iter().map(|it| (it, Condition::Lost)));
+        conditions
     }
 
     /// Its slot's node, and then the one that the slot is moving from.
@@ -182,12 +159,5 @@ impl Operator {
             .zip(fragment.slot())
             .and_then(|(group, slot)| group.slots.get(slot));
         slot.into_iter().flat_map(|slot| slot.holders()).collect()
-    }
-
-    pub(crate) fn serve_holdings(&self) {
-        let store = self.store.clone();
-        self.view.rpc().serve(move |_, Holds(fragments)| {
-            std::future::ready(fragments.into_iter().map(|fragment| store.has(fragment)).collect())
-        });
     }
 }

@@ -28,7 +28,6 @@ use larkfs_log::Log;
 use larkfs_manager::Managers;
 use larkfs_map::{Petition, PetitionError, View};
 use larkfs_meta::Refusal;
-use larkfs_store::Store;
 
 pub use activity::{Activity, BusyNode};
 pub use check::{Checked, Condition, Finding, Place};
@@ -57,30 +56,20 @@ pub struct Operator {
     client: Client,
     cache: Cache,
     log: Log,
-    store: Store,
     managers: Managers,
 }
 
 impl Operator {
-    pub fn start(
-        view: &View,
-        client: &Client,
-        cache: &Cache,
-        log: &Log,
-        store: &Store,
-        managers: &Managers,
-    ) -> Operator {
+    pub fn start(view: &View, client: &Client, cache: &Cache, log: &Log, managers: &Managers) -> Operator {
         let operator = Operator {
             view: view.clone(),
             client: client.clone(),
             cache: cache.clone(),
             log: log.clone(),
-            store: store.clone(),
             managers: managers.clone(),
         };
         operator.serve_inspections();
         operator.serve_vitals();
-        operator.serve_holdings();
         operator.serve_residence();
         operator.serve_warming();
         operator

@@ -132,3 +132,19 @@ impl Request for Measure {
     const METHOD: Method = Method(Service::Store, 6);
     type Reply = Space;
 }
+
+/// Asks which of these the store has, whether their slots are its own or not.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Holds(pub Vec<Fragment>);
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub fragments: Vec<Fragment>,
+    /// By another map than the caller's, fragments may be moving elsewhere.
+    pub map_version: u64,
+}
+
+impl Request for Holds {
+    const METHOD: Method = Method(Service::Store, 7);
+    type Reply = Holdings;
+}

@@ -11,8 +11,10 @@
 //! | `room`, `limits` | how much space there is, and who may take it |
 //! | `pace` | the limit on the rate of upkeep |
 //! | `remind` | telling a slot's owner of a fragment that it may lack |
+//! | `census` | asking every store before a segment is called lost |
 
 mod calls;
+mod census;
 mod commit;
 mod format;
 mod free;
@@ -37,9 +39,10 @@ use larkfs_map::{Missing, View};
 use larkfs_stripe::{Blocks, Fragment};
 
 pub use crate::calls::{
-    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read, ReadError,
-    StaleGroup, Suspect,
+    Delete, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply,
+    Read, ReadError, StaleGroup, Suspect,
 };
+pub use crate::census::lost_among;
 use crate::commit::{Change, Queue};
 pub use crate::format::footprint;
 use crate::index::Index;

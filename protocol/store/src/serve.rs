@@ -12,8 +12,8 @@ use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
 use crate::{
-    Delete, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read, StaleGroup,
-    Store, Suspect,
+    Delete, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply,
+    Read, StaleGroup, Store, Suspect,
 };
 
 const MAP_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -41,6 +41,11 @@ impl Store {
         });
         let store = self.clone();
         rpc.serve(move |_, lacking: Lacking| store.clone().lacking(lacking));
+        let store = self.clone();
+        rpc.serve(move |_, Holds(mut fragments)| {
+            fragments.retain(|&fragment| store.has(fragment));
+            std::future::ready(Holdings { fragments, map_version: store.0.view.map().version })
+        });
         let store = self.clone();
         rpc.serve(move |_, Measure| std::future::ready(store.space()));
         let store = self.clone();

@@ -4,6 +4,7 @@ use larkfs_base::{Ino, KIB, MIB};
 use larkfs_client::{Access, Error, Lookup};
 use larkfs_map::{Petition, Standing};
 use larkfs_node::{DataState, Verdict};
+use larkfs_operator::{Condition, Place};
 use larkfs_world::{DiskFaults, Outcome};
 
 use crate::studio::{LOST_AFTER, Studio, seconds};
@@ -328,6 +329,14 @@ fn read_behind_a_lost_node(studio: &Studio) -> (usize, Outcome<Result<usize, Err
     (holders[2], read)
 }
 
+/// What `larkfs fsck` finds.
+fn conditions(studio: &Studio) -> Vec<Condition> {
+    let operator = studio.node(0).operator().clone();
+    let check = async move { operator.check(Place { dir: Ino::ROOT, after: None }).await };
+    let checked = studio.finish(studio.computers[0].spawn(check)).unwrap();
+    checked.findings.into_iter().map(|finding| finding.condition).collect()
+}
+
 /// Found by the simulator: the lost node's heir had nothing either, and the file was called lost.
 #[test]
 fn a_read_waits_for_a_node_that_was_given_up_on_and_may_have_the_last_copy() {
@@ -338,10 +347,28 @@ fn a_read_waits_for_a_node_that_was_given_up_on_and_may_have_the_last_copy() {
 }
 
 #[test]
+fn a_read_waits_for_as_long_as_a_node_that_has_returned_takes_to_hand_in_the_last_copy() {
+    let studio = Studio::up(15, 8);
+    let (lost, read) = read_behind_a_lost_node(&studio);
+    let set_write_errors = |write_errors| {
+        let faults = DiskFaults { write_errors, prefix: "frag", ..DiskFaults::default() };
+        let others = studio.computers.iter().filter(|computer| computer.index() != lost);
+        others.for_each(|computer| computer.disk().set_faults(faults));
+    };
+    set_write_errors(1.0);
+    studio.restart(lost);
+    studio.run_for(seconds(60.0));
+    assert_eq!(conditions(&studio), [Condition::Unavailable]);
+    set_write_errors(0.0);
+    assert_eq!(studio.finish(read), Ok(32 * KIB));
+}
+
+#[test]
 fn a_read_fails_once_the_last_copy_is_known_to_be_gone() {
     let studio = Studio::up(15, 8);
     let (lost, read) = read_behind_a_lost_node(&studio);
     studio.computers[lost].disk().wipe();
     studio.restart(lost);
     assert_eq!(studio.finish(read), Err(Error::DataLost));
+    assert_eq!(conditions(&studio), [Condition::Lost]);
 }
