@@ -197,6 +197,72 @@ fn no_faults_or_moves_lose_or_fork_a_log_and_every_group_settles_afterwards() {
     for_seeds(100, run);
 }
 
+/// One node's disk is wound back again and again, with no stamps to tell. Everything heals every few seconds, so
+/// probation never has to take it on trust.
+fn run_with_an_old_disk(seed: u64) {
+    const OLD: usize = 0;
+    const SIZE: usize = 16;
+    let mut cluster = Cluster::switched_off(seed, NODES);
+    let (mut random, history) = (cluster.world.random(), Rc::new(History::default()));
+    let shared = history.clone();
+    cluster.on_leadership =
+        Rc::new(move |computer, leader| extend_chain(computer, leader, shared.clone(), SIZE));
+    (0..NODES).for_each(|node| cluster.restart(node));
+    let placement = |random: &mut fastrand::Rng| {
+        let mut nodes: Vec<_> = (0..NODES).collect();
+        random.shuffle(&mut nodes);
+        nodes[..5].to_vec()
+    };
+    GROUPS.into_iter().for_each(|group| cluster.found(group, &placement(&mut random)));
+    let (stragglers, straggler_delay) = (random.f64() * 0.05, ms(random.u64(1..3000)));
+    cluster.world.set_weather(Weather { stragglers, straggler_delay, ..Weather::default() });
+    cluster.world.run_for(ms(100));
+    (0..NODES).for_each(|node| cluster.restart(node));
+
+    for _ in 0..6 {
+        let (image, heal_at) = (cluster.computers[OLD].disk().copy(), cluster.world.now() + ms(6000));
+        while cluster.world.now() < heal_at {
+            let (node, group) = (random.usize(..NODES), GROUPS[random.usize(..GROUPS.len())]);
+            let node = cluster.leader(group).filter(|_| random.bool()).map_or(node, |(leader, _)| leader);
+            let (computer, other) =
+                (cluster.computers[node].clone(), cluster.computers[random.usize(..NODES)].clone());
+            match random.u8(..16) {
+                0 | 1 => {
+                    cluster.computers[OLD].lose_power();
+                    cluster.computers[OLD].disk().restore(&image);
+                    revive(&mut cluster, OLD, SIZE);
+                }
+                2 => {
+                    computer.lose_power();
+                    revive(&mut cluster, node, SIZE);
+                }
+                3 => computer.pause(),
+                4 => computer.resume(),
+                5 => cluster.world.reconnect(&computer),
+                6 => cluster.world.partition(&[computer, other]),
+                7..=10 => cluster.world.cut(&computer, &other),
+                11 => cluster.declare(node, false),
+                12 | 13 => cluster.steer(group, &placement(&mut random)),
+                _ => (0..NODES).for_each(|node| cluster.on(node, move |replicas| replicas.complain(group))),
+            }
+            cluster.world.run_for(ms([1, 1, 5, 30, 100, 300, 1500][random.usize(..7)]));
+        }
+        cluster.world.heal();
+        cluster.computers.iter().for_each(Computer::resume);
+        (0..NODES).for_each(|node| cluster.declare(node, true));
+        for group in GROUPS {
+            let length = history.length_before(group, u64::MAX);
+            (0..NODES).for_each(|node| cluster.on(node, move |replicas| replicas.complain(group)));
+            cluster.wait(ms(30_000), || history.length_before(group, u64::MAX) > length);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_wound_back_amid_faults_and_moves_never_loses_or_forks_a_log() {
+    for_seeds(20, run_with_an_old_disk);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     assert!((0..5).all(|seed| run(seed) == run(seed)));

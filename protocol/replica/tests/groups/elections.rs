@@ -211,3 +211,25 @@ fn a_stand_in_keeps_the_group_until_the_preferred_leader_is_back() {
         assert_eq!(leader_node(&cluster), Some(leader));
     }
 }
+
+/// With these seeds, a message from the dead leader comes late, and takes the first in turn out of the election.
+#[test]
+fn word_of_a_death_that_overtakes_the_leaders_last_message_delays_no_election() {
+    for seed in [1, 416] {
+        let mut cluster = Cluster::new(seed, 5);
+        cluster.found(SHARD, &[0, 1, 2, 3, 4]);
+        cluster.write(SHARD, batch("first", "1"));
+        cluster.world.run_for(ms(2000));
+        cluster.write(SHARD, batch("key", "value"));
+        for node in [0, 1] {
+            cluster.computers[node].lose_power();
+            cluster.declare(node, false);
+        }
+        cluster.wait(ms(1000), || leader_node(&cluster).is_some());
+        for node in [1, 0] {
+            cluster.restart(node);
+            cluster.declare(node, true);
+        }
+        cluster.settle(SHARD, ms(20_000));
+    }
+}
