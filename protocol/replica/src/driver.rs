@@ -15,7 +15,7 @@ use larkfs_host::{Host, Signal};
 use crate::group::{Progress, Replica};
 use crate::lag::Lags;
 use crate::snapshot::Snapshots;
-use crate::storage::{Position, Step, Store};
+use crate::storage::{Step, Store};
 use crate::wire::{Body, Floor, Letter, Mail};
 use crate::{Applied, Leader, RaftGroup};
 
@@ -37,11 +37,8 @@ pub enum Input {
     LivenessChanged,
     Abdicate,
     Floor(Floor),
-    /// What a replica on probation has sent with its call.
-    Sounded {
-        commit: Position,
-        fence: u64,
-    },
+    /// A term that a replica on probation wants this one to have reached.
+    Fence(u64),
     /// The answer to a check on the leader of `term`.
     Checked {
         term: u64,

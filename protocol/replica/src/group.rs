@@ -152,7 +152,7 @@ impl Replica {
             Input::Complaint => self.doubt_leader(true),
             Input::LivenessChanged => self.take_liveness(),
             Input::Floor(floor) => self.take_floor(floor),
-            Input::Sounded { commit, fence } => self.take_sounding(commit, fence),
+            Input::Fence(term) => self.take_fence(term),
             Input::Abdicate => self.abdicate(),
             Input::Checked { term, healthy } => self.take_check(term, healthy),
             Input::SnapshotSent { term, to, index } if term == self.raft.term => {

@@ -100,7 +100,6 @@ pub struct Sound {
     pub to: ReplicaId,
     /// Not all have answered before, so a leader must be found, and prove itself.
     pub insists: bool,
-    pub commit: Position,
     /// Unless zero, a term for a replica that has no leader to move on to.
     pub fence: u64,
 }

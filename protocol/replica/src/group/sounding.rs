@@ -21,7 +21,7 @@ use larkfs_base::ReplicaId;
 
 use super::Replica;
 use crate::driver::{Input, Node};
-use crate::storage::{Log, Origin, Position};
+use crate::storage::{Log, Origin};
 use crate::wire::{Floor, Sound, Sounding};
 use crate::{Batch, RaftGroup};
 
@@ -34,11 +34,7 @@ const FENCE_AFTER: Duration = Duration::from_secs(1);
 const TRUSTED_AFTER: Duration = Duration::from_secs(12);
 
 impl Replica {
-    /// The caller cannot stand, so what it knows of a change of members must reach those who can.
-    pub(super) fn take_sounding(&mut self, commit: Position, fence: u64) {
-        if self.leading.is_none() {
-            self.raft.raft_log.maybe_commit(commit.index, commit.term);
-        }
+    pub(super) fn take_fence(&mut self, fence: u64) {
         if self.is_short_of(fence) {
             self.raft.become_follower(fence, raft::INVALID_ID);
         }
@@ -59,16 +55,16 @@ pub fn serve(node: &Rc<Node>) {
     node.rpc.serve(move |_, request: Sound| answer(asked.clone(), request));
 }
 
-async fn answer(node: Rc<Node>, Sound { group, to, insists, commit, fence }: Sound) -> Option<Sounding> {
+async fn answer(node: Rc<Node>, Sound { group, to, insists, fence }: Sound) -> Option<Sounding> {
     if to != node.me {
         return None;
     }
     let holds = |test: &dyn Fn(&Replica) -> bool| node.replica(group).is_some_and(|it| test(&it.borrow()));
     let mut is_proven = false;
-    if insists && commit.is_plausible() && (Floor { term: fence, last: commit }).is_plausible() {
+    if insists && (Floor { term: fence, ..Floor::default() }).is_plausible() {
         // The caller may be the very leader that this replica still believes in.
         node.agenda.push(group, Input::Complaint);
-        node.agenda.push(group, Input::Sounded { commit, fence });
+        node.agenda.push(group, Input::Fence(fence));
         if let Some(leader) = node.replica(group).and_then(|replica| replica.borrow().leader()) {
             let barrier = node.host().timeout(PROOF_TIME_MAX, leader.propose(Batch::default()));
             is_proven = matches!(barrier.await, Ok(Ok(())));
@@ -183,17 +179,12 @@ async fn sound(
     insists: bool,
     fence: u64,
 ) -> Option<Round> {
-    let (own, commit) = {
-        let replica = node.replica(group)?;
-        let replica = replica.borrow();
-        others.extend(replica.probation.callers());
-        let log = replica.log.borrow();
-        (describe(&log, node.me), log.applied())
-    };
+    others.extend(node.replica(group)?.borrow().probation.callers());
+    let own = describe(&node.store.log(group)?.borrow(), node.me);
     others.extend(own.voters.iter().flatten());
     others.remove(&node.me);
     let ask = async |to: ReplicaId| {
-        let request = Sound { group, to, insists, commit, fence };
+        let request = Sound { group, to, insists, fence };
         let answer = node.rpc.call(to.node, &request, ANSWER_TIME_MAX).await.ok()?;
         answer.as_ref().is_none_or(|it| it.floor.is_plausible()).then_some((to, answer))
     };

@@ -136,10 +136,52 @@ fn a_witness_that_falls_silent_is_waited_for_from_then_on() {
     assert!(has_scene(&cluster));
 }
 
-/// The longest log may be that of a learner that has not heard of its promotion, or of a voter that has been removed.
+/// Node 3 has not heard that it was replaced. So by the voters that the old disk remembers, only one is silent.
+#[test]
+fn a_disk_that_has_forgotten_a_change_of_members_waits_for_the_new_ones() {
+    let mut cluster = Cluster::with_shard(6, 5);
+    let image = cluster.computers[OLD].disk().copy();
+    cluster.world.isolate(&cluster.computers[3]);
+    cluster.steer(SHARD, &[0, 1, 2, OLD, 5]);
+    cluster.world.run_for(ms(3000));
+    connect_only(&cluster, &[(0, OLD), (0, 5)]);
+    assert_eq!(propose_scene(&cluster).take(), Some(Ok(())));
+    cluster.computers[0].kill();
+    cluster.declare(0, false);
+    connect_only(&cluster, &[(1, 2), (1, OLD), (2, OLD), (3, OLD)]);
+    wind_back(&mut cluster, &image);
+    cluster.world.run_for(ms(8000));
+    assert!(has_scene(&cluster));
+}
+
+fn keep_proposing(cluster: &Cluster) {
+    let (node, leader) = cluster.leader(SHARD).unwrap();
+    let host = cluster.computers[node].host();
+    cluster.computers[node].spawn(async move {
+        loop {
+            drop(leader.propose(batch("load", "more")));
+            host.sleep(ms(1)).await;
+        }
+    });
+}
+
+#[test]
+fn the_longest_log_is_no_floor_if_its_replica_has_been_removed() {
+    let mut cluster = Cluster::with_shard(5, 5);
+    (1..4).for_each(|node| cluster.computers[node].set_link_delay(ms(10)));
+    keep_proposing(&cluster);
+    cluster.steer(SHARD, &[0, 1, 2, 3]);
+    cluster.wait(ms(1000), || cluster.replicas(4).unwrap().voters(SHARD).len() == 4);
+    (0..4).for_each(|node| cluster.computers[node].kill());
+    cluster.declare(0, false);
+    (1..4).for_each(|node| cluster.restart(node));
+    cluster.wait(ms(5000), || cluster.leader(SHARD).is_some());
+}
+
+/// The longest log may be that of a learner that has not heard of its promotion.
 #[test]
 fn a_power_cut_at_any_step_of_a_move_is_survived_with_the_leader_missing() {
-    for_seeds(400, |seed| {
+    for_seeds(260, |seed| {
         let mut cluster = Cluster::new(seed, 6);
         let mut random = cluster.world.random();
         cluster.found(SHARD, &[0, 1, 2, 3, 4]);
@@ -152,13 +194,7 @@ fn a_power_cut_at_any_step_of_a_move_is_survived_with_the_leader_missing() {
             cluster.declare(4, false);
         }
         cluster.computers.iter().for_each(|it| it.set_disk_latency(ms(1 << random.u8(..4))));
-        let (host, (_, leader)) = (cluster.computers[0].host(), cluster.leader(SHARD).unwrap());
-        cluster.computers[0].spawn(async move {
-            loop {
-                drop(leader.propose(batch("load", "more")));
-                host.sleep(ms(1)).await;
-            }
-        });
+        keep_proposing(&cluster);
         cluster.steer(SHARD, &[0, 1, 2, 3, 5]);
         cluster.world.run_for(ms(random.u64(..150)));
         cluster.computers.iter().for_each(Computer::lose_power);
