@@ -7,10 +7,10 @@ catches up before it votes or answers. But after a power cut every disk is in do
 | | Catches | Then |
 |---|---|---|
 | **Stamps** (`boot/vouching.rs`). A majority of the council must answer; the Raft peers are asked once. | Any disk that is older than its last renewal, 400 ms | It erases its Raft state, and returns as a new member |
-| **Probation** (`group/probation.rs`). After *every* start each replica sits out, sounds the other voters, and takes the latest that they know as its floor. | Any disk, if one replica that has the forgotten entry answers | It votes for nobody below the floor, and catches up as any follower does |
+| **Probation** (`group/probation.rs`, `sounding.rs`). After *every* start each replica sits out, sounds the other voters, and takes the latest that they know as its floor. | Any disk, if one replica that has the forgotten entry answers | It votes for nobody below the floor, and catches up as any follower does |
 | **Signs of a copy** (`runtime/origin.rs`): the log files' birth and change times | Files put back by `cp`, `tar` or `rsync`, in place too | It waits for a witness without limit |
 
-A replica is taken on trust only if its group has a bare majority with it, has had no leader for 12 s, and nothing shows it to be a copy.
+A replica is taken on trust only if its group has a bare majority with it, has had no leader and lost no further voter for 12 s, and nothing shows it to be a copy.
 The mount does not wait for that; calls to that shard do.
 
 **Does probation work by itself?** With the stamps' verdict ignored, 600 seeds with 1,534 old disks (`--faults olddisk,twodown,partition,blackout`)
@@ -40,11 +40,45 @@ Take a disk rolled back *below the file system* (a snapshot of the volume or the
 last renewal; an entry that only it and two others had; and both others away for over 12 s. No node that is up holds any trace of the entry.
 The state is the same, bit for bit, as after a power cut with two nodes missing, which must start. So the entry is lost.
 
-Two narrower cases could be closed, and are not:
-- With one voter silent and no leader, a replica goes on after 3 s. The silent one may be paused, holding a vote or an acknowledgement that the disk has
-  forgotten, while its request to a third voter is held up in the network for longer still. Closing that needs every message to name every restart that its sender knows of.
-- A floor lapses after 24 s with no leader, unless the disk is a copy. The longest log may belong to a replica that can never be elected, and
-  the group must not wait for it for ever. So a witness that answers, but for that long cannot win an election, stops counting.
+"Away" includes a voter whose disk cannot sync for that long. And all of this allows for one such disk in a group: two that were
+rolled back together vouch for each other, unless they show that they are copies.
+
+## Two timers that stood in for knowledge
+We first left two narrower cases open. Each now has a test (`replica/tests/groups/probation.rs`) in which the old code loses a confirmed entry or forks the log.
+
+**A replica went on after 3 s with one voter silent.** But the silent one may still be counting what the disk has forgotten. A paused leader needs no
+slow network for that: it wakes, sends its entry to a witness again, and commits.
+
+| Option | |
+|---|---|
+| Every message names every restart that its sender knows of | New state in each letter and on each disk. Rejected |
+| Votes and acknowledgements expire, as leases do | Every answer must echo a time, and slow disks could then elect nobody. Rejected |
+| Wait for the silent voter too | A power cut with one node missing would take 12 s, and the gap would only be later. Rejected |
+| **A fence**: the witnesses move on to a new term | Chosen. Raft already refuses the past |
+
+The fence is one above the highest term among witnesses that cover every majority. Why that is enough:
+1. A leader was elected by a majority, which has a witness in it. So its term is below the fence, and no witness acknowledges it again. Whatever
+   it can still commit is on a witness already, and so under the floor.
+2. A candidate's trial was granted by a majority. A voter now grants one only from the term just before it, durably. So the candidate's term is at most the
+   fence, and the replica votes only above that. Without this rule a candidate that failed eight times was eight terms ahead of every witness.
+
+**A floor lapsed after 24 s with no leader,** because the longest log might be that of a replica that can never be elected. So a witness behind a bad
+link stopped counting. We asked instead *which* replicas can never be elected. There are two kinds:
+- A learner whose promotion is in its log, but not known to be committed. It may have been counted as a voter, so now it may stand. A power cut
+  during a move met this in 20 of 3,200 runs, so simply deleting the lapse would have stopped those groups for good.
+- One that knows that it has been removed. It has not been counted since, so it offers only what it knows to be committed.
+
+Any other is only out of reach or slow, and is waited for. Writing out the argument showed two more gaps, which have tests too. The 12 s of trust
+did not start again when a witness fell silent, so one lost answer could lower a floor. And a disk that had forgotten a change of members counted its
+witnesses among the old ones. Now the voters are those of the longest log.
+
+| Five replicas lose power. Median ms to a leader, 100 simulated runs | All return | One missing | Two missing |
+|---|---|---|---|
+| Before (`d4b1c6ac`) | 40 | 3,591 | 12,747 |
+| With the fence | 38 | 1,657 | 12,733 |
+
+`chaos.rs` also winds one disk back at random, amid cuts, pauses and moves, with no stamps to help. 1,200 seeds were clean, and with probation
+trusting at once 33 of 320 lose an entry. The old code passes its first 20 seeds too: it took the directed tests to show the gaps.
 
 ## What went wrong
 - I first made a replica wait for a voter that had been erased since. It can never answer; an existing test of three replicas showed it.

@@ -63,7 +63,9 @@ A start now writes the last batch again before it syncs (`e2d6f08`). With only t
 
 The last sweep found one more (2041365 at `6d85f61`). A segment was two fragments short, and the node with a third had been given up. Its heir could not
 rebuild that one, called the slot filled, and told a reader that it had nothing. The reader called the file lost, two seconds before the node came back with it.
-Now no file is called lost while a node has been away for under an hour (`2b3f2a8`). A returning node that takes over ten seconds to hand the fragment in can still cause that error.
+First we called no file lost while a node was away (`2b3f2a8`). But a returning node that took over ten seconds to hand the fragment in still caused the error,
+and `fsck` said "lost" for the same wrong reason. Now both ask *every* store what it has of the segment (`store/census.rs`), and then ask the manager whether the file still points to it.
+We thought of having a node report that it has strays. But a report is always a little old, and one stray anywhere would hold up every verdict.
 
 ## A group that has no heir
 Groups have one node fewer than a small cluster, so the first loss finds heirs and the second does not. That left clusters of up to 13 nodes

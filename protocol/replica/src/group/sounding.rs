@@ -115,6 +115,11 @@ impl Round {
         self.longest.voters.iter().flatten().copied().filter(|&voter| voter != self.me).collect()
     }
 
+    /// Not if somebody was dropped beyond the end of the longest log.
+    fn knows_voters(&self) -> bool {
+        self.floor().last <= self.longest.floor.last
+    }
+
     fn has_majority(&self, counts: impl Fn(ReplicaId) -> bool) -> bool {
         let is_majority =
             |voters: &BTreeSet<_>| 2 * voters.iter().filter(|&&voter| counts(voter)).count() > voters.len();
@@ -153,7 +158,8 @@ pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
         // A voter that has since been erased has nothing to add, however long it is waited for.
         let is_unanimous = silent.iter().all(|voter| !is_copy && round.replies.contains_key(voter));
         let is_trusted = !is_copy && stuck >= TRUSTED_AFTER;
-        if proven.is_some() || is_unanimous || round.is_covered(|answer| answer.is_fenced) || is_trusted {
+        let is_witnessed = round.knows_voters() && (is_unanimous || round.is_covered(|it| it.is_fenced));
+        if proven.is_some() || is_witnessed || is_trusted {
             node.agenda.push(group, Input::Floor(proven.unwrap_or(round.floor())));
             pause = PAUSE_MAX;
         } else if fence == 0 && stuck >= FENCE_AFTER && round.is_covered(|_| true) {
