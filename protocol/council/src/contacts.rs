@@ -137,7 +137,7 @@ impl Contacts {
             chair.into_iter().chain(seats.filter(|&seat| Some(seat) != chair)).collect();
         nodes.sort_by_key(|&node| self.rpc.is_silent(node));
         for node in nodes {
-            if let Some(reply) = self.rpc.call(node, request, limit).await.ok().and_then(&accept) {
+            if let Some(reply) = self.rpc.call_urgently(node, request, limit).await.ok().and_then(&accept) {
                 self.set_chair(node);
                 return Some((node, reply));
             }

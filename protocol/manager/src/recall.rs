@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use larkfs_base::{Ino, LeaseId, NodeId};
-use larkfs_host::rpc::{CallError, Request};
+use larkfs_host::rpc::Request;
 use larkfs_map::Petition;
 use larkfs_meta::{Recall, Token};
 use rand::seq::IndexedRandom;
@@ -94,17 +94,11 @@ impl Manager {
         least + self.view.rpc().reply_time() * REPLY_TIMES_ALLOWED
     }
 
-    /// Calls a client directly, then by datagram, and then by way of a member of the council.
+    /// Calls a client directly, and then by way of a member of the council.
     pub(crate) async fn reach<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Reply> {
         let rpc = self.view.rpc();
-        let direct = match rpc.call(node, request, self.patience(ANSWER_TIME_MAX)).await {
-            Ok(reply) => Some(reply),
-            Err(CallError::Silent) => None,
-            // On a full machine, connections can stall for seconds while datagrams keep the lease.
-            Err(_) => rpc.hail(node, request).await,
-        };
-        if direct.is_some() {
-            return direct;
+        if let Ok(reply) = rpc.call_urgently(node, request, self.patience(ANSWER_TIME_MAX)).await {
+            return Some(reply);
         }
         let mut relays: Vec<NodeId> = self.view.map().council.seats.iter().map(|seat| seat.node).collect();
         relays.retain(|&relay| relay != node && relay != self.view.me() && self.view.is_responsive(relay));

@@ -2,16 +2,19 @@
 //!
 //! An ordinary call to a stranger opens a connection each way, which costs far more than the call.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::select;
 use larkfs_base::{NodeId, codec};
 
 use super::wire::Kind;
-use super::{Peer, Request, Rpc};
+use super::{CallError, Peer, Request, Rpc};
 
 pub(super) const DATAGRAM_BYTES_MAX: usize = 1200;
 const TRIES: u32 = 3;
 const FIRST_TRY_TIME: Duration = Duration::from_millis(70);
+const CONNECTION_PATIENCE: Duration = Duration::from_millis(300);
 
 impl Rpc {
     /// `request` may be acted on more than once. `None` means only that an ordinary call should be tried.
@@ -27,6 +30,25 @@ impl Rpc {
             }
         }
         None
+    }
+
+    /// Like [`call`](Self::call), but it also hails for as long as that is slow, so `request` may be acted on more than
+    /// once. On a full link or machine, a connection can stall for longer than a lease while datagrams get through.
+    pub async fn call_urgently<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Reply, CallError> {
+        let hails = async {
+            loop {
+                self.0.host.sleep(CONNECTION_PATIENCE + self.reply_time() * 2).await;
+                if let Some(reply) = self.hail(to, request).await {
+                    return Ok(reply);
+                }
+            }
+        };
+        select(pin!(self.call(to, request, limit)), pin!(hails)).await.factor_first().0
     }
 
     /// Like [`cast`](Self::cast), but by datagram if it fits in one. So it may overtake earlier messages.

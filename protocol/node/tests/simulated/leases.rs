@@ -164,3 +164,21 @@ fn a_node_that_cannot_fetch_the_map_follows_the_council_to_new_seats() {
     assert_eq!((studio.map(0).council.seats.len(), studio.map(1).council.seats.len()), (5, 1));
     assert_eq!(studio.node(1).view().valid_lease().map(|held| held.id), Some(before));
 }
+
+/// Likewise: the lease had begun, and the word of it was stuck behind other nodes' maps.
+#[test]
+fn a_new_node_hears_of_its_lease_though_its_connections_have_stalled() {
+    let mut studio = Studio::up(12, 5);
+    let index = studio.add_computer();
+    studio.computers[index].set_connection_delay(seconds(0.1));
+    let started = studio.start(index, studio.through(0));
+    // It has had its greeting, and its application is on the way.
+    studio.run_for(seconds(0.25));
+    assert_eq!(studio.map(0).members.len(), 5);
+    studio.computers[index].set_connection_delay(seconds(4.8));
+    studio.run_for(seconds(1.0));
+    studio.computers[index].set_connection_delay(seconds(0.0));
+    studio.finish(started).unwrap();
+    studio.run_for(seconds(5.0));
+    assert_eq!(studio.count("council_leases_ended"), 0);
+}
