@@ -227,6 +227,9 @@ pub enum Call {
     },
     Inventory,
 
+    /// The node is asked to stop, and does.
+    Stop,
+
     /// A step whose right answer needs no history: see [`Reply::Absurd`].
     Step(String),
     /// A node's last look at everything, after all faults have healed.

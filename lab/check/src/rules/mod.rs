@@ -28,6 +28,8 @@ pub enum Promise {
     FsyncSaves,
     /// The same for `close`.
     CloseSaves,
+    /// The same for a clean stop of the node, of all that was written before it.
+    StopSaves,
     /// What was saved, or written on the same node, is in every later look through a mapping.
     Mappings,
     /// Stores to a shared mapping are saved by `msync`, `fsync` and `close`, and read like any write.

@@ -75,6 +75,12 @@ fn a_saved_write_must_be_read_but_an_unsaved_one_need_not() {
 }
 
 #[test]
+fn a_write_that_a_clean_stop_loses_is_caught() {
+    let then = |marks| broken(&[write(LEDGER, 0, A), (0, Call::Stop, DONE), cells(1, marks)]);
+    assert_eq!((then(&[A]), then(&[])), (vec![], vec![Promise::StopSaves]));
+}
+
+#[test]
 fn a_mapping_that_misses_a_saved_write_is_caught() {
     let touch = |mark| {
         (

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Promise;
 use crate::content::Mark;
 use crate::history::{Session, Shared};
-use crate::{Call, Event, Fault, History, Reply};
+use crate::{Call, Event, Fault, History, OutageKind, Reply};
 
 pub(super) struct Write<'a> {
     pub event: &'a Event,
@@ -34,8 +34,12 @@ impl<'a> Write<'a> {
     pub fn owed_to(&self, read: &Event) -> Option<(Promise, &'a Event)> {
         let before = |event: &&Event| event.ended < read.began;
         if let Some(save) = self.saved.filter(before) {
-            let closed = matches!(save.call, Call::Save { close: true, .. });
-            return Some((if closed { Promise::CloseSaves } else { Promise::FsyncSaves }, save));
+            let promise = match save.call {
+                Call::Stop => Promise::StopSaves,
+                Call::Save { close: true, .. } => Promise::CloseSaves,
+                _ => Promise::FsyncSaves,
+            };
+            return Some((promise, save));
         }
         // That it was saved in the end proves that its node had not crashed by the time of the read.
         if self.saved.is_some() && self.event.node == read.node && before(&self.event) {
@@ -67,9 +71,28 @@ impl<'a> Writes<'a> {
                 _ => {}
             }
         }
+        // On a full cluster there may be no room for them.
+        if !history.ran_out_of_space() {
+            let stops = history.events.iter().filter(|event| event.call == Call::Stop && event.is_done());
+            stops.for_each(|stop| writes.note_stop(stop, history));
+        }
         history.events.iter().for_each(|event| writes.note_sightings(event));
         writes.by_file.values_mut().for_each(|list| spread_sightings(list));
         writes
+    }
+
+    /// Stores to a mapping are the kernel's, and not the node's to save.
+    fn note_stop(&mut self, stop: &'a Event, history: &History) {
+        let crashes =
+            history.outages.iter().filter(|it| it.node == stop.node && it.kind == OutageKind::Crash);
+        let started = crashes.map(|crash| crash.until).filter(|&until| until < stop.began).max();
+        let buffered = self.by_file.iter_mut().filter(|(file, _)| **file != Shared::Canvas);
+        for write in buffered.flat_map(|(_, writes)| writes) {
+            let Event { node, began, ended, .. } = *write.event;
+            if node == stop.node && write.event.is_done() && started < Some(began) && ended < stop.began {
+                write.saved.get_or_insert(stop);
+            }
+        }
     }
 
     fn note_sightings(&mut self, read: &'a Event) {

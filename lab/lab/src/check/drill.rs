@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkfs_check::{Line, Nanos, Outage, OutageKind, PosixMount, Recording};
+use larkfs_check::{Call, Line, Nanos, Outage, OutageKind, PosixMount, Recording, Reply};
 use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Scope};
 use larkfs_sim::SIGNS_OF_FORGETTING;
 
@@ -149,6 +149,11 @@ impl Drill {
         eprintln!("{:9.3} {self:?} {indexes:?} for {span:.1?}", (from / 1_000_000 % 3_600_000) as f64 / 1e3);
 
         let outcome = self.strike(victims, others).map_err(anyhow::Error::from).and_then(|()| {
+            if self == Drill::CleanStop {
+                let id = fastrand::u64(..);
+                recording.note(Line::Began { id, node: indexes[0], at: from, call: Call::Stop });
+                recording.note(Line::Ended { id, at: PosixMount::wall_clock(), reply: Reply::Done });
+            }
             match self {
                 Drill::KeyChange => change_key(cluster, victims[0], others, span)?,
                 _ => sleep(span),
