@@ -43,7 +43,7 @@ impl Client {
         let (attr, reading, open) = created.await?;
         // A huge directory puts its files in other shards, whose roll this node may just have been leaving.
         if self.cached_inode(attr.ino, None).is_none() {
-            let _it_was_made_all_the_same = self.confirm_open(attr.ino).await;
+            let _it_was_made_all_the_same = self.confirm_open(&open).await;
         }
         Ok((self.named(dir, &name, attr), self.add_handle(open, reading, true)))
     }

@@ -251,5 +251,6 @@ fn unborn_root() -> InodeView {
         parent: Ino::ROOT,
         version: 0,
     };
-    InodeView { attr, xattrs: Default::default(), extents: Vec::new(), mapped: 0..u64::MAX }
+    let (xattrs, extents) = Default::default();
+    InodeView { attr, xattrs, extents, mapped: 0..u64::MAX, must_ask_to_open: false }
 }

@@ -114,7 +114,7 @@ impl Client {
         self.require_shards().await?;
         let open = self.count_open(ino);
         let reading = Reading::new(&open.file);
-        let attr = self.confirm_open(ino).await?;
+        let attr = self.confirm_open(&open).await?;
         match attr.kind {
             Kind::File => {}
             Kind::Directory => return Err(Refusal::IsDirectory.into()),
@@ -131,13 +131,15 @@ impl Client {
     }
 
     /// Makes sure that a file which is counted as open was not deleted before that.
-    pub(crate) async fn confirm_open(&self, ino: Ino) -> Result<Attr> {
-        match self.cached_inode(ino, None) {
-            Some(view) if view.attr.nlink > 0 => Ok(view.attr),
-            _ => {
-                Ok(inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?.attr)
-            }
+    pub(crate) async fn confirm_open(&self, open: &Open) -> Result<Attr> {
+        let (ino, tokens) = (open.file.ino, &self.0.tokens);
+        let must_ask = tokens.borrow().must_ask_to_open(ino);
+        if let Some(view) = self.cached_inode(ino, None).filter(|view| view.attr.nlink > 0 && !must_ask) {
+            return Ok(view.attr);
         }
+        let view = inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?;
+        tokens.borrow_mut().note_asked_to_open(ino);
+        Ok(view.attr)
     }
 
     /// Closes a file, and lets go of the locks taken through this handle.
@@ -243,7 +245,9 @@ impl Client {
         let created =
             self.0.created.wait_until(|| self.0.files.borrow().creating.range(..=last).next().is_none());
         if self.host().timeout(CREATION_WAIT, created).await.is_ok() {
-            inos.retain(|&ino| self.is_open(ino));
+            for closed in inos.extract_if(.., |&mut ino| !self.is_open(ino)) {
+                self.0.tokens.borrow_mut().promise_to_ask_before_opening(closed);
+            }
         }
         inos
     }

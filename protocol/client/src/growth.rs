@@ -91,9 +91,9 @@ impl Client {
     /// Under a new lease, no manager knows what is open here.
     pub(crate) fn follow_sizes_anew(&self) {
         for ino in self.all_files().iter().map(|file| file.ino).filter(|&ino| self.is_read(ino)) {
-            let client = self.clone();
+            let (client, open) = (self.clone(), self.count_open(ino));
             self.host().spawn(async move {
-                if let Ok(attr) = client.confirm_open(ino).await {
+                if let Ok(attr) = client.confirm_open(&open).await {
                     client.grow(ino, attr.size);
                 }
             });

@@ -27,6 +27,8 @@ pub(crate) struct Held {
     pub since: Ticket,
     /// Whether the kernel may have something under it.
     pub lent: bool,
+    /// For an inode: its manager counts on hearing of the next open.
+    must_ask_to_open: bool,
     used: Instant,
     bytes: usize,
     known: Known,
@@ -94,6 +96,25 @@ impl Tokens {
     pub fn let_go(&mut self, token: &Token) -> Option<Held> {
         self.distrust_calls(token);
         self.held.remove(token).inspect(|held| self.bytes -= held.bytes)
+    }
+
+    /// An answer that is on its way might let it be opened too, so its token will not be taken.
+    pub fn promise_to_ask_before_opening(&mut self, ino: Ino) {
+        self.distrust_calls(&Token::Inode(ino));
+        if let Some(held) = self.held.get_mut(&Token::Inode(ino)) {
+            held.must_ask_to_open = true;
+        }
+    }
+
+    pub fn must_ask_to_open(&self, ino: Ino) -> bool {
+        self.held.get(&Token::Inode(ino)).is_some_and(|held| held.must_ask_to_open)
+    }
+
+    /// The file must have counted as open since before it was asked.
+    pub fn note_asked_to_open(&mut self, ino: Ino) {
+        if let Some(held) = self.held.get_mut(&Token::Inode(ino)) {
+            held.must_ask_to_open = false;
+        }
     }
 
     fn distrust_calls(&mut self, token: &Token) {
@@ -176,7 +197,8 @@ impl Tokens {
     pub fn hold(&mut self, token: Token, serial: Serial, since: Ticket, now: Instant) {
         let held = self.held.entry(token).or_insert_with(|| {
             self.bytes += TOKEN_BYTES;
-            Held { serial, since, lent: false, used: now, bytes: TOKEN_BYTES, known: Known::Nothing }
+            let (bytes, known) = (TOKEN_BYTES, Known::Nothing);
+            Held { serial, since, lent: false, must_ask_to_open: false, used: now, bytes, known }
         });
         held.serial = held.serial.max(serial);
     }
@@ -184,6 +206,7 @@ impl Tokens {
     /// A directory's times change under its token, so a later version counts even without a grant.
     fn learn_inode(&mut self, token: &Token, view: &InodeView, granted: bool) {
         let Some(held) = self.held.get_mut(token) else { return };
+        held.must_ask_to_open |= view.must_ask_to_open;
         let mut windows = match &mut held.known {
             Known::Inode(known) if known.latest.attr.version > view.attr.version => return,
             Known::Inode(known) if known.latest.attr.version == view.attr.version => {

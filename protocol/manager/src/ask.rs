@@ -27,6 +27,7 @@ pub(crate) struct Answering<'a> {
     serial: Serial,
     facts: Vec<Fact>,
     tokens: Vec<Token>,
+    is_listing: bool,
 }
 
 impl Manager {
@@ -64,7 +65,8 @@ impl Manager {
     }
 
     pub(crate) fn answering(&self, lease: LeaseId) -> Answering<'_> {
-        Answering { manager: self, lease, serial: self.next_serial(), facts: Vec::new(), tokens: Vec::new() }
+        let serial = self.next_serial();
+        Answering { manager: self, lease, serial, facts: Vec::new(), tokens: Vec::new(), is_listing: false }
     }
 }
 
@@ -90,14 +92,17 @@ impl Answering<'_> {
 
     /// Returns roughly how many bytes it added.
     fn inode(&mut self, ino: Ino, from: u64, extents_max: usize) -> Result<usize, Refusal> {
-        let view = self.manager.applied(|state| state.view(ino, from, extents_max))?;
+        let mut view = self.manager.applied(|state| state.view(ino, from, extents_max))?;
         let inline = view.extents.iter().map(|extent| match &extent.data {
             Data::Inline(bytes) => bytes.len(),
             Data::Stored(span) => size_of_val(span),
         });
         let bytes =
             VIEW_BYTES_ROUGHLY + inline.chain(view.xattrs.values().map(|value| value.len())).sum::<usize>();
-        self.manager.orphans.note_told(ino, self.lease.node);
+        view.must_ask_to_open = self.is_listing && self.manager.must_ask_to_open(&view.attr, self.lease.node);
+        if !view.must_ask_to_open {
+            self.manager.note_told(&view.attr, self.lease.node);
+        }
         self.facts.push(Fact::Inode(view));
         self.grant(Token::Inode(ino));
         Ok(bytes)
@@ -134,6 +139,7 @@ impl Answering<'_> {
     fn page(&mut self, dir: Ino, after: Option<&Name>, inodes: bool) -> Result<Found, Refusal> {
         let mut entries = self.manager.applied(|state| state.entries(dir, after, PAGE_ENTRIES_MAX + 1))?;
         let (mut taken, mut bytes) = (0, 0);
+        self.is_listing = true;
         while taken < entries.len().min(PAGE_ENTRIES_MAX) && bytes < PAGE_BYTES_MAX {
             if inodes {
                 bytes += self.offer_inode(entries[taken].1.ino, EXTENTS_LISTED_MAX);

@@ -136,7 +136,7 @@ impl Manager {
 
     async fn propose(&self, batch: Batch, effects: &Effects) -> Result<(), Redirect> {
         if let Some(ino) = effects.born {
-            self.orphans.note_birth(ino);
+            self.openers.note_birth(ino);
         }
         let number = self.proposals.borrow_mut().begin(&effects.falsified);
         self.leader.propose(batch).await.map_err(|_| Redirect::NotManager { hint: None })?;

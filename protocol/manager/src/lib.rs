@@ -14,6 +14,7 @@
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
 //! | `orphans`, `holes` | clearing away, a little at a time, what a removal or a truncation has left |
+//! | `openers` | for whom a removed file must be kept |
 
 mod ask;
 mod commit;
@@ -23,6 +24,7 @@ mod holes;
 mod manager;
 mod managers;
 mod namespace;
+mod openers;
 mod orphans;
 mod participant;
 mod recall;

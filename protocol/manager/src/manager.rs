@@ -14,6 +14,7 @@ use larkfs_replica::Leader;
 use larkfs_shard::{Effects, State, Ticket};
 
 use crate::doubt::Proposals;
+use crate::openers::Openers;
 use crate::orphans::Orphans;
 use crate::tokens::Tokens;
 
@@ -35,6 +36,7 @@ pub struct Manager {
     /// Transactions that this manager coordinates, and may yet commit.
     pub(crate) undecided: RefCell<BTreeSet<Serial>>,
     pub(crate) orphans: Orphans,
+    pub(crate) openers: Openers,
     /// The roll has been called, or an intent resolved.
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
@@ -58,6 +60,7 @@ impl Manager {
             proposal_applied: Signal::default(),
             undecided: RefCell::default(),
             orphans: Orphans::default(),
+            openers: Openers::default(),
             unblocked: Signal::default(),
             unlocked: Signal::default(),
             times_lag: Signal::default(),
@@ -75,6 +78,7 @@ impl Manager {
         manager.spawn(manager.clone().strike_ended_leases());
         manager.spawn(manager.clone().recall_lagging_times());
         manager.spawn(manager.clone().reap_orphans());
+        manager.spawn(manager.clone().question_openers());
         manager.spawn(manager.clone().clear_old_holes());
         manager
     }

@@ -1,16 +1,15 @@
 //! Deleting inodes that have no name left, once nobody has them open.
 //!
-//! Opens and closes cost the manager nothing. Instead it asks, for a batch of orphans, each node
-//! that could have one open. That is every node that the shard has answered, unless the inode is
-//! young enough for this manager to remember who was told of it.
+//! The manager asks, for a batch of orphans, each node that could have one open. That is every node that the shard
+//! has answered, unless `openers` knows better.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::{Ino, NodeId};
+use larkfs_base::Ino;
 use larkfs_host::Signal;
 use larkfs_meta::WhichOpen;
 use larkfs_shard::{Enrolment, Obstacle, Presence};
@@ -24,53 +23,31 @@ const ABSENCE_MAX: Duration = Duration::from_secs(600);
 const ORPHANS_PER_ROUND_MAX: usize = 16_384;
 /// Inodes and extents together.
 const RECORDS_PER_COMMIT_MAX: usize = 512;
-const YOUNG_INODES_MAX: usize = 8192;
-const TOLD_NODES_MAX: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Orphans {
     pub added: Signal,
-    /// For inodes born in this term, every node that has been told of them.
-    told: RefCell<BTreeMap<Ino, Vec<NodeId>>>,
     /// Orphans of this round that nobody has claimed so far.
     unclaimed: RefCell<BTreeSet<Ino>>,
 }
 
 impl Orphans {
-    pub fn note_birth(&self, ino: Ino) {
-        let mut told = self.told.borrow_mut();
-        told.entry(ino).or_default();
-        if told.len() > YOUNG_INODES_MAX {
-            told.pop_first();
-        }
-    }
-
-    pub fn note_told(&self, ino: Ino, node: NodeId) {
-        let mut told = self.told.borrow_mut();
-        match told.get_mut(&ino) {
-            Some(nodes) if nodes.contains(&node) => {}
-            Some(nodes) if nodes.len() < TOLD_NODES_MAX => nodes.push(node),
-            Some(_) => drop(told.remove(&ino)),
-            None => {}
-        }
-    }
-
     /// The node may have said just before that it did not have it open.
     pub fn note_open(&self, ino: Ino) {
         self.unclaimed.borrow_mut().remove(&ino);
     }
+}
 
+impl Manager {
     fn could_have_open(&self, Enrolment { lease, presence }: Enrolment, ino: Ino) -> bool {
         let was_answered = match presence {
             Presence::OnRoll => true,
             Presence::Left => false,
             Presence::StruckOff { next_ino } => ino < next_ino,
         };
-        was_answered && self.told.borrow().get(&ino).is_none_or(|nodes| nodes.contains(&lease.node))
+        was_answered && self.openers.may_include(ino, lease.node)
     }
-}
 
-impl Manager {
     pub(crate) async fn reap_orphans(self: Rc<Self>) -> Result<(), Failure> {
         self.unblocked.wait_until(|| self.roll_called.get()).await;
         let mut from = Ino::default();
@@ -98,9 +75,8 @@ impl Manager {
     /// Those of `orphans` that a node has open, or cannot say that it has not.
     async fn claims(&self, enrolment: Enrolment, orphans: &[Ino]) -> Vec<Ino> {
         let node = enrolment.lease.node;
-        let question = WhichOpen(
-            orphans.iter().copied().filter(|&ino| self.orphans.could_have_open(enrolment, ino)).collect(),
-        );
+        let question =
+            WhichOpen(orphans.iter().copied().filter(|&ino| self.could_have_open(enrolment, ino)).collect());
         let (is_up, is_forgotten) = {
             let map = self.view.map();
             (map.is_up(node), !map.members.contains_key(&node) && map.has_ended(enrolment.lease))
@@ -134,7 +110,7 @@ impl Manager {
                     self.host().meters().add("manager_orphans_reaped", finished.len() as u64);
                     for ino in finished {
                         self.orphans.unclaimed.borrow_mut().remove(&ino);
-                        self.orphans.told.borrow_mut().remove(&ino);
+                        self.openers.note_death(ino);
                     }
                 }
                 Err(Failure::Obstacle(Obstacle::Retry)) => {}

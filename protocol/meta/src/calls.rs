@@ -124,7 +124,8 @@ impl Request for Complaint {
     type Reply = ();
 }
 
-/// Asked before orphans are deleted. The reply is those of them that the node has open.
+/// The reply is those of the files that the node has open. It will open none of the rest without asking, unless an
+/// answer to a later call lets it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct WhichOpen(pub Vec<Ino>);
 

@@ -78,7 +78,7 @@ impl State<'_> {
         };
         let end = extents.get(extents_max).map_or(u64::MAX, |next| next.offset);
         extents.truncate(extents_max);
-        Ok(InodeView { attr, xattrs: self.xattrs(ino), extents, mapped: from..end })
+        Ok(InodeView { attr, xattrs: self.xattrs(ino), extents, mapped: from..end, must_ask_to_open: false })
     }
 
     fn xattrs(self, ino: Ino) -> Xattrs {

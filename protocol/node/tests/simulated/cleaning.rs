@@ -348,3 +348,45 @@ fn a_node_that_is_long_gone_does_not_hold_up_a_delete() {
 fn a_night_away_does_not_count_against_a_nodes_next_reboot() {
     assert!(used_after_a_delete_behind_an_absent_reader(true) > MIB);
 }
+
+/// Found by the drills: every file that an absent node had seen was kept for it, so churn filled the disks.
+#[test]
+fn on_crowded_disks_a_deleted_file_is_kept_for_an_absent_node_only_if_it_had_it_in_use() {
+    const NAMES: [&str; 5] = ["listed", "closed", "held", "listed and opened", "closed and opened"];
+    let studio = small_studio(11, 6, 16 * MIB);
+    (0..4).for_each(|count| studio.save(0, &format!("ballast {count}"), 7 * MIB));
+    studio.run_for(seconds(2.0));
+    let before = used_bytes(&studio);
+    NAMES.iter().for_each(|name| studio.save(0, name, MIB));
+    studio.run_for(seconds(2.0));
+    let each = (used_bytes(&studio) - before) / NAMES.len();
+
+    let root = studio.map(0).shard(Ino::ROOT.shard()).unwrap().replicas[0].node;
+    let absent = (1..6).find(|&index| studio.id(index) != root).unwrap();
+    let host = studio.node(absent).view().host().clone();
+    let files = on(&studio, absent, async move |client| {
+        let dir = client.opendir(Ino::ROOT).await.unwrap();
+        client.readdir(dir, 0, 99).await.unwrap();
+        for name in ["closed", "closed and opened"] {
+            client.release(open(&client, name, Access::Read).await);
+        }
+        let mut files = vec![open(&client, "held", Access::Read).await];
+        host.sleep(seconds(3.0)).await;
+        for name in &NAMES[3..] {
+            files.push(open(&client, name, Access::Read).await);
+        }
+        files
+    });
+    studio.computers[absent].pause();
+    NAMES.iter().for_each(|name| unlink(&studio, 0, name));
+    studio.run_for(seconds(10.0));
+    assert_eq!(studio.count("manager_orphans_reaped"), 2);
+
+    studio.computers[absent].resume();
+    studio.run_for(seconds(20.0));
+    assert_eq!(used_bytes(&studio), before + 3 * each);
+    for file in files {
+        let read = on(&studio, absent, async move |client| client.read(file, 0, MIB).await);
+        assert_eq!(read.unwrap().len(), MIB);
+    }
+}
