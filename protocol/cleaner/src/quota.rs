@@ -1,8 +1,9 @@
 //! One shard's part of the cluster's cleaning: which victims, and how many jobs.
 //!
-//! Each manager reports the score of its best victim, and hears the best in the cluster with its lease
+//! Each manager reports the score of its best victims, and hears the best in the cluster with its lease
 //! renewals. It cleans only victims that come near that. So the cluster cleans much as one cleaner with one
-//! list would, though nobody has such a list.
+//! list would, though nobody has such a list. The bar falls only as fast as that news goes round, so victims that
+//! would win next to nothing do not set it.
 //!
 //! The pressure says how many jobs the cluster should have under way. Shards that have a job to do say so in
 //! their reports, and each takes an equal part. That is seldom a whole number, so it is kept on average: a
@@ -10,13 +11,14 @@
 
 use std::time::Duration;
 
-use larkfs_base::Instant;
+use larkfs_base::{Instant, MIB};
 use larkfs_map::View;
 
 use crate::pressure::Pressure;
 
 /// How near the cluster's best score a victim must come.
 const NEAR_THE_BEST: f64 = 0.6;
+const BYTES_WORTH_A_WAIT_MAX: u64 = 2 * MIB as u64;
 /// A manager that has held back for this long in a dire shortage stops waiting for those with better
 /// victims, who may be unable to clean them.
 const HOLDING_BACK_MAX: Duration = Duration::from_secs(8);
@@ -46,6 +48,11 @@ impl Quota {
             overdraft_job_seconds: 0.0,
             contending_since: None,
         }
+    }
+
+    /// What a shard's best victims must win between them, if all others are to hold back for them.
+    pub fn bytes_worth_a_wait(&self) -> u64 {
+        (self.view.cluster_garbage().bytes / 8).min(BYTES_WORTH_A_WAIT_MAX)
     }
 
     /// The least score that a victim must have.

@@ -59,6 +59,10 @@ impl Victim {
         (1.0 - self.need) / self.need.max(0.01) * (self.age_seconds(now) + 1.0)
     }
 
+    fn garbage_bytes(&self) -> u64 {
+        (disk_bytes(self.usage.segment) as f64 * (1.0 - self.need)) as u64
+    }
+
     fn is_settled(&self, now: Timestamp) -> bool {
         self.age_seconds(now) >= EASY_AGE_MIN.as_secs_f64()
     }
@@ -79,12 +83,11 @@ impl Survey {
             let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP));
             survey.segments += usages.len();
             for &usage in &usages {
-                let (taken, needed) =
-                    (disk_bytes(usage.segment), f64::from(usage.live_bytes) * cost_per_byte);
-                let need = needed / taken as f64;
+                let need = f64::from(usage.live_bytes) * cost_per_byte / disk_bytes(usage.segment) as f64;
                 if need <= NEED_MAX {
-                    survey.garbage_bytes += taken - needed as u64;
-                    survey.victims.push(Victim { usage, need });
+                    let victim = Victim { usage, need };
+                    survey.garbage_bytes += victim.garbage_bytes();
+                    survey.victims.push(victim);
                 }
             }
             survey.victims.sort_by(|a, b| b.score(now).total_cmp(&a.score(now)));
@@ -119,6 +122,16 @@ impl Survey {
             }
         }
         pays.then_some(job)
+    }
+
+    /// The score down to which victims must be taken to win `bytes`, or 0 if all of them would not.
+    pub fn score_to_win(&self, bytes: u64, busy: &BTreeSet<SegmentId>, now: Timestamp) -> f64 {
+        let mut won = 0;
+        let last = self.victims.iter().filter(|it| !busy.contains(&it.usage.segment.id)).find(|victim| {
+            won += victim.garbage_bytes();
+            won >= bytes
+        });
+        last.filter(|_| self.job(busy, |_| true).is_some()).map_or(0.0, |victim| victim.score(now))
     }
 
     /// A job that is worth doing even with room to spare. Old scraps take young ones along, for a wider stripe.
@@ -161,6 +174,15 @@ mod tests {
         let scrap = (3, 20 * KIB, 20 * KIB);
         assert!(survey(&[scrap]).job(&BTreeSet::new(), |_| true).is_none());
         assert_eq!(survey(&[scrap; 30]).job(&BTreeSet::new(), |_| true).unwrap().len(), 30);
+    }
+
+    /// Found by the simulator: saves waited for seconds while the cleaner did nothing but a few scraps.
+    #[test]
+    fn scraps_that_win_next_to_nothing_do_not_set_the_score_that_others_must_match() {
+        let mut survey = survey(&[(3, 20 * KIB, 100), (3, 20 * KIB, 100), (10, 8 * MIB, 4 * MIB)]);
+        survey.victims[..2].iter_mut().for_each(|scrap| scrap.need = 0.01);
+        let score = |bytes| survey.score_to_win(bytes as u64, &BTreeSet::new(), Timestamp::default());
+        assert_eq!([KIB, 2 * MIB, 8 * MIB].map(score), [99.0, 1.0, 0.0]);
     }
 
     #[test]

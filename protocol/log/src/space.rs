@@ -17,9 +17,9 @@ const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
 /// By then a save that waits for the cleaner is as urgent as it gets.
-const SENIORITY_TIME: Duration = Duration::from_secs(4);
+const SENIORITY_TIME: Duration = Duration::from_millis(2500);
 /// Any more, and those that have waited would all rush at the same room and be refused.
-const URGENCY_MAX: f64 = 0.5;
+const URGENCY_MAX: f64 = 0.9;
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -31,21 +31,23 @@ pub struct UserSpace {
 }
 
 /// One save's wait for room.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Wait {
     began: Instant,
     last: Instant,
     /// The part of it in which the cluster did not seem able to make room.
     hopeless: Duration,
+    /// The part in which it did, or had room on other disks than those that the stripe needs.
+    seniority: Duration,
     /// Whether to do without the members that are full, at the price of a narrower stripe.
     pub may_narrow: bool,
 }
 
 impl Wait {
-    /// Those that have waited longer may fill the disks a little further, so room that comes free
-    /// goes to them first, though there is no queue.
+    /// Those that have waited longer may fill the disks further, so room that comes free goes to them first,
+    /// though there is no queue. That holds only if they may go further by more than a fragment.
     pub fn urgency(self) -> f64 {
-        (self.last - self.began - self.hopeless).div_duration_f64(SENIORITY_TIME).min(1.0) * URGENCY_MAX
+        self.seniority.div_duration_f64(SENIORITY_TIME).min(1.0) * URGENCY_MAX
     }
 }
 
@@ -80,20 +82,24 @@ impl Log {
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
     pub(crate) fn wait_for_room(&self, so_far: Option<Wait>) -> Result<Wait, SaveError> {
         let (host, now) = (self.0.view.host(), self.0.view.host().now());
-        let (began, last, hopeless) =
-            so_far.map_or((now, now, Duration::ZERO), |it| (it.began, it.last, it.hopeless));
-        let may_get_room = self.may_get_room();
-        let hopeless = if may_get_room { hopeless } else { hopeless + (now - last) };
+        let mut wait = so_far.unwrap_or(Wait { began: now, last: now, ..Wait::default() });
+        let (pause, may_get_room) = (now - wait.last, self.may_get_room());
+        if !may_get_room {
+            wait.hopeless += pause;
+        }
+        if may_get_room || self.free_disk_bytes() > 0 {
+            wait.seniority += pause;
+        }
         host.meters().add("log_waits_for_space", 1);
-        if hopeless >= PATIENCE_WITH_DELETES
-            || now - began >= PATIENCE_WITH_CLEANER
+        if wait.hopeless >= PATIENCE_WITH_DELETES
+            || now - wait.began >= PATIENCE_WITH_CLEANER
             || !may_get_room && self.has_lately_failed()
         {
             self.0.failed_for_room.set(Some(now));
             return Err(SaveError::NoSpace);
         }
-        let may_narrow = now - began > PATIENCE_FOR_WIDTH && self.has_room_elsewhere();
-        Ok(Wait { began, last: now, hopeless, may_narrow })
+        let may_narrow = now - wait.began > PATIENCE_FOR_WIDTH && self.has_room_elsewhere();
+        Ok(Wait { last: now, may_narrow, ..wait })
     }
 
     /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.

@@ -64,7 +64,7 @@ impl std::iter::Sum for Space {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Garbage {
     pub bytes: u64,
-    /// How well the best segment would repay cleaning. Managers that have much worse ones hold back.
+    /// How well the best segments would repay cleaning. Managers that have much worse ones hold back.
     pub best_score: u32,
     /// Shards that are cleaning, or waiting for their turn to.
     pub contenders: u32,

@@ -1,9 +1,9 @@
 //! Who may fill a disk how far. Stores enforce this, and writers use it to foresee the answer.
 //!
 //! ```text
-//! |------------ users ------------|-- late news --|-- upkeep --|-- only lent --|-- metadata --|
-//!                               usable          users'       settled         hard          capacity
-//!                                 '--------------- the reserve ---------------'
+//! |--------- users ---------|-- saves that have waited --|- upkeep -|-- only lent --|-- metadata --|
+//!                         usable                       users'    settled          hard         capacity
+//!                           '--------------------- the reserve ---------------------'
 //! ```
 //!
 //! **Nothing stays above the settled limit.** The room there is lent to a fragment that replaces at least as
@@ -36,7 +36,7 @@ fn settled_limit_bytes(space: Space) -> u64 {
 pub fn room_for_users(view: &View, space: Space, urgency: f64) -> u64 {
     let taken_bytes = if garbage_covers_debts(view) { space.stored_bytes() } else { space.used_bytes };
     let reserve = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.usable_bytes);
-    (space.usable_bytes + ((reserve / 3) as f64 * urgency) as u64).saturating_sub(taken_bytes)
+    (space.usable_bytes + ((reserve * 2 / 3) as f64 * urgency) as u64).saturating_sub(taken_bytes)
 }
 
 /// For copies and restored fragments that give nothing back.

@@ -267,3 +267,12 @@ fn a_full_disk_that_has_missed_more_than_it_can_remember_finds_it_by_an_audit() 
     rig.run_for(seconds(30));
     rig.assert_whole(&[segment]);
 }
+
+/// Found by the simulator: short saves took all the room that the cleaner made, and a long one waited for 8 s.
+#[test]
+fn a_save_that_has_waited_for_the_cleaner_borrows_from_the_reserve() {
+    let rig = Rig::new(4, 0, |_| 8 * MIB);
+    while rig.try_save(128 * KIB).is_ok() {}
+    rig.nodes[0].view.set_cluster_garbage(Garbage { bytes: 3 * MIB as u64, ..Garbage::default() });
+    assert!(rig.time_save(MIB) < seconds(3));
+}
