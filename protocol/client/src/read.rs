@@ -22,6 +22,7 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
 /// Whether a segment is lost is asked of every node, so only after this many denials, which take some ten seconds.
 const DENIALS_PER_CENSUS: u32 = 48;
+const SEEK_PATIENCE: Duration = Duration::from_secs(1);
 
 static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
 
@@ -111,7 +112,13 @@ impl Client {
 
     pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {
         let ino = self.opened(handle)?.file().ino;
-        self.commit_writes(ino).await?;
+        // Holes among unsaved writes are not worth waiting for room. It is always right to call them data.
+        if self.host().timeout(SEEK_PATIENCE, self.commit_writes(ino)).await != Ok(Ok(())) {
+            let size = self.getattr(ino).await?.attr.size;
+            return (offset < size)
+                .then_some(if to == Seek::Data { offset } else { size })
+                .ok_or(Error::PastEnd);
+        }
         let mut at = offset;
         loop {
             let view = self.inode(ino, Some(at)).await?;

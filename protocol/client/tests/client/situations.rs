@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use larkfs_base::{Bytes, Ino, KIB, MIB};
 use larkfs_client::{
-    Access, Client, Error, Kind, Lock, LockFamily, LockOwner, Lookup, Place, Refusal, SetAttr,
+    Access, Client, Error, Kind, Lock, LockFamily, LockOwner, Lookup, Place, Refusal, Seek, SetAttr,
 };
 
 use crate::cluster::{LEASE_ENDS, cluster, cluster_with_disks, new, noise, save};
@@ -400,6 +400,23 @@ fn a_full_cluster_fails_the_writer_and_keeps_what_was_saved() {
     assert!((0..).zip(bytes.chunks(MIB)).all(|(piece, bytes)| bytes == noise(piece, MIB)));
     ws[0].open(ino, Access::Truncate);
     assert_eq!(ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.size, 0);
+}
+
+/// Found by the simulator. `cp` and `tar` seek so.
+#[test]
+fn seeking_data_works_on_a_full_cluster_behind_unsaved_writes() {
+    let (_world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);
+    let file = ws[0].open(ws[0].save(ROOT, "frames", Bytes::new()), Access::Write);
+    ws[0].run(async move |fs| {
+        let mut end = 0;
+        while fs.fsync(file).await.is_ok() {
+            fs.write(file, Place::At(end), noise(1, MIB)).await.unwrap();
+            end += MIB as u64;
+        }
+        assert_eq!(fs.seek(file, end - 1, Seek::Data).await, Ok(end - 1));
+        assert_eq!(fs.seek(file, 0, Seek::Hole).await, Ok(end));
+        assert_eq!(fs.seek(file, end, Seek::Data).await, Err(Error::PastEnd));
+    });
 }
 
 #[test]
