@@ -106,8 +106,10 @@ impl Log {
     fn may_get_room(&self) -> bool {
         let (view, map) = (&self.0.view, self.0.view.map());
         let mut slots = map.groups.iter().flat_map(|group| &group.slots);
-        view.cluster_garbage().bytes
-            > view.cluster_space().capacity_bytes / 1000 * GARBAGE_WORTH_A_WAIT_PERMILLE
+        let (disks, garbage_bytes) = (view.cluster_space(), view.cluster_garbage().bytes);
+        // What has been borrowed from the reserve is paid back first.
+        let borrowed_bytes = disks.stored_bytes().saturating_sub(disks.usable_bytes);
+        garbage_bytes > borrowed_bytes.max(disks.capacity_bytes / 1000 * GARBAGE_WORTH_A_WAIT_PERMILLE)
             || self.has_room_elsewhere()
                 && slots.any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node))
     }

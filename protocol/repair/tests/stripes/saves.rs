@@ -276,3 +276,14 @@ fn a_save_that_has_waited_for_the_cleaner_borrows_from_the_reserve() {
     rig.nodes[0].view.set_cluster_garbage(Garbage { bytes: 3 * MIB as u64, ..Garbage::default() });
     assert!(rig.time_save(MIB) < seconds(3));
 }
+
+/// Found by the simulator: saves waited for 8 s on garbage that could only pay back the reserve.
+#[test]
+fn garbage_that_is_less_than_the_disks_are_overfull_is_not_waited_for() {
+    let rig = Rig::new(4, 0, |_| 8 * MIB);
+    (1..=4).for_each(|index| fill_behind_the_writers_back(&rig, index));
+    rig.nodes[0].view.set_cluster_garbage(Garbage { bytes: 2 * MIB as u64, ..Garbage::default() });
+    let began = rig.world.now();
+    assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
+    assert!(rig.world.now() - began < seconds(3));
+}
