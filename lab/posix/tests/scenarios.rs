@@ -33,6 +33,16 @@ fn a_caller_that_waits_for_a_core_leaves_nothing_stale() {
 }
 
 #[test]
+fn attributes_that_are_overtaken_leave_nothing_stale() {
+    run("overtaken");
+}
+
+#[test]
+fn calls_that_race_inside_the_kernel_leave_nothing_stale() {
+    run("races");
+}
+
+#[test]
 fn other_peoples_test_suites_pass() {
     run("suites");
 }

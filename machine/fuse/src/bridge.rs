@@ -2,6 +2,7 @@
 //! client, so the bridge is made first and each end is attached later.
 
 use std::cell::OnceCell;
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -38,9 +39,15 @@ impl Bridge {
         self.0.node.get_or_init(|| (client.clone(), view.clone()));
     }
 
-    pub(crate) fn serve(&self, device: Arc<Device>, features: u64, baton: Baton<()>) -> Rc<Server> {
+    pub(crate) fn serve(
+        &self,
+        device: Arc<Device>,
+        dir: &Path,
+        features: u64,
+        baton: Baton<()>,
+    ) -> Rc<Server> {
         let (client, view) = self.0.node.get().expect("a client is attached before mounting");
-        let server = || Server::new(&self.0.host, client, view, device, features, baton);
+        let server = || Server::new(&self.0.host, client, view, device, dir, features, baton);
         self.0.server.get_or_init(server).clone()
     }
 }
@@ -78,7 +85,14 @@ impl Kernel for Ends {
         self.if_mounted(async move |server| server.pages.drop_all(ino).await)
     }
 
+    fn renew_owner(&self, ino: Ino) -> Forgetting {
+        self.if_mounted(async move |server| server.copies.renew_owner(ino).await)
+    }
+
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {
-        self.if_mounted(async move |server| server.pages.grow(ino, size).await)
+        self.if_mounted(async move |server| {
+            server.copies.prepare_growth(ino, size).await;
+            server.pages.grow(ino, size).await
+        })
     }
 }

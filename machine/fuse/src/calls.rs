@@ -6,11 +6,13 @@ mod files;
 mod listing;
 mod locks;
 mod names;
+mod owners;
 mod privileges;
 mod records;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,6 +26,7 @@ use larkfs_map::View;
 use larkfs_runtime::{Baton, defer};
 use rustix::io::Errno;
 
+use crate::copies::Copies;
 use crate::errno::Result;
 use crate::grants::Grants;
 use crate::guard::Guard;
@@ -37,6 +40,7 @@ use crate::wire::{Device, Reply, Request, abi};
 pub(crate) struct Server {
     pub grants: Rc<Grants>,
     pub pages: Pages,
+    pub copies: Copies,
     moves: RefCell<Moves>,
     host: Host,
     me: NodeId,
@@ -57,10 +61,11 @@ impl Server {
         client: &Client,
         view: &View,
         device: Arc<Device>,
+        dir: &Path,
         features: u64,
         baton: Baton<()>,
     ) -> Rc<Server> {
-        let guard = Rc::new(Guard::new(host, device.clone(), baton.clone()));
+        let guard = Rc::new(Guard::new(host, device.clone(), dir, baton.clone()));
         Rc::new(Server {
             grants: Grants::new(
                 view,
@@ -68,6 +73,7 @@ impl Server {
                 guard.clone(),
                 features & feature::HAS_EXPIRE_ONLY != 0,
             ),
+            copies: Copies::new(host, device.clone(), guard.clone()),
             pages: Pages::new(host, view, guard),
             moves: RefCell::default(),
             host: host.clone(),

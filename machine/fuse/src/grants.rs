@@ -136,8 +136,13 @@ impl Grants {
     }
 
     fn deliver(self: &Rc<Self>, Slot { thread, reply, field }: Slot) -> Rc<Delivery> {
-        self.start_sweeping();
         reply.mark_timeout(field, self.host.now() + REPLY_TIME_MAX);
+        self.follow(thread, reply)
+    }
+
+    /// Finds out when the thread has taken the reply in.
+    pub fn follow(self: &Rc<Self>, thread: u32, reply: &mut Reply) -> Rc<Delivery> {
+        self.start_sweeping();
         let mut deliveries = self.deliveries.borrow_mut();
         deliveries.entry(thread).or_insert_with(|| Rc::new(Delivery::new(thread, reply))).clone()
     }
@@ -225,9 +230,7 @@ impl Grants {
         self.host.meters().add("mount_gate_waits", 1);
         let revoked = self.dirs.borrow().get(&dir).map(|dir| dir.revoked.clone()).unwrap_or_default();
         // Refreshing a name takes no lock, so it would undo an expiry that overtook it.
-        while revoked.values().filter(|delivery| !delivery.is_taken()).count() > 0 {
-            self.host.sleep(RETRY_PAUSE).await;
-        }
+        Delivery::await_all(&self.host, &revoked.values().cloned().collect::<Vec<_>>()).await;
         let run_out = revoked.values().map(|delivery| runs_out(delivery)).max().unwrap_or_default();
         if self.host.until(run_out, self.expire_names(dir, &revoked)).await.is_err() {
             self.host.meters().add("mount_gate_timeouts", 1);

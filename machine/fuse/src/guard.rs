@@ -1,13 +1,16 @@
 //! The guard: a second process with a descriptor of the mount, started when it is first needed.
 //!
-//! It drops the kernel's pages when the node is stopped or dead. It also sends every notice that can
-//! block, for a thread that is blocked in one cannot be killed, and would keep a crashed node's
+//! It drops the kernel's pages when the node is stopped or dead. It also sends every notice and call
+//! that can block, for a thread that is blocked in one cannot be killed, and would keep a crashed node's
 //! ports and data directory for as long as the request that it waits for stays unanswered.
 
 mod lapse;
 mod link;
 mod process;
+mod renewal;
 mod threads;
+
+use std::ffi::OsString;
 
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
@@ -29,6 +32,17 @@ enum Order {
     },
     Grow {
         ticket: u64,
+        ino: Ino,
+        size: u64,
+    },
+    Renew {
+        ticket: u64,
+        mount: OsString,
+        ino: Ino,
+    },
+    Shorten {
+        ticket: u64,
+        mount: OsString,
         ino: Ino,
         size: u64,
     },

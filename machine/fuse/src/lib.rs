@@ -2,12 +2,14 @@
 //!
 //! Files are opened for direct I/O, so every `read` and `write` comes here. The kernel keeps three
 //! things by itself, and each has a file that says how it is taken back: names and attributes for
-//! a moment (`grants`), and the pages behind `mmap`, `exec` and `sendfile` (`pages`). Whatever can
-//! block inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node.
+//! a moment (`grants`), and the pages behind `mmap`, `exec` and `sendfile` (`pages`). It also goes by
+//! its own copy of an inode's rights and size, even just after asking (`copies`). Whatever can block
+//! inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node.
 
 mod bridge;
 mod caller;
 mod calls;
+mod copies;
 mod delivery;
 mod errno;
 mod grants;

@@ -104,7 +104,8 @@ impl Mount {
         let serve = || {
             let features = negotiate(&device)?;
             let root = baton.map(|_, _| ());
-            let server = baton.map(|state, _| bridge(state).serve(device.clone(), features, root));
+            let server =
+                baton.map(|state, _| bridge(state).serve(device.clone(), &mount.dir, features, root));
             Ok(readers::start(device.clone(), server, Box::new(on_unmounted))?)
         };
         serve().inspect_err(|_| mount.unmount()).map(|()| mount)

@@ -82,6 +82,11 @@ impl Moves {
         }
     }
 
+    /// What the kernel was last told that a name leads to.
+    pub fn inode_at(&self, place: Place) -> Option<Ino> {
+        self.inodes.get(&place)
+    }
+
     pub fn arrival(&self, now: Instant) -> Arrival {
         Arrival { at: now, turnovers: self.given.turnovers() }
     }

@@ -10,7 +10,7 @@ pub type Forgetting = LocalBoxFuture<'static, ()>;
 /// The client asks only for what it has let the kernel keep.
 ///
 /// Each method covers every result that the client has already returned, also one that is still on
-/// its way to the kernel. None calls back into the client.
+/// its way to the kernel. None calls the client directly.
 pub trait Kernel {
     /// Attributes and ACLs. Must not wait for any request to be answered.
     fn forget_attrs(&self, ino: Ino) -> Forgetting;
@@ -25,6 +25,12 @@ pub trait Kernel {
 
     /// Makes the kernel read an open file at least this far. It may wait as dropping pages does.
     fn grow(&self, _ino: Ino, _size: u64) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
+
+    /// Makes the kernel ask who owns an inode, if it has it. This alone waits for such a question to
+    /// be answered, but not for long.
+    fn renew_owner(&self, _ino: Ino) -> Forgetting {
         future::ready(()).boxed_local()
     }
 }

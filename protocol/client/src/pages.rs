@@ -8,8 +8,9 @@ use std::pin::pin;
 use futures::FutureExt;
 use futures::future::select;
 use larkfs_base::{Ino, Rope};
-use larkfs_meta::{Purpose, Query, Token};
+use larkfs_meta::{Attr, Purpose, Query, Token};
 
+use crate::files::Open;
 use crate::read::Reader;
 use crate::tokens::Ticket;
 use crate::{Client, Handle, Result};
@@ -39,6 +40,20 @@ impl Client {
                     opened.file().kernel_size.update(|size| size.min(offset + bytes.len() as u64));
                 }
                 return Ok(bytes);
+            }
+        }
+    }
+
+    /// Attributes for use while a fill is unanswered. [`getattr`](Client::getattr) could wait for that fill.
+    pub async fn peek(&self, ino: Ino) -> Result<Attr> {
+        let Open { file, .. } = &self.count_open(ino);
+        loop {
+            let commits = file.commits.get();
+            let mut attr = self.inode(ino, None).await?.attr;
+            if file.commits.get() == commits {
+                file.buffer.borrow().count_into(&mut attr);
+                file.kernel_size.update(|size| size.min(attr.size));
+                return Ok(attr);
             }
         }
     }

@@ -110,6 +110,9 @@ impl Client {
         if let Some(&Token::Size(ino)) = tokens.iter().find(|token| matches!(token, Token::Size(_))) {
             self.grow(ino, size);
         }
+        if let [Token::Owner(ino)] = tokens[..] {
+            self.0.kernel.renew_owner(ino).await;
+        }
         let has_changed = |ino| tokens.contains(&Token::Pages(ino)) || tokens.contains(&Token::Size(ino));
         self.wait_until_forgotten(shard, |term, pages| term < serial.term || pages.is_none_or(has_changed))
             .await;
@@ -133,7 +136,7 @@ impl Client {
                     Token::Name(dir, name) => (kernel.forget_names(*dir, Some(name)), None),
                     Token::Listing(dir) => (kernel.forget_names(*dir, None), None),
                     Token::Pages(ino) => (kernel.drop_pages(*ino), Some(*ino)),
-                    Token::Size(_) => unreachable!("nothing is lent under it"),
+                    Token::Size(_) | Token::Owner(_) => unreachable!("nothing is lent under it"),
                 };
                 self.see_forgotten(token.ino().shard(), held.serial.term, pages, forgetting);
             }

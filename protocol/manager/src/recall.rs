@@ -58,6 +58,12 @@ impl Manager {
         self.recall(holders).await;
     }
 
+    /// Just after a file has been given away. That is rare, so nobody keeps count of who has it open.
+    pub(crate) async fn recall_owner(&self, ino: Ino, giver: LeaseId) {
+        let others = self.applied(|state| state.roll()).filter(|&lease| lease != giver);
+        self.recall(others.map(|lease| (lease, vec![Token::Owner(ino)])).collect()).await;
+    }
+
     fn size(&self, ino: Ino) -> u64 {
         self.applied(|state| state.attr(ino)).map_or(0, |attr| attr.size)
     }

@@ -4,6 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkfs_base::Ino;
 use larkfs_meta::{Answer, Change, Done, Redirect, Refusal, Submit, Token};
 use larkfs_shard::{Draft, Obstacle, Presence, Receipt, State};
 
@@ -23,6 +24,7 @@ impl Manager {
         submit.still_read.iter().for_each(|&ino| answer.grant(Token::Size(ino)));
         let Some(change) = &submit.change else { return Ok(answer.finish(Ok(Done::Applied))) };
         self.host().meters().add("manager_changes", 1);
+        let given = given_away(change).map(|ino| self.applied(|state| state.attr(ino)));
         let receipt = self.settle(&submit, change).await?;
 
         // A creator has its file open, even if the name has gone by now and no fact of it is offered.
@@ -35,6 +37,12 @@ impl Manager {
         {
             self.recall_contents(attr.ino, lease).await;
             self.clear_hole(attr.ino).await?;
+        }
+        // Copying tools name the owner that a file has already.
+        if let (Ok(Done::Inode(attr)), Some(before)) = (&receipt, given)
+            && !before.is_ok_and(|before| (before.uid, before.version + 1) == (attr.uid, attr.version))
+        {
+            self.recall_owner(attr.ino, lease).await;
         }
         let mut answer = self.answering(lease);
         if self.may_answer(lease) {
@@ -150,6 +158,13 @@ impl Manager {
 fn check_is_due(draft: &Draft<'_>, &Submit { lease, id, .. }: &Submit) -> Result<(), Obstacle> {
     let is_due = draft.state().is_on_roll(lease) && draft.state().receipt(lease.node, id).is_none();
     is_due.then_some(()).ok_or(Obstacle::Retry)
+}
+
+fn given_away(change: &Change) -> Option<Ino> {
+    match change {
+        Change::SetAttr { ino, set } => set.uid.map(|_| *ino),
+        _ => None,
+    }
 }
 
 fn may_change_contents(change: &Change) -> bool {

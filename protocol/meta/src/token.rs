@@ -37,13 +37,16 @@ pub enum Token {
     /// The size at which the kernel stops reading an open file. It takes the place of [`Token::Inode`]
     /// for a node that is still reading, and is recalled just after a change, with the new size.
     Size(Ino),
+    /// The owner by which the kernel judges `chmod` and the like, without asking. Everybody on the roll
+    /// is taken to hold it, and it is recalled just after a file has been given away.
+    Owner(Ino),
 }
 
 impl Token {
     pub fn ino(&self) -> Ino {
         match *self {
             Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) => ino,
-            Token::Pages(ino) | Token::Size(ino) => ino,
+            Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) => ino,
         }
     }
 

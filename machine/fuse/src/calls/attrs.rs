@@ -1,33 +1,59 @@
 //! Requests about an inode's attributes, plain and extended, and about the whole file system.
 
-use larkfs_base::Timestamp;
+use larkfs_base::{Ino, Timestamp};
 use larkfs_client::{Attr, Error, Handle, Name, Refusal, SetAttr, Stat, XattrMode};
 use rustix::io::Errno;
 
 use super::Server;
 use super::records::permissions_of;
+use crate::copies::Need;
 use crate::errno::Result;
-use crate::wire::abi::{self, SetattrIn, SetxattrIn, Size, StatfsOut, set};
+use crate::wire::abi::{self, AttrOut, GetattrIn, SetattrIn, SetxattrIn, Size, StatfsOut, set};
 use crate::wire::{Reply, Request};
 
 const BLOCK_BYTES: u32 = 4096;
 const ACLS: &str = "system.posix_acl_";
 
 impl Server {
-    pub(super) async fn getattr(&self, request: Request) -> Result<Reply> {
+    pub(super) async fn getattr(&self, mut request: Request) -> Result<Reply> {
+        let GetattrIn { getattr_flags } = request.record()?;
+        if let Some(end) = self.copies.end_for(request.header) {
+            // A larger size may be shown only after the pages are dropped, which waits for the fill.
+            let attr = self.client.peek(request.ino()).await?;
+            let attr = Attr { size: attr.size.min(end), ..attr };
+            return Ok(self.attr_reply(request.header.pid, Stat { attr, keep_until: None }));
+        }
+        // Only `lseek` names a handle. A permission check looks just like a `stat`.
+        let need = if getattr_flags & abi::GETATTR_FH != 0 { Need::Size } else { Need::Rights };
         self.grants.pass_gate(request.ino()).await;
-        let stat = match (self.client.getattr(request.ino()).await, self.pipes.borrow().get(&request.ino())) {
-            (Err(Error::Refused(Refusal::Stale)), Some(pipe)) => {
-                Stat { attr: Attr { nlink: 0, ..pipe }, keep_until: None }
-            }
-            (stat, _) => stat?,
-        };
+        let mut stat = self.stat(request.ino()).await?;
+        if self.copies.could_mislead(request.header, &stat.attr, need) {
+            self.copies.renew(&stat.attr, need).await;
+            // Its token may have been recalled meanwhile.
+            stat = self.stat(request.ino()).await?;
+        }
         Ok(self.attr_reply(request.header.pid, stat))
     }
 
+    async fn stat(&self, ino: Ino) -> Result<Stat> {
+        match (self.client.getattr(ino).await, self.pipes.borrow().get(&ino)) {
+            (Err(Error::Refused(Refusal::Stale)), Some(pipe)) => {
+                Ok(Stat { attr: Attr { nlink: 0, ..pipe }, keep_until: None })
+            }
+            (stat, _) => Ok(stat?),
+        }
+    }
+
     pub(super) async fn setattr(&self, mut request: Request) -> Result<Reply> {
-        let given: SetattrIn = request.record()?;
+        let (given, began): (SetattrIn, _) = (request.record()?, self.host.now());
         let has = |field| given.valid & field != 0;
+        let chooses = |time, now| has(time) && !has(now) && !has(set::SIZE);
+        if has(set::MODE | set::UID | set::GID)
+            || chooses(set::ATIME, set::ATIME_NOW)
+            || chooses(set::MTIME, set::MTIME_NOW)
+        {
+            self.require_owner(request.header, request.ino()).await?;
+        }
         // For "now", the kernel fills in its own clock.
         let mut change = SetAttr {
             mode: has(set::MODE).then(|| permissions_of(given.mode)),
@@ -45,7 +71,10 @@ impl Server {
             true => self.client.setattr_through(Handle(given.fh), change).await?,
             false => self.client.setattr(request.ino(), change).await?,
         };
-        Ok(self.attr_reply(request.header.pid, Stat { keep_until: None, ..stat }))
+        let mut reply = Reply::default();
+        let attr = self.imposed(&mut reply, request.header.pid, began, stat.attr);
+        reply.push(&AttrOut { attr: self.attr(&attr), ..AttrOut::default() });
+        Ok(reply)
     }
 
     pub(super) async fn getxattr(&self, mut request: Request) -> Result<Reply> {
@@ -81,6 +110,9 @@ impl Server {
             Some([]) => Err(Errno::INVAL)?,
             Some(_) => {}
         }
+        if name.starts_with(ACLS.as_bytes()) {
+            self.require_owner(request.header, request.ino()).await?;
+        }
         if setxattr_flags & abi::SETXATTR_ACL_KILL_SGID != 0 {
             self.drop_setgid(request.ino()).await?;
         }
@@ -89,7 +121,11 @@ impl Server {
     }
 
     pub(super) async fn removexattr(&self, mut request: Request) -> Result<Reply> {
-        self.client.removexattr(request.ino(), &request.name()?).await?;
+        let name = request.name()?;
+        if name.starts_with(ACLS.as_bytes()) {
+            self.require_owner(request.header, request.ino()).await?;
+        }
+        self.client.removexattr(request.ino(), &name).await?;
         Ok(Reply::default())
     }
 

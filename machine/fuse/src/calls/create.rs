@@ -23,6 +23,7 @@ impl Server {
     pub(super) async fn create(&self, mut request: Request) -> Result<Reply> {
         let CreateIn { flags, mode, umask, .. } = request.record()?;
         let (dir, name) = (request.ino(), request.name()?);
+        let (mut reply, thread, began) = (Reply::default(), request.header.pid, self.host.now());
         let (stat, handle) = loop {
             match self.client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
                 Ok((made, handle)) => break (made.stat, handle),
@@ -31,11 +32,13 @@ impl Server {
             }
             // Each turn of the loop means that some other node has got its own way.
             if let Some((attr, handle)) = self.open_existing(request.header, dir, &name, flags).await? {
-                break (Stat { attr, keep_until: None }, handle);
+                break (
+                    Stat { attr: self.imposed(&mut reply, thread, began, attr), keep_until: None },
+                    handle,
+                );
             }
         };
-        let mut reply = Reply::default();
-        let entry = self.granted_entry(&mut reply, request.header.pid, stat);
+        let entry = self.granted_entry(&mut reply, thread, stat);
         reply.push(&entry);
         reply.push(&self.opened(stat.attr.ino, handle, flags)?);
         Ok(reply)

@@ -26,6 +26,9 @@ impl Server {
         }
         let handle = self.client.open(request.ino(), access_of(flags)).await?;
         let opened = self.opened(request.ino(), handle, flags)?;
+        if flags & libc::O_TRUNC as u32 != 0 {
+            self.copies.resize(request.ino(), |_| 0);
+        }
         if !self.grants.has_attrs(request.ino()) {
             // The caller may be interrupted meanwhile, and would never release the handle.
             let mut unclaimed = Unclaimed { server: self, ino: request.ino(), handle: Some(handle) };
@@ -49,13 +52,16 @@ impl Server {
 
     /// A failed fill would crash the program that touched the page, so this waits out a lapse.
     pub(super) async fn fill_pages(&self, request: &Request, read: ReadIn) {
-        let unique = request.header.unique;
+        let (unique, ino) = (request.header.unique, request.ino());
         loop {
-            let deadline = self.pages.admit_fill(request.ino()).await;
+            let deadline = self.pages.admit_fill(ino).await;
             let data = match self.client.fill_pages(Handle(read.fh), read.offset, read.size as usize).await {
                 Ok(data) => data,
                 Err(error) => return self.reply(unique, Err(error.into())),
             };
+            // The kernel pads a short fill with zeroes, and may ignore what it says of the size.
+            let is_sound = data.len() == read.size as usize
+                || self.copies.shorten(ino, read.offset + data.len() as u64).await;
             let (device, baton) = (self.device.clone(), self.baton.clone());
             let (too_late, was_too_late) = oneshot::channel();
             defer(move || {
@@ -64,6 +70,9 @@ impl Server {
                 }
             });
             if was_too_late.await.is_err() {
+                if !is_sound {
+                    self.pages.drop_all(ino).await;
+                }
                 return;
             }
         }
@@ -78,6 +87,7 @@ impl Server {
             if write_flags & abi::WRITE_KILL_SUIDGID != 0 {
                 self.drop_privileges(request.ino()).await?;
             }
+            self.copies.await_renewal(request.ino()).await;
             // The kernel's idea of where the file ends may be stale.
             let place = if flags & libc::O_APPEND as u32 != 0 { Place::End } else { Place::At(offset) };
             self.client.write(Handle(fh), place, data).await?;
@@ -85,18 +95,20 @@ impl Server {
             if flags & libc::O_DSYNC as u32 != 0 {
                 self.client.fsync(Handle(fh)).await?;
             }
+            self.extended(request.ino(), offset, size.into());
         }
         Ok(Reply::of(&Size { size, padding: 0 }))
     }
 
     /// Left to itself, the kernel would copy through its page cache.
     pub(super) async fn copy(&self, mut request: Request) -> Result<Reply> {
-        let CopyFileRangeIn { fh_in, off_in, fh_out, off_out, len, .. } = request.record()?;
+        let CopyFileRangeIn { fh_in, off_in, nodeid_out, fh_out, off_out, len, .. } = request.record()?;
         let read = self.client.read(Handle(fh_in), off_in, len.min(COPY_BYTES_MAX as u64) as usize).await?;
         let size = read.len() as u32;
         if size > 0 {
             let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;
             self.client.write(Handle(fh_out), Place::At(off_out), data).await?;
+            self.extended(Ino(nodeid_out), off_out, size.into());
         }
         Ok(Reply::of(&Size { size, padding: 0 }))
     }
@@ -112,7 +124,15 @@ impl Server {
         self.client
             .fallocate(Handle(fh), offset..offset.checked_add(length).ok_or(Errno::FBIG)?, how)
             .await?;
+        if how.grow {
+            self.extended(request.ino(), offset, length);
+        }
         Ok(Reply::default())
+    }
+
+    /// The kernel takes the file to reach at least to the end of what it has written.
+    fn extended(&self, ino: Ino, offset: u64, len: u64) {
+        self.copies.resize(ino, |size| size.max(offset.saturating_add(len)));
     }
 
     pub(super) async fn seek(&self, mut request: Request) -> Result<Reply> {

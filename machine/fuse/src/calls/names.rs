@@ -65,18 +65,32 @@ impl Server {
     }
 
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
-        let LinkIn { oldnodeid } = request.record()?;
+        let (LinkIn { oldnodeid }, began) = (request.record()?, self.host.now());
         let linked = self.client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
-        Ok(Reply::of(&self.entry(&linked.stat.attr)))
+        let mut reply = Reply::default();
+        let attr = self.imposed(&mut reply, request.header.pid, began, linked.stat.attr);
+        reply.push(&self.entry(&attr));
+        Ok(reply)
     }
 
     pub(super) async fn remove(&self, mut request: Request) -> Result<Reply> {
         let name = request.name()?;
+        self.require_removable(request.header, request.ino(), &name).await?;
+        let reply = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
         match request.header.opcode {
             op::RMDIR => self.client.rmdir(request.ino(), &name).await?,
             _ => self.client.unlink(request.ino(), &name).await?,
         }
-        Ok(Reply::default())
+        Ok(reply)
+    }
+
+    /// Returns the answer to give once the name has been taken from its inode.
+    fn begin_unlink(&self, thread: u32, place: Place) -> Reply {
+        let mut reply = Reply::default();
+        if let Some(ino) = self.moves.borrow().inode_at(place) {
+            self.copies.begin_unlink(ino, self.grants.follow(thread, &mut reply));
+        }
+        reply
     }
 
     pub(super) async fn rename(&self, mut request: Request) -> Result<Reply> {
@@ -89,11 +103,14 @@ impl Server {
         }
         let new_dir = self.moves.borrow().original(new_dir);
         let (name, new_name) = (request.name()?, request.name()?);
-        self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        self.require_removable(request.header, request.ino(), &name).await?;
+        self.require_removable(request.header, new_dir, &new_name).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
+        let reply = self.begin_unlink(request.header.pid, to);
+        self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
         self.moves.borrow_mut().renamed(from, to);
         self.grants.renamed(request.ino(), &name, new_dir, &new_name).await;
-        Ok(Reply::default())
+        Ok(reply)
     }
 }
 

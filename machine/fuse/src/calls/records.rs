@@ -6,7 +6,7 @@
 
 use std::mem::offset_of;
 
-use larkfs_base::{Bytes, Ino, MIB};
+use larkfs_base::{Bytes, Ino, Instant, MIB};
 use larkfs_client::{Attr, Kind, Lookup, Named, Stat};
 
 use super::Server;
@@ -44,7 +44,7 @@ impl Server {
     pub(super) fn attr_reply(&self, thread: u32, stat: Stat) -> Reply {
         let mut reply = Reply::default();
         let slot = Slot { thread, reply: &mut reply, field: offset_of!(AttrOut, attr_valid_nsec) };
-        let attr_valid_nsec = self.grants.grant_attrs(stat.attr.ino, stat.keep_until, slot);
+        let attr_valid_nsec = self.grant_attrs(stat, slot);
         reply.push(&AttrOut { attr_valid_nsec, attr: self.attr(&stat.attr), ..AttrOut::default() });
         reply
     }
@@ -68,8 +68,16 @@ impl Server {
     /// With its attributes granted, to be pushed next onto `reply`.
     pub(super) fn granted_entry(&self, reply: &mut Reply, thread: u32, stat: Stat) -> EntryOut {
         let slot = Slot { thread, reply, field: offset_of!(EntryOut, attr_valid_nsec) };
-        let attr_valid_nsec = self.grants.grant_attrs(stat.attr.ino, stat.keep_until, slot);
-        EntryOut { attr_valid_nsec, ..self.entry(&stat.attr) }
+        EntryOut { attr_valid_nsec: self.grant_attrs(stat, slot), ..self.entry(&stat.attr) }
+    }
+
+    fn grant_attrs(&self, Stat { attr, keep_until }: Stat, slot: Slot) -> u32 {
+        self.grants.grant_attrs(attr.ino, keep_until.filter(|_| !self.copies.is_contested(&attr)), slot)
+    }
+
+    /// The attributes to put in the answer to a change of an inode that the kernel may have.
+    pub(super) fn imposed(&self, reply: &mut Reply, thread: u32, began: Instant, attr: Attr) -> Attr {
+        self.copies.impose(attr, began, self.grants.follow(thread, reply))
     }
 
     /// With nothing granted.
@@ -77,7 +85,8 @@ impl Server {
         EntryOut { nodeid: attr.ino.0, attr: self.attr(attr), ..EntryOut::default() }
     }
 
-    fn attr(&self, attr: &Attr) -> abi::Attr {
+    pub(super) fn attr(&self, attr: &Attr) -> abi::Attr {
+        self.copies.show(attr);
         self.note_privileges(attr);
         if attr.kind == Kind::Fifo {
             self.pipes.borrow_mut().insert(attr.ino, *attr);

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
 
 use super::{ORDER_BYTES_MAX, Order};
+use crate::caller;
 use crate::wire::Device;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
@@ -25,6 +27,7 @@ const RESTART_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Guard {
     host: Host,
     device: Arc<Device>,
+    mount: PathBuf,
     baton: Baton<()>,
     process: RefCell<Option<Process>>,
     next_start: Cell<Instant>,
@@ -33,6 +36,7 @@ pub(crate) struct Guard {
 }
 
 struct Process {
+    id: u32,
     line: Arc<Line>,
     /// What it has been told. A new process is told everything again.
     watched: BTreeSet<Ino>,
@@ -46,10 +50,11 @@ struct Line {
 }
 
 impl Guard {
-    pub fn new(host: &Host, device: Arc<Device>, baton: Baton<()>) -> Guard {
+    pub fn new(host: &Host, device: Arc<Device>, mount: &Path, baton: Baton<()>) -> Guard {
         Guard {
             host: host.clone(),
             device,
+            mount: mount.to_owned(),
             baton,
             process: RefCell::default(),
             next_start: Cell::default(),
@@ -98,6 +103,19 @@ impl Guard {
 
     pub async fn grow(&self, ino: Ino, size: u64) {
         self.see_done(|ticket| Order::Grow { ticket, ino, size }).await;
+    }
+
+    /// Has the kernel's copy of an inode's attributes brought up to date.
+    pub async fn renew(&self, ino: Ino) {
+        self.see_done(|ticket| Order::Renew { ticket, mount: self.mount.clone().into(), ino }).await;
+    }
+
+    pub async fn shorten(&self, ino: Ino, size: u64) {
+        self.see_done(|ticket| Order::Shorten { ticket, mount: self.mount.clone().into(), ino, size }).await;
+    }
+
+    pub fn has_thread(&self, thread: u32) -> bool {
+        self.process.borrow().as_ref().is_some_and(|process| caller::belongs_to(thread, process.id))
     }
 
     async fn see_done(&self, order: impl Fn(u64) -> Order) {
@@ -156,12 +174,12 @@ impl Guard {
         command.arg0("larkfs").arg("guard").current_dir("/").process_group(0);
         let mut child = command.stdin(self.device.sibling()?.0).stdout(theirs).spawn()?;
         let line = Arc::new(Line { socket, waiting: Mutex::new(Some(BTreeMap::new())) });
-        let (listened, baton) = (line.clone(), self.baton.clone());
+        let (id, listened, baton) = (child.id(), line.clone(), self.baton.clone());
         thread::Builder::new().name("guard".into()).spawn(move || {
             listened.listen(&baton);
             let _reaped = child.wait();
         })?;
-        Ok(Process { line, watched: BTreeSet::new(), drop_at: Instant::default() })
+        Ok(Process { id, line, watched: BTreeSet::new(), drop_at: Instant::default() })
     }
 }
 

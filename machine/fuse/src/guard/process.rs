@@ -13,6 +13,7 @@ use rustix::net::SendFlags;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use super::lapse::{WHOLE_FILE, drop_around_fills};
+use super::renewal::{renew, shorten};
 use super::threads::Threads;
 use super::{ORDER_BYTES_MAX, Order};
 use crate::wire::Device;
@@ -111,6 +112,15 @@ impl Shared {
                     device.raise_size(ino, size);
                     device.drop_pages(ino, WHOLE_FILE);
                 }),
+                Order::Renew { ticket, mount, ino } => self.carry_out(ticket, move |_| {
+                    let _inode_or_mount_is_gone = renew(mount.as_ref(), ino);
+                }),
+                Order::Shorten { ticket, mount, ino, size } => {
+                    let shared = self.clone();
+                    self.carry_out(ticket, move |_| {
+                        let _inode_or_mount_is_gone = shorten(&shared.threads, mount.as_ref(), ino, size);
+                    })
+                }
                 // The names run out by themselves.
                 Order::ExpireNames { .. } if self.threads.are_all_busy() => {}
                 Order::ExpireNames { ticket, dir, names } => self.carry_out(ticket, move |device| {

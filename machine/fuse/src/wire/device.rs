@@ -85,6 +85,12 @@ impl Device {
         self.notify(abi::NOTIFY_INVAL_INODE, &Reply::of(&InvalInodeOut { ino: ino.0, off: -1, len: 0 }))
     }
 
+    /// Never blocks, and changes nothing: it stores no bytes.
+    pub fn has_inode(&self, ino: Ino) -> bool {
+        let nothing = StoreOut { nodeid: ino.0, ..StoreOut::default() };
+        self.notify(abi::NOTIFY_STORE, &Reply::of(&nothing)) != Err(Errno::NOENT)
+    }
+
     /// Blocks, and cannot be killed, while a page in the range is being filled or written back.
     pub fn drop_pages(&self, ino: Ino, range: Range<u64>) {
         let notice =

@@ -1,0 +1,235 @@
+//! Making sure that the kernel's copy of an inode has the rights and the size that we answer with.
+//!
+//! To check a permission or seek to the end, the kernel asks for attributes and then goes by its own
+//! copy. But it throws the answer away if a write, a notice or another answer has touched the inode
+//! since it asked, and it does not ask again. That is harmless only if the copy says the same. So an
+//! answer that may differ is held until the guard has asked too, as often as it takes for one to be kept.
+//! A page fill that finds the end early is held likewise, or its padding could pass for contents.
+//!
+//! The answer to a change is the opposite case: it is *imposed*, however old it has become.
+
+mod ledger;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant};
+use larkfs_client::Attr;
+use larkfs_host::{Host, Signal};
+
+use self::ledger::{Entry, Ledger, Rights};
+use crate::delivery::Delivery;
+use crate::guard::Guard;
+use crate::wire::Device;
+use crate::wire::abi::InHeader;
+
+/// For a fill or a recall. The kernel keeps no answer during a call that resizes the file, and that
+/// call may be waiting for either.
+const HOLD_MAX: Duration = Duration::from_secs(1);
+
+/// What the kernel is about to go by.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    Rights,
+    Size,
+}
+
+/// An answer to a change, which the kernel may not have taken in yet.
+struct Imposed {
+    ino: Ino,
+    entry: Entry,
+    delivery: Rc<Delivery>,
+}
+
+pub(crate) struct Copies {
+    host: Host,
+    device: Arc<Device>,
+    guard: Rc<Guard>,
+    /// Only root can find an inode by its number.
+    can_renew: bool,
+    ledger: RefCell<Ledger>,
+    imposed: RefCell<Vec<Imposed>>,
+    unlinks: RefCell<Vec<(Ino, Rc<Delivery>)>>,
+    /// Those that the guard is asking about.
+    renewing: RefCell<BTreeSet<Ino>>,
+    renewed: Signal,
+    /// Where the fills that are being held have found their files to end.
+    ends: RefCell<Vec<(Ino, u64)>>,
+}
+
+impl Copies {
+    pub fn new(host: &Host, device: Arc<Device>, guard: Rc<Guard>) -> Copies {
+        let can_renew = rustix::process::geteuid().is_root();
+        if !can_renew {
+            tracing::warn!(
+                "not running as root, so a look that races with other calls may go by an old mode or size"
+            );
+        }
+        Copies {
+            host: host.clone(),
+            device,
+            guard,
+            can_renew,
+            ledger: RefCell::default(),
+            imposed: RefCell::default(),
+            unlinks: RefCell::default(),
+            renewing: RefCell::default(),
+            renewed: Signal::default(),
+            ends: RefCell::default(),
+        }
+    }
+
+    /// Every answer that carries attributes is noted here.
+    pub fn show(&self, attr: &Attr) {
+        self.note(attr);
+        let is_unlinking = |(ino, answer): &(Ino, Rc<Delivery>)| *ino == attr.ino && !answer.is_taken();
+        if attr.nlink == 1 && self.unlinks.borrow().iter().any(is_unlinking) {
+            let _voids_this_answer = self.device.expire_attrs(attr.ino);
+        }
+    }
+
+    /// The kernel changes the size by itself.
+    pub fn resize(&self, ino: Ino, resized: impl Fn(u64) -> u64) {
+        self.ledger.borrow_mut().resize(ino, resized);
+    }
+
+    /// A directory's owner, if it was last shown as sticky.
+    pub fn sticky_owner(&self, dir: Ino) -> Option<u32> {
+        let Rights { mode, uid, .. } = self.entry(dir)?.newest.rights;
+        (mode & libc::S_ISVTX as u16 != 0).then_some(uid)
+    }
+
+    /// Shows `attr`. Returns whether the caller would be misled if the kernel threw it away.
+    pub fn could_mislead(&self, caller: InHeader, attr: &Attr, need: Need) -> bool {
+        self.note(attr);
+        // The kernel starts with a blank copy of the top directory, which is no matter to root.
+        let is_exempt = || (caller.uid == 0 && attr.ino == Ino::ROOT) || self.guard.has_thread(caller.pid);
+        self.can_renew && !self.has(attr, need) && !is_exempt()
+    }
+
+    /// Waits until the kernel's copy is no older than `attr`, which has been shown.
+    pub async fn renew(&self, attr: &Attr, need: Need) {
+        self.renew_unless(attr.ino, || self.has(attr, need)).await;
+    }
+
+    /// After another node has given a file away.
+    pub async fn renew_owner(&self, ino: Ino) {
+        if self.can_renew && self.device.has_inode(ino) {
+            let _or_the_next_stat_does_it =
+                self.host.timeout(HOLD_MAX, self.renew_unless(ino, || false)).await;
+        }
+    }
+
+    async fn renew_unless(&self, ino: Ino, is_needless: impl Fn() -> bool) {
+        self.await_imposed(ino, |_| true).await;
+        self.await_renewal(ino).await;
+        if is_needless() {
+            return;
+        }
+        self.host.meters().add("mount_copies_renewed", 1);
+        self.renewing.borrow_mut().insert(ino);
+        // The caller may be killed meanwhile.
+        scopeguard::defer! {
+            self.renewing.borrow_mut().remove(&ino);
+            self.renewed.notify();
+        }
+        let before = self.entry(ino);
+        self.guard.renew(ino).await;
+        before.inspect(|&before| self.ledger.borrow_mut().confirm(ino, before));
+    }
+
+    /// Writes wait here, or they could void the guard's answers for ever.
+    pub async fn await_renewal(&self, ino: Ino) {
+        self.renewed.wait_until(|| !self.renewing.borrow().contains(&ino)).await;
+    }
+
+    /// Waits until the kernel takes the file to end by `end`. Returns false if that took too long.
+    pub async fn shorten(&self, ino: Ino, end: u64) -> bool {
+        self.count_taken();
+        if !self.can_renew || self.entry(ino).is_some_and(|entry| entry.size_max <= end) {
+            return true;
+        }
+        self.host.meters().add("mount_fills_held", 1);
+        self.ends.borrow_mut().push((ino, end));
+        scopeguard::defer! {
+            let mut ends = self.ends.borrow_mut();
+            ends.iter().position(|&held| held == (ino, end)).map(|at| ends.swap_remove(at));
+        }
+        let shortening = async {
+            self.await_imposed(ino, |entry| entry.size.last_shown > end).await;
+            self.guard.shorten(ino, end).await;
+            self.ledger.borrow_mut().note_end(ino, end);
+        };
+        self.host.timeout(HOLD_MAX, shortening).await.is_ok()
+    }
+
+    /// Where the file must be said to end, if this is the guard asking on behalf of a fill.
+    pub fn end_for(&self, caller: InHeader) -> Option<u64> {
+        let ends = self.ends.borrow();
+        let end = ends.iter().filter(|(ino, _)| ino.0 == caller.nodeid).map(|&(_, end)| end).min();
+        end.filter(|_| self.guard.has_thread(caller.pid))
+    }
+
+    /// Shows the answer to a change that `began` then. Returns it with what the kernel must not lose.
+    pub fn impose(&self, attr: Attr, began: Instant, delivery: Rc<Delivery>) -> Attr {
+        let attr = self.ledger.borrow().brought_up_to_date(attr, began);
+        let entry = self.note(&attr);
+        self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
+        attr
+    }
+
+    /// The kernel counts a link off by itself once it has the answer to an `unlink`. If it has seen the
+    /// lower count by then, it takes a file with one name for deleted, and will not link it.
+    pub fn begin_unlink(&self, ino: Ino, answer: Rc<Delivery>) {
+        let mut unlinks = self.unlinks.borrow_mut();
+        unlinks.retain(|(_, answer)| answer.taken_by().is_none());
+        unlinks.push((ino, answer));
+    }
+
+    /// Whether an imposed answer could still put other rights in the place of these.
+    pub fn is_contested(&self, attr: &Attr) -> bool {
+        self.count_taken();
+        let differs = |it: &Imposed| it.ino == attr.ino && it.entry.rights.last_shown != Rights::of(attr);
+        self.imposed.borrow().iter().any(differs)
+    }
+
+    /// Before a notice of growth, which an imposed answer would undo.
+    pub async fn prepare_growth(&self, ino: Ino, size: u64) {
+        self.ledger.borrow_mut().note_growth(ino, size, self.host.now());
+        self.await_imposed(ino, |entry| entry.size.last_shown < size).await;
+        self.resize(ino, |old| old.max(size));
+    }
+
+    async fn await_imposed(&self, ino: Ino, matters: impl Fn(&Entry) -> bool) {
+        let delivery = |it: &Imposed| (it.ino == ino && matters(&it.entry)).then(|| it.delivery.clone());
+        let deliveries: Vec<_> = self.imposed.borrow().iter().filter_map(delivery).collect();
+        Delivery::await_all(&self.host, &deliveries).await;
+        self.count_taken();
+    }
+
+    fn count_taken(&self) {
+        let mut imposed = self.imposed.borrow_mut();
+        for taken in imposed.extract_if(.., |it| it.delivery.taken_by().is_some()) {
+            self.ledger.borrow_mut().confirm(taken.ino, taken.entry);
+        }
+    }
+
+    fn note(&self, attr: &Attr) -> Entry {
+        self.count_taken();
+        self.ledger.borrow_mut().show(attr, || !self.device.has_inode(attr.ino))
+    }
+
+    fn has(&self, attr: &Attr, need: Need) -> bool {
+        self.entry(attr.ino).is_some_and(|entry| match need {
+            Need::Rights => entry.rights.is(Rights::of(attr)),
+            Need::Size => entry.size.is(attr.size),
+        })
+    }
+
+    fn entry(&self, ino: Ino) -> Option<Entry> {
+        self.ledger.borrow().get(ino)
+    }
+}

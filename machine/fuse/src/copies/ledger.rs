@@ -1,0 +1,150 @@
+//! What the kernel has been shown of each inode, and from that, what its copy must hold.
+
+use larkfs_base::{Ino, Instant};
+use larkfs_client::Attr;
+
+use crate::recent::Recent;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct Rights {
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+}
+
+impl Rights {
+    pub fn of(&Attr { mode, uid, gid, .. }: &Attr) -> Rights {
+        Rights { mode, uid, gid }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Field<T> {
+    pub last_shown: T,
+    changes: u32,
+    /// The kernel has this value, and no answer with another can still be taken in.
+    is_sure: bool,
+}
+
+impl<T: PartialEq> Field<T> {
+    fn new(last_shown: T, is_sure: bool) -> Self {
+        Field { last_shown, changes: 0, is_sure }
+    }
+
+    fn show(&mut self, value: T) {
+        if value != self.last_shown {
+            *self = Field { last_shown: value, changes: self.changes.wrapping_add(1), is_sure: false };
+        }
+    }
+
+    fn confirm(&mut self, earlier: Self) {
+        self.is_sure |= self.changes == earlier.changes;
+    }
+
+    pub fn is(&self, value: T) -> bool {
+        self.is_sure && self.last_shown == value
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub rights: Field<Rights>,
+    pub size: Field<u64>,
+    /// The kernel's size is no larger, whichever answers it has kept.
+    pub size_max: u64,
+    pub newest: Version,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Version {
+    number: u64,
+    pub rights: Rights,
+    size: u64,
+}
+
+/// An inode that has been crowded out is simply unsure.
+#[derive(Default)]
+pub(super) struct Ledger {
+    entries: Recent<Ino, Entry>,
+    /// The last notice of growth.
+    grown: Recent<Ino, (Instant, u64)>,
+}
+
+impl Ledger {
+    pub fn get(&self, ino: Ino) -> Option<Entry> {
+        self.entries.get(&ino)
+    }
+
+    /// The answer that brings an inode `is_new` to the kernel is always kept.
+    pub fn show(&mut self, attr: &Attr, is_new: impl FnOnce() -> bool) -> Entry {
+        let shown = Version { number: attr.version, rights: Rights::of(attr), size: attr.size };
+        let mut entry = self.get(attr.ino).unwrap_or_else(|| {
+            let is_new = is_new();
+            Entry {
+                rights: Field::new(shown.rights, is_new),
+                size: Field::new(shown.size, is_new),
+                size_max: if is_new { shown.size } else { u64::MAX },
+                newest: shown,
+            }
+        });
+        entry.rights.show(shown.rights);
+        entry.size.show(shown.size);
+        entry.size_max = entry.size_max.max(shown.size);
+        if shown.number > entry.newest.number {
+            entry.newest = shown;
+        }
+        self.entries.insert(attr.ino, entry);
+        entry
+    }
+
+    /// The kernel has kept an answer that it was shown since `earlier`, which voids all before it.
+    pub fn confirm(&mut self, ino: Ino, earlier: Entry) {
+        self.update(ino, |entry| {
+            entry.rights.confirm(earlier.rights);
+            entry.size.confirm(earlier.size);
+            if entry.size.is_sure {
+                entry.size_max = entry.size.last_shown;
+            }
+        });
+    }
+
+    /// The answer to a change that `began` then, with whatever the kernel has been told meanwhile.
+    pub fn brought_up_to_date(&self, mut attr: Attr, began: Instant) -> Attr {
+        if let Some(Entry { newest, .. }) = self.get(attr.ino).filter(|it| it.newest.number > attr.version) {
+            Rights { mode: attr.mode, uid: attr.uid, gid: attr.gid } = newest.rights;
+            attr.size = newest.size;
+        }
+        // If it has shrunk again, a fill will find that out.
+        if let Some((_, size)) = self.grown.get(&attr.ino).filter(|&(at, _)| at >= began) {
+            attr.size = attr.size.max(size);
+        }
+        attr
+    }
+
+    pub fn note_growth(&mut self, ino: Ino, size: u64, now: Instant) {
+        self.grown.insert(ino, (now, size));
+    }
+
+    /// The kernel changes the size by itself.
+    pub fn resize(&mut self, ino: Ino, resized: impl Fn(u64) -> u64) {
+        self.update(ino, |entry| {
+            entry.size.last_shown = resized(entry.size.last_shown);
+            entry.size_max = resized(entry.size_max);
+        });
+    }
+
+    /// A fill has found the end here, and the kernel has been seen to have no larger size.
+    pub fn note_end(&mut self, ino: Ino, end: u64) {
+        self.update(ino, |entry| entry.size_max = entry.size_max.min(end));
+        if let Some((at, size)) = self.grown.get(&ino) {
+            self.grown.insert(ino, (at, size.min(end)));
+        }
+    }
+
+    fn update(&mut self, ino: Ino, change: impl FnOnce(&mut Entry)) {
+        if let Some(mut entry) = self.get(ino) {
+            change(&mut entry);
+            self.entries.insert(ino, entry);
+        }
+    }
+}
