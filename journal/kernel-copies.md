@@ -1,0 +1,61 @@
+# The kernel's own copy of an inode
+
+**Problem.** One permission check in over a million had gone by an old mode ([checking.md](checking.md)). We took it for a freak of
+timing, guessed at the cause, and listed it among the kernel's gaps. That was the mistake: nobody had tried to *make* it happen.
+
+The guess was that the kernel throws an answer away if the inode is touched while the answer is on its way. If so, touching the inode all the time
+should show it at once. `overtaken.py` changes a file on one node and looks once on another, 800 times. On `d4b1c6a`, on a busy host:
+
+| Look | Meanwhile | Wrong, of 800 |
+|---|---|---|
+| A stranger's `access`, after `chmod` | This machine writes to the file | **371**, of which 228 let the stranger in |
+| | This machine sets its times | 28 |
+| | This machine links it | 5 |
+| | This machine looks at it | 1 |
+| | A third machine sets its times (the case first seen) | 1 |
+| `lseek(SEEK_END)`, after a truncation | Others look at it and set its times | 12 to 17 |
+| `sendfile`, after an append | This machine sets its times | 148 to 211 came up short |
+
+The checker's author then went on in the same way (`races.py`), and found three more. After a truncation elsewhere, `sendfile` went on giving zeroes
+past the end (17 of 754). `link` refused a file that had a name. And with no race at all, a file's old owner could still `fchmod` it, and its new owner could not.
+Every one of these is now 0.
+
+## What Linux does
+| It | So |
+|---|---|
+| Drops the attributes in an answer to `GETATTR` or `LOOKUP` if a write, a notice or another answer came after the question. It does not ask again | `stat` is right, as it uses the answer itself. A permission check or `lseek` uses the old copy |
+| Drops what a short page fill says of the size, in the same way | The fill's padding becomes contents |
+| Always keeps the attributes in an answer to `SETATTR` or `LINK` | A slow `utimes` puts an old mode or size back |
+| Checks ownership against its copy, without asking | No timeout helps |
+| Counts a link off by itself after `unlink` | If a `stat` has shown it the lower count first, it reaches 0 |
+
+## Options
+| | Why not |
+|---|---|
+| Wait out the timeout instead of sending notices | That was the plan. It cures one row of the first table, and adds 50 ms to changes |
+| Check permissions in the node | Walks of cached names would ask nobody, so names could have no timeouts; the gate needs `default_permissions`; and requests do not carry the caller's groups. It cures none of the sizes |
+| Fail an overtaken `GETATTR` with `ESTALE`, to have it asked again | We cannot tell that it will be overtaken. And `fstat` would hand the error to the program |
+| A new inode number whenever rights change | It unhashes the name, which breaks `getcwd` ([mount.md](mount.md)) |
+| **Hold the answer until the kernel's copy says the same** | Chosen. Then it does not matter whether the answer is kept |
+
+There is no notice that sets attributes. But the guard can open an inode by its number, which takes no name and no lock. It asks with `statx`, reads the
+kernel's copy with another `statx` that asks nobody, and repeats until the two agree. Writes to that file wait meanwhile.
+
+That costs a few round trips, so it must be rare. The node keeps a ledger of what it has shown (`copies/ledger.rs`), and holds an answer only if the
+rights differ from what the kernel surely has. Counting the kernel's references would have made the ledger as large as the kernel's inode cache. It is bounded instead. For
+an inode that it has forgotten, an empty `NOTIFY_STORE` tells whether the kernel has it at all.
+
+The other rows:
+- **A short fill** is held in the same way, if the kernel's size may be larger. Whoever brings the new size then waits in the kernel for that very fill, so the guard
+  asks on one thread and watches on another. The hold ends after a second, since a local `fallocate` may be waiting for the fill too; then the pages are dropped again.
+- **An answer to a change** is given the latest rights and size that the kernel has been shown. A notice of growth waits for one that is on its way. I first built only
+  the wait, and `sendfile` came up short as often as before: the manager's answer had mostly been overtaken before it reached the node.
+- **A change of owner** is told to the shard's whole roll before it returns. A token for each open file would have spared the broadcast, at a price on every open; giving a file
+  away needs root, and is rare. The node also checks ownership itself, so an old owner is stopped even where the kernel could not be told.
+- **During an `unlink`** the node voids its own answers that show one link, with the very notice that caused the first trouble.
+
+## What is left
+Opening by number needs root. A node that runs as an ordinary user keeps the races of the first table, and says so when it mounts. For it, we thought of a name that only
+the guard may look up. But that moves a directory to the new name, and takes the top directory's lock.
+
+A `sendfile` that is under way when its file is truncated can show zeroes in the rest of the last page. Our first test called that an error, until ext4 and tmpfs failed it too.
