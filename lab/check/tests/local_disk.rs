@@ -30,7 +30,7 @@ fn a_local_disk_breaks_no_promise() {
         scope.spawn(|| recording.work(&dir, plan, 0, is_over));
         for _ in 0..3 {
             // Names, whole files and locks of descriptors are safe to race on.
-            let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1, 1, 0, 0, 1], ..plan };
+            let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1, 1, 0, 0, 1, 1], ..plan };
             let (recording, dir) = (&recording, &dir);
             scope.spawn(move || recording.work(dir, names_only, 0, is_over));
         }

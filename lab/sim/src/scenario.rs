@@ -212,11 +212,12 @@ impl Scenario {
             scenario.duration *= 2;
         }
         scenario.plan.mix[FIRST_SHARES..].fill_with(|| one_of(random, &[0, 0, 1, 4]));
-        // Half of the seeds keep the load that they had before these two kinds of step were written.
+        // Half of the seeds keep the load that they had before the last three kinds of step were written.
         if random.bool() {
             scenario.plan.mix[Plan::STENCILS..].fill(0);
         } else {
             scenario.plan.mix[Plan::STENCILS] = one_of(random, &[2, 8, 24]);
+            scenario.plan.mix[Plan::LOANS] += if cramped { 8 } else { 0 };
         }
         scenario
     }

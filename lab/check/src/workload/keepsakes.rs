@@ -9,12 +9,12 @@ use crate::{Access, Call, Fault, Line, Mount, Reply};
 pub(super) const DIRS: [&str; 1] = ["kept"];
 const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(5);
 
-fn path(mark: Mark) -> String {
+pub(super) fn path(mark: Mark) -> String {
     format!("{}/{:x}", DIRS[0], mark.0)
 }
 
 impl<M: Mount, N: Fn(Line)> Worker<M, N> {
-    async fn inventory(&self) -> Result<Vec<Mark>, Fault> {
+    pub(super) async fn inventory(&self) -> Result<Vec<Mark>, Fault> {
         let list = async {
             let names = self.mount.list(DIRS[0]).await?;
             let marks: Result<_, _> =

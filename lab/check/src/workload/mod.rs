@@ -5,6 +5,7 @@ mod counters;
 mod held;
 mod keepsakes;
 mod labels;
+mod loans;
 mod permissions;
 mod ranges;
 mod scenes;
@@ -41,14 +42,15 @@ pub struct Plan {
     pub keepsakes: usize,
     /// How often each kind of step is taken: ledger writes, ledger reads, appends, log reads, scene
     /// changes, scene reads, counters, keepsakes, directories, labels, held scenes, range locks, sheets,
-    /// stencils and symbolic links.
-    pub mix: [u32; 15],
+    /// stencils, symbolic links and loans.
+    pub mix: [u32; 16],
 }
 
 impl Plan {
-    pub const EVEN_MIX: [u32; 15] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1, 1, 1, 2, 2, 1];
+    pub const EVEN_MIX: [u32; 16] = [3, 5, 1, 2, 3, 4, 1, 2, 1, 1, 1, 1, 2, 2, 1, 1];
     pub const STENCILS: usize = 13;
     pub const LINKS: usize = 14;
+    pub const LOANS: usize = 15;
 }
 
 pub struct Worker<M: Mount, N> {
@@ -57,6 +59,14 @@ pub struct Worker<M: Mount, N> {
     plan: Plan,
     node: usize,
     random: RefCell<fastrand::Rng>,
+}
+
+/// The files that a worker keeps open from one step to the next.
+struct Desk<F> {
+    stencils: stencils::Stencils<F>,
+    held: held::Held<F>,
+    readers: shared::Readers<F>,
+    loans: Vec<loans::Loan<F>>,
 }
 
 /// A call whose beginning has been noted.
@@ -92,9 +102,13 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     pub async fn work(&self, rank: usize, is_over: impl Fn() -> bool) {
         while !is_over() {
             if self.mount.attach().await.is_ok() {
-                let (mut readers, mut held) = (shared::Readers::default(), None);
-                let mut stencils = stencils::Stencils::default();
-                while !is_over() && self.step(rank, &mut readers, &mut held, &mut stencils).await.is_ok() {
+                let mut desk = Desk {
+                    readers: Default::default(),
+                    held: None,
+                    stencils: Default::default(),
+                    loans: Vec::new(),
+                };
+                while !is_over() && self.step(rank, &mut desk).await.is_ok() {
                     self.linger().await;
                 }
             }
@@ -103,13 +117,8 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     }
 
     /// Fails if a call did, after which the worker starts afresh.
-    async fn step(
-        &self,
-        rank: usize,
-        readers: &mut shared::Readers<M::File>,
-        held: &mut held::Held<M::File>,
-        stencils: &mut stencils::Stencils<M::File>,
-    ) -> Result<(), Fault> {
+    async fn step(&self, rank: usize, desk: &mut Desk<M::File>) -> Result<(), Fault> {
+        let Desk { readers, held, stencils, loans } = desk;
         let mut ticket = self.below(self.plan.mix.iter().sum::<u32>().into()) as i64;
         let kind = self.plan.mix.iter().take_while(|&&share| {
             ticket -= i64::from(share);
@@ -131,6 +140,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             (11, _) => self.lock_ranges().await,
             (Plan::STENCILS, _) => self.use_stencils(stencils).await,
             (Plan::LINKS, _) => self.use_link().await,
+            (Plan::LOANS, _) => self.use_loans(loans).await,
             _ => self.use_sheet(rank, readers).await,
         }
     }

@@ -15,7 +15,7 @@ fn places() -> impl Iterator<Item = Place> {
     (0..Place::FIRST_LINK).flat_map(|pair| [0, 1].map(|side| Place { pair, side }))
 }
 
-fn dir(place: Place) -> &'static str {
+pub(super) fn dir(place: Place) -> &'static str {
     DIRS[PAIRS[usize::from(place.pair)][usize::from(place.side)]]
 }
 
@@ -85,7 +85,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         }
     }
 
-    async fn list_scenes(&self, listed: &str) -> Result<(), Fault> {
+    pub(super) async fn list_scenes(&self, listed: &str) -> Result<(), Fault> {
         let began = self.mount.now();
         let names = self.must("list", self.mount.list(listed)).await?;
         for at in places().filter(|&at| dir(at) == listed) {

@@ -81,7 +81,7 @@ pub struct Load {
     #[arg(long, default_value_t = 60)]
     pub keep: usize,
     /// The shares of ledger writes, ledger reads, appends, log reads, scene changes, scene reads,
-    /// counters, keepsakes, directories, labels, held scenes, range locks, sheets, stencils and symbolic links.
+    /// counters, keepsakes, directories, labels, held scenes, range locks, sheets, stencils, symbolic links and loans.
     /// Those left out are 0
     #[arg(long, value_delimiter = ',', default_values_t = Plan::EVEN_MIX)]
     pub mix: Vec<u32>,
