@@ -60,15 +60,6 @@ impl Order {
     }
 }
 
-/// Runs a closure when it goes out of scope, also in a future that is dropped.
-pub(crate) struct OnDrop<F: FnMut()>(pub F);
-
-impl<F: FnMut()> Drop for OnDrop<F> {
-    fn drop(&mut self) {
-        (self.0)();
-    }
-}
-
 impl Client {
     /// Runs `work` to its end, whether or not the result is waited for.
     pub(crate) async fn see_through<T: 'static>(&self, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
@@ -121,10 +112,10 @@ impl Client {
         }
         let answered = Rc::new(Signal::default());
         self.0.asking.borrow_mut().insert(subject.clone(), answered.clone());
-        let _asking = OnDrop(|| {
+        scopeguard::defer! {
             self.0.asking.borrow_mut().remove(&subject);
             answered.notify();
-        });
+        }
         Some(self.ask(query).await)
     }
 
@@ -187,7 +178,7 @@ impl Client {
     async fn begin_call(&self, shard: ShardId, to_leave: bool) -> impl Drop {
         self.0.left_roll.wait_until(|| to_leave || !self.dealings(shard, |dealings| dealings.leaving)).await;
         self.dealings(shard, |dealings| dealings.calls += 1);
-        OnDrop(move || {
+        scopeguard::guard((), move |()| {
             self.dealings(shard, |dealings| {
                 dealings.calls -= 1;
                 dealings.last_call = Some(self.host().now());
@@ -209,7 +200,7 @@ impl Client {
         loop {
             let lease = self.wait_for_lease().await.id;
             let ticket = self.0.tokens.borrow_mut().begin_call();
-            let _attempt = OnDrop(|| self.0.tokens.borrow_mut().end_call(ticket));
+            scopeguard::defer!(self.0.tokens.borrow_mut().end_call(ticket));
             let answer = match search.attempt(|complaint| request(lease, complaint)).await {
                 Ok(answer) => answer,
                 Err(Redirect::NotManager { .. }) => continue,

@@ -9,7 +9,7 @@ use larkfs_meta::{
     Attr, Change, Done, Entry, Fact, Kind, Name, NewInode, Refusal, SetAttr, Token, XattrMode,
 };
 
-use crate::calls::{OnDrop, Order};
+use crate::calls::Order;
 use crate::growth::Reading;
 use crate::{Client, Error, Handle, Named, Result, Stat};
 
@@ -103,7 +103,7 @@ impl Client {
             let file = &open.file;
             let truncations = u32::from(set.size.is_some());
             file.truncations.update(|count| count + truncations);
-            let _truncating = OnDrop(|| file.truncations.update(|count| count - truncations));
+            scopeguard::defer!(file.truncations.update(|count| count - truncations));
             match client.commit_writes(ino).await {
                 // Emptying a file must work on a full cluster, and makes its writes moot.
                 Err(Error::NoSpace) if set.size == Some(0) => file.discard_writes(),

@@ -14,7 +14,6 @@ use larkfs_host::{Budget, Permit, Signal};
 use larkfs_meta::{Attr, Kind, LockOwner, Purpose, Query, Refusal, SetAttr, WhichOpen};
 
 use crate::buffer::Buffer;
-use crate::calls::OnDrop;
 use crate::facts::inode_in;
 use crate::growth::Reading;
 use crate::locks::Locks;
@@ -234,7 +233,7 @@ impl Client {
     pub(crate) fn begin_creating(&self) -> impl Drop {
         let Handle(number) = self.new_handle();
         self.0.files.borrow_mut().creating.insert(number);
-        OnDrop(move || {
+        scopeguard::guard((), move |()| {
             self.0.files.borrow_mut().creating.remove(&number);
             self.0.created.notify();
         })

@@ -16,7 +16,7 @@ use larkfs_log::SaveError;
 use larkfs_meta::{Change, Done, FILE_BYTES_MAX, LockOwner, Refusal, Token};
 
 use crate::buffer::{Batch, Edit, Stage};
-use crate::calls::{OnDrop, Order};
+use crate::calls::Order;
 use crate::files::{File, Open};
 use crate::{Allocate, Client, Error, Handle, Place, Result};
 
@@ -177,7 +177,7 @@ impl Client {
             return Ok(Some(room));
         }
         self.0.writers_waiting.update(|writers| writers + 1);
-        let _waiting = OnDrop(|| self.0.writers_waiting.update(|writers| writers - 1));
+        scopeguard::defer!(self.0.writers_waiting.update(|writers| writers - 1));
         self.hurry();
         let mut room = std::pin::pin!(self.0.dirty.take(bytes));
         loop {
