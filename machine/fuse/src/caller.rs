@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use rustix::thread::{CapabilitySet, capabilities};
 
 const PF_SIGNALED: u64 = 0x400;
-const CAP_CHOWN_OR_FOWNER: u64 = 1 << 0 | 1 << 3;
 
 #[cfg(target_arch = "x86_64")]
 const RENAMES: &[libc::c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
@@ -51,11 +51,9 @@ pub(crate) fn is_renaming(thread: u32) -> Option<bool> {
 
 /// True if we may not look.
 pub(crate) fn may_act_as_any_owner(thread: u32) -> bool {
-    let status = read(thread, "status").unwrap_or_default();
-    let capabilities = status.lines().find_map(|line| line.strip_prefix("CapEff:"));
-    capabilities
-        .and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok())
-        .is_none_or(|mask| mask & CAP_CHOWN_OR_FOWNER != 0)
+    let owners = CapabilitySet::CHOWN | CapabilitySet::FOWNER;
+    let its = Pid::from_raw(thread as i32).and_then(|pid| capabilities(Some(pid)).ok());
+    its.is_none_or(|its| its.effective.intersects(owners))
 }
 
 pub(crate) fn belongs_to(thread: u32, process: u32) -> bool {

@@ -19,6 +19,7 @@ use std::time::Duration;
 use larkfs_base::{Ino, Instant};
 use larkfs_client::Attr;
 use larkfs_host::{Host, Signal};
+use rustix::thread::{CapabilitySet, capabilities};
 
 use self::ledger::{Entry, Ledger, Rights};
 use crate::delivery::Delivery;
@@ -48,7 +49,7 @@ pub(crate) struct Copies {
     host: Host,
     device: Arc<Device>,
     guard: Rc<Guard>,
-    /// Only root can find an inode by its number.
+    /// Finding an inode by its number takes a privilege.
     can_renew: bool,
     ledger: RefCell<Ledger>,
     imposed: RefCell<Vec<Imposed>>,
@@ -62,10 +63,11 @@ pub(crate) struct Copies {
 
 impl Copies {
     pub fn new(host: &Host, device: Arc<Device>, guard: Rc<Guard>) -> Copies {
-        let can_renew = rustix::process::geteuid().is_root();
+        let can_renew =
+            capabilities(None).is_ok_and(|ours| ours.effective.contains(CapabilitySet::DAC_READ_SEARCH));
         if !can_renew {
             tracing::warn!(
-                "not running as root, so a look that races with other calls may go by an old mode or size"
+                "without root's CAP_DAC_READ_SEARCH, a call that races with others may go by an old mode or size"
             );
         }
         Copies {

@@ -114,10 +114,10 @@ impl Moves {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    fn file(number: u64) -> Attr {
+    pub fn file(number: u64) -> Attr {
         let time = Default::default();
         Attr {
             ino: Ino(number),

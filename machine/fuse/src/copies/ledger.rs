@@ -148,3 +148,41 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::moves::tests::file;
+
+    fn version(version: u64, mode: u16, size: u64) -> Attr {
+        Attr { version, mode, size, ..file(2) }
+    }
+
+    #[test]
+    fn rights_are_sure_only_if_no_others_were_shown_since_the_answer_that_was_kept() {
+        let (mut ledger, open, shut) = (Ledger::default(), version(1, 0o755, 0), version(2, 0o700, 0));
+        assert!(ledger.show(&open, || true).rights.is(Rights::of(&open)));
+        let asked = ledger.show(&shut, || unreachable!());
+        ledger.show(&open, || unreachable!());
+        let asked_again = ledger.show(&shut, || unreachable!());
+        ledger.confirm(shut.ino, asked);
+        assert!(!ledger.get(shut.ino).unwrap().rights.is(Rights::of(&shut)));
+        ledger.confirm(shut.ino, asked_again);
+        assert!(ledger.get(shut.ino).unwrap().rights.is(Rights::of(&shut)));
+    }
+
+    #[test]
+    fn nothing_is_sure_of_an_inode_that_the_kernel_had_before() {
+        let entry = Ledger::default().show(&version(1, 0o755, 9), || false);
+        assert!(!entry.rights.is_sure && !entry.size.is_sure && entry.size_max == u64::MAX);
+    }
+
+    #[test]
+    fn a_late_answer_to_a_change_takes_on_later_rights_and_growth() {
+        let (mut ledger, late) = (Ledger::default(), version(1, 0o755, 5));
+        ledger.show(&version(2, 0o700, 6), || true);
+        ledger.note_growth(late.ino, 7, Instant(10));
+        assert_eq!(ledger.brought_up_to_date(late, Instant(9)), version(1, 0o700, 7));
+        assert_eq!(ledger.brought_up_to_date(version(3, 0o600, 0), Instant(11)), version(3, 0o600, 0));
+    }
+}
