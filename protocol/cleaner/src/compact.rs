@@ -69,7 +69,7 @@ impl Cleaner {
                 quota.note_job();
             }
             running = jobs.len();
-            let best = survey.score_to_win(quota.bytes_worth_a_wait(), &busy, host.wall_clock());
+            let best = survey.score_to_win(quota.bytes_worth_a_wait(pressure), &busy, host.wall_clock());
             let garbage = Garbage {
                 bytes: survey.garbage_bytes,
                 best_score: (best * SCORE_UNITS) as u32,

@@ -2,8 +2,8 @@
 //!
 //! Each manager reports the score of its best victims, and hears the best in the cluster with its lease
 //! renewals. It cleans only victims that come near that. So the cluster cleans much as one cleaner with one
-//! list would, though nobody has such a list. The bar falls only as fast as that news goes round, so victims that
-//! would win next to nothing do not set it.
+//! list would, though nobody has such a list. The bar falls only as fast as that news goes round, so when writers
+//! are about to wait, victims that would win next to nothing do not set it.
 //!
 //! The pressure says how many jobs the cluster should have under way. Shards that have a job to do say so in
 //! their reports, and each takes an equal part. That is seldom a whole number, so it is kept on average: a
@@ -51,8 +51,12 @@ impl Quota {
     }
 
     /// What a shard's best victims must win between them, if all others are to hold back for them.
-    pub fn bytes_worth_a_wait(&self) -> u64 {
-        (self.view.cluster_garbage().bytes / 8).min(BYTES_WORTH_A_WAIT_MAX)
+    pub fn bytes_worth_a_wait(&self, pressure: Pressure) -> u64 {
+        if pressure.is_dire() {
+            (self.view.cluster_garbage().bytes / 8).min(BYTES_WORTH_A_WAIT_MAX)
+        } else {
+            0
+        }
     }
 
     /// The least score that a victim must have.
