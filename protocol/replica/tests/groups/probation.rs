@@ -181,7 +181,7 @@ fn the_longest_log_is_no_floor_if_its_replica_has_been_removed() {
 /// The longest log may be that of a learner that has not heard of its promotion.
 #[test]
 fn a_power_cut_at_any_step_of_a_move_is_survived_with_the_leader_missing() {
-    for_seeds(260, |seed| {
+    for_seeds(400, |seed| {
         let mut cluster = Cluster::new(seed, 6);
         let mut random = cluster.world.random();
         cluster.found(SHARD, &[0, 1, 2, 3, 4]);
