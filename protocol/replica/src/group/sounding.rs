@@ -141,23 +141,26 @@ impl Round {
 pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
     let (host, is_copy) = (node.host(), node.store.origin == Origin::Copied);
     let (mut pause, mut stuck_since, mut has_warned) = (PAUSE_MIN, host.now(), false);
-    let (mut voters, mut heard, mut fence) = (BTreeSet::new(), BTreeSet::new(), 0);
+    let (mut voters, mut heard_at, mut fence) = (BTreeSet::new(), BTreeMap::new(), 0);
     while let Some(round) = sound(&node, group, voters, pause > PAUSE_MIN, fence).await {
+        let now = host.now();
         voters = round.other_voters();
-        let silent: BTreeSet<_> = voters.iter().copied().filter(|&it| round.answer(it).is_none()).collect();
-        let has_one_fallen_silent = !std::mem::replace(&mut heard, &voters - &silent).is_disjoint(&silent);
-        if !round.has_majority(|voter| !silent.contains(&voter))
-            || has_one_fallen_silent
+        let (heard, silent): (Vec<_>, Vec<_>) = voters.iter().partition(|&&it| round.answer(it).is_some());
+        // One lost answer neither makes a voter away, nor starts the wait again.
+        heard_at.extend(heard.into_iter().map(|&voter| (voter, now)));
+        heard_at.retain(|_, at| now - *at < TRUSTED_AFTER);
+        if !round.has_majority(|voter| voter == node.me || heard_at.contains_key(&voter))
             || round.answers().any(|answer| answer.is_led)
         {
-            stuck_since = host.now();
+            stuck_since = now;
         }
-        let stuck = host.now() - stuck_since;
+        let stuck = now - stuck_since;
 
         let proven = round.answers().find(|answer| answer.is_proven).map(|answer| answer.floor);
         // A voter that has since been erased has nothing to add, however long it is waited for.
         let is_unanimous = silent.iter().all(|voter| !is_copy && round.replies.contains_key(voter));
-        let is_trusted = !is_copy && stuck >= TRUSTED_AFTER;
+        let is_trusted =
+            !is_copy && stuck >= TRUSTED_AFTER && !silent.iter().any(|it| heard_at.contains_key(it));
         let is_witnessed = round.knows_voters() && (is_unanimous || round.is_covered(|it| it.is_fenced));
         if proven.is_some() || is_witnessed || is_trusted {
             node.agenda.push(group, Input::Floor(proven.unwrap_or(round.floor())));
@@ -165,7 +168,7 @@ pub async fn keep_sounding(node: Rc<Node>, group: RaftGroup) {
         } else if fence == 0 && stuck >= FENCE_AFTER && round.is_covered(|_| true) {
             fence = round.floor().term + 1;
             continue;
-        } else if stuck >= TRUSTED_AFTER && !std::mem::replace(&mut has_warned, true) {
+        } else if is_copy && stuck >= TRUSTED_AFTER && !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(
                 %group, silent = ?silent.iter().map(|voter| voter.node).collect::<Vec<_>>(),
                 "this data directory is a copy, and only nodes that are down can tell whether it is up to date: \

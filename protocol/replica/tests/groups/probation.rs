@@ -206,3 +206,18 @@ fn a_power_cut_at_any_step_of_a_move_is_survived_with_the_leader_missing() {
         assert!(cluster.leader(SHARD).unwrap().1.applied().get(b"scene").is_some());
     });
 }
+
+/// Found by the simulator: each lost answer started the wait for the missing anew.
+#[test]
+fn a_bare_majority_starts_after_a_power_cut_though_its_links_fail_now_and_then() {
+    let mut cluster = Cluster::with_shard(5, 5);
+    cluster.computers.iter().for_each(Computer::lose_power);
+    (0..3).for_each(|node| cluster.restart(node));
+    for _ in 0..4 {
+        cluster.world.isolate(&cluster.computers[1]);
+        cluster.world.run_for(ms(1500));
+        cluster.world.heal();
+        cluster.world.run_for(ms(3500));
+    }
+    assert!(cluster.terms_led() > 1);
+}
