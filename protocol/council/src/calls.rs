@@ -35,7 +35,10 @@ calls! {
 
 /// Asks any node the way to the council. Answered without a quorum.
 #[derive(Serialize, Deserialize)]
-pub struct Hello;
+pub struct Hello {
+    /// The version of the latest council that the caller knows of.
+    pub council: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
@@ -54,6 +57,8 @@ pub struct Greeting {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Enrol {
     pub applicant: Applicant,
+    /// As in [`Hello`].
+    pub council: u64,
     /// Drawn by each process, so that a repeated request is told from a restart.
     pub process: u64,
     /// The epoch of the lease that the node gives up. A request that outlived its process names an older
@@ -103,6 +108,8 @@ pub struct GiveBack(pub LeaseId);
 /// A datagram to each seat.
 #[derive(Serialize, Deserialize)]
 pub struct Renew {
+    /// As in [`Hello`].
+    pub council: u64,
     /// `None` asks only for an answer.
     pub lease: Option<LeaseId>,
     pub sent: Instant,

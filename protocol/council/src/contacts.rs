@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use larkfs_base::{NodeId, ReplicaId};
-use larkfs_host::rpc::{CallError, Peer, Refusal, Request, Rpc};
+use larkfs_host::rpc::{CallError, Caller, Peer, Refusal, Request, Rpc};
 use larkfs_map::{ClusterMap, Council, View};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::Entry;
+use crate::boot::FOUNDER;
 use crate::calls::{Greeting, Hello, Renew};
 use crate::lease::RENEWAL_INTERVAL;
 
@@ -70,7 +71,8 @@ impl Contacts {
 
     pub fn serve(self: &Rc<Self>, me: NodeId) {
         let contacts = self.clone();
-        self.rpc.serve(move |caller, Hello| {
+        self.rpc.serve(move |caller, Hello { council }| {
+            contacts.hear_of_council(caller, council);
             let book = contacts.book.borrow();
             let map = contacts.view.get().map(View::map).unwrap_or_default();
             let chair = contacts.chair.get();
@@ -145,12 +147,24 @@ impl Contacts {
         None
     }
 
-    /// For the disk of a lone founder, which may be an old copy of one that has since been joined by others. If
-    /// they still count on its seat, they come to renew their leases.
+    /// A founder that has the only seat needs nobody to vouch for its disk. But that may be an old copy, from before
+    /// the others joined, and then it must not tell them that it has never heard of them.
+    pub fn hear_of_council(&self, caller: Caller, version: u64) {
+        let is_lone = |own: &Council| own.seats == [FOUNDER] && own.version < version;
+        if is_lone(&self.book.borrow().council) {
+            self.note_address(caller.node, caller.address);
+            if self.view.get().is_some_and(|view| view.replica() == FOUNDER) {
+                let reason = "this disk is from before the cluster had three nodes; start it again and it will catch up";
+                self.rpc.host().machine().halt(reason);
+            }
+        }
+    }
+
+    /// For such a founder, before it starts. The others renew with it if it still has a seat, and else the chair says hello.
     pub async fn listen_for_members(self: &Rc<Self>) {
         let contacts = self.clone();
-        self.rpc.serve(move |caller, _: Renew| {
-            contacts.note_address(caller.node, caller.address);
+        self.rpc.serve(move |caller, Renew { council, .. }| {
+            contacts.hear_of_council(caller, council);
             std::future::ready(())
         });
         self.rpc.host().sleep(RENEWAL_INTERVAL * 2).await;
@@ -159,8 +173,9 @@ impl Contacts {
     /// Says hello to a few nodes at once, and believes the newest council that they name.
     pub async fn survey(&self) -> Survey {
         let (given, remembered) = self.whom_to_ask();
+        let council = self.council().version;
         let hello = |address| async move {
-            (address, self.rpc.call(Peer::Address(address), &Hello, HELLO_TIME_MAX).await)
+            (address, self.rpc.call(Peer::Address(address), &Hello { council }, HELLO_TIME_MAX).await)
         };
         let replies = join_all(given.iter().chain(&remembered).copied().map(hello)).await;
 

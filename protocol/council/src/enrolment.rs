@@ -26,6 +26,7 @@ pub enum Rejection {
 pub fn application(host: &Host, settings: &Settings, applicant: Applicant) -> Enrol {
     Enrol {
         applicant,
+        council: 0,
         process: host.random(|random| random.random()),
         replaces: 0,
         name: settings.name.clone(),
@@ -43,6 +44,7 @@ pub async fn enrol(
     let (mut pause, mut report_at) = (PAUSE_MIN, Some(host.now() + WAIT_REPORTED_AFTER));
     let mut has_waited = false;
     loop {
+        request.council = contacts.council().version;
         let by_chair = |reply| Some(reply).filter(|reply| !matches!(reply, Admission::NotChair));
         match contacts.call_chair(&request, ADMISSION_TIME_MAX, by_chair).await {
             Some((chair, Admission::Admitted(admitted))) => return Ok((chair, admitted)),

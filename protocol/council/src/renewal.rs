@@ -14,7 +14,8 @@ use larkfs_host::Signal;
 use larkfs_map::HeldLease;
 use larkfs_replica::RaftGroup;
 
-use crate::calls::{Applicant, Enrol, Filed, Renew, Renewed};
+use crate::boot::FOUNDER;
+use crate::calls::{Applicant, Enrol, Filed, Hello, Renew, Renewed};
 use crate::enrolment::enrol;
 use crate::lease::{Holder, RENEWAL_INTERVAL, TERM, TERM_HELD};
 use crate::membership::Local;
@@ -138,6 +139,7 @@ impl Local {
         let council = self.contacts.council();
         holder.follow(&council);
         let request = Renew {
+            council: council.version,
             lease: holder.lease().filter(|_| holder.is_in_touch(sent)),
             sent,
             incarnation: self.view.replica().incarnation,
@@ -146,6 +148,10 @@ impl Local {
             report: Filed { report: self.view.report(), map_version: digested },
         };
         council.seats.iter().for_each(|seat| self.view.rpc().cast_datagram(seat.node, &request));
+        // A founder that returns with its first disk knows nobody to ask.
+        if self.chair().is_some() && map.members.contains_key(&FOUNDER.node) && !map.is_up(FOUNDER.node) {
+            self.view.rpc().cast_datagram(FOUNDER.node, &Hello { council: council.version });
+        }
     }
 
     fn hear(&self, seat: NodeId, answer: Renewed) {

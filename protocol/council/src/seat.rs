@@ -93,6 +93,7 @@ impl Local {
     pub fn serve_seat(self: &Rc<Self>) {
         let local = self.clone();
         self.view.rpc().serve(move |holder, request: Renew| {
+            local.contacts.hear_of_council(holder, request.council);
             // It is answered where it is now, which the map learns only when it enrols.
             let answer = local.answer(holder.node, request);
             local.view.rpc().cast_datagram(Peer::Address(holder.address), &answer);

@@ -28,7 +28,7 @@ use crate::{Entry, JoinError, Membership, Settings};
 /// How long a new node tries its `--join` addresses. Machines that are set up together start in any order.
 const FIRST_CONTACT_TIME_MAX: Duration = Duration::from_secs(10);
 const FIRST_CONTACT_PAUSE: Duration = Duration::from_millis(200);
-const FOUNDER: ReplicaId = ReplicaId { node: NodeId(1), incarnation: Incarnation(1) };
+pub(crate) const FOUNDER: ReplicaId = ReplicaId { node: NodeId(1), incarnation: Incarnation(1) };
 
 /// Returns once the node has a valid lease. A node that has been a member before waits for its council
 /// for as long as that takes.

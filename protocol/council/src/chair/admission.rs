@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use larkfs_base::{Incarnation, LeaseId, NodeId, ReplicaId};
+use larkfs_host::rpc::Caller;
 use larkfs_map::{Edit, LeaseState, Member, Standing};
 
 use super::Chair;
@@ -17,8 +18,9 @@ use crate::ledger::{Dossier, Draft};
 const LABEL_CHARS_MAX: usize = 64;
 
 impl Chair {
-    pub(super) async fn admit(self: Rc<Self>, address: SocketAddr, request: Enrol) -> Option<Admission> {
-        let admission = decide(&mut self.draft.borrow_mut(), address, &request);
+    pub(super) async fn admit(self: Rc<Self>, caller: Caller, request: Enrol) -> Option<Admission> {
+        self.local.contacts.hear_of_council(caller, request.council);
+        let admission = decide(&mut self.draft.borrow_mut(), caller.address, &request);
         // The last lease's epoch is only a hint for the next try, and needs no quorum.
         if !matches!(admission, Admission::Replace(_)) {
             self.commit().await?;

@@ -47,11 +47,7 @@ impl Chair {
                 local.host().spawn(Chair::preside(local.clone(), leader));
             }
         });
-        serve(
-            local,
-            || Admission::NotChair,
-            |chair, caller, request: Enrol| chair.admit(caller.address, request),
-        );
+        serve(local, || Admission::NotChair, |chair, caller, request: Enrol| chair.admit(caller, request));
         serve(local, || None, |chair, _, GiveBack(lease)| chair.take_back(lease));
         serve(local, || Ruling::NotLeader, |chair, _, petition: Petition| chair.rule_on(petition));
         let local_too = local.clone();

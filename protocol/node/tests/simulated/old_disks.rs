@@ -94,3 +94,47 @@ fn a_node_that_restarts_while_a_peer_is_down_soon_counts_again() {
     studio.finish(studio.computers[1].spawn(made)).unwrap();
     assert!(taken() < seconds(3.0), "a change that needed its vote took {:?}", taken());
 }
+
+/// Returns with the founder off for `off_s`, and its disk as it was before anybody joined.
+fn studio_with_a_lone_founders_disk(off_s: f64) -> Studio {
+    let mut studio = Studio::empty(8);
+    let founded = studio.add();
+    studio.finish(founded).unwrap();
+    let image = studio.computers[0].disk().copy();
+    (0..6).for_each(|_| drop(studio.add()));
+    studio.wait_until_ok(0, seconds(20.0));
+    studio.save(1, "scene", MIB);
+    studio.kill(0);
+    studio.run_for(seconds(off_s));
+    studio.computers[0].disk().restore(&image);
+    studio
+}
+
+#[test]
+fn a_founders_disk_from_when_it_was_alone_catches_up_though_it_has_lost_its_seat() {
+    let studio = studio_with_a_lone_founders_disk(45.0);
+    studio.restart(0);
+    studio.assert_holds(0, "scene", MIB);
+}
+
+/// It starts first, and so as a council of its own, which has never heard of those who come to it.
+#[test]
+fn a_founders_disk_from_when_it_was_alone_makes_nobody_erase_theirs_after_a_power_cut() {
+    for off_s in [0.0, 45.0] {
+        let studio = studio_with_a_lone_founders_disk(off_s);
+        (1..7).for_each(|index| studio.lose_power(index));
+        studio.restart(0);
+        studio.node(0);
+        for index in 1..7 {
+            studio.restart(index);
+            studio.run_for(seconds(1.0));
+        }
+        studio.assert_holds(1, "scene", MIB);
+        assert_eq!(studio.count("council_disks_erased"), 0);
+
+        assert!(studio.computers[0].halted().is_some());
+        studio.kill(0);
+        studio.restart(0);
+        studio.assert_holds(0, "scene", MIB);
+    }
+}
