@@ -10,7 +10,7 @@ catches up before it votes or answers. But after a power cut every disk is in do
 | **Probation** (`group/probation.rs`, `sounding.rs`). After *every* start each replica sits out, sounds the other voters, and takes the latest that they know as its floor. | Any disk, if one replica that has the forgotten entry answers | It votes for nobody below the floor, and catches up as any follower does |
 | **Signs of a copy** (`runtime/origin.rs`): the log files' birth and change times | Files put back by `cp`, `tar` or `rsync`, in place too | It waits for a witness without limit |
 
-A replica is taken on trust only if its group has a bare majority with it, has had no leader and lost no further voter for 12 s, and nothing shows it to be a copy.
+A replica is taken on trust only if its group has a bare majority with it, has had no leader for 12 s, the others have all been silent for as long, and nothing shows it to be a copy.
 The mount does not wait for that; calls to that shard do.
 
 **Does probation work by itself?** With the stamps' verdict ignored, 600 seeds with 1,534 old disks (`--faults olddisk,twodown,partition,blackout`)
@@ -69,7 +69,7 @@ link stopped counting. We asked instead *which* replicas can never be elected. T
 - One that knows that it has been removed. It has not been counted since, so it offers only what it knows to be committed.
 
 Any other is only out of reach or slow, and is waited for. Writing out the argument showed two more gaps, which have tests too. The 12 s of trust
-did not start again when a witness fell silent, so one lost answer could lower a floor. And a disk that had forgotten a change of members counted its
+ran even while a witness answered, so one lost answer could lower a floor. And a disk that had forgotten a change of members counted its
 witnesses among the old ones. Now the voters are those of the longest log.
 
 | Five replicas lose power. Median ms to a leader, 100 simulated runs | All return | One missing | Two missing |
@@ -80,7 +80,18 @@ witnesses among the old ones. Now the voters are those of the longest log.
 `chaos.rs` also winds one disk back at random, amid cuts, pauses and moves, with no stamps to help. 1,200 seeds were clean, and with probation
 trusting at once 33 of 320 lose an entry. The old code passes its first 20 seeds too: it took the directed tests to show the gaps.
 
+## The one disk that needs nobody
+A founder that has the only seat is its own majority. So a snapshot of it, taken before the others joined, starts as a council of its own.
+It listened for 800 ms, in case members came to renew their leases. That was another timer, and it failed in two ways (`old_disks.rs`).
+After 30 s away the founder has no seat, so nobody comes. And after a power cut it may be the first up. It then told each node that asked the way,
+as nearly all do by `--join`, that it was no member. **They erased their metadata, one after another.** No seed draws a copy that old; we found it by reading.
+
+Now each hello, renewal and enrolment names the latest council that its sender knows. A lone founder that hears of a later one stops before it answers,
+and its next start catches up. The chair also calls a founder that is away. Until one of them gets through, that mount is empty and refuses writes.
+
 ## What went wrong
+- My first cure for the falling-silent witness started the 12 s again at every lost answer. With 0.2% of messages late by up to 4 s, 5 of 146 seeds then
+  never started after a power cut. Now a voter counts as there for 12 s after its last answer.
 - I first made a replica wait for a voter that had been erased since. It can never answer; an existing test of three replicas showed it.
 - Moving the wait from the node's start into its replicas let a seat answer renewals while it could not grant them ([failover.md](failover.md)).
 - Any file whose change time was not that of a write counted as a copy. A backup program that resets access times would then have marked the idle
