@@ -348,8 +348,10 @@ fn a_read_waits_for_a_node_that_was_given_up_on_and_may_have_the_last_copy() {
 
 #[test]
 fn a_read_waits_for_as_long_as_a_node_that_has_returned_takes_to_hand_in_the_last_copy() {
-    let studio = Studio::up(15, 8);
+    let mut studio = Studio::up(15, 8);
     let (lost, read) = read_behind_a_lost_node(&studio);
+    // Too small to be given its slot back, which would make the copy readable where it is.
+    studio.capacity_bytes = MIB as u64;
     let set_write_errors = |write_errors| {
         let faults = DiskFaults { write_errors, prefix: "frag", ..DiskFaults::default() };
         let others = studio.computers.iter().filter(|computer| computer.index() != lost);
