@@ -72,7 +72,7 @@ Any other is only out of reach or slow, and is waited for. Writing out the argum
 ran even while a witness answered, so one lost answer could lower a floor. And a disk that had forgotten a change of members counted its
 witnesses among the old ones. Now the voters are those of the longest log.
 
-| Five replicas lose power. Median ms to a leader, 100 simulated runs | All return | One missing | Two missing |
+| Five replicas lose power. Median ms to a leader, 100 runs of a throwaway test on the replicas' simulated computers | All return | One missing | Two missing |
 |---|---|---|---|
 | Before (`d4b1c6ac`) | 40 | 3,591 | 12,747 |
 | With the fence | 38 | 1,657 | 12,733 |
@@ -90,7 +90,7 @@ Now each hello, renewal and enrolment names the latest council that its sender k
 and its next start catches up. The chair also calls a founder that is away. Until one of them gets through, that mount is empty and refuses writes.
 
 ## What went wrong
-- My first cure for the falling-silent witness started the 12 s again at every lost answer. With 0.2% of messages late by up to 4 s, 5 of 146 seeds then
+- My first cure for the falling-silent witness started the 12 s again at every lost answer. With `sim --stragglers 4000`, 5 of 146 seeds then
   never started after a power cut. Now a voter counts as there for 12 s after its last answer.
 - I first made a replica wait for a voter that had been erased since. It can never answer; an existing test of three replicas showed it.
 - Moving the wait from the node's start into its replicas let a seat answer renewals while it could not grant them ([failover.md](failover.md)).

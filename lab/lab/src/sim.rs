@@ -38,6 +38,9 @@ pub struct Sim {
     /// Strike once, late and for this long, and hold the other nodes' calls to 5 s
     #[arg(long, value_name = "SECONDS", conflicts_with = "faults")]
     lone_fault: Option<u64>,
+    /// Hold up one message in 500 for up to this long, and all behind it on its connection
+    #[arg(long, value_name = "MILLISECONDS", conflicts_with = "lone_fault")]
+    stragglers: Option<u64>,
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
@@ -56,6 +59,8 @@ impl Sim {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
         let scenarios = seeds.take(self.runs).map(|seed| {
             let drawn = Scenario { fuzzed: self.fuzz, zones: self.zones, ..Scenario::draw(seed) };
+            let late = self.stragglers.map(Duration::from_millis);
+            let drawn = late.into_iter().fold(drawn, Scenario::with_stragglers);
             let struck = match self.lone_fault {
                 Some(seconds) => drawn.with_lone_fault(Duration::from_secs(seconds)),
                 None if self.faults.is_empty() => drawn,

@@ -109,6 +109,13 @@ impl Scenario {
         Scenario { harms: harms.to_vec(), lone_fault: false, ..self }
     }
 
+    /// Later than any timer expects.
+    pub fn with_stragglers(self, straggler_delay: Duration) -> Scenario {
+        let weather =
+            Weather { stragglers: 0.002, straggler_delay, datagram_duplication: 0.1, ..self.weather };
+        Scenario { weather, lone_fault: false, ..self }
+    }
+
     /// Fewer than five cannot make up for a node that is gone, and two down is most of them.
     pub fn with_nodes(self, nodes: usize) -> Scenario {
         let fit = |harm| match harm {
