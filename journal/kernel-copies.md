@@ -47,14 +47,28 @@ an inode that it has forgotten, an empty `NOTIFY_STORE` tells whether the kernel
 
 The other rows:
 - **A short fill** is held in the same way, if the kernel's size may be larger. Whoever brings the new size then waits in the kernel for that very fill, so the guard
-  asks on one thread and watches on another. The hold ends after a second, since a local `fallocate` may be waiting for the fill too; then the pages are dropped again.
+  asks on one thread and watches on another.
 - **An answer to a change** is given the latest rights and size that the kernel has been shown. A notice of growth waits for one that is on its way. I first built only
   the wait, and `sendfile` came up short as often as before: the manager's answer had mostly been overtaken before it reached the node.
 - **A change of owner** is told to the shard's whole roll before it returns. A token for each open file would have spared the broadcast, at a price on every open; giving a file
   away needs root, and is rare. The node also checks ownership itself, so an old owner is stopped even where the kernel could not be told.
-- **During an `unlink`** the node voids its own answers that show one link, with the very notice that caused the first trouble.
+- **During an `unlink`** the node voids its own answers about that file, with the very notice that caused the first trouble.
+
+## The first version stalled
+It gave no wrong answer, but I had bounded its waits with timeouts where I should have looked for cycles. `storm.py` has nine programs on three nodes do everything to one file.
+
+| They | Longest call, first version | Cause | Now |
+|---|---|---|---|
+| `chown`, `write` | 2.0 s | Each node's guard queued behind that node's own `chown`, which was waiting for the other's guard. A `chown` now holds nobody back | 0.03 s |
+| `ftruncate`, `sendfile` | 2.3 s | The kernel keeps no answer while it truncates, and the truncation waits for the held fill. The fill now gives way (`copies/fills.rs`) | 0.05 s |
+| The same, and `fallocate` | 6.2 s | The same | 0.08 s |
+| `ftruncate`, `lseek`, `write` | 0.42 s | A blocked caller counted as having taken its answer only after 200 ms. For a change that is so at once | 0.04 s |
+
+I also voided only those answers that showed one link. But a count of three can be taken down twice.
 
 ## What is left
+A fill that gives way shows its padding until the drop that follows. That takes two calls that resize one file at once, one of them on the reader's machine.
+
 Opening by number needs root. A node that runs as an ordinary user keeps the races of the first table, and says so when it mounts. For it, we thought of a name that only
 the guard may look up. But that moves a directory to the new name, and takes the top directory's lock.
 

@@ -4,10 +4,10 @@
 //! copy. But it throws the answer away if a write, a notice or another answer has touched the inode
 //! since it asked, and it does not ask again. That is harmless only if the copy says the same. So an
 //! answer that may differ is held until the guard has asked too, as often as it takes for one to be kept.
-//! A page fill that finds the end early is held likewise, or its padding could pass for contents.
 //!
 //! The answer to a change is the opposite case: it is *imposed*, however old it has become.
 
+mod fills;
 mod ledger;
 
 use std::cell::RefCell;
@@ -21,15 +21,16 @@ use larkfs_client::Attr;
 use larkfs_host::{Host, Signal};
 use rustix::thread::{CapabilitySet, capabilities};
 
+use self::fills::HeldFill;
 use self::ledger::{Entry, Ledger, Rights};
 use crate::delivery::Delivery;
 use crate::guard::Guard;
 use crate::wire::Device;
 use crate::wire::abi::InHeader;
 
-/// For a fill or a recall. The kernel keeps no answer during a call that resizes the file, and that
-/// call may be waiting for either.
+/// For a fill or a recall, whose wait is other nodes' too. Only a stalled call or guard takes so long.
 const HOLD_MAX: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
 /// What the kernel is about to go by.
 #[derive(Clone, Copy)]
@@ -57,8 +58,9 @@ pub(crate) struct Copies {
     /// Those that the guard is asking about.
     renewing: RefCell<BTreeSet<Ino>>,
     renewed: Signal,
-    /// Where the fills that are being held have found their files to end.
-    ends: RefCell<Vec<(Ino, u64)>>,
+    /// The files that a call is resizing, during which the kernel keeps no answer about them.
+    resizing: RefCell<BTreeSet<Ino>>,
+    fills: RefCell<Vec<Rc<HeldFill>>>,
 }
 
 impl Copies {
@@ -80,15 +82,16 @@ impl Copies {
             unlinks: RefCell::default(),
             renewing: RefCell::default(),
             renewed: Signal::default(),
-            ends: RefCell::default(),
+            resizing: RefCell::default(),
+            fills: RefCell::default(),
         }
     }
 
     /// Every answer that carries attributes is noted here.
     pub fn show(&self, attr: &Attr) {
         self.note(attr);
-        let is_unlinking = |(ino, answer): &(Ino, Rc<Delivery>)| *ino == attr.ino && !answer.is_taken();
-        if attr.nlink == 1 && self.unlinks.borrow().iter().any(is_unlinking) {
+        let is_unlinking = |(ino, answer): &(Ino, Rc<Delivery>)| *ino == attr.ino && !answer.is_applied();
+        if self.unlinks.borrow().iter().any(is_unlinking) {
             let _voids_this_answer = self.device.expire_attrs(attr.ino);
         }
     }
@@ -127,7 +130,7 @@ impl Copies {
 
     async fn renew_unless(&self, ino: Ino, is_needless: impl Fn() -> bool) {
         self.await_imposed(ino, |_| true).await;
-        self.await_renewal(ino).await;
+        self.renewed.wait_until(|| !self.renewing.borrow().contains(&ino)).await;
         if is_needless() {
             return;
         }
@@ -145,34 +148,9 @@ impl Copies {
 
     /// Writes wait here, or they could void the guard's answers for ever.
     pub async fn await_renewal(&self, ino: Ino) {
-        self.renewed.wait_until(|| !self.renewing.borrow().contains(&ino)).await;
-    }
-
-    /// Waits until the kernel takes the file to end by `end`. Returns false if that took too long.
-    pub async fn shorten(&self, ino: Ino, end: u64) -> bool {
-        self.count_taken();
-        if !self.can_renew || self.entry(ino).is_some_and(|entry| entry.size_max <= end) {
-            return true;
-        }
-        self.host.meters().add("mount_fills_held", 1);
-        self.ends.borrow_mut().push((ino, end));
-        scopeguard::defer! {
-            let mut ends = self.ends.borrow_mut();
-            ends.iter().position(|&held| held == (ino, end)).map(|at| ends.swap_remove(at));
-        }
-        let shortening = async {
-            self.await_imposed(ino, |entry| entry.size.last_shown > end).await;
-            self.guard.shorten(ino, end).await;
-            self.ledger.borrow_mut().note_end(ino, end);
-        };
-        self.host.timeout(HOLD_MAX, shortening).await.is_ok()
-    }
-
-    /// Where the file must be said to end, if this is the guard asking on behalf of a fill.
-    pub fn end_for(&self, caller: InHeader) -> Option<u64> {
-        let ends = self.ends.borrow();
-        let end = ends.iter().filter(|(ino, _)| ino.0 == caller.nodeid).map(|&(_, end)| end).min();
-        end.filter(|_| self.guard.has_thread(caller.pid))
+        let is_asked =
+            || self.renewing.borrow().contains(&ino) || self.fills.borrow().iter().any(|it| it.ino == ino);
+        self.renewed.wait_until(|| !is_asked()).await;
     }
 
     /// Shows the answer to a change that `began` then. Returns it with what the kernel must not lose.
@@ -184,7 +162,7 @@ impl Copies {
     }
 
     /// The kernel counts a link off by itself once it has the answer to an `unlink`. If it has seen the
-    /// lower count by then, it takes a file with one name for deleted, and will not link it.
+    /// lower count by then, it ends up taking a file that has a name for deleted, and will not link it.
     pub fn begin_unlink(&self, ino: Ino, answer: Rc<Delivery>) {
         let mut unlinks = self.unlinks.borrow_mut();
         unlinks.retain(|(_, answer)| answer.taken_by().is_none());
@@ -208,7 +186,9 @@ impl Copies {
     async fn await_imposed(&self, ino: Ino, matters: impl Fn(&Entry) -> bool) {
         let delivery = |it: &Imposed| (it.ino == ino && matters(&it.entry)).then(|| it.delivery.clone());
         let deliveries: Vec<_> = self.imposed.borrow().iter().filter_map(delivery).collect();
-        Delivery::await_all(&self.host, &deliveries).await;
+        while !deliveries.iter().all(|delivery| delivery.is_applied()) {
+            self.host.sleep(RETRY_PAUSE).await;
+        }
         self.count_taken();
     }
 

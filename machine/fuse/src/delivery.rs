@@ -6,12 +6,10 @@
 //! moved on: its next request, or else what `/proc` says of it.
 
 use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Weak;
 use std::time::Duration;
 
 use larkfs_base::Instant;
-use larkfs_host::Host;
 
 use crate::caller::{self, Activity};
 use crate::wire::Reply;
@@ -21,7 +19,6 @@ const WORK_TIME_MAX: Duration = Duration::from_millis(10);
 /// A thread that is blocked for this long is taken to be in its next call. It may be waiting there
 /// for a directory, whose holder waits for us.
 const BLOCKED_TIME_MAX: Duration = Duration::from_millis(200);
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// One reply on its way into the kernel.
 pub(crate) struct Delivery {
@@ -61,11 +58,12 @@ impl Delivery {
         self.taken_by().is_some()
     }
 
-    /// Looks at all each time, so that their waits run side by side.
-    pub async fn await_all(host: &Host, deliveries: &[Rc<Delivery>]) {
-        while deliveries.iter().filter(|delivery| !delivery.is_taken()).count() > 0 {
-            host.sleep(LOOK_INTERVAL).await;
+    /// For the answer to a change, which reaches its inode before the caller can sleep again.
+    pub fn is_applied(&self) -> bool {
+        if self.is_taken() || self.blocked_since.get().is_some() {
+            self.note_taken(larkfs_runtime::now());
         }
+        self.taken_by().is_some()
     }
 
     fn has_moved_on(&self) -> bool {

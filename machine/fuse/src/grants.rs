@@ -230,7 +230,9 @@ impl Grants {
         self.host.meters().add("mount_gate_waits", 1);
         let revoked = self.dirs.borrow().get(&dir).map(|dir| dir.revoked.clone()).unwrap_or_default();
         // Refreshing a name takes no lock, so it would undo an expiry that overtook it.
-        Delivery::await_all(&self.host, &revoked.values().cloned().collect::<Vec<_>>()).await;
+        while revoked.values().filter(|delivery| !delivery.is_taken()).count() > 0 {
+            self.host.sleep(RETRY_PAUSE).await;
+        }
         let run_out = revoked.values().map(|delivery| runs_out(delivery)).max().unwrap_or_default();
         if self.host.until(run_out, self.expire_names(dir, &revoked)).await.is_err() {
             self.host.meters().add("mount_gate_timeouts", 1);

@@ -109,8 +109,9 @@ impl Client {
                 Err(Error::NoSpace) if set.size == Some(0) => file.discard_writes(),
                 committed => committed?,
             }
-            // Later writes wait their turn, even if the caller has stopped waiting for this.
-            let _turn = file.take_turn().await;
+            // Later writes wait their turn, even if the caller has stopped waiting for this. They could not
+            // undo a change of owner, which waits for other nodes to look at the file, as theirs do for us.
+            let _turn = if set.uid.is_none() { Some(file.take_turn().await) } else { None };
             let order = Order::new(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
             let outcome = client.submit(Order { only_under, ..order }).await.outcome;
             // A manager recalls no pages from the node that made the change.

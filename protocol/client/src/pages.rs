@@ -58,6 +58,11 @@ impl Client {
         }
     }
 
+    /// Whether anything here is waiting for the kernel to drop a file's pages.
+    pub fn is_dropping_pages(&self, ino: Ino) -> bool {
+        self.0.unforgotten.has_pages(ino)
+    }
+
     fn pages_held_since(&self, ino: Ino) -> Option<Ticket> {
         Some(self.0.tokens.borrow_mut().get(&Token::Pages(ino), self.host().now())?.since)
     }

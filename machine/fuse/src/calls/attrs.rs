@@ -47,6 +47,7 @@ impl Server {
     pub(super) async fn setattr(&self, mut request: Request) -> Result<Reply> {
         let (given, began): (SetattrIn, _) = (request.record()?, self.host.now());
         let has = |field| given.valid & field != 0;
+        let _resizing = has(set::SIZE).then(|| self.copies.begin_resizing(request.ino()));
         let chooses = |time, now| has(time) && !has(now) && !has(set::SIZE);
         if has(set::MODE | set::UID | set::GID)
             || chooses(set::ATIME, set::ATIME_NOW)

@@ -59,9 +59,10 @@ impl Server {
                 Ok(data) => data,
                 Err(error) => return self.reply(unique, Err(error.into())),
             };
-            // The kernel pads a short fill with zeroes, and may ignore what it says of the size.
-            let is_sound = data.len() == read.size as usize
-                || self.copies.shorten(ino, read.offset + data.len() as u64).await;
+            let (end, is_in_the_way) =
+                (read.offset + data.len() as u64, || self.client.is_dropping_pages(ino));
+            let is_sound =
+                data.len() == read.size as usize || self.copies.shorten(ino, end, is_in_the_way).await;
             let (device, baton) = (self.device.clone(), self.baton.clone());
             let (too_late, was_too_late) = oneshot::channel();
             defer(move || {
@@ -103,6 +104,7 @@ impl Server {
     /// Left to itself, the kernel would copy through its page cache.
     pub(super) async fn copy(&self, mut request: Request) -> Result<Reply> {
         let CopyFileRangeIn { fh_in, off_in, nodeid_out, fh_out, off_out, len, .. } = request.record()?;
+        let _resizing = self.copies.begin_resizing(Ino(nodeid_out));
         let read = self.client.read(Handle(fh_in), off_in, len.min(COPY_BYTES_MAX as u64) as usize).await?;
         let size = read.len() as u32;
         if size > 0 {
@@ -120,6 +122,7 @@ impl Server {
             libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => true,
             _ => Err(Errno::OPNOTSUPP)?,
         };
+        let _resizing = self.copies.begin_resizing(request.ino());
         let how = Allocate { zero, grow: mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 };
         self.client
             .fallocate(Handle(fh), offset..offset.checked_add(length).ok_or(Errno::FBIG)?, how)
