@@ -81,6 +81,10 @@ impl Nemesis {
         {
             order.swap(0, place);
         }
+        // The founder's first disk is the only one that needs nobody else's.
+        if harm == Harm::OldDisk && !studio.first_backups.is_empty() && studio.random.bool() {
+            order.sort_unstable();
+        }
         let index = if harm.destroys() { *self.victim.get_or_insert(order[0]) } else { order[0] };
         if !order.contains(&index) {
             return;
@@ -197,6 +201,13 @@ impl Nemesis {
                 studio.take_down(index, span);
                 disk.wipe();
                 // The old identity must not come back beside the new.
+                self.backups.clear();
+                studio.first_backups.clear();
+            }
+            _ if index < studio.first_backups.len() => {
+                studio.take_down(index, span);
+                disk.restore(&std::mem::take(&mut studio.first_backups)[index]);
+                // It may be from before the node had an identity.
                 self.backups.clear();
             }
             _ => {

@@ -71,6 +71,10 @@ fn may_fill(scenario: &Scenario) -> bool {
 }
 
 pub(crate) fn form(studio: &mut Studio) -> Result<(), String> {
+    if let Some(age) = studio.scenario.first_backup_age() {
+        studio.tick_until(age, |_| false);
+        studio.first_backups = studio.stations.iter().map(|station| station.computer.disk().copy()).collect();
+    }
     wait_for_rest(studio, "forming")?;
     wait_for_health(studio, "forming")?;
     let client = studio.client(0).ok_or("the founder is down")?;

@@ -151,6 +151,12 @@ impl Scenario {
         }
     }
 
+    /// For one seed in four, the first old disk is from this soon after the founding.
+    pub(crate) fn first_backup_age(&self) -> Option<Duration> {
+        let age = Duration::from_millis(50 << (self.seed / 4 % 6));
+        (self.seed % 4 == 1 && self.harms.contains(&Harm::OldDisk)).then_some(age)
+    }
+
     pub fn draw(seed: u64) -> Scenario {
         let random = &mut fastrand::Rng::with_seed(seed ^ 0x5ce0_a210);
         let (millis, lone_fault) = (Duration::from_millis, random.u8(..8) == 0);

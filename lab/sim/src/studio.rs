@@ -9,7 +9,7 @@ use larkfs_check::{Line, Nanos, Outage, OutageKind, Worker};
 use larkfs_host::{Host, Task};
 use larkfs_map::Petition;
 use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
-use larkfs_world::{Computer, Outcome, World};
+use larkfs_world::{Computer, DiskImage, Outcome, World};
 
 use crate::Scenario;
 use crate::kernel::GreedyKernel;
@@ -17,6 +17,8 @@ use crate::mount::SimulatedMount;
 
 /// A node recovers from these by itself, which would hide a missing sync from the clients.
 pub const SIGNS_OF_FORGETTING: [&str; 2] = ["council_disks_erased", "replica_forgot_entries"];
+/// A founder with its first disk can only catch up by starting again.
+const FIRST_DISK_HALT: &str = "start it again and it will catch up";
 /// A crash may have happened this long before it is noticed.
 const NOTICE_TIME_MAX: Duration = Duration::from_millis(400);
 pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(20);
@@ -35,6 +37,8 @@ pub(crate) struct Studio {
     pub complaints: Vec<String>,
     /// When the last node was switched on again, if the run ended with a blackout.
     pub power_back_at: Option<Duration>,
+    /// Copies of the disks from while the cluster was forming.
+    pub first_backups: Vec<DiskImage>,
     pub is_working: Rc<Cell<bool>>,
     pub world: World,
 }
@@ -86,6 +90,7 @@ impl Studio {
             counts: BTreeMap::new(),
             complaints: Vec::new(),
             power_back_at: None,
+            first_backups: Vec::new(),
             is_working: Rc::default(),
             world,
         };
@@ -264,7 +269,8 @@ impl Studio {
             State::Down { .. } => {}
             _ if !station.computer.is_running() => {
                 if let Some(reason) = station.computer.halted() {
-                    if !station.has_bad_disk {
+                    let has_found_out = station.has_old_disk && reason.contains(FIRST_DISK_HALT);
+                    if !station.has_bad_disk && !has_found_out {
                         self.complaints.push(format!("node {index} halted on a sound disk: {reason}"));
                     }
                     self.count("halts", 1);
