@@ -43,6 +43,11 @@ fn calls_that_race_inside_the_kernel_leave_nothing_stale() {
 }
 
 #[test]
+fn all_nodes_agree_on_a_file_after_a_storm_of_calls() {
+    run("storm");
+}
+
+#[test]
 fn other_peoples_test_suites_pass() {
     run("suites");
 }
@@ -67,5 +72,7 @@ fn a_huge_directory_works() {
 #[test]
 #[ignore = "takes many minutes"]
 fn everything_works_through_failovers() {
-    ["names", "data", "corners", "programs", "suites"].into_iter().for_each(run_through_failovers);
+    ["names", "data", "corners", "programs", "suites", "races", "storm"]
+        .into_iter()
+        .for_each(run_through_failovers);
 }
