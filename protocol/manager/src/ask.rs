@@ -27,7 +27,6 @@ pub(crate) struct Answering<'a> {
     serial: Serial,
     facts: Vec<Fact>,
     tokens: Vec<Token>,
-    is_listing: bool,
 }
 
 impl Manager {
@@ -65,8 +64,7 @@ impl Manager {
     }
 
     pub(crate) fn answering(&self, lease: LeaseId) -> Answering<'_> {
-        let serial = self.next_serial();
-        Answering { manager: self, lease, serial, facts: Vec::new(), tokens: Vec::new(), is_listing: false }
+        Answering { manager: self, lease, serial: self.next_serial(), facts: Vec::new(), tokens: Vec::new() }
     }
 }
 
@@ -78,7 +76,8 @@ impl Answering<'_> {
     fn inode_for(&mut self, ino: Ino, from: u64, purpose: Purpose) -> Result<Found, Refusal> {
         if purpose == Purpose::Open {
             // It may be on its way out already.
-            self.manager.tip(|state| state.attr(ino))?;
+            let attr = self.manager.tip(|state| state.attr(ino))?;
+            self.manager.openers.note_told(&attr, self.lease.node);
             self.manager.orphans.note_open(ino);
         }
         self.inode(ino, from, EXTENTS_ASKED_MAX)?;
@@ -99,9 +98,9 @@ impl Answering<'_> {
         });
         let bytes =
             VIEW_BYTES_ROUGHLY + inline.chain(view.xattrs.values().map(|value| value.len())).sum::<usize>();
-        view.must_ask_to_open = self.is_listing && self.manager.must_ask_to_open(&view.attr, self.lease.node);
+        view.must_ask_to_open = self.manager.must_ask_to_open(&view.attr);
         if !view.must_ask_to_open {
-            self.manager.note_told(&view.attr, self.lease.node);
+            self.manager.openers.note_told(&view.attr, self.lease.node);
         }
         self.facts.push(Fact::Inode(view));
         self.grant(Token::Inode(ino));
@@ -139,7 +138,6 @@ impl Answering<'_> {
     fn page(&mut self, dir: Ino, after: Option<&Name>, inodes: bool) -> Result<Found, Refusal> {
         let mut entries = self.manager.applied(|state| state.entries(dir, after, PAGE_ENTRIES_MAX + 1))?;
         let (mut taken, mut bytes) = (0, 0);
-        self.is_listing = true;
         while taken < entries.len().min(PAGE_ENTRIES_MAX) && bytes < PAGE_BYTES_MAX {
             if inodes {
                 bytes += self.offer_inode(entries[taken].1.ino, EXTENTS_LISTED_MAX);

@@ -110,7 +110,7 @@ impl Manager {
                     self.host().meters().add("manager_orphans_reaped", finished.len() as u64);
                     for ino in finished {
                         self.orphans.unclaimed.borrow_mut().remove(&ino);
-                        self.openers.note_death(ino);
+                        self.openers.forget(ino);
                     }
                 }
                 Err(Failure::Obstacle(Obstacle::Retry)) => {}

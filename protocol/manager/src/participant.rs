@@ -93,7 +93,7 @@ impl Manager {
         match prepared.await {
             Ok((_, subject)) => {
                 if let Some((attr, creator)) = subject.zip(prepare.creator) {
-                    self.note_told(&attr, creator.node);
+                    self.openers.note_told(&attr, creator.node);
                 }
                 Ok(Ok((ticket, subject)))
             }

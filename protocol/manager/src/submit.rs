@@ -29,7 +29,7 @@ impl Manager {
 
         // A creator has its file open, even if the name has gone by now and no fact of it is offered.
         if let Ok(Done::Inode(attr)) = &receipt {
-            self.note_told(attr, lease.node);
+            self.openers.note_told(attr, lease.node);
         }
         // Also when the change was made by an earlier copy of the request, which may not be this far.
         if let Ok(Done::Inode(attr)) = &receipt

@@ -366,6 +366,7 @@ fn on_crowded_disks_a_deleted_file_is_kept_for_an_absent_node_only_if_it_had_it_
     let host = studio.node(absent).view().host().clone();
     let files = on(&studio, absent, async move |client| {
         let dir = client.opendir(Ino::ROOT).await.unwrap();
+        client.lookup(Ino::ROOT, b"listed").await.unwrap();
         client.readdir(dir, 0, 99).await.unwrap();
         for name in ["closed", "closed and opened"] {
             client.release(open(&client, name, Access::Read).await);
