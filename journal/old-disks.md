@@ -87,7 +87,12 @@ After 30 s away the founder has no seat, so nobody comes. And after a power cut 
 as nearly all do by `--join`, that it was no member. **They erased their metadata, one after another.** No seed draws a copy that old; we found it by reading.
 
 Now each hello, renewal and enrolment names the latest council that its sender knows. A lone founder that hears of a later one stops before it answers,
-and its next start catches up. The chair also calls a founder that is away. Until one of them gets through, that mount is empty and refuses writes.
+and its next start catches up. The chair also calls a founder that is away. It does not mount before
+any node that it knows of has answered. Only one that knows of nobody does, empty and refusing writes, until it is reached.
+
+That was not enough. Copies taken at random moments of the forming (1 of 400, and then 1 of 1,000) showed two more ways out of being alone.
+A founder that knew of two members gave them seats, and so had a "later" council of its own. Now it does not start until one of them has answered.
+And one that asked the way itself believed the answer, and went on presiding. Now that stops it too. The simulator now draws such copies too.
 
 ## What went wrong
 - My first cure for the falling-silent witness started the 12 s again at every lost answer. With `sim --stragglers 4000`, 5 of 146 seeds then

@@ -100,6 +100,10 @@ impl Contacts {
         self.book.borrow().council.clone()
     }
 
+    pub fn knows_others(&self) -> bool {
+        !self.given.is_empty() || self.book.borrow().addresses.len() > 1
+    }
+
     pub fn chair(&self) -> Option<NodeId> {
         self.chair.get()
     }
@@ -147,17 +151,25 @@ impl Contacts {
         None
     }
 
-    /// A founder that has the only seat needs nobody to vouch for its disk. But that may be an old copy, from before
-    /// the others joined, and then it must not tell them that it has never heard of them.
+    /// Notes the latest council that `caller` knows of.
     pub fn hear_of_council(&self, caller: Caller, version: u64) {
-        let is_lone = |own: &Council| own.seats == [FOUNDER] && own.version < version;
-        if is_lone(&self.book.borrow().council) {
+        if self.stop_if_superseded(version) {
             self.note_address(caller.node, caller.address);
-            if self.view.get().is_some_and(|view| view.replica() == FOUNDER) {
-                let reason = "this disk is from before the cluster had three nodes; start it again and it will catch up";
-                self.rpc.host().machine().halt(reason);
-            }
         }
+    }
+
+    /// A founder that has the only seat needs nobody to vouch for its disk. But that may be an old copy, from before
+    /// the others joined, and then it must not tell them that it has never heard of them. So if it has started, it stops.
+    /// Returns whether `version` is later than such a council.
+    fn stop_if_superseded(&self, version: u64) -> bool {
+        let own = &self.book.borrow().council;
+        let is_superseded = own.seats == [FOUNDER] && own.version < version;
+        if is_superseded && self.view.get().is_some_and(|view| view.replica() == FOUNDER) {
+            let reason =
+                "this disk is from before the cluster had three nodes; start it again and it will catch up";
+            self.rpc.host().machine().halt(reason);
+        }
+        is_superseded
     }
 
     /// For such a founder, before it starts. The others renew with it if it still has a seat, and else the chair says hello.
@@ -211,6 +223,7 @@ impl Contacts {
         let is_news = greeting.council.version > self.book.borrow().council.version;
         let own_version = self.view.get().map_or(0, |view| view.map().version);
         if is_news {
+            self.stop_if_superseded(greeting.council.version);
             self.book.borrow_mut().council = greeting.council.clone();
         }
         if is_news || greeting.map_version > own_version {

@@ -50,11 +50,18 @@ pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinErro
     rpc.set_identity(identity.cluster, identity.replica.node);
     let contacts = Contacts::new(rpc, &settings.entry, identity.book.clone());
     contacts.serve(identity.replica.node);
-    if is_restart && contacts.council().seats == [identity.replica] {
+    let is_lone_founder = is_restart && contacts.council().seats == [identity.replica];
+    if is_lone_founder {
         contacts.listen_for_members().await;
     }
     if let Some(storage) = open_if_current(rpc, &contacts, &identity).await? {
-        return resume(rpc, settings, contacts, identity, storage).await;
+        let membership = resume(rpc, settings, contacts.clone(), identity, storage).await?;
+        // Its council admits newcomers meanwhile. But only another node can tell it that there are no files yet.
+        if is_lone_founder && contacts.knows_others() {
+            tracing::info!("this founder mounts once another node has answered");
+            first_contact(host, &contacts).await;
+        }
+        return Ok(membership);
     }
     host.meters().add("council_disks_erased", 1);
     identity.phase = Phase::Erased;

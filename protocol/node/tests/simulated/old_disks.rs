@@ -138,3 +138,67 @@ fn a_founders_disk_from_when_it_was_alone_makes_nobody_erase_theirs_after_a_powe
         studio.assert_holds(0, "scene", MIB);
     }
 }
+
+#[test]
+fn a_founders_disk_from_when_it_was_alone_answers_nothing_until_a_node_that_it_was_told_of_has() {
+    let studio = studio_with_a_lone_founders_disk(0.0);
+    (1..7).for_each(|index| studio.lose_power(index));
+    let started = studio.start(0, studio.through(1));
+    studio.run_for(seconds(30.0));
+    assert!(!started.is_ready());
+}
+
+#[test]
+fn a_founder_that_is_told_of_nodes_that_have_yet_to_join_restarts_and_admits_them() {
+    let mut studio = Studio::empty(8);
+    let founded = studio.add();
+    studio.finish(founded).unwrap();
+    studio.kill(0);
+    let others = [studio.add_computer(), studio.add_computer()];
+    studio.start(0, studio.through(others[0]));
+    studio.run_for(seconds(5.0));
+    others.into_iter().for_each(|index| studio.restart(index));
+    studio.wait_until_ok(0, seconds(10.0));
+}
+
+/// In the last two seeds, the founder knew of members but had yet to give them seats.
+#[test]
+fn a_copy_from_any_moment_of_the_forming_catches_up_also_after_a_power_cut() {
+    const NODES: usize = 6;
+    for seed in (0..6).chain([203, 856]) {
+        let mut studio = Studio::empty(seed);
+        let mut random = studio.world.random();
+        let copied_after = random.usize(1..=NODES);
+        let old = if random.bool() { 0 } else { random.usize(..copied_after) };
+        let mut image = None;
+        for count in 1..=NODES {
+            let started = studio.add();
+            if count == 1 {
+                studio.finish(started).unwrap();
+            }
+            studio.run_for(seconds(2.0 * random.f64().powi(4)));
+            image = image.or((count == copied_after).then(|| studio.computers[old].disk().copy()));
+        }
+        studio.wait_until_ok(0, seconds(30.0));
+        studio.save(1, "scene", MIB);
+        studio.kill(old);
+        studio.run_for(seconds([0.0, 45.0, 90.0][random.usize(..3)]));
+        studio.computers[old].disk().restore(&image.unwrap());
+
+        let mut order: Vec<usize> = if random.bool() { (0..NODES).collect() } else { vec![old] };
+        order.iter().for_each(|&index| studio.lose_power(index));
+        random.shuffle(&mut order);
+        for index in order {
+            studio.restart(index);
+            studio.run_for(seconds(3.0 * random.f64()));
+        }
+        studio.run_for(seconds(10.0));
+        if studio.computers[old].halted().is_some() {
+            studio.kill(old);
+            studio.restart(old);
+        }
+        studio.assert_holds(old, "scene", MIB);
+        studio.wait_until_ok(old, seconds(60.0));
+        assert!(studio.count("council_disks_erased") <= 1, "in seed {seed}");
+    }
+}
