@@ -100,10 +100,6 @@ impl Contacts {
         self.book.borrow().council.clone()
     }
 
-    pub fn knows_others(&self) -> bool {
-        !self.given.is_empty() || self.book.borrow().addresses.len() > 1
-    }
-
     pub fn chair(&self) -> Option<NodeId> {
         self.chair.get()
     }

@@ -23,6 +23,7 @@ use crate::contacts::{AddressBook, Contacts};
 use crate::enrolment::{Rejection, application, enrol};
 use crate::ledger::Draft;
 use crate::membership::Local;
+use crate::placement::NODES_MIN;
 use crate::{Entry, JoinError, Membership, Settings};
 
 /// How long a new node tries its `--join` addresses. Machines that are set up together start in any order.
@@ -50,18 +51,18 @@ pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinErro
     rpc.set_identity(identity.cluster, identity.replica.node);
     let contacts = Contacts::new(rpc, &settings.entry, identity.book.clone());
     contacts.serve(identity.replica.node);
-    let is_lone_founder = is_restart && contacts.council().seats == [identity.replica];
-    if is_lone_founder {
+    if is_restart && contacts.council().seats == [identity.replica] {
         contacts.listen_for_members().await;
-    }
-    if let Some(storage) = open_if_current(rpc, &contacts, &identity).await? {
-        let membership = resume(rpc, settings, contacts.clone(), identity, storage).await?;
-        // Its council admits newcomers meanwhile. But only another node can tell it that there are no files yet.
-        if is_lone_founder && contacts.knows_others() {
-            tracing::info!("this founder mounts once another node has answered");
+        // Told to join, or with members that it was about to give seats to, it may well be an old copy.
+        if matches!(settings.entry, Entry::Join(_)) || identity.book.addresses.len() >= NODES_MIN {
+            tracing::warn!(
+                "this founder waits for a member to answer; if none has joined yet, give it --new"
+            );
             first_contact(host, &contacts).await;
         }
-        return Ok(membership);
+    }
+    if let Some(storage) = open_if_current(rpc, &contacts, &identity).await? {
+        return resume(rpc, settings, contacts, identity, storage).await;
     }
     host.meters().add("council_disks_erased", 1);
     identity.phase = Phase::Erased;

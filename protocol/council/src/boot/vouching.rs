@@ -16,7 +16,6 @@ use super::identity::Identity;
 use crate::JoinError;
 use crate::contacts::{Contacts, Survey};
 use crate::lease::majority_of;
-use crate::placement::NODES_MIN;
 
 const ASKED_AT_ONCE_MAX: usize = 64;
 const PAUSE_MIN: Duration = Duration::from_millis(40);
@@ -49,10 +48,7 @@ pub async fn is_current(
         if !ask(rpc, me, own, &seats - &vouchers, &mut vouchers).await {
             return Ok(false);
         }
-        // A founder that knows of two others was about to give them seats, if it had not already.
-        let may_have_grown = seats == [me.node].into() && identity.book.addresses.len() >= NODES_MIN;
-        let is_confirmed = !may_have_grown || !survey.greetings.is_empty();
-        if is_confirmed && seats.intersection(&vouchers).count() >= majority_of(seats.len()) {
+        if seats.intersection(&vouchers).count() >= majority_of(seats.len()) {
             return Ok(ask(rpc, me, own, &(&peers - &seats) - &vouchers, &mut vouchers).await);
         }
         if report_at.take_if(|at| host.now() >= *at).is_some() {

@@ -148,17 +148,15 @@ fn a_founders_disk_from_when_it_was_alone_answers_nothing_until_a_node_that_it_w
     assert!(!started.is_ready());
 }
 
+/// Found by the simulator: the newcomer was given the number of a member that the old disk had never heard of.
 #[test]
-fn a_founder_that_is_told_of_nodes_that_have_yet_to_join_restarts_and_admits_them() {
-    let mut studio = Studio::empty(8);
-    let founded = studio.add();
-    studio.finish(founded).unwrap();
-    studio.kill(0);
-    let others = [studio.add_computer(), studio.add_computer()];
-    studio.start(0, studio.through(others[0]));
-    studio.run_for(seconds(5.0));
-    others.into_iter().for_each(|index| studio.restart(index));
-    studio.wait_until_ok(0, seconds(10.0));
+fn a_founders_disk_from_when_it_was_alone_admits_nobody_if_it_was_told_to_join() {
+    let mut studio = studio_with_a_lone_founders_disk(0.0);
+    (1..7).for_each(|index| studio.lose_power(index));
+    studio.start(0, studio.through(1));
+    let admitted = studio.add();
+    studio.run_for(seconds(30.0));
+    assert!(!admitted.is_ready());
 }
 
 /// In the last two seeds, the founder knew of members but had yet to give them seats.
