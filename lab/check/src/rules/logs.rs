@@ -91,6 +91,9 @@ fn check_length(file: Shared, look: &Event, places: &Places, writes: &Writes, re
         let is_size = matches!(look.call, Call::Size { .. });
         let owed = write.owed_to(look).filter(|&(promise, _)| !is_size || promise != Promise::OwnWrites);
         let Some((promise, proof)) = owed else { continue };
+        if promise == Promise::StopSaves {
+            report.count(promise);
+        }
         let is_missed = match places.get(&write.mark) {
             Some(&(cell, _)) => cell + write.mark.cells() > cells,
             None => !is_size,

@@ -88,6 +88,7 @@ impl Report {
     }
 
     pub fn fail(&mut self, promise: Promise, evidence: impl Into<String>) {
+        self.checked.entry(promise).or_default();
         self.violations.push(Violation { promise, evidence: evidence.into() });
     }
 
