@@ -18,8 +18,8 @@ use crate::Boot;
 use crate::keys::{Key, Keys};
 use crate::record::Cipher;
 
-/// Of everything that nodes say to one another. 2: replicas sound each other after a start, and elect by datagram.
-pub const PROTOCOL_VERSION: u16 = 2;
+/// Of everything that nodes say to one another. 3: soundings set fences, and stores answer a census.
+pub const PROTOCOL_VERSION: u16 = 3;
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const MAGIC: &[u8; 6] = b"larkfs";
