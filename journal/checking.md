@@ -62,6 +62,31 @@ Someone else again, who wrote none of larkfs either, listed the promises afresh 
 
 The new steps changed every seed's history, and take an eighth of the drills' steps from the old ones.
 
+### A third audit
+A third outsider listed the promises once more. Five of the nine gaps hid a real bug, and so are in the table of [what the histories found](#what-the-histories-found).
+
+| Promise | Now |
+|---|---|
+| Holes, truncation, `fallocate` and seeks | Each sparse file has one writer, who gives it up at the first failure. So it can only hold a prefix of its edits, and every look must match one exactly. `Holes` |
+| `sendfile` and `copy_file_range` | Watchers copy those files, on paused nodes too. `Copies` |
+| Symbolic links | Their targets spell who made them. `Symlinks` |
+| Permissions and `SEEK_END` while other calls use the file | A second set of doors, with a thread that rattles them. `races.py` and `storm.py` do the same with no record |
+| Files that are opened by name, and first read after an absence | Those that were held before had been written by their holder, and so were in its cache |
+| A clean stop saves | `StopSaves` |
+| Zones, a change of key, `larkfs forget` | `--zones`; the drills `zone-loss`, `key-change` and `forget` |
+| An old disk from the first second of the cluster | One old disk in four, in the simulator |
+| Every decoder is fuzzed | A shard's records were not |
+
+The new steps are in half of the seeds, and take an eighth of the drills' steps. These changes to tests were asked for meanwhile:
+
+| Test | Change | Verdict |
+|---|---|---|
+| New nodes' share of old data | Twice the data, since 22 fragments a node made it a lottery | That alone made it easier. Accepted with tighter bounds |
+| A stand-in leader | The dead leader's last message arrives before word of its death | The old code failed it on 8 of 4,000 seeds, harmlessly. Accepted once that race had a test of its own |
+| A power cut during a move | 260 seeds for 400, to save time; nobody was asked | Put back. All 400 pass |
+| A slow hand-in of the last copy | The returning node is too small to get its slot back | The same assertions, and it still fails without the cure |
+| A founder with `--join` admits newcomers | Replaced by its opposite, minutes after it was written | Stricter: what it had demanded gave two nodes one number |
+
 ## Can they fail?
 `lab/sim/planted/run --mounts` plants sixteen bugs, one at a time. These figures are from 6d85f61, or for some drills from 2b3f2a8. The simulator
 stops at about ten failures, and uses only the options that each patch names; the first failing seed must pass without the bug.
@@ -102,6 +127,14 @@ So a short run of the drills is weak evidence about narrow races. The simulator 
 | The simulator, once it no longer excused damaged metadata | After a blackout with two nodes missing, the cluster did not start | The scrub read neither the identity file nor the log's header, so their damage showed only at a start, as a third failure | 42db331 |
 | One host, with no fault at all | `SIGBUS` in a mapping, within the size that `fstat` had just given | The kernel had not taken on the file's growth | 6b1c53b |
 | One host, full disks, the new `Stores` rule | A store to a mapping was lost, and `close` returned 0. Other programs' reads failed with `ENOSPC` | The kernel's write-back was refused for space. Linux gives that error to whoever next touches the file | 6c24159 |
+| One host, no fault, once in a million checks; at will, once other calls raced with them | A stranger was let in or shut out by an old mode. `SEEK_END` gave an old size | The kernel throws away attributes that anything overtakes ([kernel-copies.md](kernel-copies.md)). A proposal to excuse it had been refused | fde71098 |
+| `races.py`, with no race at all | A file's old owner could still `fchmod` it | The kernel checks ownership without asking | fde71098 |
+| One host, the first faults under `Copies` | After a truncation elsewhere, `sendfile` went on giving zeroes past the end | The kernel throws away what a short page fill says, too | fde71098 |
+| `races.py`, and then a history | `link` gave `ENOENT` for a file that had a name | The kernel counted one `unlink` twice | 17e45104 |
+| `storm.py` | Calls of up to 13 s, with no fault | The first cure for those four waited in cycles | 17e45104 |
+| The simulator, 7 seeds in 1,600 with holes | `fallocate` gave `ENOSPC` on empty disks, after a blackout | Disks that had yet to report counted as full | d8cf9588 |
+| The same, 6 in 6,000 | `SEEK_DATA` gave `ENOSPC` | It saved the file's writes first | 9f491957 |
+| The simulator, 2 seeds in 600 with very old disks | Saved scenes went back, and removed names returned; or saved files were not there | A founder's first disk acted as a council of its own. Its first cure had left two ways ([old-disks.md](old-disks.md)) | ebe80fc2 |
 | The simulator, 2 seeds in 54,000 | A healthy node lost its lock | Restarted seats answered but could not yet grant. The council took itself for steady, and ended every lease as soon as it had a chair | 45540cc |
 | The simulator, seed 2041365 | `EIO` from a file that was not lost | Its last copy was on a node that had been given up on, and the heir's "I don't have it" was believed | 2b3f2a8 |
 
@@ -190,20 +223,7 @@ The long calls on full disks are saves that wait for room, and most then fail. R
 a slow link held a call for 6.9 s, a filled disk a save for 8.2 s. `larkfs-lab sim --cramped --lone-fault 8 --runs 80` still fails three seeds, with saves that succeed
 after 5.0 to 6.5 s. When it was written, 33 failed, with up to 28 s.
 
-**The same source, optimised as a whole (12fa261's settings),** then met all 26 kinds once more on roomy disks, and nine on full ones: 675,542 calls. One broke
-`Permissions`, with no fault under way. A node was denied a directory 4 ms after another's `chmod` had opened it, while a third node's `chmod` overtook the call.
-It fits the last row of [what can still be stale](../docs/semantics.md#what-can-still-be-stale): the kernel discards attributes that a recall overtakes, and judges by
-those that it had. I inferred that from the record, and did not trace the kernel. It could as well have let someone in. It came once in over a million such checks.
-
-| Node | Call on the directory | Seconds | Answer |
-|---|---|---|---|
-| 2 | A stranger's check | 1151.2698 to .2700 | Denied, rightly |
-| 6 | `chmod 755` | 1151.2953 to .3009 | Done |
-| 2 | A stranger's check | 1151.3048 to .3128 | **Denied** |
-| 3 | `chmod 755` | 1151.3073 to .3152 | Done |
-
-**This violation is open.** I proposed to excuse such a call, and that was refused: the rule would be less strict, and the cause is not proven. So the drills
-can fail in this way again. Another run of all 26 kinds on the released build (575,066 calls) did not, which cures nothing.
+The same source, optimised as a whole, then broke `Permissions` once in 1,250,608 calls. That is the first row from the kernel in the table above.
 
 The fuzzers ran again on 6d85f61 and found nothing: 1,000 seeds with 5.1 million mangled messages, 2,000 seeds of Raft's, and 50,000 mangled stores.
 
@@ -247,6 +267,7 @@ The machines' clocks differed by up to 21 ms. I measured that ten times a second
 ## What is still not checked
 - Torn writes within a block, and single failed calls on a disk that then carries on, happen only in the simulator.
 - `make test` judges times only in the simulator, since a busy host would make a limit meaningless. On a quiet one, use `--stall-seconds`.
-- Symbolic links, holes, `sendfile`, a change of key and zones have scenarios or tests, but no history under faults.
+- A `sendfile` or `copy_file_range` that overlaps a change is not judged, as it takes a page at a time.
+- Calls that only an owner may make are in `races.py`, which runs while managers fail, but not while the caller's own node does.
 - A lock that is refused for nothing goes unseen for 30 s after a fault, since a harmed node's lock may rightly linger.
 - The drills' power cut keeps whatever had reached the loop device, so they cannot see a missing flush of a disk's own cache. The simulator can.

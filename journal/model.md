@@ -38,10 +38,11 @@ The first row was run again for this entry. The others' long runs were made when
 | every request and reply but Raft's | `lab/sim/src/fuzz.rs` | 1,000 seeds, 5.4 million mangled messages | nothing |
 | Raft's messages and snapshots | `replica/tests/groups/lies.rs` | 2,000 seeds | nothing; with one guard removed, 61 of 300 seeds panic |
 | Raft's log and rows, sealed again | `replica/src/storage/fuzz.rs` | 50,000 stores | one overflow |
+| A shard's records | `lab/sim/tests/records.rs` | 50,000 of each of 13 types | nothing |
 | ACLs | `shard/src/acl.rs` | 100,000 | nothing |
 
 The transport's frames and datagrams, the store's table and the identity file have seeded tests of the same kind beside their code.
 Mangling in flight alone reached as few as 4 messages in a run, because one lie can stall the load; hence the replay.
 
-Not fuzzed: the records inside a shard's table. They come from a leader's own encoder by way of checksums, and one that does not decode stops
-the node. Nor are requests from the kernel, or the operator's socket and `--http`, whose parsers are libraries'.
+Of a shard's records only the decoders are fuzzed, not the code that acts on them. They come from a leader's own encoder by way of checksums, and one that
+does not decode stops the node. Not fuzzed are requests from the kernel, or the operator's socket and `--http`, whose parsers are libraries'.
