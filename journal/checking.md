@@ -204,9 +204,9 @@ ran out of space at times and ended 83% and 66% full. All four returned to "ok",
 Two runs failed, and both showed real limits. Neither lost data or gave a wrong answer.
 - **A death on nearly full disks can mean `ENOSPC` for ten minutes.** On 6d85f61 the third run waited in vain for "ok" after a node had gone for good.
   The repair was done. But deleted files keep their space while a node that may have them open is away, so within 20 s the churn had filled the disks.
-  The design says so, and the drill had demanded more. It now accepts "full" there if that is the only concern, as the simulator does. Two others read that change.
+  The design says so, and the drill had demanded more. It now accepts "full" there if that is the only concern, as the simulator does. Two others read that change. Far fewer files are kept now ([room.md](room.md)).
 - **Three nodes cannot go round a disk that something else has filled.** `larkfs-lab check --nodes 3 --file-kib 512` fails at `full-disk`: the other two
-  get `ENOSPC` until it is cleared. Its other faults break no rule. The drill is left as it is.
+  get `ENOSPC` until it is cleared. Its other faults break no rule. The drill was left as it is, and larkfs has since been cured ([room.md](room.md)).
 
 Times were judged once, on 6d85f61, with eight cores to themselves and the disks in memory (`--stall-seconds 5`). The longest call on a spared node:
 

@@ -11,7 +11,7 @@ The first section is reconstructed from the code and its commit messages; no fig
 - **One measure for all waste.** A segment's *need* is the share of its disk space that its live bytes would take in a full stripe.
   Dead bytes, mirrored scraps and narrow stripes are then one case.
 - **One list without a list.** Each manager reports the score of its best victim, hears the cluster's best, and cleans only
-  those within 60% of that. Any node does the copying.
+  those within 60% of that. Any node does the copying. In a dire shortage, scraps do not count as the best ([room.md](room.md)).
 - **Writers aim short of a store's limit,** because their news is old and a refused put wastes the rest of its stripe.
 
 ## Too much copying was not the policy's fault

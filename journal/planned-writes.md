@@ -44,4 +44,4 @@ So each prepare gets its own ticket, and the decision names tickets, not just th
 ## Open files cost nothing
 Telling the manager of each open and close would make a cached tree walk send messages. Instead the manager asks, once a second and
 for a batch of orphans, the nodes that could have them open. For files born in its own term it remembers who was told of them, so
-replacing a scene asks its writer and not 400 render nodes, and a dead node pins only what it could have seen.
+replacing a scene asks its writer and not 400 render nodes, and a dead node pins only what it could have seen. On crowded disks that was too much: see [room.md](room.md#files-kept-for-a-node-that-is-away).

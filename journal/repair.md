@@ -68,6 +68,12 @@ unlucky probe, which a test with bursty traffic showed (11% of the link, now 45%
 9 s, and one still waited out those 20 s: others' traffic was near the first guess of the link's rate, and passed for a full link.
 The reader now says when its link is full, so that guess is gone.
 
+**Paying for nothing.** One repair on 12 nodes took from 40 to over 120 s (`scripts/scale --nodes 12 --seconds 14 deaths`, on three overloaded cores).
+The meters showed why. For 100 s one node's debt fell by a steady 1 MB/s, while it restored five fragments. The benchmark had deleted its files just after
+the slots were listed. Each read was charged to the link before it was sent, also if the answer was "absent", and a slice takes up to ten such reads to give up.
+Since nothing arrived, the guess at the link's rate never rose either. Now a read that brings nothing is refunded. In the next run the same step took 21 s, not 105.
+Where the deletes do not fall into the listing there is no gain: a pair on cores of their own took 2.5 s before and 12 s after.
+
 **Considered, not built.**
 - *Chains, in which each source adds its part and passes it on.* The same eight bytes cross the wire. It only spreads them, and
   a chain is as slow as its slowest link.

@@ -12,7 +12,7 @@ On the simulator's cramped disks (8 MiB, five to nine nodes), 10 seeds of 1,500 
 | One node had no room, and no stripe's worth of others could take a copy. | The council moves one of its slots to any node with room. | Only to a node with fewer slots |
 | The council slept, because a report of no room is not a change of the map. | It looks every 2 s. | Kept |
 | Copies came out narrower than their victims, and ate the reserve. | A copy may not take more room than it frees. | Kept |
-| A save was confirmed although a disk had refused its fragment as full. | That stripe is placed again. | Kept |
+| A save was confirmed although a disk had refused its fragment as full. | That stripe is placed again. | Kept, but see "Three nodes" |
 | Deleted files kept their space for ten minutes from the *delete*, for a node long dead. | The minutes run from its death. | Kept |
 | Repair took the last of the reserve, and the garbage could never be collected. | Three kinds of put with a limit each; a test of whether repair "can finish"; 15 s for the cleaner's turn. | Deleted |
 
@@ -92,8 +92,46 @@ waits for the cleaner (`repair/turns.rs`). A segment with no parity left does no
 Two later runs with `--cache 256MiB` (at `c3c2bb3` and `fbd67de`, in memory) had no error. The slowest save took 1.4 and 0.9 s, and the longest call, a
 read, 3.9 and 3.7 s. Status was "ok" 10 and 8 s after the peak's end. With caches of one pack, a read took 5.1 s in the run of the third row.
 
-**Left as it is.** A deleted file keeps its space for ten minutes if a node that is away might have it open. So on nearly full disks, heavy
-churn after a death can end in `ENOSPC` for that long. A drill has met this.
+## Three nodes, and a disk that others have filled
+A group of three can leave nobody out. So when something else filled one disk, the other two got `ENOSPC`, though they would have saved had that node been dead.
+
+The stripe is now saved as if the node were down. Its fragment counts as missing, so status is not "ok", and is rebuilt once there is room. We were wary of this, because a
+save confirmed past a full disk had once left a cluster degraded for ever. So it is allowed only where the disk is *smaller than configured*, and the other two are not.
+A disk that is full of our own data, or a second that others fill, still means `ENOSPC`.
+
+That state can last for days, and a store remembers only 16,384 missing fragments. It would have said "ok" with the rest missing, until its next routine audit. Now an overflow starts one.
+
+## Files kept for a node that is away
+**The problem.** A deleted file keeps its space for ten minutes if an absent node might have it open. In a drill, churn filled the disks within 20 s of a death.
+
+Files made after the node's lease ended were already exempt, and so were young files that it had never been told of. But it had *listed* the directory. A listing brings
+inodes, and a node that holds an inode opens the file without a word. So it really could have had any of them open. No bound can be sharper while every open is free.
+
+| Option | Verdict |
+|---|---|
+| Free them when the disks fill | It breaks the promise to the absent node, which may only be paused. |
+| Keep only what it held tokens for | A listing gives tokens. |
+| Tell the manager of every open | Exact, but a renderer opens the same textures all day, on 400 nodes. |
+| Ask first only where it matters, and take that right back (chosen) | `manager/openers.rs` |
+
+It matters for files that are large, young, and known to few nodes, on disks over half full. Churn is made of those, and old or popular textures are not.
+The manager already listed who had been told of each young file. Now only an open puts a node on that list, and each second the manager asks those on it whether they still
+have the file open. "No" is a promise to ask before the next open. Whenever the list is lost or too long, everything is kept, as before.
+
+| `scripts/bench-space browser --fill 0.85 --capacity 256MiB --turnovers 2 --link 1gbit`: a node runs `ls -lR` on the churn, and is killed | `ENOSPC` after this many turnovers |
+|---|---|
+| `d4b1c6ac` | 0.11 |
+| Listings put nobody on the list, and nodes are asked about what they were told since the disks became crowded | 0.23 |
+| And about what they were told before | 0.26 |
+| Nor do lookups put a node on it | 0.37 |
+| Nor do they keep a node on it | Never |
+
+Our simulated test passed from the second row on. On real mounts a busy directory's listing is never cached, so `ls -l` looks up every name, again and again.
+
+**The price** is one more round trip to open such a file, and one call a second from a shard to each node that has one open.
+
+**What is left.** The lists are in the manager's memory. A shard whose manager has changed keeps all its earlier files, and so do those that the dead node managed: 1/N of them,
+but perhaps the very one with the churn. Curing that would take a Raft entry for each open. So the drills still accept "full" after a loss.
 
 ## The long calls on full disks
 The drills showed calls of 18 to 32 s "when a node was paused". The pause had nothing to do with it. That workload offers more than the disks hold. Nearly all
@@ -110,6 +148,32 @@ waited. So freed room goes to the oldest first, with no queue, and short saves c
 | With a wait of 2.5 s | 5.8 | 4.6 | 4.8 | 3.4 |
 | With 2 s (`c3c2bb3`) | 2.7 | 5.5 | 5.2 | 4.8 |
 
-Each is one run, and counts an open, its writes and the close as one call. Between the faults one took 7.0 s. **So the 5 s are not quite held while the
-cluster is running out of space.** The simulator agrees: `sim --cramped --lone-fault 8` failed 33 seeds of 80, and at `9704d94` 7 of 160, with saves of 5 to 8 s that then
-succeeded. In most of those that we traced, the last garbage ran out during the wait. We could fail them sooner, but a late save is better than `ENOSPC`.
+Each is one run, and counts an open, its writes and the close as one call. Between the faults one took 7.0 s. The simulator agreed that the 5 s were not held:
+`sim --cramped --lone-fault 8` failed 33 seeds of 80, and at `d4b1c6ac` still 8 of 240, with saves of 5 to 8 s that then succeeded.
+
+### Where that time went
+We had believed that the last garbage ran out during those waits. A trace of each disk's room, and of each manager's choices, showed three other things.
+1. **The cleaner was idle.** In seed 1191 a quarter of the disks was garbage, and it copied a few KiB a second. Managers hold back for the cluster's best victim, and the best were scraps with
+   240 live bytes. The bar fell by only 40% each time that the news went round. Now, in a dire shortage, a manager reports the score down to which it must go to win 2 MiB, or an eighth of all garbage.
+2. **Short saves starved long ones.** Waiting let a save go a sixth of the reserve higher, which on small disks is less than its fragment. Now it is 60%, within 2.5 s. That is still below
+   the settled limit, so the rule holds. Time counts if there is garbage, or if `df` shows room.
+3. **Saves waited for garbage that was already owed.** Garbage now promises room only beyond what the disks have borrowed from the reserve.
+
+The table is of the first 160 of those seeds, with some 125,000 saves on spared nodes. Most of the runs are offered more than they can hold. The simulator's rule excuses
+the saves of those, but we counted them all, with a patch that we did not keep.
+
+| | Saves over 5 s | Longest | `ENOSPC` | Saved, GB | Copied, GB |
+|---|---|---|---|---|---|
+| `d4b1c6ac` | 124 | 11.9 s | 8,125 | 9.8 | 7.7 |
+| 1, at any pressure | 64 | 10.4 s | 8,264 | 10.0 | 9.2 |
+| No bar at all | 63 | 8.3 s | 8,955 | 10.0 | 10.1 |
+| 2 | 70 | 14.1 s | 8,292 | 9.7 | 7.3 |
+| 1 and 2 | 30 | 7.8 s | 8,274 | 10.0 | 8.9 |
+| 1, 2 and 3 | 9 | 6.9 s | 8,374 | 10.1 | 9.0 |
+| The same, with 1 only in a dire shortage (chosen) | 15 | 7.2 s | 8,201 | 10.0 | 8.4 |
+
+At any pressure, the first change made real churn at 87% write 1.17 bytes for each new one, beside 1.12 for the old code. The limit is 1.2, so we took the last row.
+Letting all waiting count, even with no hope, gave fewer `ENOSPC`. But it only hands the reserve to users, and a full cluster would crawl through it before it failed.
+
+**What is left.** The long saves that we traced are of data that does not fit on the nodes that are up. They succeed when the absent node returns, or when somebody deletes.
+We could fail them sooner, but a late save is better than `ENOSPC`.
