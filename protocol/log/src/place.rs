@@ -102,6 +102,8 @@ struct Chooser<'a> {
     fragment_bytes: u64,
     mean_fill: f64,
     may_narrow: bool,
+    /// Whether a stripe of any width may include one member that is down, and so borrow the room on its disk.
+    may_count_on_absent: bool,
     urgency: f64,
     /// The members that were passed over for want of room.
     full: RefCell<Vec<NodeId>>,
@@ -147,7 +149,7 @@ impl Log {
             let own_groups = self.0.own_groups.of(view.me(), &map);
             let fragments_wanted = width + PARITY_FRAGMENTS;
             let full = RefCell::default();
-            let chooser = Chooser {
+            let mut chooser = Chooser {
                 view,
                 map: &map,
                 own_groups: &own_groups,
@@ -162,10 +164,16 @@ impl Log {
                 fragment_bytes,
                 mean_fill,
                 may_narrow,
+                may_count_on_absent: false,
                 urgency: wait.map_or(0.0, Wait::urgency),
                 full,
             };
-            (chooser.choose(), chooser.full.take())
+            let mut placement = chooser.choose();
+            if matches!(placement, Err(Unplaced::Full)) && wait.is_some_and(Wait::is_long) {
+                chooser.may_count_on_absent = true;
+                placement = chooser.choose();
+            }
+            (placement, chooser.full.take())
         };
         if let Ok(Placement { group, .. }) = placement {
             self.0.stay.note_placed(group, bytes, view.report().space.capacity_bytes);
@@ -260,20 +268,21 @@ impl Chooser<'_> {
         }
         let count = |worst: Fitness| ranked.iter().filter(|member| member.0 <= worst).count();
 
-        let unhindered =
-            self.fragments_wanted.min(count(Fitness::Slow) + ranked.len() - count(Fitness::Down));
+        let absent = usize::from(self.may_count_on_absent && count(Fitness::Down) > count(Fitness::Slow));
+        let takers = count(Fitness::Slow) + absent;
+        let unhindered = self.fragments_wanted.min(takers + ranked.len() - count(Fitness::Down));
         let least = if self.may_narrow { unhindered * 3 / 4 } else { unhindered };
         let least = least.max(self.fragments_min);
         let is_any_full = count(Fitness::Down) < ranked.len();
-        if count(Fitness::Slow) < least && (is_any_full || self.fragments_min > NARROWEST) {
+        if takers < least && (is_any_full || self.fragments_min > NARROWEST) {
             return Err(Unplaced::Full);
         }
-        // Only a user's narrowest stripe may include a member that is down: it is saved without it.
+        // A user's narrowest stripe may always include a member that is down: it is saved without it.
         if count(Fitness::Slow) < NARROWEST - usize::from(self.rewrite.is_none()) || ranked.len() < NARROWEST
         {
             return Err(Unplaced::TooManyDown);
         }
-        let fewest = count(Fitness::Slow).min(least).max(NARROWEST);
+        let fewest = if absent > 0 { takers } else { takers.min(least) }.max(NARROWEST);
         ranked.truncate(count(Fitness::Good).max(fewest).min(self.fragments_wanted));
         let fragment_bytes = cut(self.bytes, ranked.len() - PARITY_FRAGMENTS).1;
         let lacks_room = |&(fitness, _, slot): &(Fitness, f64, usize)| {

@@ -44,6 +44,11 @@ pub(crate) struct Wait {
 }
 
 impl Wait {
+    /// Long enough to settle for a worse stripe.
+    pub fn is_long(self) -> bool {
+        self.last - self.began > PATIENCE_FOR_WIDTH
+    }
+
     /// Those that have waited longer may fill the disks further, so room that comes free goes to them first,
     /// though there is no queue. That holds only if they may go further by more than a fragment.
     pub fn urgency(self) -> f64 {
@@ -98,8 +103,8 @@ impl Log {
             self.0.failed_for_room.set(Some(now));
             return Err(SaveError::NoSpace);
         }
-        let may_narrow = now - wait.began > PATIENCE_FOR_WIDTH && self.has_room_elsewhere();
-        Ok(Wait { last: now, may_narrow, ..wait })
+        wait.last = now;
+        Ok(Wait { may_narrow: wait.is_long() && self.has_room_elsewhere(), ..wait })
     }
 
     /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.

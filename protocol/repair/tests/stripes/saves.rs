@@ -287,3 +287,17 @@ fn garbage_that_is_less_than_the_disks_are_overfull_is_not_waited_for() {
     assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
     assert!(rig.world.now() - began < seconds(3));
 }
+
+/// Found by the simulator: with one node dead, saves waited for the fullest of the rest, or were mirrored on them.
+#[test]
+fn a_save_that_finds_no_room_on_the_nodes_that_are_up_leaves_a_fragment_to_one_that_is_down() {
+    let mut rig = Rig::new(4, 0, |_| 8 * MIB);
+    // That leaves each disk too little for a mirror, even with all that it would lend.
+    (0..13).for_each(|_| _ = rig.save(MIB));
+    rig.switch_off(4);
+    let segment = rig.save(MIB);
+    assert_eq!((segment.layout.fragments(), rig.sound_fragments(segment)), (4, 3));
+    rig.switch_on(4);
+    rig.run_for(seconds(5));
+    rig.assert_whole(&[segment]);
+}
