@@ -36,7 +36,10 @@ fn settled_limit_bytes(space: Space) -> u64 {
 pub fn room_for_users(view: &View, space: Space, urgency: f64) -> u64 {
     let taken_bytes = if garbage_covers_debts(view) { space.stored_bytes() } else { space.used_bytes };
     let reserve = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.usable_bytes);
-    (space.usable_bytes + ((reserve * 2 / 3) as f64 * urgency) as u64).saturating_sub(taken_bytes)
+    space
+        .usable_bytes
+        .saturating_add((reserve as f64 * 2.0 / 3.0 * urgency) as u64)
+        .saturating_sub(taken_bytes)
 }
 
 /// For copies and restored fragments that give nothing back.
