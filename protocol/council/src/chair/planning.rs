@@ -177,7 +177,9 @@ impl Chair {
         if is_full_round && !draft.is_changed() {
             remove_forgotten(draft);
         }
-        plans.finished_at = (is_full_round && !draft.is_changed()).then_some(draft.map().version);
+        // A store that opens is no change of the map, and would not start another round.
+        let is_finished = is_full_round && !draft.is_changed() && !is_anyone_joining;
+        plans.finished_at = is_finished.then_some(draft.map().version);
     }
 
     fn progress(&self) -> Progress {

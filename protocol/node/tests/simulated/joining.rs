@@ -110,3 +110,20 @@ fn of_two_running_copies_of_a_disk_only_one_goes_on() {
     studio.run_for(seconds(10.0));
     assert_eq!(studio.computers[5].halted().is_some(), has_twin_won);
 }
+
+/// Found by the simulator: the chair had stopped planning by then, and a report is no change of the map.
+#[test]
+fn a_node_that_is_slow_to_open_its_store_is_put_to_work_all_the_same() {
+    for slow_from_ms in 0..8 {
+        let mut studio = Studio::empty(3);
+        (0..2).for_each(|_| drop(studio.add()));
+        studio.run_for(seconds(5.0));
+        let started = studio.add();
+        studio.run_for(seconds(f64::from(slow_from_ms) / 1000.0));
+        studio.computers[2].set_disk_latency(seconds(6.0));
+        studio.run_for(seconds(1.0));
+        studio.computers[2].set_disk_latency(seconds(0.001));
+        studio.finish(started).unwrap();
+        studio.wait_until_ok(0, seconds(20.0));
+    }
+}
