@@ -94,6 +94,14 @@ That was not enough. Copies taken at random moments of the forming (1 of 400, an
 A founder that knew of two members gave them seats, and so had a "later" council of its own. Now it does not start until one of them has answered.
 And one that asked the way itself believed the answer, and went on presiding. Now that stops it too. The simulator now draws such copies too.
 
+## Other timers that we looked at
+We read the council, the managers, the cleaner and repair for waits that safety rests on. Beside those above there are the leases, which assume only
+that clocks run at about the same rate, and the three limits that [promises.md](../docs/promises.md) names: 12 s, ten minutes and an hour.
+
+`sim --nodes 3 --stragglers 3000` found one that cost progress (4 seeds of 600). The chair stopped planning 2 s after the third node joined, or 30 s in a cluster
+that has formed. A node that opened its store later had no duties until the map next changed. Now the chair plans for as long as anybody is joining.
+One more seed there (7510215 at `bf6898e6`) had no room to mend a damaged fragment on disks of 8 MiB. It looks like the case that [room.md](room.md) calls no proof, and is left.
+
 ## What went wrong
 - My first cure for the falling-silent witness started the 12 s again at every lost answer. With `sim --stragglers 4000`, 5 of 146 seeds then
   never started after a power cut. Now a voter counts as there for 12 s after its last answer.

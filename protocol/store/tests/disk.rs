@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, GroupId, Incarnation, KIB, Layout, MIB, NodeId, ReplicaId, Segment, SegmentId};
 use larkfs_host::Class;
-use larkfs_map::{ClusterMap, Edit, Group, Slot, View};
-use larkfs_store::{OpenError, Purpose, Put, PutError, ReadError, StaleGroup, Store};
+use larkfs_map::{ClusterMap, Edit, Group, Slot, Space, View};
+use larkfs_store::{OpenError, Purpose, Put, PutError, ReadError, StaleGroup, Store, room_for_users};
 use larkfs_stripe::{Blocks, Fragment, crc32c};
 use larkfs_world::{Computer, DiskFaults, World};
 use rand::Rng;
@@ -268,4 +268,15 @@ fn a_fragment_whose_sync_failed_just_before_a_crash_is_not_taken_for_durable() {
     computer.restart();
     let (_, store) = open(&computer);
     assert_eq!(computer.run(async move { store.is_sound(fragment).await }), is_listed);
+}
+
+/// Found by mangling messages.
+#[test]
+fn a_peers_absurd_figures_for_its_space_overflow_nothing() {
+    let world = World::new(1);
+    let view = view(&world.add_computer());
+    for usable_bytes in [0, u64::MAX / 2, u64::MAX] {
+        let space = Space { capacity_bytes: u64::MAX, usable_bytes, ..Space::default() };
+        assert!(room_for_users(&view, space, 1.0) >= usable_bytes);
+    }
 }
