@@ -20,6 +20,9 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A dead holder's lease ends by itself well within this. One that outlasts it is alive but deaf.
 const DEAFNESS_MAX: Duration = Duration::from_secs(3);
+/// One that answers probes is not deaf. On a full machine its kernel may take many seconds to forget, and that
+/// only keeps a change waiting, while the end of its lease would cost its programs their locks.
+const SLOWNESS_MAX: Duration = Duration::from_secs(15);
 const REPLY_TIMES_ALLOWED: u32 = 8;
 /// If more holders than this seem deaf, the fault is more likely ours.
 const DEAF_HOLDERS_MAX: usize = 2;
@@ -70,7 +73,8 @@ impl Manager {
 
     /// Returns once the holder has answered.
     async fn insist(&self, lease: LeaseId, recall: &Recall) -> Vec<Ino> {
-        let mut deadline = self.host().now() + self.patience(DEAFNESS_MAX);
+        let began = self.host().now();
+        let mut deadline = began + self.patience(DEAFNESS_MAX);
         // A roll call goes to hundreds of nodes, to which a new manager has no connection yet.
         if recall.tokens.is_empty()
             && let Some(still_read) = self.view.rpc().hail(lease.node, recall).await
@@ -78,7 +82,8 @@ impl Manager {
             return still_read;
         }
         loop {
-            if let Some(still_read) = self.reach(lease.node, recall).await {
+            let limit = (began + SLOWNESS_MAX - self.host().now()).max(ANSWER_TIME_MAX);
+            if let Some(still_read) = self.reach_within(limit, lease.node, recall).await {
                 return still_read;
             }
             // The news that its lease has ended should not wait for our next renewal.
@@ -100,10 +105,14 @@ impl Manager {
         least + self.view.rpc().reply_time() * REPLY_TIMES_ALLOWED
     }
 
-    /// Calls a client directly, and then by way of a member of the council.
     pub(crate) async fn reach<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Reply> {
+        self.reach_within(ANSWER_TIME_MAX, node, request).await
+    }
+
+    /// Calls a client directly, until `limit` or its silence, and then by way of a member of the council.
+    async fn reach_within<R: Request>(&self, limit: Duration, node: NodeId, request: &R) -> Option<R::Reply> {
         let rpc = self.view.rpc();
-        if let Ok(reply) = rpc.call_urgently(node, request, self.patience(ANSWER_TIME_MAX)).await {
+        if let Ok(reply) = rpc.call_urgently(node, request, self.patience(limit)).await {
             return Some(reply);
         }
         let mut relays: Vec<NodeId> = self.view.map().council.seats.iter().map(|seat| seat.node).collect();

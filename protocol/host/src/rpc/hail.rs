@@ -41,8 +41,10 @@ impl Rpc {
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
         let hails = async {
+            let mut pause = CONNECTION_PATIENCE + self.reply_time() * 2;
             loop {
-                self.0.host.sleep(CONNECTION_PATIENCE + self.reply_time() * 2).await;
+                self.0.host.sleep(pause).await;
+                pause = pause * 3 / 2;
                 if let Some(reply) = self.hail(to, request).await {
                     return Ok(reply);
                 }

@@ -1,9 +1,11 @@
 //! Leases end soon after their holders do, and never otherwise.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_client::SetAttr;
+use larkfs_client::{Forgetting, Kernel, Name, SetAttr};
+use larkfs_host::Signal;
 
 use crate::studio::{Studio, seconds};
 
@@ -181,4 +183,43 @@ fn a_new_node_hears_of_its_lease_though_its_connections_have_stalled() {
     studio.finish(started).unwrap();
     studio.run_for(seconds(5.0));
     assert_eq!(studio.count("council_leases_ended"), 0);
+}
+
+/// Forgets only when it is told to get on with it.
+#[derive(Default)]
+struct StarvedKernel(Rc<Signal>);
+
+impl Kernel for StarvedKernel {
+    fn forget_attrs(&self, _: Ino) -> Forgetting {
+        let turn = self.0.clone();
+        Box::pin(async move { turn.notified().await })
+    }
+
+    fn forget_names(&self, dir: Ino, _: Option<&Name>) -> Forgetting {
+        self.forget_attrs(dir)
+    }
+
+    fn drop_pages(&self, ino: Ino) -> Forgetting {
+        self.forget_attrs(ino)
+    }
+}
+
+/// Seen at 1,000 nodes: each copy of the recall was given a second, and after five the holder was taken for deaf.
+#[test]
+fn a_holder_that_is_slow_to_forget_keeps_its_lease_and_one_that_is_stuck_does_not() {
+    for (stall, is_kept) in [(14.0, true), (25.0, false)] {
+        let (mut studio, turn) = (Studio::up(13, 6), Rc::<Signal>::default());
+        studio.kernel = Rc::new(StarvedKernel(turn.clone()));
+        drop(studio.add());
+        studio.wait_until_ok(6, seconds(30.0));
+        let (client, before) = (studio.node(6).client(), lease(&studio, 6));
+        studio.finish(studio.computers[6].spawn(async move { client.getattr(Ino::ROOT).await.unwrap() }));
+
+        let (client, set) = (studio.node(1).client(), SetAttr { mode: Some(0o700), ..SetAttr::default() });
+        let changed = studio.computers[1].spawn(async move { client.setattr(Ino::ROOT, set).await.unwrap() });
+        studio.run_for(seconds(stall));
+        assert_eq!((studio.map(1).is_live(before), changed.is_ready()), (is_kept, !is_kept));
+        studio.computers[6].spawn(async move { turn.notify() });
+        studio.finish(changed);
+    }
 }

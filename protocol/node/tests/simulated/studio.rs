@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB, NodeId};
-use larkfs_client::{Access, Kind, Lookup, NewInode, NoKernel, Place};
+use larkfs_client::{Access, Kernel, Kind, Lookup, NewInode, NoKernel, Place};
 use larkfs_map::ClusterMap;
 use larkfs_node::{Config, Entry, Node, Settings, StartError, Status, Verdict};
 use larkfs_world::{Computer, Outcome, World};
@@ -25,6 +25,8 @@ pub struct Studio {
     pub computers: Vec<Computer>,
     /// Of each node that starts from now on.
     pub capacity_bytes: u64,
+    /// Likewise.
+    pub kernel: Rc<dyn Kernel>,
     nodes: Vec<Rc<RefCell<Option<Node>>>>,
 }
 
@@ -34,6 +36,7 @@ impl Studio {
             world: World::new(seed),
             computers: Vec::new(),
             capacity_bytes: 256 * MIB as u64,
+            kernel: Rc::new(NoKernel),
             nodes: Vec::new(),
         }
     }
@@ -71,9 +74,9 @@ impl Studio {
         }
         let mut settings = Settings::new(entry, format!("ws{index}"), self.capacity_bytes);
         settings.lost_after = LOST_AFTER;
-        let rpc = computer.rpc();
+        let (rpc, kernel) = (computer.rpc(), self.kernel.clone());
         computer.spawn(async move {
-            let node = Node::start(&rpc, Config::new(settings, 4 * MIB), Rc::new(NoKernel)).await?;
+            let node = Node::start(&rpc, Config::new(settings, 4 * MIB), kernel).await?;
             slot.replace(Some(node));
             Ok(())
         })
