@@ -63,7 +63,7 @@ Someone else again, who wrote none of larkfs either, listed the promises afresh 
 The new steps changed every seed's history, and take an eighth of the drills' steps from the old ones.
 
 ### A third audit
-A third outsider listed the promises once more. Five of the nine gaps hid a real bug, and so are in the table of [what the histories found](#what-the-histories-found).
+A third outsider listed the promises once more. Four of the nine gaps hid real bugs, which are in the table of [what the histories found](#what-the-histories-found).
 
 | Promise | Now |
 |---|---|
