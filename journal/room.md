@@ -120,11 +120,11 @@ have the file open. "No" is a promise to ask before the next open. Whenever the 
 
 | `scripts/bench-space browser --fill 0.85 --capacity 256MiB --turnovers 2 --link 1gbit`: a node runs `ls -lR` on the churn, and is killed | `ENOSPC` after this many turnovers |
 |---|---|
-| `d4b1c6ac` | 0.11 |
+| `d4b1c6ac` (two runs) | 0.11, 0.12 |
 | Listings put nobody on the list, and nodes are asked about what they were told since the disks became crowded | 0.23 |
 | And about what they were told before | 0.26 |
 | Nor do lookups put a node on it | 0.37 |
-| Nor do they keep a node on it | Never |
+| Nor do they keep a node on it (three runs) | Never |
 
 Our simulated test passed from the second row on. On real mounts a busy directory's listing is never cached, so `ls -l` looks up every name, again and again.
 
@@ -152,12 +152,14 @@ Each is one run, and counts an open, its writes and the close as one call. Betwe
 `sim --cramped --lone-fault 8` failed 33 seeds of 80, and at `d4b1c6ac` still 8 of 240, with saves of 5 to 8 s that then succeeded.
 
 ### Where that time went
-We had believed that the last garbage ran out during those waits. A trace of each disk's room, and of each manager's choices, showed three other things.
+We had believed that the last garbage ran out during those waits. A trace of each disk's room, and of each manager's choices, showed four other things.
 1. **The cleaner was idle.** In seed 1191 a quarter of the disks was garbage, and it copied a few KiB a second. Managers hold back for the cluster's best victim, and the best were scraps with
    240 live bytes. The bar fell by only 40% each time that the news went round. Now, in a dire shortage, a manager reports the score down to which it must go to win 2 MiB, or an eighth of all garbage.
 2. **Short saves starved long ones.** Waiting let a save go a sixth of the reserve higher, which on small disks is less than its fragment. Now it is 60%, within 2.5 s. That is still below
    the settled limit, so the rule holds. Time counts if there is garbage, or if `df` shows room.
 3. **Saves waited for garbage that was already owed.** Garbage now promises room only beyond what the disks have borrowed from the reserve.
+4. **A dead node's room was out of reach.** With one of five down, a save needed all the other four, or else was mirrored at three times its size. After a second's wait, a stripe may now
+   include one member that is down, as a mirror always could. It still survives one further loss, and the last fragment is rebuilt with the rest of that node's.
 
 The table is of the first 160 of those seeds, with some 125,000 saves on spared nodes. Most of the runs are offered more than they can hold. The simulator's rule excuses
 the saves of those, but we counted them all, with a patch that we did not keep.
@@ -170,10 +172,29 @@ the saves of those, but we counted them all, with a patch that we did not keep.
 | 2 | 70 | 14.1 s | 8,292 | 9.7 | 7.3 |
 | 1 and 2 | 30 | 7.8 s | 8,274 | 10.0 | 8.9 |
 | 1, 2 and 3 | 9 | 6.9 s | 8,374 | 10.1 | 9.0 |
-| The same, with 1 only in a dire shortage (chosen) | 15 | 7.2 s | 8,201 | 10.0 | 8.4 |
+| The same, with 1 only in a dire shortage | 15 | 7.2 s | 8,201 | 10.0 | 8.4 |
+| And 4, with the shorter lists of openers too (`4211b67f`) | 3 | 6.7 s | 6,707 | 10.3 | 9.0 |
 
-At any pressure, the first change made real churn at 87% write 1.17 bytes for each new one, beside 1.12 for the old code. The limit is 1.2, so we took the last row.
+At any pressure, the first change made real churn at 87% write 1.17 bytes for each new one, beside 1.12 for the old code. The limit is 1.2, so we confined it to a dire shortage.
 Letting all waiting count, even with no hope, gave fewer `ENOSPC`. But it only hands the reserve to users, and a full cluster would crawl through it before it failed.
 
-**What is left.** The long saves that we traced are of data that does not fit on the nodes that are up. They succeed when the absent node returns, or when somebody deletes.
+By the simulator's own rule, 2 seeds of 640 still failed before the fourth change, and none of 320 after it.
+
+**What is left.** The next 160 seeds had 17 saves over 5 s, so the last row is a lucky one. In that shortened form of the runs, one save took 5.05 s where nobody got `ENOSPC`.
+The long saves that we traced were of data that hardly fits on the nodes that are up. They succeed when the absent node returns, or when somebody deletes.
 We could fail them sooner, but a late save is better than `ENOSPC`.
+
+### What these changes cost
+By `scripts/bench-space`, in memory, on eight cores of a busy host, in turn with `d4b1c6ac`. The new code is `be955bc4`, which lacks the fourth change. Both were built without LTO.
+
+| 24 nodes at 1 Gbit/s, unless it says otherwise | Old | New |
+|---|---|---|
+| `churn` at 87%, 512 MiB, 1.5 turnovers: MB/s | 362, 351, 340 | 355, 354, 347 |
+| ... written per new byte | 1.12, 1.10, 1.07 | 1.11, 1.15, 1.08 |
+| ... save p99, s | 0.40, 0.30, 0.25 | 0.26, 0.25, 0.24 |
+| `overwrite` at 85%, 384 MiB: MB/s; written per new byte; longest fsync | 139; 3.21; 4.3 s | 137; 3.19; 2.2 s |
+| `fill`, 512 MiB; and 8 nodes of 256 MiB | 95.4%; 88.5% | 95.8%; 92.9% |
+| `cut` at the peak, 200 Mbit/s: longest call, s | 3.9 | **5.7**, 3.7 |
+| ... slowest save, s | 0.9 | 1.2, 0.8 |
+
+The call of 5.7 s came with the host's load above 100, and was not traced. It was not a save. The other two runs of `cut` were side by side.
