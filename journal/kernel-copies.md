@@ -66,6 +66,23 @@ It gave no wrong answer, but I had bounded its waits with timeouts where I shoul
 
 I also voided only those answers that showed one link. But a count of three can be taken down twice.
 
+## What it costs
+`scripts/bench-tools` (20,000 small files, disks in memory) and `scripts/bench-peak --link 1gbit --save-size 5MB --pack-size 200MB --seconds 20`, three runs each in
+turn on 32 quiet cores, without link-time optimisation. The later build has other changes too.
+
+| | `d4b1c6a` | `b9b6f58` |
+|---|---|---|
+| `tar x`, s | 51, 53, 62 | 60, 52, 71 |
+| `cp -a` | 14.5, 14.2, 15.2 | 15.5, 13.7, 14.7 |
+| `find`, cold | 1.9, 1.7, 1.8 | 2.4, 1.9, 1.9 |
+| `find`, again | 0.49, 0.46, 0.46 | **0.75, 0.58, 0.70** |
+| `chmod -R` | 3.9, 4.4, 3.0 | 3.9, 3.4, 3.7 |
+| `rm -r` | 6.2, 6.5, 5.6 | 7.3, 6.3, 7.7 |
+| Save p99 at the peak, ms | 84, 93, 88 | 80, 85, 80 |
+
+The peak is no worse. A warm walk of more files than the ledger holds pays about 10 µs a file; I did not trace where. `tar` and `rm` may be a tenth slower, but the ranges
+overlap. The guard was called on about 630 times in each run.
+
 ## What is left
 A fill that gives way shows its padding until the drop that follows. That takes two calls that resize one file at once, one of them on the reader's machine.
 
