@@ -102,6 +102,13 @@ that clocks run at about the same rate, and the three limits that [promises.md](
 that has formed. A node that opened its store later had no duties until the map next changed. Now the chair plans for as long as anybody is joining.
 One more seed there (7510215 at `bf6898e6`) had no room to mend a damaged fragment on disks of 8 MiB. It looks like the case that [room.md](room.md) calls no proof, and is left.
 
+## Two leases with one epoch
+Seed 2089500 at `344a5a13` stayed "settling" for good. We suspected probation, which had only kept the council from committing for a few seconds.
+In that time a node enrolled, died, and came back with an old disk. A lease's epoch is the next version of the map, so its second lease got the epoch of its first.
+The chair knows a repeated request by the epoch having moved on. So it took each repeat for a new request, and began three incarnations.
+The node ran as `i3`, while every shard waited for `i4`. Now an enrolment waits until the lease that it replaces has left the draft
+(`a_repeated_enrolment_begins_one_incarnation_though_the_last_lease_is_still_in_the_draft`).
+
 ## What went wrong
 - My first cure for the falling-silent witness started the 12 s again at every lost answer. With `sim --stragglers 4000`, 5 of 146 seeds then
   never started after a power cut. Now a voter counts as there for 12 s after its last answer.

@@ -86,7 +86,7 @@ pub enum Admission {
     NotChair,
     /// The node's last lease has this epoch.
     Replace(u64),
-    /// The last lease was held at another address, and has not ended yet.
+    /// The last lease had yet to be committed, or was held at another address and has not ended yet.
     Wait,
     /// The node's Raft state is of an incarnation that the cluster has left behind.
     Outdated,

@@ -86,6 +86,12 @@ impl Draft {
         }
     }
 
+    #[cfg(test)]
+    pub fn empty() -> Draft {
+        let (cluster, last_node, succession) = (ClusterId(1), NodeId(0), Succession::Complete);
+        Draft::from_head(Head { cluster, version: 0, data_fragments_max: 1, last_node, succession })
+    }
+
     fn from_head(head: Head) -> Draft {
         let Head { cluster, version, data_fragments_max, .. } = head;
         let map = ClusterMap { cluster, version, data_fragments_max, ..ClusterMap::default() };

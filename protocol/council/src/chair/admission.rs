@@ -80,6 +80,10 @@ fn decide(draft: &mut Draft, address: SocketAddr, request: &Enrol) -> Admission 
     if member.lease_epoch != request.replaces {
         return if is_same_process { admitted(draft, node) } else { Admission::Replace(member.lease_epoch) };
     }
+    // Two leases in one version would share an epoch, and a repeat of this request would pass for a new one.
+    if member.lease_epoch == draft.next_version() {
+        return Admission::Wait;
+    }
     if member.lease_state != LeaseState::Ended && member.address != address {
         if member.lease_state == LeaseState::Live {
             draft.edit_member(node, |member| member.lease_state = LeaseState::Ending);
@@ -139,4 +143,40 @@ fn admitted(draft: &Draft, node: NodeId) -> Admission {
     let Member { incarnation, lease_epoch: epoch, .. } = draft.map().members[&node];
     let (replica, lease) = (ReplicaId { node, incarnation }, LeaseId { node, epoch });
     Admission::Admitted(Admitted { cluster: draft.map().cluster, replica, lease })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(1);
+
+    fn ask(draft: &mut Draft, applicant: Applicant, process: u64, replaces: u64) -> Admission {
+        let name = "a".into();
+        let request = Enrol { applicant, council: 0, process, replaces, name, zone: None, capacity_bytes: 1 };
+        decide(draft, ([10, 0, 0, 1], 7000).into(), &request)
+    }
+
+    /// Seed 2089500: a node restarted twice while the council could not commit, the second time with an old disk.
+    #[test]
+    fn a_repeated_enrolment_begins_one_incarnation_though_the_last_lease_is_still_in_the_draft() {
+        let draft = &mut Draft::empty();
+        let Admission::Admitted(first) = ask(draft, Applicant::New, 1, 0) else { panic!("not admitted") };
+        draft.take_batch();
+        ask(draft, Applicant::Restarted(first.replica), 2, first.lease.epoch);
+        let erased = Applicant::Erased(NODE);
+        let Admission::Replace(last) = ask(draft, erased, 3, 0) else { panic!("no lease to replace") };
+
+        let mut answers = Vec::new();
+        for _commit in 0..3 {
+            for _repeat in 0..2 {
+                if let Admission::Admitted(it) = ask(draft, erased, 3, last) {
+                    answers.push((it.replica.incarnation, it.lease.epoch));
+                }
+            }
+            draft.take_batch();
+        }
+        answers.dedup();
+        assert_eq!(answers, [(Incarnation(2), last + 1)]);
+    }
 }
