@@ -67,6 +67,9 @@ First we called no file lost while a node was away (`2b3f2a8`). But a returning 
 and `fsck` said "lost" for the same wrong reason. Now both ask *every* store what it has of the segment (`store/census.rs`), and then ask the manager whether the file still points to it.
 We thought of having a node report that it has strays. But a report is always a little old, and one stray anywhere would hold up every verdict.
 
+Waiting for the hand-in was not enough either (seed 2073645 at `344a5a1`). Two nodes came back to each other's slots, each with a copy for which the other had no room,
+and a read waited for ever. So a reader now takes a fragment from whoever the census has found to have it (`cache/strays.rs`).
+
 ## A group that has no heir
 Groups have one node fewer than a small cluster, so the first loss finds heirs and the second does not. That left clusters of up to 13 nodes
 degraded for ever. Now the council gives such a slot to *nobody*. One of the group's nodes audits it as an heir with no room at all would, so every

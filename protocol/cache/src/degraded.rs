@@ -140,7 +140,7 @@ impl Cache {
         let (view, rpc) = (&self.0.view, self.0.view.rpc());
         let class = urgency.class();
         let request = Read { fragment: chunk.fragment, blocks: chunk.blocks.clone() };
-        for holder in self.slot_of(chunk.fragment)?.holders() {
+        for holder in self.holders_of(chunk.fragment)? {
             let mut reply = rpc.call_with_body(holder, class, &request, Rope::new(), HOLDER_TIME_MAX).await;
             let fellows = Fragment::all_of(chunk.fragment.segment).filter_map(|other| self.slot_of(other));
             let mut relays = fellows

@@ -46,10 +46,10 @@ impl Cache {
         if self.0.store.has(fragment) {
             return self.host().spawn(self.clone().fly(flight.clone(), None));
         }
-        let Some(slot) = self.slot_of(fragment) else {
+        let Some(mut holders) = self.holders_of(fragment) else {
             return flight.advance(Progress::Failed(Failure::OldMap(self.0.view.map().version + 1)));
         };
-        match slot.holders().find(|&holder| self.0.view.is_responsive(holder)) {
+        match holders.find(|&holder| self.0.view.is_responsive(holder)) {
             Some(holder) => self.0.window.enqueue(flight, holder),
             None => flight.advance(Progress::Failed(Failure::Unreachable)),
         }
@@ -154,7 +154,7 @@ impl Cache {
             }
         }
         let mut failure = Failure::Absent;
-        for holder in self.slot_of(flight.chunk.fragment).ok_or(Failure::Unreachable)?.holders() {
+        for holder in self.holders_of(flight.chunk.fragment).ok_or(Failure::Unreachable)? {
             let outcome = match self.0.view.is_responsive(holder) {
                 true => self.fetch_from(holder, flight, seat, source).await,
                 false => Err(Failure::Unreachable),

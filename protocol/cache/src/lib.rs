@@ -13,6 +13,7 @@
 //! | `fetch`, `serve` | Otherwise ask the node that stores the chunk, its holder. |
 //! | `referrals`, `hearsay` | A busy holder names an earlier reader of that chunk instead. |
 //! | `degraded` | Rebuild from parity if a flight fails or is late. |
+//! | `strays` | Ask a node that has been found to have a fragment of another's slot. |
 //! | `spill` | A holder short of memory borrows an idle peer's. |
 //! | `calls`, `recent` | The messages; the bounded lists behind rosters and referrals. |
 
@@ -32,18 +33,20 @@ mod rosters;
 mod serve;
 mod sources;
 mod spill;
+mod strays;
 mod window;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
-use larkfs_base::{KIB, MIB, Rope, SEGMENT_BYTES_MAX, Segment, Span};
+use larkfs_base::{KIB, MIB, NodeId, Rope, SEGMENT_BYTES_MAX, Segment, Span};
 use larkfs_host::{Class, Host, Signal};
 use larkfs_map::View;
 use larkfs_store::Store;
-use larkfs_stripe::Blocks;
+use larkfs_stripe::{Blocks, Fragment};
 
 use crate::chunk::{CHUNK_BYTES_MAX, chunks_of};
 use crate::flight::{Flights, Progress, Urgency};
@@ -95,6 +98,7 @@ struct Shared {
     roster_answered: Signal,
     spills: Spills,
     hearsay: RefCell<Hearsay>,
+    strays: RefCell<BTreeMap<Fragment, NodeId>>,
 }
 
 impl Cache {
@@ -115,6 +119,7 @@ impl Cache {
             roster_answered: Signal::default(),
             spills: Spills::default(),
             hearsay: RefCell::default(),
+            strays: RefCell::default(),
         }));
         view.host().meters().set("cache_limit_bytes", limit_bytes as u64);
         cache.serve();

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use larkfs_base::{Bytes, Ino, KIB, Rope, Segment, Span};
-use larkfs_cache::ReadError;
 use larkfs_host::Class;
 use larkfs_meta::{Data, INLINE_BYTES_MAX, InodeView, Purpose, Query};
-use larkfs_store::lost_among;
+use larkfs_store::census;
 
 use crate::facts::inode_in;
 use crate::files::{File, OpenFile};
@@ -20,8 +19,8 @@ use crate::{Client, Error, Handle, Result, Seek};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
-/// Whether a segment is lost is asked of every node, so only after this many denials, which take some ten seconds.
-const DENIALS_PER_CENSUS: u32 = 48;
+/// Whether a segment is lost is asked of every node, so only after this many failures, which take some ten seconds.
+const FAILURES_PER_CENSUS: u32 = 48;
 const SEEK_PATIENCE: Duration = Duration::from_secs(1);
 
 static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
@@ -163,7 +162,7 @@ impl Client {
     ) -> Result<Rope> {
         let file = opened.file();
         let range = offset..offset.saturating_add(len as u64);
-        let (mut pause, mut denials) = (Duration::ZERO, 0);
+        let (mut pause, mut failures) = (Duration::ZERO, 0);
         loop {
             let plan = match reader {
                 Reader::Direct => {
@@ -175,7 +174,7 @@ impl Client {
             if pause.is_zero() {
                 self.read_ahead(opened, &plan);
             }
-            let (at, span, error) = match self.fetch(&plan).await {
+            let (at, span) = match self.fetch(&plan).await {
                 Ok(bytes) => {
                     self.count_traffic("client_read_bytes", opened.file().ino, bytes.len());
                     return Ok(bytes);
@@ -183,12 +182,12 @@ impl Client {
                 Err(failure) => failure,
             };
             // Most often the cleaner was quicker, and a fresh map points elsewhere.
-            denials += u32::from(error == ReadError::Gone);
-            if denials == DENIALS_PER_CENSUS && self.is_lost(file.ino, at, span.segment).await? {
+            failures += 1;
+            if failures == FAILURES_PER_CENSUS && self.is_lost(file.ino, at, span.segment).await? {
                 tracing::error!(ino = %file.ino, segment = %span.segment.id, "part of a file is lost");
                 return Err(Error::DataLost);
             }
-            denials %= DENIALS_PER_CENSUS;
+            failures %= FAILURES_PER_CENSUS;
             self.host().meters().add("client_read_retries", 1);
             self.host().sleep(self.host().jitter(pause)).await;
             pause = (pause * 2).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
@@ -197,8 +196,11 @@ impl Client {
     }
 
     /// Whether nobody has `segment`, and the manager then says that the file still has it at offset `at`.
+    /// If others than its slots' nodes have it, the next try goes to them.
     async fn is_lost(&self, ino: Ino, at: u64, segment: Segment) -> Result<bool> {
-        if lost_among(&self.0.view, &[segment]).await.is_empty() {
+        let census = census(&self.0.view, &[segment]).await;
+        if !census.shows_lost(segment) {
+            self.0.cache.note_holders(census.holders);
             return Ok(false);
         }
         let view = inode_in(self.ask(Query::Inode { ino, from: at, purpose: Purpose::Look }).await, ino)?;
@@ -243,12 +245,10 @@ impl Client {
         }
     }
 
-    async fn fetch(&self, plan: &Plan) -> std::result::Result<Rope, (u64, Span, ReadError)> {
+    async fn fetch(&self, plan: &Plan) -> std::result::Result<Rope, (u64, Span)> {
         let fetch = async |(&at, part): (&u64, &Part)| match part {
             Part::Here(bytes) => Ok(bytes.clone()),
-            Part::Stored(span) => {
-                self.0.cache.read(*span, Class::Read).await.map_err(|error| (at, *span, error))
-            }
+            Part::Stored(span) => self.0.cache.read(*span, Class::Read).await.or(Err((at, *span))),
         };
         let fetched = try_join_all(plan.parts.iter().map(fetch)).await?;
         let mut bytes = Rope::new();

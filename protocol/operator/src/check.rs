@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use larkfs_base::{Ino, NodeId, PARITY_FRAGMENTS, Segment};
 use larkfs_meta::{Entry, Kind, Name, Refusal};
-use larkfs_store::{Holds, lost_among};
+use larkfs_store::{Holds, census};
 use larkfs_stripe::Fragment;
 use serde::{Deserialize, Serialize};
 
@@ -146,8 +146,9 @@ impl Operator {
         let mut conditions: BTreeMap<_, _> = segments.into_iter().map(|it| (it, judge(it))).collect();
         let unreadable = conditions.iter().filter(|(_, condition)| **condition == Condition::Unavailable);
         let unreadable: Vec<Segment> = unreadable.map(|(&segment, _)| segment).collect();
-        conditions
-            .extend(lost_among(&self.view, &unreadable).await.into_iter().map(|it| (it, Condition::Lost)));
+        let census = census(&self.view, &unreadable).await;
+        let lost = unreadable.into_iter().filter(|&segment| census.shows_lost(segment));
+        conditions.extend(lost.map(|segment| (segment, Condition::Lost)));
         conditions
     }
 

@@ -42,7 +42,7 @@ pub use crate::calls::{
     Delete, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply,
     Read, ReadError, StaleGroup, Suspect,
 };
-pub use crate::census::lost_among;
+pub use crate::census::{Census, census};
 use crate::commit::{Change, Queue};
 pub use crate::format::footprint;
 use crate::index::Index;

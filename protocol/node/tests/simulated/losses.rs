@@ -365,6 +365,19 @@ fn a_read_waits_for_as_long_as_a_node_that_has_returned_takes_to_hand_in_the_las
     assert_eq!(studio.finish(read), Ok(32 * KIB));
 }
 
+/// Found by the simulator: on full disks, two nodes had come back to each other's slots, and no read could end.
+#[test]
+fn a_last_copy_that_cannot_be_handed_in_is_read_where_it_is() {
+    let mut studio = Studio::up(15, 8);
+    let (lost, read) = read_behind_a_lost_node(&studio);
+    studio.capacity_bytes = MIB as u64;
+    for computer in studio.computers.iter().filter(|computer| computer.index() != lost) {
+        computer.disk().set_faults(DiskFaults { write_errors: 1.0, prefix: "frag", ..DiskFaults::default() });
+    }
+    studio.restart(lost);
+    assert_eq!(studio.finish(read), Ok(32 * KIB));
+}
+
 #[test]
 fn a_read_fails_once_the_last_copy_is_known_to_be_gone() {
     let studio = Studio::up(15, 8);
