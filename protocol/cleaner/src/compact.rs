@@ -157,9 +157,11 @@ pub fn live_spans(manager: &Manager, victims: impl IntoIterator<Item = Segment>)
     for whole in victims.into_iter().map(Span::whole) {
         if pieces.len() < SPANS_PER_JOB_MAX {
             let live = manager.applied(|state| state.pieces(whole));
-            pieces.extend(
-                live.into_iter().map(|it| ((it.ino, it.file_offset), whole.slice(it.offset, it.len))),
-            );
+            let spans = live
+                .into_iter()
+                .map(|it| ((it.ino, it.file_offset), Span { offset: it.offset, len: it.len, ..whole }));
+            // A victim's length is only another node's word.
+            pieces.extend(spans.filter(|(_, span)| span.is_within_segment()));
         }
     }
     pieces.truncate(SPANS_PER_JOB_MAX);
