@@ -111,6 +111,10 @@ machine was cut off for two seconds. Fills wait instead, and the guard drops the
 
 The guard starts at the first need, so a node that only stores and manages has none.
 
+A drill then caught `sendfile` on a dead mount still reporting the old end of a file that had grown elsewhere: at that end the kernel asks nobody. We could have
+listed it as a gap. Instead, once the node has gone, the guard raises the size of every file that was open for reading, so the kernel asks, and fails. It finds them
+in a piece of memory that the node writes at each open (`guard/register.rs`). The price is a guard on every node that reads.
+
 Nothing can drop pages for a node whose guard is frozen or killed with it: a third process would only move the question, and
 aborting the connection drops nothing. So the guard is made hard to lose. It runs at raised priority and is exempt from the
 out-of-memory killer. The service's `KillMode=mixed` was meant to spare it, but by systemd's manual it kills the guard

@@ -45,6 +45,19 @@ def the_guard_drops_the_pages_of_a_stopped_or_dead_node(a, b, *_):
 
 
 @scenario
+def a_dead_node_does_not_say_that_a_file_has_ended(a, b, *_):
+    (a / "empty").touch()
+    (a / "log").write_bytes(b"1" * 5000)
+    with opened(b / "empty", "rb") as empty, opened(b / "log", "rb") as log, down(1, by="kill"):
+        for name, file, end in (("empty", empty, 0), ("log", log, 5000)):
+            save(a / name, b"2", end)
+            with fails("ENOTCONN", "EIO", "ECONNABORTED"):
+                sent(file, end)
+        with contextlib.suppress(OSError), empty, log:
+            pass
+
+
+@scenario
 def a_fill_that_a_stopped_node_leaves_unanswered_shields_no_other_page(a, b, *_):
     size = 8 << 20
     (a / "f").write_bytes(b"1" * size)

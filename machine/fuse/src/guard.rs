@@ -7,10 +7,12 @@
 mod lapse;
 mod link;
 mod process;
+mod register;
 mod renewal;
 mod threads;
 
 use std::ffi::OsString;
+use std::os::fd::RawFd;
 
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
@@ -22,6 +24,8 @@ const ORDER_BYTES_MAX: usize = 64 * KIB;
 /// From the node, one to a packet. The guard answers with the ticket of each that has one, when it is done.
 #[derive(Serialize, Deserialize)]
 enum Order {
+    /// Where the files that are open for reading are listed.
+    Register(RawFd),
     /// Drop the pages of the watched files at this time, unless another is given first.
     DropAt(Instant),
     Watch(Ino),

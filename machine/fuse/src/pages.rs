@@ -35,7 +35,10 @@ impl Pages {
     }
 
     /// Returns whether the pages that the kernel has of the file are still good.
-    pub fn opened(&self, ino: Ino) -> bool {
+    pub fn opened(&self, ino: Ino, for_reading: bool) -> bool {
+        if for_reading {
+            self.guard.opened_for_reading(ino);
+        }
         *self.open.borrow_mut().entry(ino).or_default() += 1;
         self.guard.is_watching(ino)
     }
@@ -46,7 +49,7 @@ impl Pages {
             Some(handles @ 2..) => *handles -= 1,
             _ => {
                 open.remove(&ino);
-                self.guard.unwatch(ino);
+                self.guard.closed(ino);
                 if self.guard.is_idle() {
                     self.herald.take();
                 }

@@ -39,10 +39,11 @@ impl Server {
     }
 
     pub(super) fn opened(&self, ino: Ino, handle: Handle, flags: u32) -> Result<OpenOut> {
-        if flags as i32 & libc::O_ACCMODE == libc::O_WRONLY {
+        let for_reading = flags as i32 & libc::O_ACCMODE != libc::O_WRONLY;
+        if !for_reading {
             self.client.make_write_only(handle)?;
         }
-        let keep = if self.pages.opened(ino) { abi::FOPEN_KEEP_CACHE } else { 0 };
+        let keep = if self.pages.opened(ino, for_reading) { abi::FOPEN_KEEP_CACHE } else { 0 };
         Ok(OpenOut { fh: handle.0, open_flags: abi::FOPEN_DIRECT_IO | keep, padding: 0 })
     }
 

@@ -17,6 +17,7 @@ use larkfs_runtime::Baton;
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
 
+use super::register::Register;
 use super::{ORDER_BYTES_MAX, Order};
 use crate::caller;
 use crate::wire::Device;
@@ -32,6 +33,7 @@ pub(crate) struct Guard {
     process: RefCell<Option<Process>>,
     next_start: Cell<Instant>,
     watched: RefCell<BTreeSet<Ino>>,
+    being_read: RefCell<BTreeSet<Ino>>,
     next_ticket: Cell<u64>,
 }
 
@@ -41,6 +43,7 @@ struct Process {
     /// What it has been told. A new process is told everything again.
     watched: BTreeSet<Ino>,
     drop_at: Instant,
+    register: Register,
 }
 
 struct Line {
@@ -59,8 +62,21 @@ impl Guard {
             process: RefCell::default(),
             next_start: Cell::default(),
             watched: RefCell::default(),
+            being_read: RefCell::default(),
             next_ticket: Cell::default(),
         }
+    }
+
+    /// If the node dies before the file is closed, no read of it will seem to have met its end.
+    pub fn opened_for_reading(&self, ino: Ino) {
+        self.being_read.borrow_mut().insert(ino);
+        let _or_the_next_guard_is_told = self.attempt(|process| process.register.add(ino));
+    }
+
+    pub fn closed(&self, ino: Ino) {
+        self.being_read.borrow_mut().remove(&ino);
+        self.process.borrow_mut().iter_mut().for_each(|process| process.register.remove(ino));
+        self.unwatch(ino);
     }
 
     pub fn is_watching(&self, ino: Ino) -> bool {
@@ -80,7 +96,7 @@ impl Guard {
         .await
     }
 
-    pub fn unwatch(&self, ino: Ino) {
+    fn unwatch(&self, ino: Ino) {
         if self.watched.borrow_mut().remove(&ino)
             && let Some(process) = &mut *self.process.borrow_mut()
             && process.line.send(&Order::Unwatch(ino)).is_ok()
@@ -169,6 +185,8 @@ impl Guard {
     fn start(&self) -> io::Result<Process> {
         let (socket, theirs) =
             net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let mut register = Register::new()?;
+        self.being_read.borrow().iter().try_for_each(|&ino| register.add(ino))?;
         // Through /proc, so that it is this very program even after an upgrade.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("larkfs").arg("guard").current_dir("/").process_group(0);
@@ -179,7 +197,8 @@ impl Guard {
             listened.listen(&baton);
             let _reaped = child.wait();
         })?;
-        Ok(Process { id, line, watched: BTreeSet::new(), drop_at: Instant::default() })
+        line.send(&Order::Register(register.descriptor()))?;
+        Ok(Process { id, line, watched: BTreeSet::new(), drop_at: Instant::default(), register })
     }
 }
 

@@ -15,10 +15,12 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 use super::lapse::{WHOLE_FILE, drop_around_fills};
 use super::renewal::{renew, shorten};
 use super::threads::Threads;
-use super::{ORDER_BYTES_MAX, Order};
+use super::{ORDER_BYTES_MAX, Order, register};
 use crate::wire::Device;
 
 const NICE: i32 = -10;
+/// Far beyond the end of any real file.
+const ENDLESS_BYTES: u64 = WHOLE_FILE.end;
 
 struct Shared {
     device: Device,
@@ -38,7 +40,7 @@ pub fn guard() -> io::Result<()> {
     if rustix::net::sockopt::socket_type(&shared.socket) != Ok(rustix::net::SocketType::SEQPACKET) {
         return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
     }
-    let watched = shared.obey()?;
+    let (watched, being_read) = shared.obey()?;
     // Nobody else will answer, and a page that is being filled cannot be dropped until somebody does.
     let refuser = shared.clone();
     thread::spawn(move || {
@@ -49,6 +51,10 @@ pub fn guard() -> io::Result<()> {
     });
     for ino in watched {
         shared.device.drop_pages(ino, WHOLE_FILE);
+    }
+    // Each read must now ask, and so fail. Only after the pages have gone, or their padding would show.
+    for ino in being_read {
+        shared.device.raise_size(ino, ENDLESS_BYTES);
     }
     // A thread that is still in a notice needs the refuser too.
     while shared.threads.busy() > 0 {
@@ -73,10 +79,10 @@ fn come_first() {
 }
 
 impl Shared {
-    /// Returns the files that were being watched when the node ended.
-    fn obey(self: &Arc<Self>) -> io::Result<BTreeSet<Ino>> {
+    /// Returns the files that were being watched when the node ended, and those that were open for reading.
+    fn obey(self: &Arc<Self>) -> io::Result<(BTreeSet<Ino>, Vec<Ino>)> {
         let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK)?;
-        let (mut watched, mut drop_at) = (BTreeSet::new(), Instant::default());
+        let (mut watched, mut drop_at, mut register) = (BTreeSet::new(), Instant::default(), None);
         let mut packet = vec![0; ORDER_BYTES_MAX];
         loop {
             let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
@@ -85,8 +91,11 @@ impl Shared {
                 self.lapse(watched.clone());
                 continue;
             }
-            let Ok(len @ 1..) = rustix::io::read(&self.socket, &mut packet) else { return Ok(watched) };
+            let Ok(len @ 1..) = rustix::io::read(&self.socket, &mut packet) else {
+                return Ok((watched, register.map(register::read).unwrap_or_default()));
+            };
             match codec::decode(&packet[..len]).map_err(io::Error::other)? {
+                Order::Register(descriptor) => register = Some(descriptor),
                 Order::DropAt(at) => {
                     // Setting the timer would hide that it has just run out.
                     if drop_at <= larkfs_runtime::now() {
