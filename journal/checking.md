@@ -236,14 +236,19 @@ The fuzzers ran again on 6d85f61 and found nothing: 1,000 seeds with 5.1 million
 | c840108 | 1 | Seed 2086242 |
 | b448f7d | 1 | Seed 2086242 |
 | 6d85f61 | 1 | Seed 2041365: a read gave `EIO` while a node that had been given up held a needed fragment. Nothing was lost |
-| **2b3f2a8** | **0** | With that fixed |
+| 2b3f2a8 | 0 | With that fixed |
+| 344a5a1 | 2 of the 70,000 that were run | Seed 2089500: a node began two incarnations, and its shards never settled (9842fa3). Seed 2073645: a read waited for ever on full disks (3365e56) |
+| **3365e56** | **0** | With those fixed |
 
 Seed 2086242 was a repair that found no room at 92% full ([room.md](room.md)). Each change gives the seeds new histories, so we also ran others on the way.
 Of 54,000 at `7194311`, two found healthy nodes losing their leases (45540cc), and eight met the wait after a blackout that is listed above. Of 49,500 at
 `c3c2bb3`, one found a failed sync taken for durable (e2d6f08). So a new bug has turned up about once in 50,000 seeds, and the next hundred thousand may hold another.
 
-The clean run made 156 million calls under 864,297 faults. It ended 115,935 leases, gave up on 4.5 million Raft leaders, rebuilt 2.9 million
+The last run made 164 million calls under 863,638 faults. It ended 116,632 leases, gave up on 4.6 million Raft leaders, rebuilt 3.0 million
 fragments, and compacted 3.7 million segments.
+
+Two failures with other options are not cured, both on full disks of 8 MiB. `--seed 7510215 --nodes 3 --stragglers 3000` finds no room to mend one damaged fragment, and status
+says so. At `13fddee`, a save in `--seed 7400092 --lone-fault 8` took 5.02 s; that seed has another history now. Neither gave a wrong answer.
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
