@@ -85,6 +85,14 @@ With no saves coming in, the window is left alone. Otherwise slow disks at the h
 A flight is late after five times the median. Sources often wait for their own copy, and parity then came on top of it for
 nearly 1% of chunks. They now get twice as long, which also doubles the wait for one that has died, and the time counts only once a later flight has landed.
 
+## Crowds that stood still for zeros
+At 96 nodes and 50 Mbit/s a read sometimes took 1.2 to 3.5 s, with or without a fault. I logged every slow flight. The worst stall of each of two runs began with the same one:
+the padding at the end of a segment's last data fragment. Nobody reads it, but a rebuild of that row needs it. It counted as data, so it joined the back of the
+reader's line, and was then asked of a source that did the same. Everyone behind that reader waited until it counted as late. This is the deadlock of
+[growth.md](growth.md) by another road. Padding is known to be zeros, so now it is never fetched.
+
+The 3.5 s itself was not traced; it has not come back. What is left, up to about 1 s on such links, is in the one case that I looked at a single late chunk, gone round only after twice the patience.
+
 ## Where the targets stand
 At 8fa9390, on 8 or 16 cores of a busy host, disks in memory unless said. The peak on a quiet host, beside the peers, is in `saves.md`.
 
