@@ -1,59 +1,74 @@
 # Failover: what one failure costs, and the bugs that the search for it found
 
 ## What one failure costs
-`scripts/bench-failover --probe --seconds 30 --fault-at 5 --faults none,kill,cut,stop`, at 6d85f61. Medians, with ranges. The victim leads the council, manages
-and stores. It has used a directory in every shard, so each that it manages must wait for its lease. It has also made the writers' directories, and so usually
-manages one of them. That is the worst case. It is given up 12 s after its lease ends, and repair then runs under the peak.
+`scripts/bench-failover --probe`, at 344a5a13, on a quiet machine of 32 cores. Medians of five runs, with ranges. No run had an error. The victim leads the council, manages
+and stores. It has used a directory in every shard, so each that it manages must wait for its lease. It has also made the writers' directories, and so often
+manages one of them. That is the worst case. It is given up 12 s after its lease ends, and repair then runs under the peak. After a crash it is started again in 0.5 s, as by its service.
 
-**24 nodes, 200 Mbit/s, 8 MB saves, 64 MB packs, on disk,** alone on a machine of 8 cores. Five runs each, in turn. No run had an error.
+**24 nodes, 200 Mbit/s, 8 MB saves, 64 MB packs, on disk** (`--seconds 30 --fault-at 5 --at-once 3 --faults none,kill,cut,stop,crash`).
 
-| | no fault | kill | silent cut | clean stop |
-|---|---|---|---|---|
-| MB/s before repair | 422 (403-432) | 405 (387-414) | 408 (399-411) | 410 (381-416) |
-| MB/s during repair | 420 (413-434) | 399 (393-402) | 400 (396-407) | 397 (394-404) |
-| Repair of 81-88 MB, and "ok", s | | 18 (17-18) | 17 (16-17) | 19 (18-20) |
-| Longest call, s | 0.47 (0.46-0.48) | 2.1 (1.8-2.2) | 2.3 (2.0-2.4) | 0.58 (0.48-0.61) |
-| Slowest save in the next 10 s | 0.57 (0.56-0.58) | 2.1 (1.9-2.3) | 2.3 (2.0-2.5) | 0.59 (0.56-0.60) |
-| The same, to directories that it did not manage | 0.57 (0.56-0.58) | 0.57 (0.54-0.64) | 0.59 (0.53-0.65) | 0.59 (0.55-0.60) |
-| Slowest read | 0.30 (0.25-0.36) | 0.32 (0.24-0.41) | 0.33 (0.30-0.45) | 0.35 (0.30-0.49) |
-| Slowest create in its shards | 0.07 (0.04-0.09) | 1.9 (1.6-2.0) | 2.0 (1.8-2.1) | 0.09 (0.08-0.12) |
-| Slowest create in eight others | 0.11 (0.05-0.13) | 0.08 (0.05-0.13) | 0.07 (0.05-0.10) | 0.07 (0.05-0.11) |
-| A file in every shard at once | 0.33 (0.25-0.46) | 2.0 (1.8-2.1) | 2.1 (1.9-2.2) | 0.43 (0.34-0.45) |
+| | no fault | kill | silent cut | clean stop | crash and restart |
+|---|---|---|---|---|---|
+| MB/s before repair | 426 (422-432) | 417 (408-420) | 419 (410-424) | 419 (405-423) | 427 (420-431) |
+| MB/s during repair | 426 (422-429) | 407 (400-413) | 407 (406-408) | 410 (392-412) | 424 (419-433) |
+| Repair of 83-90 MB, s | | 17.5 (16.4-18.0) | 17.7 (17.0-18.1) | 19.6 (18.6-19.7) | none |
+| Longest call, s | 0.48 (0.46-0.53) | 2.06 (1.93-2.18) | 2.15 (1.99-2.29) | 0.57 (0.54-0.73) | 1.02 (0.85-1.06) |
+| Save p99 of the whole run | 0.49 (0.48-0.51) | 0.54 (0.50-0.67) | 0.61 (0.50-0.69) | 0.55 (0.52-0.59) | 0.52 (0.50-0.57) |
+| ... of the next 10 s | 0.50 (0.49-0.51) | 0.55 (0.51-2.09) | 0.59 (0.52-2.13) | 0.55 (0.54-0.56) | 0.58 (0.56-0.61) |
+| Slowest save in those 10 s | 0.51 (0.50-0.53) | 2.07 (1.94-2.20) | 2.17 (2.01-2.30) | 0.57 (0.55-0.60) | 1.04 (0.87-1.07) |
+| Saves held up, of about 145 | 0 | 1 (1-2) | 1 (1-2) | 0 | 0 |
+| Slowest to directories that it did not manage | 0.51 (0.50-0.53) | 0.54 (0.51-0.63) | 0.54 (0.50-0.61) | 0.57 (0.55-0.60) | 0.58 (0.54-0.61) |
+| Slowest read | 0.31 (0.24-0.47) | 0.48 (0.33-0.80) | 0.42 (0.25-0.62) | 0.45 (0.37-0.73) | 0.47 (0.27-0.64) |
+| Slowest create in its shards | 0.02 (0.02-0.04) | 1.74 (1.65-1.91) | 1.83 (1.70-2.04) | 0.06 (0.05-0.07) | 0.68 (0.62-0.74) |
+| Slowest create in eight others | 0.04 (0.03-0.05) | 0.05 (0.03-0.05) | 0.04 (0.03-0.05) | 0.04 (0.03-0.06) | 0.05 (0.04-0.05) |
+| A file in every shard at once | 0.13 (0.12-0.14) | 1.79 (1.72-1.96) | 1.87 (1.74-2.11) | 0.14 (0.13-0.17) | 0.72 (0.68-0.77) |
 
-A death costs 3-4% of throughput before repair and 5% during it, where 1/N + 3% allows 7.2%. The worst single runs lost 8.3% (a kill) and 9.7% (a stop),
-both before repair, where runs with no fault differ by 7%. Calls that need nothing of the victim lose about 30 ms, where 500 are allowed.
-
-At adfa678 the slowest save after a death was mostly 0.53 s. The victim then seldom managed a writer's directory; now that a node manages what it makes
-([saves.md](saves.md)), this benchmark has it manage one in every run at 24 nodes.
-
-**96 nodes, 50 Mbit/s, 2 MB saves, 16 MB packs, disks in memory,** two clusters side by side (`--capacity 512MiB --seconds 26 --fault-at 6 --at-once 2`).
-First on a quiet machine of 32 cores: five runs each, four of the stop. My time limit cut off the last run and the summary, so only these two figures survive.
+**96 nodes, 50 Mbit/s, 2 MB saves, 16 MB packs, disks in memory** (`TMPDIR=/dev/shm`, and `--nodes 96 --link 50mbit --save-size 2MB --pack-size 16MB --capacity 512MiB
+--seconds 26 --fault-at 6 --at-once 2 --faults none,kill,cut,stop`).
 
 | | no fault | kill | silent cut | clean stop |
 |---|---|---|---|---|
-| Slowest save to directories that it did not manage | 0.65 (0.63-0.75) | 0.63 (0.61-0.71) | 0.63 (0.62-0.74) | 0.65 (0.63-0.67) |
-| A file in every shard at once | 0.47 (0.40-0.60) | 2.1 (2.0-2.3) | 2.1 (2.0-2.2) | 0.71 (0.65-0.78) |
+| MB/s before repair | 392 (386-396) | 390 (388-395) | 388 (387-394) | 390 (388-394) |
+| MB/s during and after repair | 394 (389-394) | 386 (380-389) | 387 (383-390) | 386 (384-390) |
+| Repair of 7-9 MB, s | | 2.7 (2.2-4.3) | 2.7 (2.6-3.8) | 2.7 (2.7-3.6) |
+| Longest call, s | 0.87 (0.78-0.88) | 1.50 (1.00-2.36) | 2.09 (0.94-2.21) | 0.88 (0.76-1.08) |
+| Save p99 of the whole run | 0.57 (0.57-0.57) | 0.59 (0.58-0.63) | 0.58 (0.58-0.59) | 0.59 (0.56-0.60) |
+| ... of the next 10 s | 0.58 (0.57-0.58) | 0.59 (0.56-0.62) | 0.59 (0.56-0.59) | 0.58 (0.56-0.63) |
+| Slowest save in those 10 s | 0.64 (0.61-0.65) | 0.73 (0.59-2.39) | 2.18 (0.66-2.23) | 0.71 (0.58-0.87) |
+| Saves held up, of about 570 | 0 | 0 (0-1) | 0 (0-1) | 0 |
+| Slowest to directories that it did not manage | 0.64 (0.61-0.65) | 0.66 (0.59-0.73) | 0.66 (0.60-**2.19**) | 0.71 (0.58-0.87) |
+| Slowest read | 0.69 (0.65-0.71) | 0.63 (0.63-0.96) | 1.00 (0.74-**1.27**) | 0.67 (0.61-0.73) |
+| Slowest create in its shards | 0.06 (0.05-0.07) | 2.04 (1.81-2.06) | 2.04 (1.99-2.14) | 0.16 (0.11-0.18) |
+| Slowest create in eight others | 0.15 (0.14-0.20) | 0.13 (0.11-0.18) | 0.16 (0.11-0.18) | 0.12 (0.10-0.15) |
+| A file in every shard at once | 0.55 (0.46-0.57) | 2.16 (1.98-2.28) | 2.22 (2.18-2.33) | 0.50 (0.38-0.62) |
 
-Then three runs each on 24 cores of a busy host. None had an error.
+Every median is within its limit. A death costs at most 4.5% of throughput at 24 nodes, where 7.2% is allowed, and 2.0% at 96, where 4% is. Some single runs are not:
+- **In one cut at 96 nodes, a save waited 2.19 s although the victim had not managed its directory** 0.7 s before. I did not trace it. About two shards a second change
+  managers there, and one that moves to the victim, or just as it dies, waits for its lease.
+- **The worst cut at 96 nodes cost a read 0.58 s,** against 0.5 allowed. At 50 Mbit/s a reader is patient for 0.3 to 0.5 s before it turns to parity. Turning at the
+  holder's first missed probe should halve that; it is not built. "Slowest read" also counts reads whose file the victim managed.
+- **The worst clean stops** added 0.24 s to a save at 96 nodes, and 0.42 s to a read at 24, against 0.2 allowed. With no fault, the slowest read at 24 nodes differs by 0.23 s between runs.
 
-| | no fault | kill | silent cut | clean stop |
-|---|---|---|---|---|
-| MB/s before repair | 388 (387-389) | 386 (384-387) | 385 (384-387) | 385 (383-388) |
-| MB/s during and after repair | 393 (388-398) | 381 (380-382) | 387 (384-388) | 385 (381-388) |
-| From giving it up to "ok", s | | 3.2 (3.1-3.8) | 3.3 (3.2-3.6) | 2.7 (2.6-2.7) |
-| Longest call of the whole run, s | 0.90 (0.76-2.4) | 1.1 (0.98-2.5) | 2.0 (1.1-2.2) | 0.98 (0.97-3.5) |
-| Slowest save in the next 10 s | 0.61 (0.61-0.65) | 0.75 (0.67-2.5) | 2.2 (0.73-2.5) | 0.72 (0.70-0.82) |
-| The same, to directories that it did not manage | 0.61 (0.61-0.65) | 0.75 (0.67-0.85) | 0.70 (0.69-0.73) | 0.72 (0.70-0.82) |
-| Slowest read | 0.67 (0.64-2.4) | 1.0 (0.85-1.1) | 1.1 (0.78-1.3) | 0.79 (0.67-0.99) |
-| Slowest create in its shards | 0.12 (0.08-0.13) | 2.2 (2.1-2.2) | 2.0 (2.0-2.0) | 0.19 (0.15-0.24) |
-| Slowest create in eight others | 0.17 (0.14-0.22) | 0.19 (0.16-0.22) | 0.25 (0.17-0.44) | 0.21 (0.17-0.23) |
-| A file in every shard at once | 0.89 (0.82-0.92) | 2.3 (2.3-2.4) | 2.3 (2.2-2.4) | 1.3 (1.0-1.5) |
+With no fault, these changes cost nothing that shows. `scripts/bench-peak --seconds 20`, in turn with d4b1c6ac: 418, 418 and 411 MB/s against 413, 425 and 413;
+save p99 0.48, 0.49 and 0.49 s against 0.47, 0.48 and 0.50.
 
-Throughput falls by at most 3.1%, where 4% is allowed. Reads lose 0.3 to 0.4 s at the median, and 0.6 s in the worst cut, which is over the 500 ms.
-A clean stop adds about 0.1 s to single calls. It adds 0.24 s (0.4 on the busy host) to the 384 creates at once, and so misses its 200 ms there: the victim is leaving
-384 rolls at the same moment. The call of 3.5 s in one stop was neither a save nor a read of the 10 s after it; I did not find out what it was.
+## Which saves wait, and whether they must
+A writer has one save under way, so a death holds up at most one save of each writer that needs the victim. In these runs the reason is the same: the victim
+managed the writer's directory *and* had used that shard itself, so its own client might still trust it. That was 1 or 2 of about 145 saves at 24 nodes,
+and at most one or two of about 570 at 96, where the p99 does not move. A directory that an artist made by hand is managed by the artist's own node. The other reason is a victim
+that has read the very file that is being overwritten; this benchmark has none.
 
-**Other victims and cuts.** 24 nodes, one run each, disks in memory, at a3321ae. No errors. With no fault the longest call was 0.62 s.
+| Way to wait less | |
+|---|---|
+| **The service restarts a crashed node after 0.5 s, not 5** | Kept. A restart already ends the old lease in one commit ([leases.md](leases.md)), so this adds no mechanism. The slowest save falls from 2.07 to 1.04 s. Measured with the lab's restart, not with systemd's. |
+| Take a refused connection for proof of death | No. A firewall or a stranger can send the same packet while the holder still relies on its lease. |
+| The guard gives the lease back | Not built. It would need the key, and to run always. It would beat a restart by half a second. |
+| A shorter lease | No. At 1,000 nodes healthy ones already come close to losing this one. |
+
+A machine that is cut off or loses power cannot be told from a slow one, so there the two seconds stay.
+
+## Other faults
+24 nodes, one run each, disks in memory, at a3321ae. No errors. With no fault the longest call was 0.62 s.
 
 | Fault | Victim | Longest call, s | Slowest save in the next 10 s | All shards, s |
 |---|---|---|---|---|
@@ -76,6 +91,8 @@ that the victim holds a token on, or is in a shard that it both managed and used
 | Saves took 0.7 to 0.85 s instead of 0.45 when the victim was given up | Its groups got new versions, and stores refused the stripes in flight, though those had left the victim out | A put names its stripe's nodes, and may be one version behind if they are unchanged: 0.52 to 0.56 s |
 | "Settling" for 45 s after the victim was given up | Nothing to do with it. A manager that gives way declines for 30 s, and status counted that as a move under way, until 30 s after the load ended | Nodes report the shards that they decline. "Ok" now comes with the end of the repair |
 | A clean stop seemed to cost 5% before repair | The benchmark's. With no lease to run out, repair begins 2 s sooner, inside the window called "before" | The window ends sooner for a stop |
+| A clean stop added 0.24 s to 384 creates at once, at 96 nodes | The victim left 384 rolls at the same moment, each by a commit on five nodes | Four at a time. It adds nothing now, and the stop takes a second or two longer |
+| Reads of 1.2 to 3.5 s at 96 nodes, also with no fault | Rebuilds waited in line for a segment's padding ([cache.md](cache.md)) | It is not fetched |
 | A clean stop added 0.9 s to the probe of all shards | That probe is 384 threads at once, and takes 0.5 to 1.9 s with no fault | It is kept. A second probe times single calls |
 
 Not cured:

@@ -56,7 +56,7 @@ Each was meant to move duties off one bad machine. When all are slow, moving a s
 | a leader's disk is slow | one sync over 1 s | over 4 s, and 8 times its peers' (it commits without its own disk) |
 | a ballot has failed | 0.4 s | plus six syncs, as lately measured |
 | a leader or its followers are gone | no mail for about 1 s | that if probes fail too; else 3 s |
-| a holder is deaf to recalls | 3 s | plus eight recent reply times |
+| a holder is deaf to recalls | 3 s | plus eight recent reply times; 15 s if it answers probes |
 
 Elections in a peak with two deaths, at 1,000 nodes: 1,060 (`9097698`), 227 (`785f7d2`), 17 (`db594d6`). The two dead nodes led about nine groups.
 
@@ -111,16 +111,17 @@ The old MB/s is higher. It is one run from another day, so I do not know how muc
 takes 23 to 29% of the host, and the key exchange about a third of that. A quarter of the host is idle all the same, and I do not know why.
 A studio's packs are 60 times as large, so connections should weigh far less there.
 
-**A healthy node can still lose its lease.** There have been 15 peaks with deaths since the last cure (`f960a94`): 4 at 600 nodes, with no loss, and 11 at 1,000, with two.
-Neither caused an error or a wrong answer.
-- One I could not explain. The machine's own host was taking processors away in that run. The script now reports that, and prints the node's last words.
-  In one later run a node heard nothing for 1.7 s though all its threads were hastened, so the cause may lie outside the process.
-- In the other, on 24 shared cores, a new manager accused the council's leader of answering no recall. It was renewing its lease all along, so most likely its
-  thread of control messages was starved. A manager should try a datagram before it accuses. That is not built.
+**Healthy nodes lost their leases** in 2 of 11 peaks at 1,000 nodes (0 of 4 at 600), and in founding at 100 Mbit/s: 9 at 600 nodes and 138 at 1,000.
+[leases.md](leases.md) has the causes that were found, and their cures. Founding then lost none in three runs. At `344a5a13`, seven peaks at 1,000 nodes lost none:
 
-**Founding on slow links loses leases too:** 9 at 600 nodes and 138 at 1,000, at 100 Mbit/s, in one run each. All nodes join through the founder within two seconds.
-Many then hear nothing from it for seconds, presumably because its link is full of maps, and so do not learn in time that there are new seats. They hold no tokens
-yet, and take new leases at once. On uncapped links it has not happened.
+| Manager's file can be changed, s | Leader's lease ended, s | Save p99, s | Pack p99, s | Longest call, s | MB/s |
+|---|---|---|---|---|---|
+| 2.9, 2.7, 1.7, 2.3, 2.2, 2.1, 2.3 | 1.9, 1.8, 1.8, 1.7, 1.9, 1.9, 2.2 | 2.7 to 3.3 | 32 to 34 | 8 to 14 | 811 to 949 |
+
+**One cause is still unknown.** Now and then a whole process hears nothing for about two seconds, though all its threads are hastened. It cost two nodes their leases in one
+peak at `9907609d`. In the 19 peaks since, it has cost none. Six of those sampled the kernel's stacks of any node that was silent for 0.7 s, and none was. So nothing was done that would cure it.
+In that same peak `larkfs-lab check` also failed, and its verdict was not kept. That build still had the race that [kernel-copies.md](kernel-copies.md) describes, and the checker already looked for it,
+so that is the likely reason, or else the lost leases. It passed in the runs since whose verdict I saw, which are 18.
 
 **Repair can crawl on a starved machine.** With `--nodes 12 --seconds 14 deaths` on eight cores that other work had overloaded, the two victims came back owing some
 thousands of fragments, probably most of them of files since deleted. The count fell steadily, but at the end by only 3 a second. "ok" took about 40 s, about 100 s, and
