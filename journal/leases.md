@@ -80,4 +80,4 @@ Now the first copy is given 15 s, for as long as the holder answers probes.
 | renews, but answers no probe, and no seat can reach it | about 4 s | the same |
 | answers probes, and its kernel never forgets | about 22 s | about 10 s |
 
-Seven peaks at 1,000 nodes then had no accusation. But a holder that is truly stuck now holds up a change for longer. That costs time, where a wrong accusation cost a program its locks.
+Ten peaks at 1,000 nodes then had no accusation. But a holder that is truly stuck now holds up a change for longer. That costs time, where a wrong accusation cost a program its locks.

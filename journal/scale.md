@@ -112,16 +112,18 @@ takes 23 to 29% of the host, and the key exchange about a third of that. A quart
 A studio's packs are 60 times as large, so connections should weigh far less there.
 
 **Healthy nodes lost their leases** in 2 of 11 peaks at 1,000 nodes (0 of 4 at 600), and in founding at 100 Mbit/s: 9 at 600 nodes and 138 at 1,000.
-[leases.md](leases.md) has the causes that were found, and their cures. Founding then lost none in three runs. At `344a5a13`, seven peaks at 1,000 nodes lost none:
+[leases.md](leases.md) has the causes that were found, and their cures. Founding then lost none in three runs. At `344a5a13`, seven peaks at 1,000 nodes lost none.
+Nor did three at `7b4b8770`, where every reader has a guard; they are the second row.
 
 | Manager's file can be changed, s | Leader's lease ended, s | Save p99, s | Pack p99, s | Longest call, s | MB/s |
 |---|---|---|---|---|---|
 | 2.9, 2.7, 1.7, 2.3, 2.2, 2.1, 2.3 | 1.9, 1.8, 1.8, 1.7, 1.9, 1.9, 2.2 | 2.7 to 3.3 | 32 to 34 | 8 to 14 | 811 to 949 |
+| 2.7, 1.1, 2.0 | 2.1, 1.8, 1.8 | 2.8 to 3.2 | 34 to 35 | 10 to 12 | 688 to 902 |
 
 **One cause is still unknown.** Now and then a whole process hears nothing for about two seconds, though all its threads are hastened. It cost two nodes their leases in one
-peak at `9907609d`. In the 19 peaks since, it has cost none. Six of those sampled the kernel's stacks of any node that was silent for 0.7 s, and none was. So nothing was done that would cure it.
+peak at `9907609d`. In the 22 peaks since, it has cost none. Six of those sampled the kernel's stacks of any node that was silent for 0.7 s, and none was. So nothing was done that would cure it.
 In that same peak `larkfs-lab check` also failed, and its verdict was not kept. That build still had the race that [kernel-copies.md](kernel-copies.md) describes, and the checker already looked for it,
-so that is the likely reason, or else the lost leases. It passed in the runs since whose verdict I saw, which are 18.
+so that is the likely reason, or else the lost leases. It passed in the runs since whose verdict I saw, which are 21.
 
 **Repair can crawl on a starved machine.** With `--nodes 12 --seconds 14 deaths` on eight cores that other work had overloaded, the two victims came back owing some
 thousands of fragments, probably most of them of files since deleted. The count fell steadily, but at the end by only 3 a second. "ok" took about 40 s, about 100 s, and
