@@ -90,3 +90,6 @@ Opening by number needs root. A node that runs as an ordinary user keeps the rac
 the guard may look up. But that moves a directory to the new name, and takes the top directory's lock.
 
 A `sendfile` that is under way when its file is truncated can show zeroes in the rest of the last page. Our first test called that an error, until ext4 and tmpfs failed it too.
+
+The last check found one more of the kind. With `ATOMIC_O_TRUNC` the kernel zeroes the size by itself after an `open`, over any growth that it has been told of meanwhile
+(1 to 6 looks in 800). We no longer ask for that feature, so the truncation is a `SETATTR` like any other.

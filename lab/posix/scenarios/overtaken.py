@@ -100,6 +100,32 @@ def a_file_grows_while_this_machine_sets_its_times(a, b, *_):
         equal(short, 0)
 
 
+@root_scenario
+def a_file_grows_while_this_machine_opens_it_to_empty_it(a, b, *_):
+    def empty():
+        while not asked.wait(0.1):
+            if done.is_set():
+                return
+        asked.clear()
+        opened(b / "f", "wb").close()
+        emptied.set()
+        return True
+
+    asked, emptied, done, wrong = Event(), Event(), Event(), 0
+    with opened(a / "f", "wb") as written, opened(b / "f", "rb") as file:
+        emptier = start(lambda: all(iter(empty, None)))
+        for turn in range(2 * TURNS):
+            asked.set()
+            time.sleep(turn % 20 / 20_000)
+            os.posix_fallocate(written.fileno(), 0, 1000)
+            assert emptied.wait(WAIT_SECONDS_MAX)
+            emptied.clear()
+            wrong += sent(file, 0) != os.pread(file.fileno(), 1000, 0)
+        done.set()
+        finish(emptier)
+    equal(wrong, 0)
+
+
 def never_shows_padding(changed, read):
     def shows_no_zeroes():
         # On any file system, a truncation clears the rest of a last page that `sendfile` is passing on.

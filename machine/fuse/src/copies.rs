@@ -96,9 +96,9 @@ impl Copies {
         }
     }
 
-    /// The kernel changes the size by itself.
-    pub fn resize(&self, ino: Ino, resized: impl Fn(u64) -> u64) {
-        self.ledger.borrow_mut().resize(ino, resized);
+    /// The kernel raises the size by itself.
+    pub fn extend(&self, ino: Ino, size: u64) {
+        self.ledger.borrow_mut().extend(ino, size);
     }
 
     /// A directory's owner, if it was last shown as sticky.
@@ -180,7 +180,7 @@ impl Copies {
     pub async fn prepare_growth(&self, ino: Ino, size: u64) {
         self.ledger.borrow_mut().note_growth(ino, size, self.host.now());
         self.await_imposed(ino, |entry| entry.size.last_shown < size).await;
-        self.resize(ino, |old| old.max(size));
+        self.extend(ino, size);
     }
 
     async fn await_imposed(&self, ino: Ino, matters: impl Fn(&Entry) -> bool) {

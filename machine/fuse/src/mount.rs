@@ -25,9 +25,9 @@ const PAGE_BYTES: usize = 4096;
 /// Page fills, asynchronous I/O and releases in flight.
 const BACKGROUND_REQUESTS_MAX: u16 = 128;
 
+/// Not `ATOMIC_O_TRUNC`: the kernel would then zero the size by itself, over any later one that it had been told.
 const FEATURES: u64 = feature::ASYNC_READ
     | feature::POSIX_LOCKS
-    | feature::ATOMIC_O_TRUNC
     | feature::BIG_WRITES
     | feature::DONT_MASK
     | feature::FLOCK_LOCKS

@@ -20,15 +20,9 @@ const COPY_BYTES_MAX: usize = 8 * WRITE_BYTES_MAX;
 
 impl Server {
     pub(super) async fn open(&self, mut request: Request) -> Result<Reply> {
-        let OpenIn { flags, open_flags } = request.record()?;
-        if open_flags & abi::OPEN_KILL_SUIDGID != 0 {
-            self.drop_privileges(request.ino()).await?;
-        }
+        let OpenIn { flags } = request.record()?;
         let handle = self.client.open(request.ino(), access_of(flags)).await?;
         let opened = self.opened(request.ino(), handle, flags)?;
-        if flags & libc::O_TRUNC as u32 != 0 {
-            self.copies.resize(request.ino(), |_| 0);
-        }
         if !self.grants.has_attrs(request.ino()) {
             // The caller may be interrupted meanwhile, and would never release the handle.
             let mut unclaimed = Unclaimed { server: self, ino: request.ino(), handle: Some(handle) };
@@ -136,7 +130,7 @@ impl Server {
 
     /// The kernel takes the file to reach at least to the end of what it has written.
     fn extended(&self, ino: Ino, offset: u64, len: u64) {
-        self.copies.resize(ino, |size| size.max(offset.saturating_add(len)));
+        self.copies.extend(ino, offset.saturating_add(len));
     }
 
     pub(super) async fn seek(&self, mut request: Request) -> Result<Reply> {

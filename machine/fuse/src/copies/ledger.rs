@@ -125,11 +125,10 @@ impl Ledger {
         self.grown.insert(ino, (now, size));
     }
 
-    /// The kernel changes the size by itself.
-    pub fn resize(&mut self, ino: Ino, resized: impl Fn(u64) -> u64) {
+    pub fn extend(&mut self, ino: Ino, size: u64) {
         self.update(ino, |entry| {
-            entry.size.last_shown = resized(entry.size.last_shown);
-            entry.size_max = resized(entry.size_max);
+            entry.size.last_shown = entry.size.last_shown.max(size);
+            entry.size_max = entry.size_max.max(size);
         });
     }
 

@@ -14,7 +14,6 @@ pub const NOTIFY_STORE: i32 = 4;
 pub const EXPIRE_ONLY: u32 = 1 << 0;
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
-pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
 pub const GETATTR_FH: u32 = 1 << 0;
 pub const READ_LOCKOWNER: u32 = 1 << 1;
 pub const WRITE_CACHE: u32 = 1 << 0;
@@ -71,7 +70,6 @@ pub mod op {
 pub mod feature {
     pub const ASYNC_READ: u64 = 1 << 0;
     pub const POSIX_LOCKS: u64 = 1 << 1;
-    pub const ATOMIC_O_TRUNC: u64 = 1 << 3;
     pub const BIG_WRITES: u64 = 1 << 5;
     pub const DONT_MASK: u64 = 1 << 6;
     pub const FLOCK_LOCKS: u64 = 1 << 10;
@@ -157,7 +155,7 @@ records! {
     Rename2In { newdir: u64, flags: u32, padding: u32 }
     Dirent { ino: u64, off: u64, namelen: u32, kind: u32 }
 
-    OpenIn { flags: u32, open_flags: u32 }
+    OpenIn { flags: u32 }
     OpenOut { fh: u64, open_flags: u32, padding: u32 }
     HandleIn { fh: u64 }
     ReadIn { fh: u64, offset: u64, size: u32, read_flags: u32 }
