@@ -42,9 +42,8 @@ pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinErro
         (None, Entry::New) => new_cluster(rpc).await?,
         (None, Entry::Join(addresses)) => {
             let contacts = Contacts::new(rpc, &settings.entry, AddressBook::default());
-            if host.timeout(FIRST_CONTACT_TIME_MAX, first_contact(host, &contacts)).await.is_err() {
-                return Err(JoinError::Unreachable(addresses.clone()));
-            }
+            let contact = host.timeout(FIRST_CONTACT_TIME_MAX, first_contact(host, &contacts)).await;
+            contact.map_err(|_| JoinError::Unreachable(addresses.clone()))??;
             return start_empty(rpc, settings, contacts, Applicant::New).await;
         }
     };
@@ -58,7 +57,7 @@ pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinErro
             tracing::warn!(
                 "this founder waits for a member to answer; if none has joined yet, give it --new"
             );
-            first_contact(host, &contacts).await;
+            first_contact(host, &contacts).await?;
         }
     }
     if let Some(storage) = open_if_current(rpc, &contacts, &identity).await? {
@@ -81,8 +80,15 @@ async fn new_cluster(rpc: &Rpc) -> Result<Identity, JoinError> {
     Ok(identity)
 }
 
-async fn first_contact(host: &Host, contacts: &Contacts) {
-    while contacts.survey().await.greetings.is_empty() {
+async fn first_contact(host: &Host, contacts: &Contacts) -> Result<(), JoinError> {
+    loop {
+        let survey = contacts.survey().await;
+        if let Some(address) = survey.foreign {
+            return Err(JoinError::OtherCluster(address));
+        }
+        if !survey.greetings.is_empty() {
+            return Ok(());
+        }
         host.sleep(host.jitter(FIRST_CONTACT_PAUSE)).await;
     }
 }
