@@ -95,9 +95,11 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
     };
     outage.from <= event.ended
         && match (outage.kind, fault) {
-            (OutageKind::Crash, Fault::Disconnected) => {
-                event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME)
-            }
+            (OutageKind::Crash, Fault::Disconnected) => match event.call {
+                // A dead mount's pages serve it for as long as the kernel keeps them.
+                Call::Look { gaze: Gaze::Pages { opened_at, .. }, .. } => opened_at <= outage.until,
+                _ => event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME),
+            },
             (OutageKind::GuardFrozen | OutageKind::GuardKilled, _) => false,
             // Through a real mount, a lost lock is an I/O error.
             (_, Fault::LockLost | Fault::Other(_)) if is_under_lock => {

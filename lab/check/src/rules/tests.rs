@@ -372,3 +372,15 @@ fn a_link_that_leads_to_its_old_target_is_caught() {
     assert_eq!(broken(&[a.clone(), b.clone(), load(to, B)]), []);
     assert_eq!(broken(&[a, b, load(to, A)]), [Promise::Symlinks]);
 }
+
+#[test]
+fn only_a_descriptor_from_before_a_crash_may_find_its_mount_dead() {
+    let is_clean = |opened_at| {
+        let event = |call, reply| Event { node: 0, call, began: 9_000_000_000, ended: 9_000_000_005, reply };
+        let look = Call::Look { id: 0, gaze: Gaze::Pages { opened_at, by_copy: false } };
+        let events = vec![event(look, Some(Reply::Failed(Fault::Disconnected))), event(Call::Audit, DONE)];
+        let outages = vec![Outage { node: 0, kind: OutageKind::Crash, from: 10, until: 20 }];
+        check(&History { events, outages, may_fill: false }).violations.is_empty()
+    };
+    assert!(is_clean(5) && !is_clean(25));
+}
