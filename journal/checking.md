@@ -88,25 +88,31 @@ The new steps are in half of the seeds, and take an eighth of the drills' steps.
 | A founder with `--join` admits newcomers | Replaced by its opposite, minutes after it was written | Stricter: what it had demanded gave two nodes one number |
 
 ## Can they fail?
-`lab/sim/planted/run --mounts` plants sixteen bugs, one at a time. These figures are from 6d85f61, or for some drills from 2b3f2a8. The simulator
-stops at about ten failures, and uses only the options that each patch names; the first failing seed must pass without the bug.
+`lab/sim/planted/run --mounts` plants 22 bugs, one at a time. These figures are from 344a5a1. The simulator stops at about ten failures,
+and uses only the options that each patch names; the first failing seed must pass without the bug.
 
 | Bug | Simulator: runs that failed | First complaint | On real mounts |
 |---|---|---|---|
-| A store replies before its fsync | 13 of 14 | Calls never end | After a blackout, a call never returns |
-| A replica replies before its fsync | 13 of 13 | A sound disk has forgotten | The same |
-| A recall skips one holder | 13 of 14 | `CloseSaves` | `FsyncSaves`, and others |
-| A new manager does not wait for its roll | 10 of 453 | `CloseSaves` | `Mappings`, `Namespace`, `Attributes`, `Permissions` |
-| An old disk votes | 11 of 15 | A replica lacks what it acknowledged | The same |
-| A commit is applied twice | 10 of 30 | `NoErrors` | `NoErrors` |
-| Checksums are skipped | 12 of 16 | `CloseSaves` | `CloseSaves`, `RightBytes` |
-| A segment is freed without the fence | 10 of 454 | `NoErrors` | A call never returns |
-| An unlock does not save first | 11 of 30 | `Locks` | `Locks` |
-| An unlock frees too much of a range | 10 of 288 | `RangeLocks` | `RangeLocks` |
-| `O_TRUNC` spares small files | 11 of 30 | `CloseSaves` | `Rewrites` |
-| An absent node's deleted files go after eight minutes | 10 of 62 | `NoErrors` | Not run |
+| A store replies before its fsync | 15 of 16 | The audit never ends | After a blackout, `fsck` finds files lost |
+| A replica replies before its fsync | 15 of 15 | A sound disk has forgotten | The same |
+| A recall skips one holder | 15 of 15 | `CloseSaves` | `FsyncSaves`, and many others |
+| A new manager does not wait for its roll | 10 of 434 | `FsyncSaves` | `FsyncSaves`, and six others |
+| An old disk votes | 14 of 19 | A replica lacks what it acknowledged | The same |
+| A commit is applied twice | 14 of 25 | `NoErrors` | `NoErrors` |
+| Checksums are skipped | 14 of 25 | `CloseSaves` | `CloseSaves`, `RightBytes`, and two others |
+| A segment is freed without the fence | 10 of 450 | `NoErrors` | `fsck` finds files lost |
+| An unlock does not save first | 10 of 42 | `Locks` | `Locks` |
+| An unlock frees too much of a range | 10 of 146 | `RangeLocks` | `RangeLocks` |
+| `O_TRUNC` spares small files | 12 of 40 | `Rewrites` | `Rewrites` |
+| A hole of many extents is only begun | 10 of 132 | `Holes` | `Holes`, `Copies`, `NoErrors` |
+| `SEEK_DATA` skips the rest of an extent | 13 of 38 | `Holes` | `Holes` |
+| A symbolic link's name is not recalled | 10 of 420 | `Symlinks` | Not run |
+| An absent node's deleted files go after eight minutes | 10 of 39 | `NoErrors` | Not run |
+| A node's word that it has a file open is ignored | 10 of 381 | `NoErrors` | Not run |
+| A clean stop saves nothing | Its stops are not judged | | `StopSaves` |
 | `O_DSYNC` is ignored | It has no mount | | `FsyncSaves`, `Mappings` |
 | A recall drops dirty pages | It has no pages | | `Stores`, `Mappings` |
+| The kernel is not told of growth | It has no pages | | `Copies` |
 | A recall leaves rights in the kernel | It has no kernel | | `Permissions`, `Attributes` |
 | The guard drops no pages | It has no guard | | `Mappings` |
 
@@ -116,6 +122,7 @@ At first the real mounts missed four of the first eight, and "caught" a fifth on
 checker's fault: a watcher reopened its file every 0.3 s, and so stalled on a paused node before the lease had ended. The others needed
 aim: a load of appends, more cuts, or faults that outlast the cleaner's 8 s. The patches' headers now give those options.
 In the second audit they missed three once more (the guard, the fence and the early unlock), until those were aimed better still.
+In the third, the stop that saves nothing was missed in three runs of five, because any other writer's `close` saves the whole file. With one writer a node, it is caught.
 So a short run of the drills is weak evidence about narrow races. The simulator is the better net for those.
 
 ## What the histories found
@@ -132,6 +139,7 @@ So a short run of the drills is weak evidence about narrow races. The simulator 
 | One host, the first faults under `Copies` | After a truncation elsewhere, `sendfile` went on giving zeroes past the end | The kernel throws away what a short page fill says, too | fde71098 |
 | `races.py`, and then a history | `link` gave `ENOENT` for a file that had a name | The kernel counted one `unlink` twice | 17e45104 |
 | `storm.py` | Calls of up to 13 s, with no fault | The first cure for those four waited in cycles | 17e45104 |
+| One host, 377 looks through one descriptor | On a dead mount, `sendfile` went on saying that a file was empty | At what it takes for the end, the kernel asks nobody | 7b4b8770 |
 | The simulator, 7 seeds in 1,600 with holes | `fallocate` gave `ENOSPC` on empty disks, after a blackout | Disks that had yet to report counted as full | d8cf9588 |
 | The same, 6 in 6,000 | `SEEK_DATA` gave `ENOSPC` | It saved the file's writes first | 9f491957 |
 | The simulator, 2 seeds in 600 with very old disks | Saved scenes went back, and removed names returned; or saved files were not there | A founder's first disk acted as a council of its own. Its first cure had left two ways ([old-disks.md](old-disks.md)) | ebe80fc2 |
@@ -155,77 +163,68 @@ minutes. Now doubt ends after 30 s and 50 later changes. That is stricter, and t
 
 ## Long runs
 ### On one host
-Each is `larkfs-lab check` with the options shown, on eight cores that other work kept busy.
+All are `larkfs-lab check`, on eight cores that other work kept busy.
 
-| Code | Options | Faults | Calls | Violations |
+| Code | Runs | Faults | Calls | Violations |
 |---|---|---|---|---|
-| c4e51d0 | `--rounds 3 --nodes 7 --keep 400 --file-kib 1024` | 66 | 1,203,466 | 2: the second pair of winners, and the `SIGBUS` |
-| c4e51d0 | `--rounds 10 --nodes 5 --pause-ms 3`, nine kinds of fault | 90 | 688,744 | 0 |
-| 8ce7fd7 | `--rounds 3 --nodes 12 --file-kib 20000`, nine kinds | 27 | 136,181 | 1, the checker's own |
-| 8ce7fd7 | `--rounds 5 --capacity 32MiB --keep 450 --may-fill`, nine kinds; 87% full at the end | 45 | 204,248 | 0 |
-| After a79932e | `--rounds 3 --nodes 7 --fault-seconds 45`, eight kinds; 7,868 segments compacted | 24 | 879,350 | 0 |
-| After a79932e | `--rounds 3 --nodes 5 --file-kib 512` | 66 | 385,809 | 14, all the checker's own |
-| 1f6f6cc | `--rounds 6 --file-kib 256 --pause-ms 4`, empty and old disks among six kinds | 36 | 183,816 | 0 |
-| 1f6f6cc | `--rounds 3 --nodes 11 --file-kib 20000`, ten kinds | 30 | 254,045 | 2, the read that waited for three lost nodes |
-| c840108 | `--rounds 2 --nodes 7 --keep 200 --file-kib 1024` | 36 | 311,383 | No wrong answer, but it ended at the blackout that held back too many |
-| c840108 | `--rounds 3 --fault-seconds 14 --workers 6`, three kinds | 9 | 72,655 | 0 |
-| c840108 | `--rounds 4 --capacity 32MiB --keep 450 --may-fill`, nine kinds; 90% full at the end | 36 | 151,953 | 0 |
-| b1d5d71 | Three runs: roomy, 85% full, and with large files | 132 | 866,289 | 0 |
-| b448f7d | The same three | 132 | 1,227,472 | 0. On the full disks, one fault held other nodes' saves for 18 to 25 s |
-| 05df476 | `--capacity 32MiB --keep 330 --may-fill`, ten kinds, and then minutes with no room at all | 10 | 361,372 | 42 lost stores to mappings |
-| 6d85f61 | The four runs of the last check, below | 110 | 1,721,518 | 0, once the third had been put right as told there |
+| Before 2b3f2a8 | 22 runs, on 5 to 12 nodes, roomy and full, with small files and large | 849 | 8,648,301 | Lost stores to mappings, the `SIGBUS` and the second pair of winners; 17 that were the checker's own |
+| 2b3f2a8 | Four runs | 110 | 1,288,242 | 0 |
+| The same, optimised as a whole | Three runs | 61 | 1,250,608 | 1, of `Permissions` |
+| 344a5a1 | The first seven runs of the last check | 172 | 4,329,577 | 377 of `Copies`, all through one descriptor of a dead mount |
 
-### The last check, on 2b3f2a8
+### The last check, on 7b4b877
+A release build ran each of these once, four at a time, on eight busy cores each.
 ```
 larkfs-lab check --rounds 2 --nodes 7 --keep 200 --file-kib 1024
-larkfs-lab check --rounds 2 --capacity 32MiB --keep 450 --may-fill --faults calm,kill,kill-leader,clean-stop,pause,suspend,two-down,\
-three-down,kill-all,cut,kill-callers,one-way-cut,partial-cut,partition,slow-link,power-loss,blackout,flicker,disk-errors,stalled-disk,full-disk
+larkfs-lab check --rounds 2 --capacity 32MiB --keep 450 --may-fill --faults calm,kill,kill-leader,clean-stop,pause,suspend,two-down,three-down,\
+kill-all,cut,kill-callers,one-way-cut,partial-cut,partition,slow-link,power-loss,blackout,flicker,disk-errors,stalled-disk,full-disk,key-change
 larkfs-lab check --nodes 12 --workers 2 --pause-ms 20 --capacity 48MiB --file-kib 4096 --keep 500 --may-fill \
-    --mix 3,5,0,0,3,4,1,6,1,1,1,1,2 --faults calm,calm,calm,calm,bit-flips,old-disk,old-image,wipe,retire,gone-for-good
+    --mix 3,5,0,0,3,4,1,6,1,1,1,1,2,2,1,4 --faults calm,calm,calm,calm,pause,cut,bit-flips,old-disk,old-image,wipe,retire,gone-for-good
 larkfs-lab check --nodes 11 --workers 2 --pause-ms 40 --keep 20 --file-kib 20000 \
     --faults kill,pause,cut,two-down,partial-cut,blackout,power-loss,slow-link,stalled-disk,full-disk,flicker,bit-flips
+larkfs-lab check --rounds 2 --workers 2 --mix 0,0,1,0,1,0,0,1,0,0,0,0,0,12,3,2 \
+    --faults kill,pause,cut,suspend,one-way-cut,partial-cut,kill-callers,power-loss,blackout,clean-stop,stalled-disk,full-disk
+larkfs-lab check --nodes 3 --file-kib 512
+larkfs-lab check --nodes 18 --zones 6 --workers 2 --pause-ms 30 --faults key-change,forget,zone-loss,blackout,zone-loss
+larkfs-lab check --faults clean-stop --rounds 30 --fault-seconds 1 --pause-ms 90 --workers 1 --mix 1,0,1
 ```
-Each ran once: 110 faults and 1,288,242 calls. All 26 kinds struck roomy disks in the first run, and small ones in the second or third, which both
-ran out of space at times and ended 83% and 66% full. All four returned to "ok", and then read everything back with two nodes down.
-6,971 calls failed, each on a crashed node, for a lost lock, or for want of space. No rule was broken:
+That is 202 faults of all 29 kinds, and 4,449,899 calls. The first run's disks were on a real disk, and the others' in memory. The second and third ended 86% and 72% full.
+All returned to "ok", and then read everything back with two nodes, one of three, or a zone down. 27,925 calls failed, each on a crashed node, for a lost lock, or for want of space.
 
-| Rule | Answers checked | Rule | Answers checked |
-|---|---|---|---|
-| `FsyncSaves` | 544,112 | `Namespace` | 238,441 |
-| `CloseSaves` | 326,845 | `Attributes` | 261,131 |
-| `Mappings` | 220,859 | `Permissions` | 216,853 |
-| `Stores` | 37,515 | `OpenFiles` | 3,124 |
-| `Rewrites` | 8,353 | `Locks` | 2,615 |
-| `OwnWrites` | 2,333 | `RangeLocks` | 16,328 |
-| `WriteOrder` | 35,642 | `NoErrors` | 576,587 |
-| `RightBytes` | 638,476 | `Progress` | 40 |
-| `Appends` | 961,773 | | |
+| Rule | Answers checked | Rule | Answers checked | Rule | Answers checked |
+|---|---|---|---|---|---|
+| `FsyncSaves` | 1,328,047 | `Copies` | 228,198 | `Attributes` | 455,381 |
+| `CloseSaves` | 934,406 | `OwnWrites` | 6,244 | `Permissions` | 802,259 |
+| `StopSaves` | 22,121 | `WriteOrder` | 88,746 | `OpenFiles` | 8,677 |
+| `Mappings` | 388,108 | `RightBytes` | 1,393,759 | `Locks` | 7,106 |
+| `Stores` | 109,734 | `Appends` | 3,288,580 | `RangeLocks` | 43,749 |
+| `Rewrites` | 21,819 | `Namespace` | 569,284 | `NoErrors` | 2,666,772 |
+| `Holes` | 40,548 | `Symlinks` | 417,056 | `Progress` | 77 |
 
-Two runs failed, and both showed real limits. Neither lost data or gave a wrong answer.
-- **A death on nearly full disks can mean `ENOSPC` for ten minutes.** On 6d85f61 the third run waited in vain for "ok" after a node had gone for good.
-  The repair was done. But deleted files keep their space while a node that may have them open is away, so within 20 s the churn had filled the disks.
-  The design says so, and the drill had demanded more. It now accepts "full" there if that is the only concern, as the simulator does. Two others read that change. Far fewer files are kept now ([room.md](room.md)).
-- **Three nodes cannot go round a disk that something else has filled.** `larkfs-lab check --nodes 3 --file-kib 512` fails at `full-disk`: the other two
-  get `ENOSPC` until it is cleared. Its other faults break no rule. The drill was left as it is, and larkfs has since been cured ([room.md](room.md)).
+The first run failed `NoErrors` once, and the rule was wrong. A descriptor from before a crash of node and guard was served from the kernel's pages for a while, and
+then rightly got `ENOTCONN`, later than the 2 s that the rule allowed. The rule now asks when the descriptor was opened, as it does for mappings. Its change awaits another's review.
+The same record was judged again, and no rule is broken.
 
-Times were judged once, on 6d85f61, with eight cores to themselves and the disks in memory (`--stall-seconds 5`). The longest call on a spared node:
+**One wrong answer is open.** `races.py` passed at ten to thirty times its usual length, but `STORM_SECONDS=100 storm.py` failed in 2 rounds of 3,564, with no fault. After an `O_TRUNC`
+on one node had raced with growth on another, the first node's kernel kept a size that was too small. `sendfile`, a mapping and `SEEK_END` stopped short; `read` was right.
 
-| Fault | With room | 84% full, and running out |
+**Times** were judged once, on 344a5a1, with eight cores to themselves and the disks in memory (`--stall-seconds 5`). The longest call on a spared node:
+
+| Fault | With room | 87% full, and running out |
 |---|---|---|
-| None | | 5.1 s |
-| A kill, a pause or a power loss | 1.7 to 2.1 s | 2.2 s |
-| A cut | 1.7 s; one way, 2.8 s | 4.5 s |
-| A disk that others fill | 0.02 s | 2.5 s |
-| A link of 2 Mbit/s | 2.5 s | |
-| A clean stop | 0.03 s | |
+| None | 0.2 s | 3.1 s |
+| A kill, a pause, a power loss or a failing disk | 1.7 to 2.0 s | 1.6 to 2.2 s |
+| A cut | 2.0 s; one way, 2.8 s | 1.9 s; 3.0 s |
+| A link of 2 Mbit/s | 3.8 s | 3.0 s |
+| A disk that stalls, or that others fill | 0.1 s | 0.02 s |
+| A clean stop | 0.23 s | 2.6 s |
 
-The long calls on full disks are saves that wait for room, and most then fail. Reads and deletes are held to 5 s there too. On overloaded cores it is worse:
-a slow link held a call for 6.9 s, a filled disk a save for 8.2 s. `larkfs-lab sim --cramped --lone-fault 8 --runs 80` still fails three seeds, with saves that succeed
-after 5.0 to 6.5 s. When it was written, 33 failed, with up to 28 s.
+The longest calls on full disks are saves that wait for room, and then fail. On overloaded cores it is worse: in the two last checks a slow link held a call for up to 7.3 s, and
+a pause on full disks held a save for 5.8 s. A death on nearly full disks can also mean `ENOSPC` for ten minutes, as [docs/promises.md](../docs/promises.md) says. So after a node has gone for
+good, the drills accept "full" if it is the only concern.
 
-The same source, optimised as a whole, then broke `Permissions` once in 1,250,608 calls. That is the first row from the kernel in the table above.
-
-The fuzzers ran again on 6d85f61 and found nothing: 1,000 seeds with 5.1 million mangled messages, 2,000 seeds of Raft's, and 50,000 mangled stores.
+**The fuzzers.** On 344a5a1, one seed of 1,000 met an assertion in the cleaner (1ed51c15). On 7b4b877 the same seeds, with 5.1 million mangled messages, met nothing. The others
+ran on 344a5a1 and found nothing: 2,000 seeds of Raft's messages, 50,000 mangled stores, and the records and ACLs.
 
 ### A hundred thousand seeds
 `larkfs-lab sim --seed 2000000 --runs 100000`, the same seeds each time. It takes about twelve hours of one core.
@@ -258,13 +257,14 @@ Eight virtual machines, each running a node and `larkfs-lab check record`. A pow
 | Before 3a37dc9 | Power loss and partitions | 124,218 | No loss, no stale read; longest call 2.1 s. One violation: `link` gave `ESTALE` |
 | 4688fe0 | 19 in five and a half minutes | 483,783 | No violation, and no call failed. `fsck` clean, status "ok" |
 | c840108 | The same 19 | 508,184 | The same |
-| 2b3f2a8 | 17 in six minutes | 912,021 | The same, under all 17 rules |
+| 2b3f2a8 | 17 in six minutes | 912,021 | The same, under the 17 rules of that time |
+| 344a5a1 | The same 17 | 1,450,658 | No violation of 20 rules (nothing was stopped cleanly). One call failed, as a fault allows. `fsck` clean, status "ok" |
 
 All but the first had two cores a machine. The second and third ran on Linux 6.18 and 7.3. Their faults were six power losses of single machines (two at once, one
 silent, one with the disk wiped), two of all eight (once with two machines 20 s late), seven partitions (one way, partial, 3 to 5 and 4 to 4),
 a pause, a lossy link, a disk of 20 operations a second, and a clock set a day ahead and back.
 The longest call on a spared machine was 1.7 to 2.3 s for a death, a cut, a pause or the lossy link, and 3.0 to 3.1 s when one machine could send but not hear.
-The last run had no jump of a clock, one partition fewer, and a third blackout, on disks slowed to 200 operations a second. Its times were not looked at.
+The last two runs had no jump of a clock, one partition fewer, and a third blackout, on disks slowed to 200 operations a second. Their times were not looked at.
 
 The machines' clocks differed by up to 21 ms. I measured that ten times a second, moved all records to one clock, and judged with
 `--skew-ms 3`. So anything that was stale for less than 3 ms would have gone unseen.
