@@ -202,7 +202,7 @@ All returned to "ok", and then read everything back with two nodes, one of three
 | `Holes` | 40,548 | `Symlinks` | 417,056 | `Progress` | 77 |
 
 The first run failed `NoErrors` once, and the rule was wrong. A descriptor from before a crash of node and guard was served from the kernel's pages for a while, and
-then rightly got `ENOTCONN`, later than the 2 s that the rule allowed. The rule now asks when the descriptor was opened, as it does for mappings. Its change awaits another's review.
+then rightly got `ENOTCONN`, later than the 2 s that the rule allowed. The rule now asks when the descriptor was opened, as it does for mappings. Another read that change.
 The same record was judged again, and no rule is broken.
 
 **One wrong answer is open.** `races.py` passed at ten to thirty times its usual length, but `STORM_SECONDS=100 storm.py` failed in 2 rounds of 3,564, with no fault. After an `O_TRUNC`
