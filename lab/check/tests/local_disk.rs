@@ -26,8 +26,11 @@ fn a_local_disk_breaks_no_promise() {
     recording.prepare(&dir, plan).unwrap();
     let steps = AtomicU32::new(0);
     let is_over = || steps.fetch_add(1, Ordering::Relaxed) > STEPS;
+    // Only the first worker takes every kind of step, so it has its share however few cores there are.
+    let own_steps = AtomicU32::new(0);
+    let has_had_its_share = || own_steps.fetch_add(1, Ordering::Relaxed) > STEPS / 4;
     thread::scope(|scope| {
-        scope.spawn(|| recording.work(&dir, plan, 0, is_over));
+        scope.spawn(|| recording.work(&dir, plan, 0, || has_had_its_share() & is_over()));
         for _ in 0..3 {
             // Names, whole files and locks of descriptors are safe to race on.
             let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1, 1, 0, 0, 1, 1], ..plan };
