@@ -140,6 +140,7 @@ So a short run of the drills is weak evidence about narrow races. The simulator 
 | `races.py`, and then a history | `link` gave `ENOENT` for a file that had a name | The kernel counted one `unlink` twice | 17e45104 |
 | `storm.py` | Calls of up to 13 s, with no fault | The first cure for those four waited in cycles | 17e45104 |
 | One host, 377 looks through one descriptor | On a dead mount, `sendfile` went on saying that a file was empty | At what it takes for the end, the kernel asks nobody | 7b4b8770 |
+| `storm.py`, 2 rounds in 3,564 | `sendfile`, a mapping and `SEEK_END` stopped short, after an `O_TRUNC` had raced with growth elsewhere | The kernel zeroed the size by itself, afterwards | 98969340 |
 | The simulator, 7 seeds in 1,600 with holes | `fallocate` gave `ENOSPC` on empty disks, after a blackout | Disks that had yet to report counted as full | d8cf9588 |
 | The same, 6 in 6,000 | `SEEK_DATA` gave `ENOSPC` | It saved the file's writes first | 9f491957 |
 | The simulator, 2 seeds in 600 with very old disks | Saved scenes went back, and removed names returned; or saved files were not there | A founder's first disk acted as a council of its own. Its first cure had left two ways ([old-disks.md](old-disks.md)) | ebe80fc2 |
@@ -171,9 +172,10 @@ All are `larkfs-lab check`, on eight cores that other work kept busy.
 | 2b3f2a8 | Four runs | 110 | 1,288,242 | 0 |
 | The same, optimised as a whole | Three runs | 61 | 1,250,608 | 1, of `Permissions` |
 | 344a5a1 | The first seven runs of the last check | 172 | 4,329,577 | 377 of `Copies`, all through one descriptor of a dead mount |
+| 7b4b877 | All eight | 202 | 4,449,899 | 1, the checker's own |
 
-### The last check, on 7b4b877
-A release build ran each of these once, four at a time, on eight busy cores each.
+### The last check, on 66a0ffd
+Each of these ran twice, on six or eight busy cores. The build was `--profile sim`: optimised, with assertions. The two checks before it used release builds.
 ```
 larkfs-lab check --rounds 2 --nodes 7 --keep 200 --file-kib 1024
 larkfs-lab check --rounds 2 --capacity 32MiB --keep 450 --may-fill --faults calm,kill,kill-leader,clean-stop,pause,suspend,two-down,three-down,\
@@ -188,25 +190,39 @@ larkfs-lab check --nodes 3 --file-kib 512
 larkfs-lab check --nodes 18 --zones 6 --workers 2 --pause-ms 30 --faults key-change,forget,zone-loss,blackout,zone-loss
 larkfs-lab check --faults clean-stop --rounds 30 --fault-seconds 1 --pause-ms 90 --workers 1 --mix 1,0,1
 ```
-That is 202 faults of all 29 kinds, and 4,449,899 calls. The first run's disks were on a real disk, and the others' in memory. The second and third ended 86% and 72% full.
-All returned to "ok", and then read everything back with two nodes, one of three, or a zone down. 27,925 calls failed, each on a crashed node, for a lost lock, or for want of space.
+That is 358 faults of all 29 kinds, and 7,585,387 calls. The first line's disks were on a real disk, and the others' in memory. **Fourteen runs passed, and two failed.**
+Those that passed returned to "ok", and then read everything back with two nodes, one of three, or a zone down. 53,962 calls failed, each on a crashed node, for a lost lock, or for want of space.
 
 | Rule | Answers checked | Rule | Answers checked | Rule | Answers checked |
 |---|---|---|---|---|---|
-| `FsyncSaves` | 1,328,047 | `Copies` | 228,198 | `Attributes` | 455,381 |
-| `CloseSaves` | 934,406 | `OwnWrites` | 6,244 | `Permissions` | 802,259 |
-| `StopSaves` | 22,121 | `WriteOrder` | 88,746 | `OpenFiles` | 8,677 |
-| `Mappings` | 388,108 | `RightBytes` | 1,393,759 | `Locks` | 7,106 |
-| `Stores` | 109,734 | `Appends` | 3,288,580 | `RangeLocks` | 43,749 |
-| `Rewrites` | 21,819 | `Namespace` | 569,284 | `NoErrors` | 2,666,772 |
-| `Holes` | 40,548 | `Symlinks` | 417,056 | `Progress` | 77 |
+| `FsyncSaves` | 2,052,599 | `Copies` | 419,791 | `Attributes` | 797,712 |
+| `CloseSaves` | 1,310,658 | `OwnWrites` | 9,737 | `Permissions` | 1,378,423 |
+| `StopSaves` | 31,957 | `WriteOrder` | 140,001 | `OpenFiles` | 12,683 |
+| `Mappings` | 689,638 | `RightBytes` | 2,367,565 | `Locks` | 10,841 |
+| `Stores` | 180,967 | `Appends` | 4,276,593 | `RangeLocks` | 68,312 |
+| `Rewrites` | 34,189 | `Namespace` | 963,415, **one wrong** | `NoErrors` | 4,529,194 |
+| `Holes` | 70,990 | `Symlinks` | 718,149 | `Progress` | 146, **one run stuck** |
 
-The first run failed `NoErrors` once, and the rule was wrong. A descriptor from before a crash of node and guard was served from the kernel's pages for a while, and
-then rightly got `ENOTCONN`, later than the 2 s that the rule allowed. The rule now asks when the descriptor was opened, as it does for mappings. Another read that change.
-The same record was judged again, and no rule is broken.
+**Both failures are open.** Neither lost data. Their causes are inferred from the records, and neither has been reproduced.
 
-**One wrong answer is open.** `races.py` passed at ten to thirty times its usual length, but `STORM_SECONDS=100 storm.py` failed in 2 rounds of 3,564, with no fault. After an `O_TRUNC`
-on one node had raced with growth on another, the first node's kernel kept a size that was too small. `sendfile`, a mapping and `SEEK_END` stopped short; `read` was right.
+**1. A `stat` showed a file under a name that it never had.** X held the file A.
+
+| Node | Call | Seconds | Answer |
+|---|---|---|---|
+| 10 | Rename X to Y | 432.085 to .252 | Done. It moved P, as all later looks show |
+| 8 | Rename P to X | .231 to .246 | Done |
+| 10 | `stat` Y | .238 to .253 | **The size of A** |
+
+The kernel looks X up before it sends the rename, and afterwards moves what it found, whatever the manager has moved. A walk that is already past the gate ([mount.md](mount.md))
+would then use that. The rename could name the inode that the kernel saw, and fail with `ESTALE` if X has another.
+
+**2. A program on a node that was cut off could not be killed in 30 s** (`kill-callers`). It had a page fault, an `mmap` and a `sendfile` under way. A fill waits out a lapse with its page
+locked, and some waits for that lock cannot be interrupted. The drill gave up there, with twelve calls on other nodes unanswered.
+
+`storm.py` ran 18,497 rounds on the same code with no disagreement. On 7b4b877, `races.py` passed at eight to thirty times its usual length.
+
+On 7b4b877 one run failed because a rule was wrong. A descriptor from before a crash of node and guard was served from the kernel's pages for a while, and then rightly got `ENOTCONN`,
+later than the 2 s that the rule allowed. The rule now asks when the descriptor was opened, as it does for mappings. Another read that change, and the same record was judged again.
 
 **Times** were judged once, on 344a5a1, with eight cores to themselves and the disks in memory (`--stall-seconds 5`). The longest call on a spared node:
 
@@ -219,7 +235,7 @@ on one node had raced with growth on another, the first node's kernel kept a siz
 | A disk that stalls, or that others fill | 0.1 s | 0.02 s |
 | A clean stop | 0.23 s | 2.6 s |
 
-The longest calls on full disks are saves that wait for room, and then fail. On overloaded cores it is worse: in the two last checks a slow link held a call for up to 7.3 s, and
+The longest calls on full disks are saves that wait for room, and then fail. On overloaded cores it is worse: in the checks of 344a5a1 and 7b4b877 a slow link held a call for up to 7.3 s, and
 a pause on full disks held a save for 5.8 s. A death on nearly full disks can also mean `ENOSPC` for ten minutes, as [docs/promises.md](../docs/promises.md) says. So after a node has gone for
 good, the drills accept "full" if it is the only concern.
 
