@@ -214,6 +214,29 @@ def a_program_that_waits_for_an_unreachable_cluster_can_be_killed_or_interrupted
 
 
 @scenario
+def a_program_that_waits_behind_its_own_read_ahead_can_be_killed(a, b, *_):
+    def read_ahead_and_map():
+        with opened(b / "f", "rb") as file:
+            has_opened.set()
+            assert is_cut_off.wait(WAIT_SECONDS_MAX)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+            # This waits for those pages' locks, and no signal ends that.
+            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+
+    (a / "f").write_bytes(b"1" * 500_000)
+    has_opened, is_cut_off = Event(), Event()
+    program = start(read_ahead_and_map)
+    assert has_opened.wait(WAIT_SECONDS_MAX)
+    with down(0, 2, 3, 4, by="pause"):
+        time.sleep(3)
+        is_cut_off.set()
+        time.sleep(0.5)
+        program.kill()
+        program.join(30)
+        assert program.exitcode is not None
+
+
+@scenario
 def a_harmless_signal_does_not_fail_a_call_that_waits_out_a_failover(a, *_):
     def make():
         signal.signal(signal.SIGALRM, lambda *_: None)

@@ -25,17 +25,20 @@ pub(crate) enum Activity {
 
 pub(crate) fn activity(thread: u32) -> Activity {
     let status = read(thread, "status").unwrap_or_default();
-    let is_gone =
-        || Pid::from_raw(thread as i32).is_none_or(|pid| test_kill_process(pid) == Err(Errno::SRCH));
     match status.lines().find_map(|line| line.strip_prefix("State:")?.trim().chars().next()) {
         Some('R') => match read(thread, "schedstat").and_then(|it| it.split(' ').next()?.parse().ok()) {
             Some(nanos) => Activity::Runnable { worked: Duration::from_nanos(nanos) },
             None => Activity::Blocked,
         },
         Some('D') => Activity::Blocked,
-        None if !is_gone() => Activity::Blocked,
+        None if thread != 0 && !is_gone(thread) => Activity::Blocked,
         _ => Activity::Resting,
     }
+}
+
+/// False for a thread in another process namespace, which has no number here.
+pub(crate) fn is_gone(thread: u32) -> bool {
+    Pid::from_raw(thread as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
 }
 
 /// `None` until the thread has gone to sleep on its request. False if we may not look.

@@ -198,6 +198,15 @@ impl Grants {
         self.is_gate_closed(dir)
     }
 
+    /// Whether the kernel may use a name without asking.
+    pub fn has_name(&self, dir: Ino, name: &Bytes) -> bool {
+        let now = self.host.now();
+        self.dirs.borrow().get(&dir).is_some_and(|Directory { granted, revoked, .. }| {
+            let mut all = [granted, revoked].into_iter().flat_map(|it| it.range(to_any_thread(name.clone())));
+            all.any(|(_, delivery)| !delivery.is_taken() || now < runs_out(delivery))
+        })
+    }
+
     /// The kernel's `rename` takes what is left of the old name's timeout to the new one.
     pub async fn renamed(self: &Rc<Self>, dir: Ino, name: &Bytes, new_dir: Ino, new_name: &Bytes) {
         let mut moved = Vec::new();

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkfs_host::{Host, Signal};
 
-use crate::caller::is_being_killed;
+use crate::caller::{is_being_killed, is_gone};
 use crate::wire::abi::{InHeader, op};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,6 +35,12 @@ impl Patience {
             let _either = host.timeout(LOOK_INTERVAL, self.changed.notified()).await;
             let is_overdue = host.now() - began > FAILOVER_TIME_MAX && may_fail;
             if self.interrupted.get() && (request.opcode == op::SETLKW || is_overdue) {
+                return;
+            }
+            // Nobody interrupts a read ahead, but its locked pages can keep a killed program from ending.
+            // Whoever else wants them reads them again.
+            let is_fill = request.opcode == op::READ && !may_fail;
+            if is_fill && (is_gone(request.pid) || is_being_killed(request.pid)) {
                 return;
             }
             // A process that is already on its way out closes its files with no signal pending.

@@ -15,6 +15,7 @@ use crate::wire::abi::{EntryOut, LinkIn, MkdirIn, MknodIn, Rename2In, RenameIn, 
 use crate::wire::{Reply, Request};
 
 const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
+const RUNNING_OUT_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
 impl Server {
     pub(super) async fn lookup(&self, mut request: Request) -> Result<Reply> {
@@ -107,7 +108,17 @@ impl Server {
         self.require_removable(request.header, new_dir, &new_name).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
         let reply = self.begin_unlink(request.header.pid, to);
+        let seen = self.moves.borrow().inode_at(from);
         self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        // The kernel gives the new name to the inode that it saw under the old, which another node may
+        // have replaced since. A walk that is past the gate would find it there, so the name must run out first.
+        if self.grants.has_name(request.ino(), &name)
+            && !matches!(self.client.lookup(new_dir, &new_name).await, Ok(Lookup::Found(it)) if Some(it.stat.attr.ino) == seen)
+        {
+            while self.grants.has_name(request.ino(), &name) {
+                self.host.sleep(RUNNING_OUT_LOOK_INTERVAL).await;
+            }
+        }
         self.moves.borrow_mut().renamed(from, to);
         self.grants.renamed(request.ino(), &name, new_dir, &new_name).await;
         Ok(reply)
