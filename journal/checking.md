@@ -141,6 +141,8 @@ So a short run of the drills is weak evidence about narrow races. The simulator 
 | `storm.py` | Calls of up to 13 s, with no fault | The first cure for those four waited in cycles | 17e45104 |
 | One host, 377 looks through one descriptor | On a dead mount, `sendfile` went on saying that a file was empty | At what it takes for the end, the kernel asks nobody | 7b4b8770 |
 | `storm.py`, 2 rounds in 3,564 | `sendfile`, a mapping and `SEEK_END` stopped short, after an `O_TRUNC` had raced with growth elsewhere | The kernel zeroed the size by itself, afterwards | 98969340 |
+| One host, once in 963,415 looks at names | A `stat` saw a file under a name that it never had | See [the last check](#the-last-check-on-2531bd9) | 2531bd9e |
+| One host, `kill-callers` | A program could not be killed | The same | Half by 2531bd9e |
 | The simulator, 7 seeds in 1,600 with holes | `fallocate` gave `ENOSPC` on empty disks, after a blackout | Disks that had yet to report counted as full | d8cf9588 |
 | The same, 6 in 6,000 | `SEEK_DATA` gave `ENOSPC` | It saved the file's writes first | 9f491957 |
 | The simulator, 2 seeds in 600 with very old disks | Saved scenes went back, and removed names returned; or saved files were not there | A founder's first disk acted as a council of its own. Its first cure had left two ways ([old-disks.md](old-disks.md)) | ebe80fc2 |
@@ -173,9 +175,10 @@ All are `larkfs-lab check`, on eight cores that other work kept busy.
 | The same, optimised as a whole | Three runs | 61 | 1,250,608 | 1, of `Permissions` |
 | 344a5a1 | The first seven runs of the last check | 172 | 4,329,577 | 377 of `Copies`, all through one descriptor of a dead mount |
 | 7b4b877 | All eight | 202 | 4,449,899 | 1, the checker's own |
+| 66a0ffd | All eight, twice | 358 | 7,585,387 | 1 of `Namespace`, and a program that could not be killed |
 
-### The last check, on 66a0ffd
-Each of these ran twice, on six or eight busy cores. The build was `--profile sim`: optimised, with assertions. The two checks before it used release builds.
+### The last check, on 2531bd9
+Each of these ran once, on six or eight busy cores. The build was `--profile sim`: optimised, with assertions. The checks of 344a5a1 and 7b4b877 used release builds.
 ```
 larkfs-lab check --rounds 2 --nodes 7 --keep 200 --file-kib 1024
 larkfs-lab check --rounds 2 --capacity 32MiB --keep 450 --may-fill --faults calm,kill,kill-leader,clean-stop,pause,suspend,two-down,three-down,\
@@ -190,20 +193,21 @@ larkfs-lab check --nodes 3 --file-kib 512
 larkfs-lab check --nodes 18 --zones 6 --workers 2 --pause-ms 30 --faults key-change,forget,zone-loss,blackout,zone-loss
 larkfs-lab check --faults clean-stop --rounds 30 --fault-seconds 1 --pause-ms 90 --workers 1 --mix 1,0,1
 ```
-That is 358 faults of all 29 kinds, and 7,585,387 calls. The first line's disks were on a real disk, and the others' in memory. **Fourteen runs passed, and two failed.**
-Those that passed returned to "ok", and then read everything back with two nodes, one of three, or a zone down. 53,962 calls failed, each on a crashed node, for a lost lock, or for want of space.
+That is 202 faults of all 29 kinds, and 4,345,472 calls. The first line's disks were on a real disk, and the others' in memory. All eight returned to "ok", and then read everything back
+with two nodes, one of three, or a zone down. 30,454 calls failed, each on a crashed node, for a lost lock, or for want of space. No rule was broken:
 
 | Rule | Answers checked | Rule | Answers checked | Rule | Answers checked |
 |---|---|---|---|---|---|
-| `FsyncSaves` | 2,052,599 | `Copies` | 419,791 | `Attributes` | 797,712 |
-| `CloseSaves` | 1,310,658 | `OwnWrites` | 9,737 | `Permissions` | 1,378,423 |
-| `StopSaves` | 31,957 | `WriteOrder` | 140,001 | `OpenFiles` | 12,683 |
-| `Mappings` | 689,638 | `RightBytes` | 2,367,565 | `Locks` | 10,841 |
-| `Stores` | 180,967 | `Appends` | 4,276,593 | `RangeLocks` | 68,312 |
-| `Rewrites` | 34,189 | `Namespace` | 963,415, **one wrong** | `NoErrors` | 4,529,194 |
-| `Holes` | 70,990 | `Symlinks` | 718,149 | `Progress` | 146, **one run stuck** |
+| `FsyncSaves` | 1,632,146 | `Copies` | 238,778 | `Attributes` | 450,530 |
+| `CloseSaves` | 933,647 | `OwnWrites` | 6,634 | `Permissions` | 776,274 |
+| `StopSaves` | 33,521 | `WriteOrder` | 100,688 | `OpenFiles` | 9,523 |
+| `Mappings` | 379,822 | `RightBytes` | 1,368,159 | `Locks` | 7,533 |
+| `Stores` | 104,226 | `Appends` | 4,187,861 | `RangeLocks` | 47,796 |
+| `Rewrites` | 24,064 | `Namespace` | 563,302 | `NoErrors` | 2,584,263 |
+| `Holes` | 30,151 | `Symlinks` | 399,149 | `Progress` | 77 |
 
-**Both failures are open.** Neither lost data. Their causes are inferred from the records, and neither has been reproduced.
+**Each of the three checks before this one found a new bug,** all in what the kernel does by itself, and none that lost data. So one clean check does not show that the last has been found.
+These two are from 66a0ffd.
 
 **1. A `stat` showed a file under a name that it never had.** X held the file A.
 
@@ -214,12 +218,13 @@ Those that passed returned to "ok", and then read everything back with two nodes
 | 10 | `stat` Y | .238 to .253 | **The size of A** |
 
 The kernel looks X up before it sends the rename, and afterwards moves what it found, whatever the manager has moved. A walk that is already past the gate ([mount.md](mount.md))
-would then use that. The rename could name the inode that the kernel saw, and fail with `ESTALE` if X has another.
+then uses that. Now the rename waits for the old name to run out. A throwaway test that raced the two renames saw such a file 82 times in 24,328 rounds before, and never in 15,441 after.
 
 **2. A program on a node that was cut off could not be killed in 30 s** (`kill-callers`). It had a page fault, an `mmap` and a `sendfile` under way. A fill waits out a lapse with its page
-locked, and some waits for that lock cannot be interrupted. The drill gave up there, with twelve calls on other nodes unanswered.
+locked, and `mmap` waits for that lock with no regard to signals. A killed program's own fills are now given up. **That cures only half.** Behind the fill of a program that
+lives on, the `mmap` still cannot be killed until the node is back; we saw that, and list it as not promised. The drills kill all of a node's programs, so they do not meet it.
 
-`storm.py` ran 18,497 rounds on the same code with no disagreement. On 7b4b877, `races.py` passed at eight to thirty times its usual length.
+`storm.py` ran 18,497 rounds on 66a0ffd with no disagreement. On 7b4b877, `races.py` passed at eight to thirty times its usual length.
 
 On 7b4b877 one run failed because a rule was wrong. A descriptor from before a crash of node and guard was served from the kernel's pages for a while, and then rightly got `ENOTCONN`,
 later than the 2 s that the rule allowed. The rule now asks when the descriptor was opened, as it does for mappings. Another read that change, and the same record was judged again.
