@@ -93,3 +93,7 @@ A `sendfile` that is under way when its file is truncated can show zeroes in the
 
 The last check found one more of the kind. With `ATOMIC_O_TRUNC` the kernel zeroes the size by itself after an `open`, over any growth that it has been told of meanwhile
 (1 to 6 looks in 800). We no longer ask for that feature, so the truncation is a `SETATTR` like any other.
+
+And its repeat found two more. After a `rename` the kernel gives the new name to the inode that it saw under the old one, even if another node has replaced that since
+(82 of 24,328 rounds); the answer now waits until such a name has run out. And `mmap` waits, unkillably, for any page of the file that is being filled. A fill is now given up
+when its own program is killed. Behind a living program's fill on a node that is cut off, `mmap` still cannot be killed until the node is back.

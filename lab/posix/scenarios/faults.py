@@ -1,5 +1,6 @@
 """What programs see on a node that is stopped, dead or without a cluster."""
 
+import ctypes
 import mmap
 import os
 import signal
@@ -220,8 +221,9 @@ def a_program_that_waits_behind_its_own_read_ahead_can_be_killed(a, b, *_):
             has_opened.set()
             assert is_cut_off.wait(WAIT_SECONDS_MAX)
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
-            # This waits for those pages' locks, and no signal ends that.
-            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            # This waits for those pages' locks, and no signal ends that. Python's own would `fstat` first.
+            no_address, length, offset = None, ctypes.c_size_t(4096), ctypes.c_long(0)
+            ctypes.CDLL(None).mmap(no_address, length, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), offset)
 
     (a / "f").write_bytes(b"1" * 500_000)
     has_opened, is_cut_off = Event(), Event()

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import threading
 
 from scenario import *
 
@@ -124,6 +125,33 @@ def a_file_grows_while_this_machine_opens_it_to_empty_it(a, b, *_):
         done.set()
         finish(emptier)
     equal(wrong, 0)
+
+
+@scenario
+def a_name_is_replaced_while_this_machine_renames_it(a, b, *_):
+    def look():
+        with contextlib.suppress(FileNotFoundError):
+            at = turn.value
+            seen[at] |= os.stat(b / f"{at}/y").st_size
+
+    def replace(at):
+        os.rename(a / f"{at}/new", a / f"{at}/x")
+
+    turns = TURNS // 2
+    turn, seen = multiprocessing.RawValue("i", 0), multiprocessing.RawArray("i", turns)
+    for at in range(turns):
+        (a / f"{at}").mkdir()
+        (a / f"{at}/x").write_bytes(b"1"), (a / f"{at}/new").write_bytes(b"22")
+    with meanwhile(look, look, look):
+        for at in range(turns):
+            turn.value = at
+            os.stat(b / f"{at}/x")
+            other = threading.Thread(target=replace, args=[at])
+            other.start()
+            os.rename(b / f"{at}/x", b / f"{at}/y")
+            other.join()
+    # Each file's size is a bit of its own.
+    equal([at for at in range(turns) if seen[at] & ~os.stat(a / f"{at}/y").st_size], [])
 
 
 def never_shows_padding(changed, read):
