@@ -346,22 +346,23 @@ fn a_read_waits_for_a_node_that_was_given_up_on_and_may_have_the_last_copy() {
     assert_eq!(studio.finish(read), Ok(32 * KIB));
 }
 
+fn set_write_errors_of_others(studio: &Studio, spared: usize, write_errors: f64) {
+    let faults = DiskFaults { write_errors, prefix: "frag", ..DiskFaults::default() };
+    let others = studio.computers.iter().filter(|computer| computer.index() != spared);
+    others.for_each(|computer| computer.disk().set_faults(faults));
+}
+
 #[test]
 fn a_read_waits_for_as_long_as_a_node_that_has_returned_takes_to_hand_in_the_last_copy() {
     let mut studio = Studio::up(15, 8);
     let (lost, read) = read_behind_a_lost_node(&studio);
     // Too small to be given its slot back, which would make the copy readable where it is.
     studio.capacity_bytes = MIB as u64;
-    let set_write_errors = |write_errors| {
-        let faults = DiskFaults { write_errors, prefix: "frag", ..DiskFaults::default() };
-        let others = studio.computers.iter().filter(|computer| computer.index() != lost);
-        others.for_each(|computer| computer.disk().set_faults(faults));
-    };
-    set_write_errors(1.0);
+    set_write_errors_of_others(&studio, lost, 1.0);
     studio.restart(lost);
     studio.run_for(seconds(60.0));
     assert_eq!(conditions(&studio), [Condition::Unavailable]);
-    set_write_errors(0.0);
+    set_write_errors_of_others(&studio, lost, 0.0);
     assert_eq!(studio.finish(read), Ok(32 * KIB));
 }
 
@@ -371,9 +372,7 @@ fn a_last_copy_that_cannot_be_handed_in_is_read_where_it_is() {
     let mut studio = Studio::up(15, 8);
     let (lost, read) = read_behind_a_lost_node(&studio);
     studio.capacity_bytes = MIB as u64;
-    for computer in studio.computers.iter().filter(|computer| computer.index() != lost) {
-        computer.disk().set_faults(DiskFaults { write_errors: 1.0, prefix: "frag", ..DiskFaults::default() });
-    }
+    set_write_errors_of_others(&studio, lost, 1.0);
     studio.restart(lost);
     assert_eq!(studio.finish(read), Ok(32 * KIB));
 }
