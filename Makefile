@@ -33,6 +33,8 @@ test-long:
 	cargo test --release -p larkfs-lab --test check -- --ignored
 
 lint: setup
+	lab/sim/planted/run --check
+	lab/sim/shrunk/run --check
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 
