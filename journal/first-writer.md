@@ -34,7 +34,7 @@ A shorter window buys the writer less than it takes from the reader. These were 
 - **Fewer rounds.** Each is there for a promise (`saves.md`).
 
 ## Chosen
-`mkdir` asks for a shard that its own node leads (`client/homes.rs`), as xFS did for files. A round is then two trips, and takes 2.4 to 2.9 ms
+`mkdir` asks for a shard that its own node leads (`client/changes/first_writer.rs`), as xFS did for files. A round is then two trips, and takes 2.4 to 2.9 ms
 instead of 5.0 to 5.7. In the slowest saves it takes 3 to 4 instead of 8 to 9.
 
 The danger is a node that makes everybody's directories, and so becomes the server that we do not have. A node therefore keeps one directory of a

@@ -185,7 +185,7 @@ scripts/bench-peak --nodes 12 --link 400mbit --save-size 5MB --pack-size 80MB --
 ```
 
 One cliff was ours. A header that is filled in afterwards made two extents for each section, and the slowest `fsync`s took 250 to 300 ms. A write that goes back over
-the last one is now folded into it (`client/buffer.rs`), and they take 70 to 100. The rest of that row is its 3,700 calls.
+the last one is now folded into it (`client/files/buffer.rs`), and they take 70 to 100. The rest of that row is its 3,700 calls.
 
 **Tiny writes stay slow.** Each call is a round trip through FUSE, about 45 µs on that busy machine: with writes of 300 bytes the p99 was 883 ms. The kernel's
 write-back cache would cure that, but it writes whole pages in any order, which the promises forbid. Without `fsync`, or with sections of 64 KiB, nothing changed. Loss is no cliff: at

@@ -12,7 +12,7 @@ A range is over three runs, with the systems in turn.
 
 ## Walking a tree
 Files of up to 4 KiB live in their inode, a listing brings its inodes along, and a walk lists subdirectories ahead of
-itself (`client/foresight.rs`). So a cold walk asks about once for each directory, and a repeat asks nothing.
+itself (`client/metadata/predict.rs`). So a cold walk asks about once for each directory, and a repeat asks nothing.
 
 5,000 files in 250 directories, at 84be50d, on 8 cores of a very busy host. The three figures are three runs.
 

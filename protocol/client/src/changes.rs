@@ -4,59 +4,85 @@
 //! brings them back; a listing is kept and amended. Buffered writes to a file are committed before a change to it, so that a file
 //! renamed into place is whole.
 
+mod first_writer;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
 use larkfs_base::{Bytes, Ino};
 use larkfs_meta::{
     Attr, Change, Done, Entry, Fact, Kind, Name, NewInode, Refusal, SetAttr, Token, XattrMode,
 };
 
-use crate::calls::Order;
-use crate::growth::Reading;
-use crate::{Client, Error, Handle, Named, Result, Stat};
+use self::first_writer::Homes;
+use crate::files::{OpenFiles, Reading};
+use crate::metadata::Metadata;
+use crate::session::{Order, Session};
+use crate::writer::Writer;
+use crate::{Error, Handle, Named, Result, Stat};
 
-impl Client {
-    /// `mknod`, `mkdir` and `symlink`.
+/// Makes changes to names and attributes.
+#[derive(Clone)]
+pub(crate) struct Changes {
+    files: OpenFiles,
+    session: Session,
+    metadata: Metadata,
+    writer: Writer,
+    homes: Rc<Cell<Homes>>,
+}
+
+impl Changes {
+    pub fn new(files: &OpenFiles, session: &Session, metadata: &Metadata, writer: &Writer) -> Changes {
+        Changes {
+            files: files.clone(),
+            session: session.clone(),
+            metadata: metadata.clone(),
+            writer: writer.clone(),
+            homes: Rc::default(),
+        }
+    }
+
     pub async fn make(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<Named> {
         let name = Name::new(name)?;
         self.require_room_to_create().await?;
         let kind = inode.kind;
         let make = async |home| {
             let change = Change::Create { dir, name: name.clone(), inode, home };
-            attr_after(self.see_through(async move |client| client.change_names(change).await).await?)
+            attr_after(self.change_names_detached(change).await?)
         };
         let attr =
             if kind == Kind::Directory { self.with_home(dir, make).await? } else { make(None).await? };
         Ok(self.named(dir, &name, attr))
     }
 
-    /// Makes a file and opens it for writing. Always exclusive, because opening a file that exists
-    /// needs a permission check: after `Exists`, look the name up again.
     pub async fn create(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<(Named, Handle)> {
         let name = Name::new(name)?;
         self.require_room_to_create().await?;
         let change = Change::Create { dir, name: name.clone(), inode, home: None };
-        let created = self.see_through(async move |client| {
-            let _creating = client.begin_creating();
-            let attr = attr_after(client.change_names(change).await?)?;
-            let open = client.count_open(attr.ino);
+        let changes = self.clone();
+        let created = self.session.run_detached(async move {
+            let _creating = changes.files.begin_creating();
+            let attr = attr_after(changes.change_names(change).await?)?;
+            let open = changes.files.count_open(attr.ino);
             Ok::<_, Error>((attr, Reading::new(&open.file), open))
         });
         let (attr, reading, open) = created.await?;
         // A huge directory puts its files in other shards, whose roll this node may just have been leaving.
-        if self.cached_inode(attr.ino, None).is_none() {
-            let _it_was_made_all_the_same = self.confirm_open(&open).await;
+        if self.session.cached_inode(attr.ino, None).is_none() {
+            let _it_was_made_all_the_same = self.session.confirm_open(&open).await;
         }
-        Ok((self.named(dir, &name, attr), self.add_handle(open, reading, true)))
+        Ok((self.named(dir, &name, attr), self.files.add_handle(open, reading, true)))
     }
 
     pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Named> {
         let name = Name::new(name)?;
-        self.require_shards().await?;
-        self.commit_writes(target).await?;
+        self.session.require_shards().await?;
+        self.writer.commit_writes(target).await?;
         let change = Change::Link { dir, name: name.clone(), target };
-        let done = self.see_through(async move |client| client.change_names(change).await).await?;
-        let stat = match self.has_writes(target) {
-            true => self.getattr(target).await?,
-            false => self.shown(attr_after(done)?).await,
+        let done = self.change_names_detached(change).await?;
+        let stat = match self.files.has_writes(target) {
+            true => self.metadata.getattr(target).await?,
+            false => self.session.shown(attr_after(done)?).await,
         };
         Ok(self.named(dir, &name, stat.attr))
     }
@@ -78,33 +104,32 @@ impl Client {
         replace: bool,
     ) -> Result<()> {
         let (name, new_name) = (Name::new(name)?, Name::new(new_name)?);
-        self.require_shards().await?;
-        if self.has_any_writes()
-            && let (Some(entry), _) = self.entry(dir, &name).await?
+        self.session.require_shards().await?;
+        if self.writer.has_any_writes()
+            && let (Some(entry), _) = self.metadata.entry(dir, &name).await?
         {
-            self.commit_writes(entry.ino).await?;
+            self.writer.commit_writes(entry.ino).await?;
         }
         let change = Change::Rename { dir, name, new_dir, new_name, replace };
-        self.see_through(async move |client| client.change_names(change).await).await.map(drop)
+        self.change_names_detached(change).await.map(drop)
     }
 
-    /// `ftruncate`, which fails whenever a write through the same handle would.
     pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Stat> {
-        let ino = self.writable(handle)?.ino;
+        let ino = self.writer.writable(handle)?.ino;
         self.setattr(ino, set).await
     }
 
-    /// Like a write, a change of size is made only under the lease that holds the file's locks.
     pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
-        self.require_shards().await?;
-        let open = self.count_open(ino);
+        self.session.require_shards().await?;
+        let open = self.files.count_open(ino);
         let only_under = set.size.and(open.file.locks.borrow().lease());
-        let done = self.see_through(async move |client| {
+        let changes = self.clone();
+        let done = self.session.run_detached(async move {
             let file = &open.file;
             let truncations = u32::from(set.size.is_some());
             file.truncations.update(|count| count + truncations);
             scopeguard::defer!(file.truncations.update(|count| count - truncations));
-            match client.commit_writes(ino).await {
+            match changes.writer.commit_writes(ino).await {
                 // Emptying a file must work on a full cluster, and makes its writes moot.
                 Err(Error::NoSpace) if set.size == Some(0) => file.discard_writes(),
                 committed => committed?,
@@ -113,20 +138,20 @@ impl Client {
             // undo a change of owner, which waits for other nodes to look at the file, as theirs do for us.
             let _turn = if set.uid.is_none() { Some(file.take_turn().await) } else { None };
             let order = Order::new(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
-            let outcome = client.submit(Order { only_under, ..order }).await.outcome;
+            let outcome = changes.session.submit(Order { only_under, ..order }).await.outcome;
             // A manager recalls no pages from the node that made the change.
-            client.let_go(set.size.map(|_| Token::Pages(ino)).into_iter().collect());
+            changes.session.let_go(set.size.map(|_| Token::Pages(ino)).into_iter().collect());
             Ok::<_, Error>(outcome?)
         });
         let attr = attr_after(done.await?)?;
         if set.size.is_some() {
             // The kernel always keeps the size that a truncation returns.
-            self.file(ino).inspect(|file| file.kernel_size.set(attr.size));
+            self.files.file(ino).inspect(|file| file.kernel_size.set(attr.size));
         }
-        match (self.has_writes(ino), set.size) {
-            (true, _) => self.getattr(ino).await,
-            (false, Some(_)) => Ok(self.stat(attr)),
-            (false, None) => Ok(self.shown(attr).await),
+        match (self.files.has_writes(ino), set.size) {
+            (true, _) => self.metadata.getattr(ino).await,
+            (false, Some(_)) => Ok(self.session.stat(attr)),
+            (false, None) => Ok(self.session.shown(attr).await),
         }
     }
 
@@ -139,25 +164,32 @@ impl Client {
     }
 
     async fn change_xattr(&self, ino: Ino, name: &[u8], value: Option<Bytes>, mode: XattrMode) -> Result<()> {
-        self.require_shards().await?;
+        self.session.require_shards().await?;
         let change = Change::SetXattr { ino, name: Bytes::copy_from_slice(name), value, mode };
         let order = Order::new(ino.shard(), change, vec![Token::Inode(ino)]);
-        self.see_through(async move |client| client.submit(order).await.outcome).await?;
+        let session = self.session.clone();
+        self.session.run_detached(async move { session.submit(order).await.outcome }).await?;
         Ok(())
     }
 
     async fn require_room_to_create(&self) -> Result<()> {
-        self.require_shards().await?;
-        if self.0.log.is_full() {
+        self.session.require_shards().await?;
+        if self.writer.is_full() {
             return Err(Error::NoSpace);
         }
         Ok(())
     }
 
     async fn remove(&self, dir: Ino, name: Name, directory: bool) -> Result<()> {
-        self.require_shards().await?;
+        self.session.require_shards().await?;
         let change = Change::Remove { dir, name, directory };
-        self.see_through(async move |client| client.change_names(change).await).await.map(drop)
+        self.change_names_detached(change).await.map(drop)
+    }
+
+    /// A change that has been sent must be followed to its answer, even if its caller stops waiting.
+    async fn change_names_detached(&self, change: Change) -> Result<Done> {
+        let changes = self.clone();
+        self.session.run_detached(async move { changes.change_names(change).await }).await
     }
 
     async fn change_names(&self, change: Change) -> Result<Done> {
@@ -166,19 +198,19 @@ impl Client {
         let mut began = Vec::new();
         for (dir, name) in &names {
             touches.push(Token::Name(*dir, name.clone()));
-            if let Some(Some(entry)) = self.cached_entry(*dir, name) {
+            if let Some(Some(entry)) = self.session.cached_entry(*dir, name) {
                 touches.push(Token::Inode(entry.ino));
                 // Its link count changes with a subdirectory.
                 touches.extend((entry.kind == Kind::Directory).then_some(Token::Inode(*dir)));
             }
-            let ticket = self.0.tokens.borrow_mut().begin_change(*dir, name);
+            let ticket = self.session.begin_name_change(*dir, name);
             match ticket {
-                Some(_) if dir.shard() == shard => self.forget_listed_name(*dir, name),
+                Some(_) if dir.shard() == shard => self.session.invalidate_listed_name(*dir, name),
                 _ => touches.push(Token::Listing(*dir)),
             }
             began.push(ticket);
         }
-        let answer = self.submit(Order::new(shard, change, touches)).await;
+        let answer = self.session.submit(Order::new(shard, change, touches)).await;
 
         for ((dir, name), began) in names.into_iter().zip(began) {
             let (mut entry, mut dir_attr) = (None, None);
@@ -191,19 +223,23 @@ impl Client {
                     _ => {}
                 }
             }
-            let amended = self.0.tokens.borrow_mut().end_change(dir, &name, began, entry);
+            let amended = self.session.end_name_change(dir, &name, began, entry);
             // Other nodes may see a directory's times late, but this one must see its own change at once.
-            let current = dir_attr.is_some() && self.cached_inode(dir, None).is_some();
+            let current = dir_attr.is_some() && self.session.cached_inode(dir, None).is_some();
             let stale = [(!amended).then_some(Token::Listing(dir)), (!current).then_some(Token::Inode(dir))];
-            self.let_go(stale.into_iter().flatten().collect());
-            self.0.foresight.borrow_mut().note_change(dir, dir_attr, self.host().now());
+            self.session.let_go(stale.into_iter().flatten().collect());
+            self.metadata.note_change(dir, dir_attr);
         }
         Ok(answer.outcome?)
     }
 
     fn named(&self, dir: Ino, name: &Name, attr: Attr) -> Named {
-        let keep_until = self.lend_name(dir, name, Some(Entry { ino: attr.ino, kind: attr.kind }));
-        let stat = if self.has_writes(attr.ino) { Stat { attr, keep_until: None } } else { self.stat(attr) };
+        let keep_until = self.session.lend_name(dir, name, Some(Entry { ino: attr.ino, kind: attr.kind }));
+        let stat = if self.files.has_writes(attr.ino) {
+            Stat { attr, keep_until: None }
+        } else {
+            self.session.stat(attr)
+        };
         Named { stat, keep_until }
     }
 }

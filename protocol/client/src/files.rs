@@ -1,34 +1,40 @@
-//! Open files: the handles on each, and the count that keeps an unlinked file alive.
+//! The table of open files: what all handles on a file share, and what each handle has of its own.
 //!
-//! A file is counted as open before anything is asked about it. So either the manager learns of it
-//! when it asks [`WhichOpen`], or the open learns that the file is gone.
+//! The table also keeps an unlinked file alive. A file is counted as open before anything is asked about it, so
+//! either the manager learns of the open when it asks which files are open here, or the open learns that the file is gone.
+
+pub mod buffer;
+mod held_locks;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use larkfs_base::{Ino, ShardId};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
-use larkfs_meta::{Attr, Kind, LockOwner, Purpose, Query, Refusal, SetAttr, WhichOpen};
+use larkfs_meta::{LockOwner, Token};
 
-use crate::buffer::Buffer;
-use crate::facts::inode_in;
-use crate::growth::Reading;
-use crate::locks::Locks;
-use crate::{Access, Client, Error, Handle, Result};
+use self::buffer::Buffer;
+use self::held_locks::HeldLocks;
+use crate::{Error, Handle, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
 const LOOKS_AT_ONCE_MAX: usize = 1 << 20;
 const SEGMENTS_IN_FLIGHT_PER_FILE_MAX: usize = 8;
-/// How long an answer to [`WhichOpen`] waits to learn which files are being created here.
-const CREATION_WAIT: Duration = Duration::from_millis(500);
+
+/// The files that are open on this node. It makes no calls: the other parts of the client all build on it.
+#[derive(Clone, Default)]
+pub(crate) struct OpenFiles {
+    table: Rc<RefCell<Table>>,
+    creation_ended: Rc<Signal>,
+}
 
 #[derive(Default)]
-pub(crate) struct Files {
+struct Table {
     by_ino: BTreeMap<Ino, Rc<File>>,
     handles: BTreeMap<Handle, Rc<OpenFile>>,
+    /// Creations that are under way, numbered like handles.
     creating: BTreeSet<u64>,
     last_number: u64,
 }
@@ -51,7 +57,7 @@ pub(crate) struct File {
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
     pub saving: Budget,
-    pub locks: RefCell<Locks>,
+    pub locks: RefCell<HeldLocks>,
     /// Lets one change of locks go at a time.
     pub locking: Budget,
 }
@@ -66,11 +72,17 @@ impl File {
     pub async fn take_turn(&self) -> Permit {
         self.gate.take(LOOKS_AT_ONCE_MAX).await
     }
+
+    /// Drops the buffered writes, except those in a commit that has been sent.
+    pub fn discard_writes(&self) {
+        self.buffer.borrow_mut().batches.retain(|batch| batch.sent);
+        self.changed.notify();
+    }
 }
 
 /// Counts a file as open until it is dropped.
 pub(crate) struct Open {
-    files: Weak<RefCell<Files>>,
+    files: Weak<RefCell<Table>>,
     pub file: Rc<File>,
 }
 
@@ -83,6 +95,23 @@ impl Drop for Open {
     }
 }
 
+/// Counts a file as open for reading until it is dropped.
+pub(crate) struct Reading(Rc<File>);
+
+impl Reading {
+    pub fn new(file: &Rc<File>) -> Reading {
+        file.readers.update(|readers| readers + 1);
+        Reading(file.clone())
+    }
+}
+
+impl Drop for Reading {
+    fn drop(&mut self) {
+        self.0.readers.update(|readers| readers - 1);
+    }
+}
+
+/// One handle on a file.
 pub(crate) struct OpenFile {
     pub open: Open,
     pub writable: bool,
@@ -107,51 +136,8 @@ impl OpenFile {
     }
 }
 
-impl Client {
-    /// Fails with `Stale` if the file is gone: look its name up again.
-    pub async fn open(&self, ino: Ino, access: Access) -> Result<Handle> {
-        self.require_shards().await?;
-        let open = self.count_open(ino);
-        let reading = Reading::new(&open.file);
-        let attr = self.confirm_open(&open).await?;
-        match attr.kind {
-            Kind::File => {}
-            Kind::Directory => return Err(Refusal::IsDirectory.into()),
-            _ => return Err(Refusal::Invalid.into()),
-        }
-        open.file.buffer.borrow_mut().size_hint = attr.size;
-        let is_first = open.file.readers.get() == 1;
-        open.file.kernel_size.update(|size| if is_first { attr.size } else { size.min(attr.size) });
-        if access == Access::Truncate {
-            self.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await?;
-            open.file.buffer.borrow_mut().size_hint = 0;
-        }
-        Ok(self.add_handle(open, reading, access != Access::Read))
-    }
-
-    /// Makes sure that a file which is counted as open was not deleted before that.
-    pub(crate) async fn confirm_open(&self, open: &Open) -> Result<Attr> {
-        let (ino, tokens) = (open.file.ino, &self.0.tokens);
-        let must_ask = tokens.borrow().must_ask_to_open(ino);
-        if let Some(view) = self.cached_inode(ino, None).filter(|view| view.attr.nlink > 0 && !must_ask) {
-            return Ok(view.attr);
-        }
-        let view = inode_in(self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Open }).await, ino)?;
-        tokens.borrow_mut().note_asked_to_open(ino);
-        Ok(view.attr)
-    }
-
-    /// Closes a file, and lets go of the locks taken through this handle.
-    pub fn release(&self, handle: Handle) {
-        let Some(opened) = self.0.files.borrow_mut().handles.remove(&handle) else { return };
-        opened.file().handles.borrow_mut().remove(&handle);
-        opened.file().changed.notify();
-        if opened.locker.get().is_some() {
-            self.host().spawn(self.clone().unlock_handle(handle, opened));
-        }
-    }
-
-    pub(crate) fn count_open(&self, ino: Ino) -> Open {
+impl OpenFiles {
+    pub fn count_open(&self, ino: Ino) -> Open {
         let new = || File {
             ino,
             opens: Cell::new(0),
@@ -167,18 +153,18 @@ impl Client {
             locks: RefCell::default(),
             locking: Budget::new(1),
         };
-        let file = self.0.files.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
+        let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);
-        Open { files: Rc::downgrade(&self.0.files), file }
+        Open { files: Rc::downgrade(&self.table), file }
     }
 
-    pub(crate) fn new_handle(&self) -> Handle {
-        let mut files = self.0.files.borrow_mut();
+    pub fn new_handle(&self) -> Handle {
+        let mut files = self.table.borrow_mut();
         files.last_number += 1;
         Handle(files.last_number)
     }
 
-    pub(crate) fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
+    pub fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
         let handle = self.new_handle();
         open.file.handles.borrow_mut().insert(handle);
         let opened = OpenFile {
@@ -191,32 +177,52 @@ impl Client {
             read_ahead: RefCell::default(),
             covered: Cell::new(0),
         };
-        self.0.files.borrow_mut().handles.insert(handle, Rc::new(opened));
+        self.table.borrow_mut().handles.insert(handle, Rc::new(opened));
         handle
     }
 
-    pub(crate) fn opened(&self, handle: Handle) -> Result<Rc<OpenFile>> {
-        self.0.files.borrow().handles.get(&handle).cloned().ok_or(Error::BadHandle)
+    pub fn remove_handle(&self, handle: Handle) -> Option<Rc<OpenFile>> {
+        let opened = self.table.borrow_mut().handles.remove(&handle)?;
+        opened.file().handles.borrow_mut().remove(&handle);
+        opened.file().changed.notify();
+        Some(opened)
     }
 
-    pub(crate) fn file(&self, ino: Ino) -> Option<Rc<File>> {
-        self.0.files.borrow().by_ino.get(&ino).cloned()
+    pub fn opened(&self, handle: Handle) -> Result<Rc<OpenFile>> {
+        self.table.borrow().handles.get(&handle).cloned().ok_or(Error::BadHandle)
     }
 
-    pub(crate) fn all_files(&self) -> Vec<Rc<File>> {
-        self.0.files.borrow().by_ino.values().cloned().collect()
+    pub fn file(&self, ino: Ino) -> Option<Rc<File>> {
+        self.table.borrow().by_ino.get(&ino).cloned()
     }
 
-    pub(crate) fn is_open(&self, ino: Ino) -> bool {
+    pub fn all(&self) -> Vec<Rc<File>> {
+        self.table.borrow().by_ino.values().cloned().collect()
+    }
+
+    pub fn is_open(&self, ino: Ino) -> bool {
         self.file(ino).is_some()
     }
 
-    pub(crate) fn is_truncating(&self, ino: Ino) -> bool {
+    pub fn has_writes(&self, ino: Ino) -> bool {
+        self.file(ino).is_some_and(|file| !file.buffer.borrow().batches.is_empty())
+    }
+
+    pub fn is_truncating(&self, ino: Ino) -> bool {
         self.file(ino).is_some_and(|file| file.truncations.get() > 0)
     }
 
-    pub(crate) fn files_in(&self, shard: ShardId) -> Vec<Ino> {
-        let files = self.0.files.borrow();
+    pub fn is_read(&self, ino: Ino) -> bool {
+        self.file(ino).is_some_and(|file| file.readers.get() > 0)
+    }
+
+    /// Whether the kernel has yet to be made to read a file as far as `size`.
+    pub fn is_behind(&self, ino: Ino, size: u64) -> bool {
+        self.file(ino).is_some_and(|file| file.readers.get() > 0 && file.kernel_size.get() < size)
+    }
+
+    pub fn in_shard(&self, shard: ShardId) -> Vec<Ino> {
+        let files = self.table.borrow();
         files
             .by_ino
             .range(Ino::new(shard, 0)..)
@@ -225,29 +231,32 @@ impl Client {
             .collect()
     }
 
-    pub(crate) fn is_creating(&self) -> bool {
-        !self.0.files.borrow().creating.is_empty()
+    pub fn read_in(&self, shard: ShardId) -> Vec<Ino> {
+        self.in_shard(shard).into_iter().filter(|&ino| self.is_read(ino)).collect()
+    }
+
+    /// Those files among the tokens that were given up whose size this node must still be told of.
+    pub fn still_read<'a>(&self, given_up: impl IntoIterator<Item = &'a Token>) -> Vec<Ino> {
+        given_up.into_iter().filter_map(Token::follows_size).filter(|&ino| self.is_read(ino)).collect()
+    }
+
+    pub fn is_creating(&self) -> bool {
+        !self.table.borrow().creating.is_empty()
     }
 
     /// A file that is being created is open before its number is known here.
-    pub(crate) fn begin_creating(&self) -> impl Drop {
+    pub fn begin_creating(&self) -> impl Drop {
         let Handle(number) = self.new_handle();
-        self.0.files.borrow_mut().creating.insert(number);
+        self.table.borrow_mut().creating.insert(number);
         scopeguard::guard((), move |()| {
-            self.0.files.borrow_mut().creating.remove(&number);
-            self.0.created.notify();
+            self.table.borrow_mut().creating.remove(&number);
+            self.creation_ended.notify();
         })
     }
 
-    pub(crate) async fn answer_which_open(self, WhichOpen(mut inos): WhichOpen) -> Vec<Ino> {
-        let last = self.0.files.borrow().last_number;
-        let created =
-            self.0.created.wait_until(|| self.0.files.borrow().creating.range(..=last).next().is_none());
-        if self.host().timeout(CREATION_WAIT, created).await.is_ok() {
-            for closed in inos.extract_if(.., |&mut ino| !self.is_open(ino)) {
-                self.0.tokens.borrow_mut().promise_to_ask_before_opening(closed);
-            }
-        }
-        inos
+    /// Waits for the creations that are under way now, but not for later ones.
+    pub fn wait_for_creations(&self) -> impl Future<Output = ()> {
+        let last = self.table.borrow().last_number;
+        self.creation_ended.wait_until(move || self.table.borrow().creating.range(..=last).next().is_none())
     }
 }

@@ -1,81 +1,46 @@
 //! Advisory locks, over the whole cluster.
 //!
-//! The manager keeps them; this node remembers only who holds what here, so that a `close` without
-//! locks costs no call. Writes are committed before a lock is given up, and only under the lease that
+//! The manager keeps them.
+//! Writes are committed before a lock is given up, and only under the lease that
 //! holds it. Tokens then make sure that the next holder reads them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use larkfs_base::{LeaseId, NodeId};
+use larkfs_base::NodeId;
 use larkfs_meta::{Change, Done, Found, Lock, LockOwner, Query, Refusal};
 
-use crate::calls::Order;
-use crate::files::{File, OpenFile};
-use crate::{Client, Error, Handle, Result};
+use crate::files::{File, OpenFile, OpenFiles};
+use crate::session::{Order, Session};
+use crate::writer::Writer;
+use crate::{Error, Handle, Result};
 
 /// For one call. A waiter asks again for as long as it takes.
 const CONFLICT_WAIT: Duration = Duration::from_secs(2);
 
-/// The locks that this node holds on one file.
-#[derive(Default)]
+/// Takes and releases locks.
+#[derive(Clone)]
 pub(crate) struct Locks {
-    lease: LeaseId,
-    owners: BTreeMap<LockOwner, Holding>,
-}
-
-struct Holding {
-    /// The last that it locked through.
-    handle: Handle,
-    ranges: Vec<Range<u64>>,
+    files: OpenFiles,
+    session: Session,
+    writer: Writer,
 }
 
 impl Locks {
-    pub fn lease(&self) -> Option<LeaseId> {
-        (!self.owners.is_empty()).then_some(self.lease)
+    pub fn new(files: &OpenFiles, session: &Session, writer: &Writer) -> Locks {
+        Locks { files: files.clone(), session: session.clone(), writer: writer.clone() }
     }
 
-    /// Returns the parts that the owner did not hold before.
-    fn add(&mut self, lease: LeaseId, handle: Handle, lock: &Lock) -> Vec<Range<u64>> {
-        self.lease = lease;
-        let holding = self.owners.entry(lock.owner).or_insert(Holding { handle, ranges: Vec::new() });
-        let new = holding.ranges.iter().fold(vec![lock.range.clone()], |new, held| without(&new, held));
-        holding.handle = handle;
-        holding.ranges = without(&holding.ranges, &lock.range);
-        holding.ranges.push(lock.range.clone());
-        new
-    }
-
-    fn holds(&self, owner: LockOwner, range: &Range<u64>) -> bool {
-        let overlaps = |held: &Range<u64>| held.start < range.end && range.start < held.end;
-        self.owners.get(&owner).is_some_and(|holding| holding.ranges.iter().any(overlaps))
-    }
-
-    fn remove(&mut self, owner: LockOwner, range: &Range<u64>) {
-        self.owners.entry(owner).and_modify(|holding| holding.ranges = without(&holding.ranges, range));
-        self.owners.retain(|_, holding| !holding.ranges.is_empty());
-    }
-}
-
-fn without(ranges: &[Range<u64>], cut: &Range<u64>) -> Vec<Range<u64>> {
-    let sides =
-        |range: &Range<u64>| [range.start..range.end.min(cut.start), range.start.max(cut.end)..range.end];
-    ranges.iter().flat_map(sides).filter(|side| !side.is_empty()).collect()
-}
-
-impl Client {
-    /// Without `wait`, fails with `Locked` if another owner is in the way.
     pub async fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
-        let opened = self.opened(handle)?;
+        let opened = self.files.opened(handle)?;
         if lock.range.is_empty() {
             return Err(Refusal::Invalid.into());
         }
         loop {
             let (reply, outcome) = oneshot::channel();
-            self.host().spawn(self.clone().lock_for(reply, handle, opened.clone(), lock.clone()));
+            self.session.host().spawn(self.clone().lock_for(reply, handle, opened.clone(), lock.clone()));
             match outcome.await.unwrap_or(Err(Error::BadHandle)) {
                 Err(Error::Refused(Refusal::Locked)) if wait => {
                     while self.conflict(opened.file(), &lock, CONFLICT_WAIT).await?.is_some() {}
@@ -85,9 +50,8 @@ impl Client {
         }
     }
 
-    /// An owner that has heard of its lost lock, and gives up the whole file, may start afresh.
     pub async fn unlock(&self, handle: Handle, owner: LockOwner, range: Range<u64>) -> Result<()> {
-        let opened = self.opened(handle)?;
+        let opened = self.files.opened(handle)?;
         let is_whole = range.start == 0 && range.end >= i64::MAX as u64;
         let has_heard = opened.failure.get() == Some(Error::LockLost) && opened.failure_reported.get();
         if is_whole && has_heard && opened.locker.get() == Some(owner) {
@@ -96,7 +60,7 @@ impl Client {
         self.unlock_if_held(opened, owner, range).await
     }
 
-    pub(crate) async fn unlock_if_held(
+    pub async fn unlock_if_held(
         &self,
         opened: Rc<OpenFile>,
         owner: LockOwner,
@@ -106,23 +70,24 @@ impl Client {
         if file.locking.in_use() == 0 && !file.locks.borrow().holds(owner, &range) {
             return Ok(());
         }
-        self.see_through(async move |client| {
-            let _turn = opened.file().locking.take(1).await;
-            client.give_up_lock(opened.file(), owner, range).await
-        })
-        .await
+        let locks = self.clone();
+        self.session
+            .run_detached(async move {
+                let _turn = opened.file().locking.take(1).await;
+                locks.give_up_lock(opened.file(), owner, range).await
+            })
+            .await
     }
 
-    /// A lock that is in the way of this one, and the node that holds it.
     pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<(NodeId, Lock)>> {
-        let opened = self.opened(handle)?;
+        let opened = self.files.opened(handle)?;
         // A handle that has just been released may still be giving up its locks.
         drop(opened.file().locking.take(1).await);
         self.conflict(opened.file(), &lock, Duration::ZERO).await
     }
 
     async fn conflict(&self, file: &File, lock: &Lock, wait: Duration) -> Result<Option<(NodeId, Lock)>> {
-        match self.ask(Query::TestLock { ino: file.ino, lock: lock.clone(), wait }).await.outcome? {
+        match self.session.ask(Query::TestLock { ino: file.ino, lock: lock.clone(), wait }).await.outcome? {
             Found::Conflict(conflict) => Ok(conflict),
             _ => Err(Refusal::Invalid.into()),
         }
@@ -153,14 +118,14 @@ impl Client {
     async fn take_lock(&self, handle: Handle, opened: &OpenFile, lock: &Lock) -> Result<Vec<Range<u64>>> {
         let (file, ino) = (opened.file(), opened.file().ino);
         // This may turn an exclusive lock into a shared one, which lets others read.
-        self.commit_writes(ino).await?;
+        self.writer.commit_writes(ino).await?;
         loop {
-            let lease = self.wait_for_lease().await.id;
+            let lease = self.session.wait_for_lease().await.id;
             opened.check()?;
             let order = Order::new(ino.shard(), Change::Lock { ino, lock: lock.clone() }, Vec::new());
-            let done = self.submit(Order { only_under: Some(lease), ..order }).await.outcome?;
+            let done = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome?;
             // A lock that was taken under a lease that has since ended went with it.
-            if done != Done::Withdrawn && self.0.lease.get() == Some(lease) {
+            if done != Done::Withdrawn && self.session.lease() == Some(lease) {
                 return Ok(file.locks.borrow_mut().add(lease, handle, lock));
             }
         }
@@ -171,36 +136,24 @@ impl Client {
         if !file.locks.borrow().holds(owner, &range) {
             return Ok(());
         }
-        let committed = self.commit_writes(ino).await;
+        let committed = self.writer.commit_writes(ino).await;
         if let Err(error @ (Error::NoSpace | Error::TooFewNodes)) = committed {
             // They must not land later, under somebody else's lock.
-            self.give_up_writes(file, error);
+            self.session.give_up_writes(file, error);
         }
         let Some(lease) = file.locks.borrow().lease() else { return committed };
         file.locks.borrow_mut().remove(owner, &range);
         let order = Order::new(ino.shard(), Change::Unlock { ino, owner, range }, Vec::new());
-        let unlocked = self.submit(Order { only_under: Some(lease), ..order }).await.outcome;
+        let unlocked = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome;
         committed.and(unlocked.map(drop).map_err(Error::from))
     }
 
-    pub(crate) async fn unlock_handle(self, handle: Handle, opened: Rc<OpenFile>) {
+    pub async fn unlock_handle(self, handle: Handle, opened: Rc<OpenFile>) {
         let file = opened.file();
         let _turn = file.locking.take(1).await;
-        let through_it =
-            |(owner, holding): (&LockOwner, &Holding)| (holding.handle == handle).then_some(*owner);
-        let owners: Vec<_> = file.locks.borrow().owners.iter().filter_map(through_it).collect();
+        let owners = file.locks.borrow().owners_through(handle);
         for owner in owners {
             let _nobody_to_tell = self.give_up_lock(file, owner, 0..u64::MAX).await;
-        }
-    }
-
-    /// The lease has ended, and others may have taken its locks and written under them.
-    pub(crate) fn lose_locks(&self) {
-        for file in self.all_files() {
-            if file.locks.take().lease().is_some() {
-                self.host().meters().add("client_locks_lost", 1);
-                self.give_up_writes(&file, Error::LockLost);
-            }
         }
     }
 }

@@ -5,20 +5,23 @@
 //! where one of them starts: a million entries cost about 20 MB.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_meta::{Entry, Kind, Name, Refusal};
 
-use crate::files::Open;
-use crate::{Client, DirEntry, Error, Handle, Result};
+use crate::files::{Open, OpenFiles};
+use crate::metadata::Metadata;
+use crate::{DirEntry, Error, Handle, Result};
 
 /// Beyond this, the older half of the offsets can no longer be gone back to.
 const TRAIL_BYTES_MAX: usize = 64 * MIB;
 const AFTER_DOT: u64 = 1;
 const AFTER_DOTS: u64 = 2;
 
-pub(crate) struct OpenDir {
+/// One handle on a directory.
+struct OpenDir {
     dir: Open,
     /// Each name behind a byte that gives its length.
     trail: Vec<u8>,
@@ -73,24 +76,34 @@ impl OpenDir {
     }
 }
 
-impl Client {
+/// The directories that are open for listing.
+pub(crate) struct Listings {
+    files: OpenFiles,
+    metadata: Metadata,
+    dirs: RefCell<BTreeMap<Handle, Rc<RefCell<OpenDir>>>>,
+}
+
+impl Listings {
+    pub fn new(files: &OpenFiles, metadata: &Metadata) -> Listings {
+        Listings { files: files.clone(), metadata: metadata.clone(), dirs: RefCell::default() }
+    }
+
     pub async fn opendir(&self, dir: Ino) -> Result<Handle> {
-        let handle = self.new_handle();
+        let handle = self.files.new_handle();
         let open = OpenDir {
-            dir: self.count_open(dir),
+            dir: self.files.count_open(dir),
             trail: Vec::new(),
             trail_start: AFTER_DOTS + 1,
             page: Vec::new(),
             page_after: None,
             page_is_last: false,
         };
-        self.0.dirs.borrow_mut().insert(handle, Rc::new(RefCell::new(open)));
+        self.dirs.borrow_mut().insert(handle, Rc::new(RefCell::new(open)));
         Ok(handle)
     }
 
-    /// Up to `limit` entries, with `.` and `..` first. None means the end.
     pub async fn readdir(&self, handle: Handle, offset: u64, limit: usize) -> Result<Vec<DirEntry>> {
-        let open = self.0.dirs.borrow().get(&handle).cloned().ok_or(Error::BadHandle)?;
+        let open = self.dirs.borrow().get(&handle).cloned().ok_or(Error::BadHandle)?;
         let dir = open.borrow().dir.file.ino;
         if offset == 0 {
             open.borrow_mut().page_after = None;
@@ -104,13 +117,13 @@ impl Client {
                 AFTER_DOTS => None,
                 _ => Some(Name::new(open.borrow().name_at(after).ok_or(Refusal::Invalid)?)?),
             };
-            let (entries, last) = self.page(dir, name.as_ref()).await?;
+            let (entries, last) = self.metadata.page(dir, name.as_ref()).await?;
             open.borrow_mut().set_page(after, entries, last);
         };
         if offset < AFTER_DOTS {
-            let parent = self.inode(dir, None).await?.attr.parent;
+            let parent = self.metadata.inode(dir, None).await?.attr.parent;
             if parent != dir {
-                self.list_ahead(parent, open.borrow().page.iter().map(|named| named.entry));
+                self.metadata.list_ahead(parent, open.borrow().page.iter().map(|named| named.entry));
             }
             let dots =
                 [(".", dir, AFTER_DOT), ("..", parent, AFTER_DOTS)].map(|(name, ino, next)| DirEntry {
@@ -125,6 +138,6 @@ impl Client {
     }
 
     pub fn releasedir(&self, handle: Handle) {
-        self.0.dirs.borrow_mut().remove(&handle);
+        self.dirs.borrow_mut().remove(&handle);
     }
 }

@@ -1,37 +1,53 @@
-//! Finding out about names and inodes: from the cache under a valid lease, or else by asking.
+//! Finding out about names and inodes: from the session's cache under a valid lease, or else by asking a manager.
 
+mod predict;
+
+use std::cell::RefCell;
 use std::rc::Rc;
 
-use larkfs_base::{Bytes, Ino, Instant, Timestamp};
+use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_meta::{
     Answer, Attr, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal, Token,
 };
 
-use crate::files::Open;
-use crate::tokens::{Page, Tokens};
-use crate::{Client, Error, Lookup, Named, Result, Stat};
+use self::predict::Predictor;
+use crate::files::{Open, OpenFiles};
+use crate::session::{Page, Session, inode_in};
+use crate::{Error, Lookup, Named, Result, Stat};
 
 const CACHED_PAGE_NAMES_MAX: usize = 1024;
 
-impl Client {
+/// Answers questions about names and attributes, with this node's buffered writes counted in.
+#[derive(Clone)]
+pub(crate) struct Metadata {
+    files: OpenFiles,
+    session: Session,
+    predictor: Rc<RefCell<Predictor>>,
+}
+
+impl Metadata {
+    pub fn new(files: &OpenFiles, session: &Session) -> Metadata {
+        Metadata { files: files.clone(), session: session.clone(), predictor: Rc::default() }
+    }
+
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Lookup> {
         let name = Name::new(name)?;
         let mut vanished = None;
         loop {
             let (entry, attr) = self.entry(dir, &name).await?;
             let Some(entry) = entry else {
-                return Ok(Lookup::Absent { keep_until: self.lend_name(dir, &name, None) });
+                return Ok(Lookup::Absent { keep_until: self.session.lend_name(dir, &name, None) });
             };
-            let stat = match attr.filter(|_| !self.has_writes(entry.ino)) {
-                Some(attr) => Ok(self.shown(attr).await),
+            let stat = match attr.filter(|_| !self.files.has_writes(entry.ino)) {
+                Some(attr) => Ok(self.session.shown(attr).await),
                 None => self.getattr(entry.ino).await,
             };
             match stat {
                 Ok(stat) if stat.attr.nlink > 0 => {
-                    self.0.foresight.borrow_mut().note_found(dir, &name, &stat.attr);
+                    self.predictor.borrow_mut().note_found(dir, &name, &stat.attr);
                     return Ok(Lookup::Found(Named {
                         stat,
-                        keep_until: self.lend_name(dir, &name, Some(entry)),
+                        keep_until: self.session.lend_name(dir, &name, Some(entry)),
                     }));
                 }
                 // The name has gone since, or leads elsewhere.
@@ -42,36 +58,51 @@ impl Client {
         }
     }
 
-    /// `lookup`, if it needs no call and finds something: for `readdirplus`.
     pub fn lookup_cached(&self, dir: Ino, name: &[u8]) -> Option<Named> {
         let name = Name::new(name).ok()?;
-        let entry = self.cached_entry(dir, &name)??;
-        let view = self.cached_inode(entry.ino, None)?;
-        if self.has_writes(entry.ino)
-            || self.is_behind(entry.ino, view.attr.size)
-            || self.0.unforgotten.has_pages(entry.ino)
+        let entry = self.session.cached_entry(dir, &name)??;
+        let view = self.session.cached_inode(entry.ino, None)?;
+        if self.files.has_writes(entry.ino)
+            || self.files.is_behind(entry.ino, view.attr.size)
+            || self.session.is_dropping_pages(entry.ino)
         {
             return None;
         }
-        self.0.foresight.borrow_mut().note_found(dir, &name, &view.attr);
-        Some(Named { stat: self.stat(view.attr), keep_until: self.lend_name(dir, &name, Some(entry)) })
+        self.predictor.borrow_mut().note_found(dir, &name, &view.attr);
+        Some(Named {
+            stat: self.session.stat(view.attr),
+            keep_until: self.session.lend_name(dir, &name, Some(entry)),
+        })
     }
 
     pub async fn getattr(&self, ino: Ino) -> Result<Stat> {
-        if !self.is_open(ino) {
+        if !self.files.is_open(ino) {
             let attr = self.inode(ino, None).await?.attr;
             // It may have been opened and written meanwhile.
-            if !self.has_writes(ino) {
-                return Ok(self.shown(attr).await);
+            if !self.files.has_writes(ino) {
+                return Ok(self.session.shown(attr).await);
             }
         }
-        let Open { file, .. } = &self.count_open(ino);
+        let Open { file, .. } = &self.files.count_open(ino);
         let no_commit = file.hold_commits().await;
-        let mut stat = self.stat(self.inode(ino, None).await?.attr);
+        let mut stat = self.session.stat(self.inode(ino, None).await?.attr);
         let committed_size = stat.attr.size;
         file.buffer.borrow().count_into(&mut stat.attr);
         drop(no_commit);
-        Ok(self.catch_up(stat, committed_size).await)
+        Ok(self.session.catch_up(stat, committed_size).await)
+    }
+
+    pub async fn peek(&self, ino: Ino) -> Result<Attr> {
+        let Open { file, .. } = &self.files.count_open(ino);
+        loop {
+            let commits = file.commits.get();
+            let mut attr = self.inode(ino, None).await?.attr;
+            if file.commits.get() == commits {
+                file.buffer.borrow().count_into(&mut attr);
+                file.kernel_size.update(|size| size.min(attr.size));
+                return Ok(attr);
+            }
+        }
     }
 
     pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {
@@ -90,86 +121,42 @@ impl Client {
         Ok(self.inode(ino, None).await?.xattrs.keys().cloned().collect())
     }
 
-    pub(crate) async fn shown(&self, attr: Attr) -> Stat {
-        let stat = self.stat(attr);
-        self.catch_up(stat, stat.attr.size).await
-    }
-
-    /// Lets the kernel keep attributes, if they are the ones that a token covers.
-    pub(crate) fn stat(&self, attr: Attr) -> Stat {
-        match self.cached_inode(attr.ino, None) {
-            Some(view) if view.attr.version >= attr.version => {
-                Stat { attr: view.attr, keep_until: self.lend(&Token::Inode(attr.ino)) }
-            }
-            _ => Stat { attr, keep_until: None },
-        }
-    }
-
-    /// Lets the kernel keep a name, if a token says that it leads to `entry`.
-    pub(crate) fn lend_name(&self, dir: Ino, name: &Name, entry: Option<Entry>) -> Option<Instant> {
-        let (known, token) = self.cached(|tokens, now| tokens.name(dir, name, now))?;
-        if known == entry { self.lend(&token) } else { None }
-    }
-
-    fn cached<T>(&self, look: impl FnOnce(&mut Tokens, Instant) -> Option<T>) -> Option<T> {
-        self.valid_lease()?;
-        look(&mut self.0.tokens.borrow_mut(), self.host().now())
-    }
-
-    pub(crate) fn cached_inode(&self, ino: Ino, offset: Option<u64>) -> Option<Rc<InodeView>> {
-        self.cached(|tokens, now| tokens.inode(ino, offset, now))
-    }
-
-    pub(crate) fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
-        Some(self.cached(|tokens, now| tokens.name(dir, name, now))?.0)
-    }
-
-    pub(crate) fn cached_page(&self, dir: Ino, after: Option<&Name>, limit: usize) -> Option<Page> {
-        self.cached(|tokens, now| tokens.page(dir, after, limit, now))
-    }
-
-    /// Waits out a lapse, after which the cache may well have the answer. False if the cluster has
-    /// no shards yet.
-    async fn is_founded(&self) -> bool {
-        self.wait_for_lease().await;
-        self.has_shards()
-    }
-
     /// The inode at some instant during this call, with the extents at `offset` if that is given.
-    pub(crate) async fn inode(&self, ino: Ino, offset: Option<u64>) -> Result<Rc<InodeView>> {
+    pub async fn inode(&self, ino: Ino, offset: Option<u64>) -> Result<Rc<InodeView>> {
         if !self.is_founded().await {
             return if ino == Ino::ROOT { Ok(Rc::new(unborn_root())) } else { Err(Refusal::Stale.into()) };
         }
-        if let Some(view) = self.cached_inode(ino, offset) {
+        if let Some(view) = self.session.cached_inode(ino, offset) {
             return Ok(view);
         }
         // A directory comes with its listing.
-        self.wait_if_asked(&Token::Listing(ino)).await;
+        self.session.wait_if_asked(&Token::Listing(ino)).await;
         let query = || Query::Inode { ino, from: offset.unwrap_or(0), purpose: Purpose::Look };
-        match self.cached_or_asked(Token::Inode(ino), query, || self.cached_inode(ino, offset)).await {
+        match self.cached_or_asked(Token::Inode(ino), query, || self.session.cached_inode(ino, offset)).await
+        {
             Ok(view) => Ok(view),
             Err(answer) => inode_in(answer, ino).map(Rc::new),
         }
     }
 
     /// With the attributes of what it leads to, if they came in the same answer.
-    pub(crate) async fn entry(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
+    pub async fn entry(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
         if !self.is_founded().await {
             return Ok((None, None));
         }
-        if let Some(entry) = self.cached_entry(dir, name) {
-            self.0.foresight.borrow_mut().note_hit(dir, self.host().now());
+        if let Some(entry) = self.session.cached_entry(dir, name) {
+            self.predictor.borrow_mut().note_hit(dir, self.session.host().now());
             return Ok((entry, None));
         }
-        let listing = self.0.foresight.borrow_mut().listing_due(dir, self.host().now());
+        let listing = self.predictor.borrow_mut().listing_due(dir, self.session.host().now());
         if let Some(listing) = listing {
-            self.ask_unless_asked(Token::Listing(dir), listing).await;
+            self.session.ask_unless_asked(Token::Listing(dir), listing).await;
         } else {
-            self.wait_if_asked(&Token::Listing(dir)).await;
+            self.session.wait_if_asked(&Token::Listing(dir)).await;
         }
         let query = || Query::Lookup { dir, name: name.clone() };
         let answer = match self
-            .cached_or_asked(Token::Name(dir, name.clone()), query, || self.cached_entry(dir, name))
+            .cached_or_asked(Token::Name(dir, name.clone()), query, || self.session.cached_entry(dir, name))
             .await
         {
             Ok(entry) => return Ok((entry, None)),
@@ -188,12 +175,12 @@ impl Client {
         }
     }
 
-    pub(crate) async fn page(&self, dir: Ino, after: Option<&Name>) -> Result<Page> {
+    pub async fn page(&self, dir: Ino, after: Option<&Name>) -> Result<Page> {
         if !self.is_founded().await {
             return Ok((Vec::new(), true));
         }
         let query = || Query::List { dir, after: after.cloned(), inodes: true };
-        let look = || self.cached_page(dir, after, CACHED_PAGE_NAMES_MAX);
+        let look = || self.session.cached_page(dir, after, CACHED_PAGE_NAMES_MAX);
         match self.cached_or_asked(Token::Listing(dir), query, look).await {
             Ok(page) => Ok(page),
             Err(answer) => match answer.outcome? {
@@ -201,6 +188,13 @@ impl Client {
                 _ => Err(Refusal::Invalid.into()),
             },
         }
+    }
+
+    /// Waits out a lapse, after which the cache may well have the answer. False if the cluster has
+    /// no shards yet.
+    async fn is_founded(&self) -> bool {
+        self.session.wait_for_lease().await;
+        self.session.has_shards()
     }
 
     /// What `look` finds in the cache, or failing that the answer to a query made for this caller.
@@ -213,23 +207,14 @@ impl Client {
         if let Some(found) = look() {
             return Ok(found);
         }
-        if let Some(answer) = self.ask_unless_asked(subject, query()).await {
+        if let Some(answer) = self.session.ask_unless_asked(subject, query()).await {
             return Err(answer);
         }
         match look() {
             Some(found) => Ok(found),
-            None => Err(self.ask(query()).await),
+            None => Err(self.session.ask(query()).await),
         }
     }
-}
-
-pub(crate) fn inode_in<T>(answer: Answer<T>, ino: Ino) -> Result<InodeView> {
-    answer.outcome?;
-    let view = answer.facts.into_iter().find_map(|fact| match fact {
-        Fact::Inode(view) if view.attr.ino == ino => Some(view),
-        _ => None,
-    });
-    Ok(view.ok_or(Refusal::Stale)?)
 }
 
 /// What a mount shows until the cluster has nodes enough for its first shards.

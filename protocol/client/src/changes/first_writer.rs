@@ -14,12 +14,14 @@ use larkfs_base::{Ino, Instant, ShardId};
 use larkfs_meta::Attr;
 use rand::seq::IteratorRandom;
 
-use crate::{Client, Result};
+use super::Changes;
+use crate::Result;
 
 const PAUSE_STEP: Duration = Duration::from_secs(1);
 
+/// How many directories this node has kept, and when it may keep the next.
 #[derive(Default, Clone, Copy)]
-pub(crate) struct Homes {
+pub(super) struct Homes {
     kept: u32,
     pause_ends: Instant,
     /// The last one that was kept. Its first child needs no pause: after `mkdir -p`, the work is in the deepest.
@@ -34,28 +36,28 @@ impl Homes {
     }
 }
 
-impl Client {
+impl Changes {
     /// Runs `make` with a shard that this node should be managing, if its next directory may go there.
-    pub(crate) async fn with_home(
+    pub(super) async fn with_home(
         &self,
         parent: Ino,
         make: impl AsyncFnOnce(Option<ShardId>) -> Result<Attr>,
     ) -> Result<Attr> {
-        let before = self.0.homes.get();
-        let kept = before.keep(parent, self.host().now());
+        let before = self.homes.get();
+        let kept = before.keep(parent, self.session.host().now());
         let Some((after, home)) = kept.and_then(|after| Some((after, self.own_shard()?))) else {
             return make(None).await;
         };
-        self.0.homes.set(after);
+        self.homes.set(after);
         let made = make(Some(home)).await;
-        self.0.homes.set(made.as_ref().map_or(before, |attr| Homes { newest: Some(attr.ino), ..after }));
+        self.homes.set(made.as_ref().map_or(before, |attr| Homes { newest: Some(attr.ino), ..after }));
         made
     }
 
     fn own_shard(&self) -> Option<ShardId> {
-        let (map, me) = (self.0.view.map(), self.0.view.replica());
+        let (map, me) = (self.session.view().map(), self.session.view().replica());
         let own = (0..).zip(&map.shards).filter(|(_, shard)| shard.replicas.first() == Some(&me));
-        self.host().random(|random| own.choose(random)).map(|(index, _)| ShardId(index))
+        self.session.host().random(|random| own.choose(random)).map(|(index, _)| ShardId(index))
     }
 }
 

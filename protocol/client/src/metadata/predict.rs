@@ -1,18 +1,16 @@
-//! Guessing what will be wanted next in a directory, and fetching it early. All of it is hints.
+//! Predicting which directories will be wanted, and listing them early. A wrong guess costs only a call.
 //!
 //! - Where lookups keep needing the manager, the directory is listed whole. That answers the rest of
 //!   them, misses on search paths included, and brings its small files along.
 //! - Where a tree is being walked, subdirectories are listed before the walk gets to them.
-//! - Where files are being read whole, one after another, the next ones are prefetched.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, MIB};
+use larkfs_base::{Ino, Instant};
 use larkfs_meta::{Attr, Entry, INLINE_BYTES_MAX, Kind, Name, Query, Token};
 
-use crate::Client;
+use super::Metadata;
 
 /// Lookups in one directory that go to its manager before it is listed instead.
 const LOOKUPS_BEFORE_LISTING: u32 = 2;
@@ -29,18 +27,17 @@ const LISTING_PAUSE: Duration = Duration::from_secs(10);
 const DIRECTORIES_WATCHED_MAX: usize = 4096;
 const FILES_WATCHED_MAX: usize = 8192;
 const SUBDIRECTORIES_AHEAD_MAX: usize = 16;
-/// Each file that is read in its turn doubles how many are prefetched, up to these.
-const FILES_AHEAD_MAX: usize = 16;
-const BYTES_AHEAD_MAX: u64 = 16 * MIB as u64;
 
+/// What has been seen lately of how each directory is used.
 #[derive(Default)]
-pub(crate) struct Foresight {
+pub(super) struct Predictor {
     directories: BTreeMap<Ino, Habits>,
     /// By what name each file was reached.
     origins: BTreeMap<Ino, (Ino, Name)>,
     rush: Rush,
 }
 
+/// Evidence that a scene is being loaded. See [`RUSH_DIRECTORIES`].
 #[derive(Default)]
 struct Rush {
     renewed: Instant,
@@ -58,6 +55,7 @@ impl Rush {
     }
 }
 
+/// How one directory has been used.
 #[derive(Default)]
 struct Habits {
     lookups: u32,
@@ -69,13 +67,9 @@ struct Habits {
     version: u64,
     /// Changes in a row from here, with none from elsewhere between them.
     changes_alone: u32,
-    last_read: Option<Name>,
-    /// Files in a row that have followed their neighbour.
-    streak: u32,
-    prefetched: Vec<Ino>,
 }
 
-impl Foresight {
+impl Predictor {
     fn habits(&mut self, dir: Ino) -> &mut Habits {
         if self.directories.len() >= DIRECTORIES_WATCHED_MAX {
             self.directories.clear();
@@ -140,90 +134,41 @@ impl Foresight {
     }
 }
 
-impl Client {
+impl Metadata {
+    /// Tells the predictor that this node has changed a directory, which then had the attributes `after`.
+    pub fn note_change(&self, dir: Ino, after: Option<&Attr>) {
+        self.predictor.borrow_mut().note_change(dir, after, self.session.host().now());
+    }
+
+    /// The directory and name by which a large file was last looked up, if that is remembered.
+    pub fn origin(&self, ino: Ino) -> Option<(Ino, Name)> {
+        self.predictor.borrow().origins.get(&ino).cloned()
+    }
+
     /// Going down from a listed directory into one of its own is taken for a walk.
-    pub(crate) fn list_ahead(&self, parent: Ino, entries: impl Iterator<Item = Entry>) {
-        if self.cached_page(parent, None, 1).is_none() {
+    pub fn list_ahead(&self, parent: Ino, entries: impl Iterator<Item = Entry>) {
+        if self.session.cached_page(parent, None, 1).is_none() {
             return;
         }
         let subdirectories =
             entries.filter(|entry| entry.kind == Kind::Directory).take(SUBDIRECTORIES_AHEAD_MAX);
-        for Entry { ino, .. } in subdirectories.filter(|entry| self.cached_page(entry.ino, None, 1).is_none())
+        for Entry { ino, .. } in
+            subdirectories.filter(|entry| self.session.cached_page(entry.ino, None, 1).is_none())
         {
-            let client = self.clone();
-            self.host().spawn(async move { client.list_unless_paused(ino).await });
+            let metadata = self.clone();
+            self.session.host().spawn(async move { metadata.list_unless_paused(ino).await });
         }
     }
 
-    async fn list_unless_paused(&self, dir: Ino) {
-        let now = self.host().now();
-        if now >= self.0.foresight.borrow_mut().habits(dir).no_listing_until {
-            self.0.foresight.borrow_mut().pause_listing(dir, now);
-            self.ask_unless_asked(Token::Listing(dir), Query::List { dir, after: None, inodes: true }).await;
+    pub async fn list_unless_paused(&self, dir: Ino) {
+        let now = self.session.host().now();
+        if now >= self.predictor.borrow_mut().habits(dir).no_listing_until {
+            self.predictor.borrow_mut().pause_listing(dir, now);
+            self.session
+                .ask_unless_asked(Token::Listing(dir), Query::List { dir, after: None, inodes: true })
+                .await;
         }
     }
-
-    /// All of a file has been read or prefetched, from its start.
-    pub(crate) async fn read_next_files(&self, ino: Ino) {
-        let Some((dir, name)) = self.0.foresight.borrow().origins.get(&ino).cloned() else { return };
-        let last = self.0.foresight.borrow_mut().habits(dir).last_read.replace(name.clone());
-        let Some(last) = last.filter(|last| *last != name) else { return };
-        if self.cached_page(dir, None, 1).is_none() {
-            self.list_unless_paused(dir).await;
-        }
-        let next = self.files_following(dir, &last, &name);
-        let (count, earlier) = {
-            let mut foresight = self.0.foresight.borrow_mut();
-            let habits = foresight.habits(dir);
-            habits.streak = if next.is_empty() { 0 } else { FILES_AHEAD_MAX.ilog2().min(habits.streak + 1) };
-            (1 << habits.streak, std::mem::take(&mut habits.prefetched))
-        };
-        let (mut room, mut prefetched) = (BYTES_AHEAD_MAX, Vec::new());
-        for view in next.into_iter().take(count).map_while(|ino| self.cached_inode(ino, Some(0))) {
-            if !earlier.contains(&view.attr.ino) {
-                self.host().meters().add("client_files_prefetched", 1);
-                self.prefetch(view.attr.ino, 0..BYTES_AHEAD_MAX).await;
-            }
-            prefetched.push(view.attr.ino);
-            room = room.saturating_sub(view.attr.size);
-            if room == 0 {
-                break;
-            }
-        }
-        self.0.foresight.borrow_mut().habits(dir).prefetched = prefetched;
-    }
-
-    /// The files after `name`, if it comes straight after `last`: as listed, or as people count.
-    fn files_following(&self, dir: Ino, last: &Name, name: &Name) -> Vec<Ino> {
-        let is_large = |(_, entry): &(Name, Entry)| {
-            entry.kind == Kind::File
-                && self
-                    .cached_inode(entry.ino, None)
-                    .is_none_or(|view| view.attr.size > INLINE_BYTES_MAX as u64)
-        };
-        let after_name = |entries: Vec<(Name, Entry)>| {
-            let mut files = entries.into_iter().filter(is_large).take(1 + FILES_AHEAD_MAX);
-            (files.next()?.0 == *name).then(|| files.map(|(_, entry)| entry.ino).collect())
-        };
-        let counted = || {
-            let (mut entries, _) =
-                self.cached_page(dir, None, 16 * FILES_AHEAD_MAX).filter(|(_, all)| *all)?;
-            entries.retain(|(other, _)| by_numbers(other, last).is_gt());
-            entries.sort_by(|a, b| by_numbers(&a.0, &b.0));
-            after_name(entries)
-        };
-        let listed = || after_name(self.cached_page(dir, Some(last), 4 * FILES_AHEAD_MAX)?.0);
-        counted().or_else(listed).unwrap_or_default()
-    }
-}
-
-/// Puts `frame9` before `frame10`.
-fn by_numbers(a: &Name, b: &Name) -> Ordering {
-    fn runs(name: &Name) -> impl Iterator<Item = (usize, &[u8])> {
-        let runs = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit());
-        runs.map(|run| (if run[0].is_ascii_digit() { run.len() } else { 0 }, run))
-    }
-    runs(a).cmp(runs(b))
 }
 
 #[cfg(test)]
@@ -232,13 +177,13 @@ mod tests {
 
     /// How many of 100 directories are listed at their first lookup, once a rush has begun.
     fn listed_at_once(later_lookups: u32) -> usize {
-        let (mut foresight, now) = (Foresight::default(), Instant(0));
+        let (mut predictor, now) = (Predictor::default(), Instant(0));
         for dir in 0..RUSH_DIRECTORIES {
-            while foresight.listing_due(Ino(dir.into()), now).is_none() {}
+            while predictor.listing_due(Ino(dir.into()), now).is_none() {}
         }
         let visit = |&dir: &Ino| {
-            let is_listed = foresight.listing_due(dir, now).is_some();
-            (0..later_lookups).for_each(|_| foresight.note_hit(dir, now));
+            let is_listed = predictor.listing_due(dir, now).is_some();
+            (0..later_lookups).for_each(|_| predictor.note_hit(dir, now));
             is_listed
         };
         (100..200).map(Ino).filter(visit).count()

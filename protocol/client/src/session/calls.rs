@@ -8,21 +8,24 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use larkfs_base::{Instant, LeaseId, ShardId};
+use larkfs_base::{Ino, Instant, LeaseId, ShardId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
-use larkfs_meta::{Answer, Ask, Change, ChangeId, Done, Found, Query, Redirect, Serial, Submit, Term, Token};
+use larkfs_meta::{
+    Answer, Ask, Change, ChangeId, Done, Fact, Found, InodeView, Query, Redirect, Refusal, Serial, Submit,
+    Term, Token,
+};
 
-use crate::{Client, Error, Result};
+use super::Session;
+use crate::{Error, Result};
 
 /// How long a change waits for news of the first shards before it says that there are none.
 const FIRST_SHARDS_WAIT: Duration = Duration::from_secs(1);
 
-/// This process's dealings with one shard.
+/// What this process remembers about its calls to one shard.
 #[derive(Default)]
-pub(crate) struct Dealings {
-    /// The latest that it has met. Kept across leases.
+pub(super) struct ShardSession {
+    /// The latest term that any answer or recall has shown. It is kept across leases.
     pub term: Term,
     next_count: u64,
     /// There are as many slots as there have been changes under way at once.
@@ -35,7 +38,7 @@ pub(crate) struct Dealings {
     pub leaving: bool,
 }
 
-impl Dealings {
+impl ShardSession {
     fn next_id(&mut self, run: u64) -> ChangeId {
         self.next_count += 1;
         let slot = self.free_slots.pop_first().unwrap_or(self.slots);
@@ -60,27 +63,16 @@ impl Order {
     }
 }
 
-impl Client {
-    /// Runs `work` to its end, whether or not the result is waited for.
-    pub(crate) async fn see_through<T: 'static>(&self, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
-        let (sender, result) = oneshot::channel();
-        let client = self.clone();
-        self.host().spawn(async move { drop(sender.send(work(client).await)) });
-        match result.await {
-            Ok(result) => result,
-            Err(oneshot::Canceled) => std::future::pending().await, // The node has crashed.
-        }
-    }
-
-    pub(crate) fn dealings<T>(&self, shard: ShardId, with: impl FnOnce(&mut Dealings) -> T) -> T {
+impl Session {
+    pub(super) fn with_shard<T>(&self, shard: ShardId, with: impl FnOnce(&mut ShardSession) -> T) -> T {
         with(self.0.shards.borrow_mut().entry(shard).or_default())
     }
 
-    pub(crate) fn has_shards(&self) -> bool {
+    pub fn has_shards(&self) -> bool {
         !self.0.view.map().shards.is_empty()
     }
 
-    pub(crate) async fn require_shards(&self) -> Result<()> {
+    pub async fn require_shards(&self) -> Result<()> {
         if self.has_shards() {
             return Ok(());
         }
@@ -90,7 +82,7 @@ impl Client {
         self.host().timeout(FIRST_SHARDS_WAIT, founded).await.map_err(|_| Error::TooFewNodes)
     }
 
-    pub(crate) async fn ask(&self, query: Query) -> Answer<Found> {
+    pub async fn ask(&self, query: Query) -> Answer<Found> {
         let shard = query.shard();
         let _call = self.begin_call(shard, false).await;
         self.host().meters().add("client_asks", 1);
@@ -106,7 +98,7 @@ impl Client {
 
     /// Waits for the same question if it is being asked already, and then returns `None`: that answer
     /// is good for this caller only if it left a token in the cache.
-    pub(crate) async fn ask_unless_asked(&self, subject: Token, query: Query) -> Option<Answer<Found>> {
+    pub async fn ask_unless_asked(&self, subject: Token, query: Query) -> Option<Answer<Found>> {
         if self.wait_if_asked(&subject).await {
             return None;
         }
@@ -119,14 +111,14 @@ impl Client {
         Some(self.ask(query).await)
     }
 
-    pub(crate) async fn wait_if_asked(&self, subject: &Token) -> bool {
+    pub async fn wait_if_asked(&self, subject: &Token) -> bool {
         let Some(answered) = self.0.asking.borrow().get(subject).cloned() else { return false };
         answered.notified().await;
         true
     }
 
-    /// Must be awaited to its end: call it from a task, or through [`Client::see_through`].
-    pub(crate) async fn submit(&self, order: Order) -> Answer<Done> {
+    /// Must be awaited to its end: call it from a task, or through [`Session::run_detached`].
+    pub async fn submit(&self, order: Order) -> Answer<Done> {
         let Order { shard, change, touches, only_under } = order;
         let mut surrendered = self.let_go(touches);
         surrendered.retain(|(token, _)| token.ino().shard() == shard);
@@ -134,7 +126,7 @@ impl Client {
     }
 
     /// Tells the manager of tokens that have been let go of.
-    pub(crate) async fn surrender(&self, shard: ShardId, tokens: Vec<(Token, Serial)>) {
+    pub(super) async fn surrender(&self, shard: ShardId, tokens: Vec<(Token, Serial)>) {
         self.send(shard, tokens, None, None).await;
     }
 
@@ -147,13 +139,15 @@ impl Client {
         only_under: Option<LeaseId>,
     ) -> Answer<Done> {
         let _call = self.begin_call(shard, change == Some(Change::LeaveRoll)).await;
-        self.wait_until_forgotten(shard, |_, pages| {
-            pages.is_none_or(|ino| surrendered.iter().any(|(token, _)| *token == Token::Pages(ino)))
-        })
-        .await;
+        self.0
+            .invalidations
+            .wait(shard, |_, pages| {
+                pages.is_none_or(|ino| surrendered.iter().any(|(token, _)| *token == Token::Pages(ino)))
+            })
+            .await;
         let lease = self.wait_for_lease().await.id;
         let run = *self.0.run.get_or_init(|| lease.epoch);
-        let id = self.dealings(shard, |dealings| dealings.next_id(run));
+        let id = self.with_shard(shard, |state| state.next_id(run));
         let now = self.host().wall_clock();
         let request = |lease, complaint| Submit {
             lease,
@@ -161,7 +155,7 @@ impl Client {
             id,
             now,
             surrendered: surrendered.clone(),
-            still_read: self.still_read(surrendered.iter().map(|(token, _)| token)),
+            still_read: self.0.files.still_read(surrendered.iter().map(|(token, _)| token)),
             change: match only_under {
                 Some(bound) if bound != lease => Some(Change::Withdraw),
                 _ => change.clone(),
@@ -170,18 +164,18 @@ impl Client {
         };
         self.host().meters().add("client_submits", 1);
         let (answer, _) = self.call(shard, request).await;
-        self.dealings(shard, |dealings| dealings.free_slots.insert(id.slot));
+        self.with_shard(shard, |state| state.free_slots.insert(id.slot));
         answer
     }
 
     /// Keeps this node from leaving the shard's roll until the result is dropped.
     async fn begin_call(&self, shard: ShardId, to_leave: bool) -> impl Drop {
-        self.0.left_roll.wait_until(|| to_leave || !self.dealings(shard, |dealings| dealings.leaving)).await;
-        self.dealings(shard, |dealings| dealings.calls += 1);
+        self.0.left_roll.wait_until(|| to_leave || !self.with_shard(shard, |state| state.leaving)).await;
+        self.with_shard(shard, |state| state.calls += 1);
         scopeguard::guard((), move |()| {
-            self.dealings(shard, |dealings| {
-                dealings.calls -= 1;
-                dealings.last_call = Some(self.host().now());
+            self.with_shard(shard, |state| {
+                state.calls -= 1;
+                state.last_call = Some(self.host().now());
             });
             self.start_sweeping();
         })
@@ -210,7 +204,7 @@ impl Client {
                     continue;
                 }
             };
-            if self.valid_lease().is_none_or(|held| held.id != lease) {
+            if self.sync_lease().is_none_or(|held| held.id != lease) {
                 continue;
             }
             if !self.meet_term(shard, answer.serial.term) {
@@ -221,4 +215,14 @@ impl Client {
             return (answer, granted);
         }
     }
+}
+
+/// The inode that an answer describes, or the refusal.
+pub(crate) fn inode_in<T>(answer: Answer<T>, ino: Ino) -> Result<InodeView> {
+    answer.outcome?;
+    let view = answer.facts.into_iter().find_map(|fact| match fact {
+        Fact::Inode(view) if view.attr.ino == ino => Some(view),
+        _ => None,
+    });
+    Ok(view.ok_or(Refusal::Stale)?)
 }

@@ -1,0 +1,304 @@
+//! The public calls, and which part carries out each of them.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use larkfs_base::{Bytes, Ino, NodeId, Rope};
+use larkfs_cache::Cache;
+use larkfs_log::Log;
+use larkfs_map::View;
+use larkfs_meta::{Attr, Kind, Lock, LockOwner, NewInode, Refusal, SetAttr, XattrMode};
+
+use crate::changes::Changes;
+use crate::files::{OpenFiles, Reading};
+use crate::locks::Locks;
+use crate::metadata::Metadata;
+use crate::readdir::Listings;
+use crate::reader::Reader;
+use crate::session::Session;
+use crate::traffic::Traffic;
+use crate::writer::Writer;
+use crate::{Access, Allocate, DirEntry, Handle, Kernel, Lookup, Named, Place, Result, Seek, Stat, Usage};
+
+const PATH_DEPTH_MAX: usize = 64;
+
+/// The file system, as one node's programs see it. Its clones share one state.
+#[derive(Clone)]
+pub struct Client(Rc<Parts>);
+
+struct Parts {
+    traffic: Traffic,
+    files: OpenFiles,
+    session: Session,
+    metadata: Metadata,
+    listings: Listings,
+    writer: Writer,
+    reader: Reader,
+    locks: Locks,
+    changes: Changes,
+}
+
+/// Starting, stopping, and figures for operators.
+impl Client {
+    pub fn start(view: &View, log: &Log, cache: &Cache, kernel: Rc<dyn Kernel>) -> Client {
+        let traffic = Traffic::new(view.host());
+        let files = OpenFiles::default();
+        let session = Session::start(view, &files, kernel);
+        let metadata = Metadata::new(&files, &session);
+        let listings = Listings::new(&files, &metadata);
+        let writer = Writer::new(&files, &session, log, cache, &traffic);
+        let reader = Reader::new(&files, &session, &metadata, &writer, cache, &traffic);
+        let locks = Locks::new(&files, &session, &writer);
+        let changes = Changes::new(&files, &session, &metadata, &writer);
+        Client(Rc::new(Parts { traffic, files, session, metadata, listings, writer, reader, locks, changes }))
+    }
+
+    /// Saves every buffered write, before a clean stop.
+    pub async fn flush_all(&self) -> Result<()> {
+        self.0.writer.flush_all().await
+    }
+
+    /// Before a clean stop. A shard whose roll a node has left need not keep deleted files for it.
+    pub async fn leave(&self) {
+        self.0.session.leave().await
+    }
+
+    pub fn statfs(&self) -> Usage {
+        self.0.writer.statfs()
+    }
+
+    /// The busiest files of the last moments, with the bytes a second read and written.
+    pub fn busiest_files(&self, limit: usize) -> Vec<(Ino, u64)> {
+        self.0.traffic.busiest_files(limit)
+    }
+
+    /// As much of the end of a path to `ino` as this node happens to remember. Slow.
+    pub fn remembered_path(&self, mut ino: Ino) -> Option<PathBuf> {
+        let mut names = Vec::new();
+        while let Some((dir, name)) =
+            self.0.session.remembered_name(ino).filter(|_| names.len() < PATH_DEPTH_MAX)
+        {
+            names.push(String::from_utf8_lossy(name.as_bytes()).into_owned());
+            ino = dir;
+        }
+        (!names.is_empty()).then(|| names.iter().rev().collect())
+    }
+}
+
+/// Looking at names and attributes.
+impl Client {
+    pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Lookup> {
+        self.0.metadata.lookup(dir, name).await
+    }
+
+    /// `lookup`, if it needs no call and finds something: for `readdirplus`.
+    pub fn lookup_cached(&self, dir: Ino, name: &[u8]) -> Option<Named> {
+        self.0.metadata.lookup_cached(dir, name)
+    }
+
+    pub async fn getattr(&self, ino: Ino) -> Result<Stat> {
+        self.0.metadata.getattr(ino).await
+    }
+
+    pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {
+        self.0.metadata.readlink(ino).await
+    }
+
+    pub async fn getxattr(&self, ino: Ino, name: &[u8]) -> Result<Bytes> {
+        self.0.metadata.getxattr(ino, name).await
+    }
+
+    pub async fn listxattr(&self, ino: Ino) -> Result<Vec<Bytes>> {
+        self.0.metadata.listxattr(ino).await
+    }
+
+    pub async fn opendir(&self, dir: Ino) -> Result<Handle> {
+        self.0.listings.opendir(dir).await
+    }
+
+    /// Up to `limit` entries, with `.` and `..` first. None means the end.
+    pub async fn readdir(&self, handle: Handle, offset: u64, limit: usize) -> Result<Vec<DirEntry>> {
+        self.0.listings.readdir(handle, offset, limit).await
+    }
+
+    pub fn releasedir(&self, handle: Handle) {
+        self.0.listings.releasedir(handle)
+    }
+}
+
+/// Changing names and attributes.
+impl Client {
+    /// `mknod`, `mkdir` and `symlink`.
+    pub async fn make(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<Named> {
+        self.0.changes.make(dir, name, inode).await
+    }
+
+    /// Makes a file and opens it for writing. Always exclusive, because opening a file that exists
+    /// needs a permission check: after `Exists`, look the name up again.
+    pub async fn create(&self, dir: Ino, name: &[u8], inode: NewInode) -> Result<(Named, Handle)> {
+        self.0.changes.create(dir, name, inode).await
+    }
+
+    pub async fn link(&self, target: Ino, dir: Ino, name: &[u8]) -> Result<Named> {
+        self.0.changes.link(target, dir, name).await
+    }
+
+    pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<()> {
+        self.0.changes.unlink(dir, name).await
+    }
+
+    pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
+        self.0.changes.rmdir(dir, name).await
+    }
+
+    pub async fn rename(
+        &self,
+        dir: Ino,
+        name: &[u8],
+        new_dir: Ino,
+        new_name: &[u8],
+        replace: bool,
+    ) -> Result<()> {
+        self.0.changes.rename(dir, name, new_dir, new_name, replace).await
+    }
+
+    /// Like a write, a change of size is made only under the lease that holds the file's locks.
+    pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
+        self.0.changes.setattr(ino, set).await
+    }
+
+    /// `ftruncate`, which fails whenever a write through the same handle would.
+    pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Stat> {
+        self.0.changes.setattr_through(handle, set).await
+    }
+
+    pub async fn setxattr(&self, ino: Ino, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {
+        self.0.changes.setxattr(ino, name, value, mode).await
+    }
+
+    pub async fn removexattr(&self, ino: Ino, name: &[u8]) -> Result<()> {
+        self.0.changes.removexattr(ino, name).await
+    }
+}
+
+/// Opening, reading, writing and closing files.
+impl Client {
+    /// Fails with `Stale` if the file is gone: look its name up again.
+    pub async fn open(&self, ino: Ino, access: Access) -> Result<Handle> {
+        self.0.session.require_shards().await?;
+        let open = self.0.files.count_open(ino);
+        let reading = Reading::new(&open.file);
+        let attr = self.0.session.confirm_open(&open).await?;
+        match attr.kind {
+            Kind::File => {}
+            Kind::Directory => return Err(Refusal::IsDirectory.into()),
+            _ => return Err(Refusal::Invalid.into()),
+        }
+        open.file.buffer.borrow_mut().size_hint = attr.size;
+        let is_first = open.file.readers.get() == 1;
+        open.file.kernel_size.update(|size| if is_first { attr.size } else { size.min(attr.size) });
+        if access == Access::Truncate {
+            self.0.changes.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await?;
+            open.file.buffer.borrow_mut().size_hint = 0;
+        }
+        Ok(self.0.files.add_handle(open, reading, access != Access::Read))
+    }
+
+    /// Short only at the end of the file.
+    pub async fn read(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
+        self.0.reader.read(handle, offset, len).await
+    }
+
+    pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {
+        self.0.reader.seek(handle, offset, to).await
+    }
+
+    /// Takes all of `data`, which may be as long as a segment, or none. It is kept as it is, so it
+    /// should own no more memory than it shows.
+    pub async fn write(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
+        self.0.writer.write(handle, place, data).await
+    }
+
+    /// Is committed before it returns.
+    pub async fn fallocate(&self, handle: Handle, range: Range<u64>, how: Allocate) -> Result<()> {
+        self.0.writer.fallocate(handle, range, how).await
+    }
+
+    /// Saves what any handle on this node has written to the file.
+    pub async fn fsync(&self, handle: Handle) -> Result<()> {
+        self.0.writer.fsync(handle).await
+    }
+
+    /// At each `close`: saves the handle's writes, and lets go of `owner`'s locks on the file.
+    pub async fn flush(&self, handle: Handle, owner: Option<LockOwner>) -> Result<()> {
+        let opened = self.0.files.opened(handle)?;
+        let saved = if opened.writable { self.0.writer.fsync(handle).await } else { Ok(()) };
+        let unlocked = match owner {
+            Some(owner) => self.0.locks.unlock_if_held(opened, owner, 0..u64::MAX).await,
+            None => Ok(()),
+        };
+        saved.and(unlocked)
+    }
+
+    /// Closes a file, and lets go of the locks taken through this handle.
+    pub fn release(&self, handle: Handle) {
+        if let Some(opened) = self.0.files.remove_handle(handle).filter(|it| it.locker.get().is_some()) {
+            self.0.session.host().spawn(self.0.locks.clone().unlock_handle(handle, opened));
+        }
+    }
+}
+
+/// Advisory locks.
+impl Client {
+    /// Without `wait`, fails with `Locked` if another owner is in the way.
+    pub async fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
+        self.0.locks.lock(handle, lock, wait).await
+    }
+
+    /// An owner that has heard of its lost lock, and gives up the whole file, may start afresh.
+    pub async fn unlock(&self, handle: Handle, owner: LockOwner, range: Range<u64>) -> Result<()> {
+        self.0.locks.unlock(handle, owner, range).await
+    }
+
+    /// A lock that is in the way of this one, and the node that holds it.
+    pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<(NodeId, Lock)>> {
+        self.0.locks.test_lock(handle, lock).await
+    }
+}
+
+/// Serving the kernel's page cache.
+impl Client {
+    /// A read whose bytes the kernel keeps until [`Kernel::drop_pages`](crate::Kernel::drop_pages).
+    pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
+        self.0.reader.fill_pages(handle, offset, len).await
+    }
+
+    /// A write of the kernel's own dirty pages. Their writer was told long ago that it had succeeded, and the
+    /// kernel reports a failure to whoever next touches the file. So they are taken even on a full cluster, and
+    /// if they cannot be, every handle that could have mapped them fails.
+    pub async fn write_back(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
+        self.0.writer.write_back(handle, offset, data).await
+    }
+
+    /// Attributes for use while a fill is unanswered. [`getattr`](Client::getattr) could wait for that fill.
+    pub async fn peek(&self, ino: Ino) -> Result<Attr> {
+        self.0.metadata.peek(ino).await
+    }
+
+    /// For a kernel that may have seen the file shorter than it was when the handle was opened.
+    pub async fn show_size(&self, handle: Handle) -> Result<()> {
+        self.0.session.show_size(handle).await
+    }
+
+    /// Whether anything here is waiting for the kernel to drop a file's pages.
+    pub fn is_dropping_pages(&self, ino: Ino) -> bool {
+        self.0.session.is_dropping_pages(ino)
+    }
+
+    /// Says that a handle will not be read, so that other writers need not tell this node of growth.
+    pub fn make_write_only(&self, handle: Handle) -> Result<()> {
+        self.0.files.opened(handle)?.reading.take();
+        Ok(())
+    }
+}

@@ -1,0 +1,42 @@
+//! Bytes in the kernel's page cache, which `mmap`, `sendfile` and `exec` read without asking.
+//!
+//! They are filled only under a token, and dropped when it is let go. Pages have no timeout, so
+//! dropping them when the lease lapses is left to the mount, which can do it for a stopped node too.
+
+use std::pin::pin;
+
+use futures::FutureExt;
+use futures::future::select;
+use larkfs_base::Rope;
+use larkfs_meta::{Purpose, Query};
+
+use super::{Destination, Reader};
+use crate::{Handle, Result};
+
+impl Reader {
+    pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
+        let opened = self.files.opened(handle)?;
+        let ino = opened.file().ino;
+        // Once a drop is waiting for this fill, another node's commit may be too, and ours for that.
+        let in_the_way = pin!(self.session.until_dropping_pages(ino).map(Ok));
+        let placed = pin!(self.place_appends(opened.file(), offset.saturating_add(len as u64)));
+        select(placed, in_the_way).await.factor_first().0?;
+        loop {
+            self.session.wait_for_lease().await;
+            let Some(since) = self.session.pages_held_since(ino) else {
+                self.session
+                    .ask(Query::Inode { ino, from: offset, purpose: Purpose::FillPages })
+                    .await
+                    .outcome?;
+                continue;
+            };
+            let bytes = self.read_as(Destination::PageCache, &opened, offset, len).await?;
+            if self.session.lend_pages(ino, since) {
+                if bytes.len() < len {
+                    opened.file().kernel_size.update(|size| size.min(offset + bytes.len() as u64));
+                }
+                return Ok(bytes);
+            }
+        }
+    }
+}

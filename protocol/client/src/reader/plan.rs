@@ -1,0 +1,104 @@
+//! The plan of one read: for each part of a range, whether its bytes are at hand or where they are stored.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use larkfs_base::{Bytes, KIB, Rope, Span};
+use larkfs_cache::Cache;
+use larkfs_host::Class;
+use larkfs_meta::{Data, InodeView};
+
+static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
+
+/// Where the bytes of a range of a file are to be had. What it leaves out is holes.
+pub(super) struct Plan {
+    /// Ends at the end of the file, if that comes first.
+    pub range: Range<u64>,
+    pub file_size: u64,
+    parts: BTreeMap<u64, Part>,
+}
+
+enum Part {
+    Here(Rope),
+    Stored(Span),
+}
+
+impl Part {
+    fn len(&self) -> u64 {
+        match self {
+            Part::Here(bytes) => bytes.len() as u64,
+            Part::Stored(span) => span.len.into(),
+        }
+    }
+
+    fn slice(&self, range: Range<u64>) -> Part {
+        match self {
+            Part::Here(bytes) => Part::Here(bytes.slice(range.start as usize..range.end as usize)),
+            Part::Stored(span) => {
+                Part::Stored(span.slice(range.start as u32, (range.end - range.start) as u32))
+            }
+        }
+    }
+}
+
+impl Plan {
+    /// A plan that is all holes so far.
+    pub fn new(range: Range<u64>, file_size: u64) -> Plan {
+        Plan { range, file_size, parts: BTreeMap::new() }
+    }
+
+    pub fn add_extents(&mut self, view: &InodeView, range: Range<u64>) {
+        let first = view.extents.partition_point(|extent| extent.end() <= range.start);
+        for extent in view.extents[first..].iter().map_while(|extent| extent.clip(range.clone())) {
+            let part = match extent.data {
+                Data::Inline(bytes) => Part::Here(bytes.into()),
+                Data::Stored(span) => Part::Stored(span),
+            };
+            self.parts.insert(extent.offset, part);
+        }
+    }
+
+    /// Replaces what is planned for `range` with `bytes`, or with a hole.
+    pub fn paint(&mut self, range: Range<u64>, bytes: Option<Rope>) {
+        while let Some((&start, part)) = self.parts.range(..range.end).next_back()
+            && start + part.len() > range.start
+        {
+            let head = (start < range.start).then(|| (start, part.slice(0..range.start - start)));
+            let tail = (start + part.len() > range.end)
+                .then(|| (range.end, part.slice(range.end - start..part.len())));
+            self.parts.remove(&start);
+            self.parts.extend(head.into_iter().chain(tail));
+        }
+        self.parts.extend(bytes.map(|bytes| (range.start, Part::Here(bytes))));
+    }
+
+    pub fn spans(&self) -> Vec<Span> {
+        self.parts
+            .values()
+            .filter_map(|part| if let Part::Stored(span) = part { Some(*span) } else { None })
+            .collect()
+    }
+
+    /// Fetches all the parts. On failure, returns a span that could not be read and its offset in the file.
+    pub async fn fetch(&self, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
+        let fetch = async |(&at, part): (&u64, &Part)| match part {
+            Part::Here(bytes) => Ok(bytes.clone()),
+            Part::Stored(span) => cache.read(*span, Class::Read).await.or(Err((at, *span))),
+        };
+        let fetched = try_join_all(self.parts.iter().map(fetch)).await?;
+        let mut bytes = Rope::new();
+        for (&start, part) in self.parts.keys().zip(fetched) {
+            pad(&mut bytes, start - self.range.start);
+            bytes.append(part);
+        }
+        pad(&mut bytes, self.range.end - self.range.start);
+        Ok(bytes)
+    }
+}
+
+fn pad(bytes: &mut Rope, len: u64) {
+    while (bytes.len() as u64) < len {
+        bytes.push(Bytes::from_static(&ZEROS[..(len as usize - bytes.len()).min(ZEROS.len())]));
+    }
+}

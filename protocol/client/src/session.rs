@@ -1,0 +1,176 @@
+//! This node's session with the managers: its lease, its calls, and the tokens under which it caches their answers.
+//!
+//! The session is the only owner of the token table. Whenever a token goes, for whatever reason, the session also
+//! invalidates what the kernel was allowed to keep under it.
+//!
+//! | File | Mechanism |
+//! |---|---|
+//! | `calls` | Asking managers, and deciding which answers may be believed. |
+//! | `tokens` | The table of tokens, with the facts that each covers. |
+//! | `cached` | Reading that table under a valid lease, and lending its facts to the kernel. |
+//! | `recall` | Letting go of tokens. |
+//! | `invalidations` | Tracking what the kernel has been told to drop, until it has done so. |
+//! | `size_notices` | Telling the kernel that an open file has grown. |
+//! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
+//! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
+
+mod cached;
+mod calls;
+mod invalidations;
+mod openers;
+mod recall;
+mod size_notices;
+mod sweep;
+mod tokens;
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::channel::oneshot;
+use larkfs_base::{LeaseId, ShardId};
+use larkfs_host::{Host, Signal};
+use larkfs_map::{HeldLease, View};
+use larkfs_meta::{Router, Token};
+
+use self::calls::ShardSession;
+pub(crate) use self::calls::{Order, inode_in};
+use self::invalidations::PendingInvalidations;
+pub(crate) use self::tokens::Page;
+use self::tokens::Tokens;
+use crate::files::{File, OpenFiles};
+use crate::{Error, Kernel};
+
+/// A handle on the session. Its clones share one state.
+#[derive(Clone)]
+pub(crate) struct Session(Rc<State>);
+
+struct State {
+    view: View,
+    files: OpenFiles,
+    kernel: Rc<dyn Kernel>,
+
+    router: Router,
+    /// See [`larkfs_meta::ChangeId::run`].
+    run: OnceCell<u64>,
+    shards: RefCell<BTreeMap<ShardId, ShardSession>>,
+    left_roll: Signal,
+    /// Questions in flight, by the token that would answer them.
+    asking: RefCell<BTreeMap<Token, Rc<Signal>>>,
+
+    /// The lease under which `tokens` and the files' locks are held.
+    lease: Cell<Option<LeaseId>>,
+    tokens: RefCell<Tokens>,
+    invalidations: PendingInvalidations,
+    sweeping: Cell<bool>,
+}
+
+impl Session {
+    pub fn start(view: &View, files: &OpenFiles, kernel: Rc<dyn Kernel>) -> Session {
+        let session = Session(Rc::new(State {
+            view: view.clone(),
+            files: files.clone(),
+            kernel,
+            router: Router::new(view),
+            run: OnceCell::new(),
+            shards: RefCell::default(),
+            left_roll: Signal::default(),
+            asking: RefCell::default(),
+            lease: Cell::new(None),
+            tokens: RefCell::default(),
+            invalidations: PendingInvalidations::new(view.host(), files),
+            sweeping: Cell::new(false),
+        }));
+        let (holder, opener) = (session.clone(), session.clone());
+        view.rpc().serve(move |_, recall| holder.clone().answer_recall(recall));
+        view.rpc().serve(move |_, which| opener.clone().answer_which_open(which));
+        view.host().spawn(session.clone().watch_lease());
+        session
+    }
+
+    pub fn host(&self) -> &Host {
+        self.0.view.host()
+    }
+
+    pub fn view(&self) -> &View {
+        &self.0.view
+    }
+
+    /// Runs `work` to its end in a task of its own, whether or not the caller goes on waiting for the result.
+    pub async fn run_detached<T: 'static>(&self, work: impl Future<Output = T> + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.host().spawn(async move { drop(sender.send(work.await)) });
+        match result.await {
+            Ok(result) => result,
+            Err(oneshot::Canceled) => std::future::pending().await, // The node has crashed.
+        }
+    }
+
+    /// Returns the lease, if it is valid at this instant. If the lease has changed, this first drops every token and
+    /// lock that was held under the earlier one. It must not wait, because callers rely on its answer in the same step.
+    pub fn sync_lease(&self) -> Option<HeldLease> {
+        let latest = self.0.view.lease().map(|lease| lease.id);
+        if self.0.lease.replace(latest) != latest {
+            let all = self.0.tokens.borrow().all();
+            self.let_go(all);
+            self.0.shards.borrow_mut().values_mut().for_each(|state| state.last_call = None);
+            self.lose_locks();
+            if latest.is_some() {
+                self.follow_sizes_anew();
+            }
+        }
+        self.0.view.valid_lease()
+    }
+
+    /// Notices the end of the lease at once, even with no call being made.
+    async fn watch_lease(self) {
+        loop {
+            self.sync_lease();
+            self.0.view.lease_changed().notified().await;
+        }
+    }
+
+    pub async fn wait_for_lease(&self) -> HeldLease {
+        self.0.view.lease_changed().wait_for(|| self.sync_lease()).await
+    }
+
+    /// The lease under which tokens and locks are held, as of the last [`Session::sync_lease`]. It may have lapsed.
+    pub fn lease(&self) -> Option<LeaseId> {
+        self.0.lease.get()
+    }
+
+    /// The lease has ended, and others may have taken its locks and written under them.
+    fn lose_locks(&self) {
+        for file in self.0.files.all() {
+            if file.locks.take().lease().is_some() {
+                self.host().meters().add("client_locks_lost", 1);
+                self.give_up_writes(&file, Error::LockLost);
+            }
+        }
+    }
+
+    /// Drops the writes that are not in a commit, and fails the handles that could have made them.
+    pub fn give_up_writes(&self, file: &File, error: Error) {
+        let mut buffer = file.buffer.borrow_mut();
+        if let Some(last) = buffer.batches.back().filter(|last| !last.sent) {
+            buffer.lost = Some((last.number, error));
+            tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
+            self.host().meters().add("client_writes_failed", 1);
+        }
+        drop(buffer);
+        file.discard_writes();
+        self.fail_handles(file, error);
+    }
+
+    /// Makes every handle that could have written the file report `error` from now on.
+    pub fn fail_handles(&self, file: &File, error: Error) {
+        for opened in file.handles.borrow().iter().filter_map(|&handle| self.0.files.opened(handle).ok()) {
+            if opened.writable || opened.locker.get().is_some() && error == Error::LockLost {
+                opened.failure.set(Some(error));
+                opened.failure_reported.set(false);
+            }
+        }
+        // The kernel has seen the size and the bytes that they would have made.
+        self.let_go(vec![Token::Inode(file.ino), Token::Pages(file.ino)]);
+    }
+}

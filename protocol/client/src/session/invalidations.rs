@@ -1,0 +1,106 @@
+//! What the kernel has been told to drop from its caches, and has not yet dropped.
+//!
+//! A token leaves the table at once, but the kernel may take a while. No manager is told that a token is gone until
+//! the kernel has finished, or another node's change could return while a program here still sees the old state.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use larkfs_base::{Ino, ShardId};
+use larkfs_host::{Host, Signal};
+use larkfs_meta::Term;
+
+use crate::Forgetting;
+use crate::files::OpenFiles;
+
+/// See [`PendingInvalidations::wait`].
+const TRUNCATION_PATIENCE: Duration = Duration::from_millis(250);
+
+/// The term that granted the token, and the inode if the invalidation is of pages.
+type Pending = (Term, Option<Ino>);
+
+/// The invalidations that are under way, in the order in which they began.
+pub(super) struct PendingInvalidations(Rc<State>);
+
+struct State {
+    host: Host,
+    files: OpenFiles,
+    items: RefCell<BTreeMap<(ShardId, u64), Pending>>,
+    next: Cell<u64>,
+    changed: Signal,
+}
+
+impl PendingInvalidations {
+    pub fn new(host: &Host, files: &OpenFiles) -> PendingInvalidations {
+        let (items, next, changed) = Default::default();
+        PendingInvalidations(Rc::new(State {
+            host: host.clone(),
+            files: files.clone(),
+            items,
+            next,
+            changed,
+        }))
+    }
+
+    /// Remembers an invalidation until the kernel has carried it out.
+    pub fn track(&self, shard: ShardId, term: Term, pages: Option<Ino>, mut forgetting: Forgetting) {
+        if (&mut forgetting).now_or_never().is_some() {
+            return;
+        }
+        let state = self.0.clone();
+        let key = (shard, state.next.replace(state.next.get() + 1));
+        state.items.borrow_mut().insert(key, (term, pages));
+        state.changed.notify();
+        self.0.host.spawn(async move {
+            forgetting.await;
+            state.items.borrow_mut().remove(&key);
+            state.changed.notify();
+        });
+    }
+
+    pub fn has_pages(&self, ino: Ino) -> bool {
+        self.any(ino.shard(), u64::MAX, |_, pages| pages == Some(ino))
+    }
+
+    pub fn has_any_in(&self, shard: ShardId) -> bool {
+        self.any(shard, u64::MAX, |_, _| true)
+    }
+
+    /// Waits for those of the shard's present invalidations that `matters` selects.
+    ///
+    /// While the kernel truncates a file, it writes none of that file's dirty pages and so cannot drop them. It drops
+    /// them all by itself once the truncation has been answered. Waiting for those would be waiting for ourselves.
+    pub async fn wait(&self, shard: ShardId, matters: impl Fn(Term, Option<Ino>) -> bool) {
+        let before = self.0.next.get();
+        let mut patient = true;
+        loop {
+            let awaited = |term, pages: Option<Ino>| {
+                matters(term, pages) && (patient || !pages.is_some_and(|ino| self.0.files.is_truncating(ino)))
+            };
+            let done = self.0.changed.wait_until(|| !self.any(shard, before, awaited));
+            if self.0.host.timeout(TRUNCATION_PATIENCE, done).await.is_ok() {
+                return;
+            }
+            patient = false;
+        }
+    }
+
+    pub async fn wait_until_empty(&self) {
+        self.0.changed.wait_until(|| self.0.items.borrow().is_empty()).await;
+    }
+
+    pub async fn wait_until_has_pages(&self, ino: Ino) {
+        self.0.changed.wait_until(|| self.has_pages(ino)).await;
+    }
+
+    fn any(&self, shard: ShardId, before: u64, matters: impl Fn(Term, Option<Ino>) -> bool) -> bool {
+        self.0
+            .items
+            .borrow()
+            .range((shard, 0)..(shard, before))
+            .any(|(_, &(term, pages))| matters(term, pages))
+    }
+}

@@ -1,0 +1,128 @@
+//! Letting go of tokens: when they are recalled, when a term or the lease ends, and when the table is too large.
+//!
+//! A token leaves the table at once, and the kernel is told to drop what it was lent under that token.
+
+use std::collections::BTreeMap;
+
+use larkfs_base::{Ino, ShardId};
+use larkfs_meta::{Answer, Name, Recall, Serial, Term, Token};
+
+use super::Session;
+use super::tokens::Ticket;
+
+impl Session {
+    pub(super) fn learn<T>(&self, call: Ticket, answer: &Answer<T>) -> Vec<Token> {
+        let granted = self.0.tokens.borrow_mut().learn(call, answer, self.host().now());
+        let excess = self.0.tokens.borrow().excess();
+        self.give_back(excess);
+        granted
+    }
+
+    /// False if `term` is over.
+    pub(super) fn meet_term(&self, shard: ShardId, term: Term) -> bool {
+        let known = self.with_shard(shard, |state| state.term);
+        if term > known {
+            self.with_shard(shard, |state| state.term = term);
+            let old = self.0.tokens.borrow().of_shard(shard).cloned().collect();
+            self.let_go(old);
+        }
+        term >= known
+    }
+
+    pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Ino> {
+        let Recall { shard, serial, tokens, size } = recall;
+        self.host().meters().add("client_recalls", 1);
+        self.meet_term(shard, serial.term);
+        self.let_go(tokens.clone());
+        if let Some(&Token::Size(ino)) = tokens.iter().find(|token| matches!(token, Token::Size(_))) {
+            self.grow(ino, size);
+        }
+        if let [Token::Owner(ino)] = tokens[..] {
+            self.0.kernel.renew_owner(ino).await;
+        }
+        let has_changed = |ino| tokens.contains(&Token::Pages(ino)) || tokens.contains(&Token::Size(ino));
+        self.0
+            .invalidations
+            .wait(shard, |term, pages| term < serial.term || pages.is_none_or(has_changed))
+            .await;
+
+        let still_read =
+            if tokens.is_empty() { self.0.files.read_in(shard) } else { self.0.files.still_read(&tokens) };
+        for &ino in &still_read {
+            self.0.tokens.borrow_mut().hold(Token::Size(ino), serial, Ticket::default(), self.host().now());
+        }
+        still_read
+    }
+
+    /// Returns those that were held, with the serials of their grants.
+    pub fn let_go(&self, tokens: Vec<Token>) -> Vec<(Token, Serial)> {
+        let kernel = &self.0.kernel;
+        let mut were_held = Vec::new();
+        for token in tokens {
+            let Some(held) = self.0.tokens.borrow_mut().let_go(&token) else { continue };
+            if held.lent {
+                let (forgetting, pages) = match &token {
+                    Token::Inode(ino) => (kernel.forget_attrs(*ino), None),
+                    Token::Name(dir, name) => (kernel.forget_names(*dir, Some(name)), None),
+                    Token::Listing(dir) => (kernel.forget_names(*dir, None), None),
+                    Token::Pages(ino) => (kernel.drop_pages(*ino), Some(*ino)),
+                    Token::Size(_) | Token::Owner(_) => unreachable!("nothing is lent under it"),
+                };
+                self.0.invalidations.track(token.ino().shard(), held.serial.term, pages, forgetting);
+            }
+            were_held.push((token, held.serial));
+        }
+        were_held
+    }
+
+    /// Lets go of tokens, and tells their managers in the background.
+    pub(super) fn give_back(&self, tokens: Vec<Token>) {
+        let mut by_shard: BTreeMap<ShardId, Vec<(Token, Serial)>> = BTreeMap::new();
+        for (token, serial) in self.let_go(tokens) {
+            by_shard.entry(token.ino().shard()).or_default().push((token, serial));
+        }
+        for (shard, surrendered) in by_shard {
+            let session = self.clone();
+            self.host().spawn(async move { session.surrender(shard, surrendered).await });
+        }
+    }
+
+    /// Takes back one of the names that the kernel may have under a listing, which stays held.
+    pub fn invalidate_listed_name(&self, dir: Ino, name: &Name) {
+        let now = self.host().now();
+        let held =
+            self.0.tokens.borrow_mut().get(&Token::Listing(dir), now).map(|held| (held.serial, held.lent));
+        if let Some((serial, true)) = held {
+            self.0.invalidations.track(
+                dir.shard(),
+                serial.term,
+                None,
+                self.0.kernel.forget_names(dir, Some(name)),
+            );
+        }
+    }
+
+    /// After a write that went past the kernel's pages.
+    pub async fn drop_pages(&self, ino: Ino) {
+        if self.pages_held_since(ino).is_some() {
+            self.let_go(vec![Token::Pages(ino)]);
+        }
+        self.wait_for_pages(ino).await;
+    }
+
+    pub async fn wait_for_pages(&self, ino: Ino) {
+        if self.0.invalidations.has_pages(ino) {
+            self.0.invalidations.wait(ino.shard(), |_, pages| pages == Some(ino)).await;
+        }
+    }
+
+    /// Whether the kernel has been told to drop the file's pages, and has not finished.
+    pub fn is_dropping_pages(&self, ino: Ino) -> bool {
+        self.0.invalidations.has_pages(ino)
+    }
+
+    /// Ends as soon as [`Session::is_dropping_pages`] is true.
+    pub async fn until_dropping_pages(&self, ino: Ino) {
+        self.0.invalidations.wait_until_has_pages(ino).await;
+    }
+}

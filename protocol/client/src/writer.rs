@@ -1,0 +1,252 @@
+//! Writing: bytes wait in the file's buffer, stream out as segments, and are then committed (`commit.rs`).
+//!
+//! Bytes stay in the buffer until a commit is answered. On a full cluster they stay for as long as the file
+//! is open, while writes and flushes fail; if they are ever given up, every handle that could have
+//! written them fails from then on.
+
+mod commit;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{Either, join_all, select};
+use larkfs_base::{Bytes, Ino, MIB, SEGMENT_BYTES_MAX};
+use larkfs_cache::Cache;
+use larkfs_host::{Budget, Class, Permit};
+use larkfs_log::{Log, SaveError};
+use larkfs_meta::{FILE_BYTES_MAX, Refusal};
+
+use crate::files::buffer::{Batch, Edit, Stage};
+use crate::files::{File, OpenFiles};
+use crate::session::Session;
+use crate::traffic::Traffic;
+use crate::{Allocate, Error, Handle, Place, Result, Usage};
+
+/// The bound on the buffered bytes of all files together. Writers wait beyond it.
+const DIRTY_BYTES_MAX: usize = 128 * MIB;
+/// The least that a write counts for, so that tiny ones are bounded too.
+const WRITE_CHARGE_BYTES_MIN: usize = 256;
+const STUCK_RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// Buffers writes, and saves them.
+#[derive(Clone)]
+pub(crate) struct Writer {
+    files: OpenFiles,
+    session: Session,
+    log: Log,
+    cache: Cache,
+    traffic: Traffic,
+    dirty: Rc<Dirty>,
+}
+
+/// The writes that are buffered on this node.
+struct Dirty {
+    bytes: Budget,
+    /// The files that have a task committing their writes.
+    files: RefCell<BTreeSet<Ino>>,
+    writers_waiting: Cell<usize>,
+}
+
+impl Writer {
+    pub fn new(files: &OpenFiles, session: &Session, log: &Log, cache: &Cache, traffic: &Traffic) -> Writer {
+        let dirty = Dirty {
+            bytes: Budget::new(DIRTY_BYTES_MAX),
+            files: RefCell::default(),
+            writers_waiting: Cell::new(0),
+        };
+        Writer {
+            files: files.clone(),
+            session: session.clone(),
+            log: log.clone(),
+            cache: cache.clone(),
+            traffic: traffic.clone(),
+            dirty: Rc::new(dirty),
+        }
+    }
+
+    /// Whether the cluster has too little room to take more writes or files.
+    pub fn is_full(&self) -> bool {
+        self.log.is_full()
+    }
+
+    pub fn statfs(&self) -> Usage {
+        let space = self.log.space();
+        Usage { total_bytes: space.total_bytes, free_bytes: space.free_bytes }
+    }
+
+    pub async fn write(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
+        let file = self.writable(handle)?;
+        if !data.is_empty() {
+            self.check_space(&file)?;
+        }
+        self.put(handle, place, data).await?;
+        self.session.drop_pages(file.ino).await;
+        Ok(())
+    }
+
+    pub async fn write_back(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
+        let file = self.files.opened(handle)?.file().clone();
+        self.put(handle, Place::At(offset), data)
+            .await
+            .inspect_err(|&error| self.session.fail_handles(&file, error))
+    }
+
+    pub async fn fallocate(&self, handle: Handle, range: Range<u64>, how: Allocate) -> Result<()> {
+        if range.end > FILE_BYTES_MAX {
+            return Err(Refusal::FileTooLarge.into());
+        }
+        if range.is_empty() {
+            return Err(Refusal::Invalid.into());
+        }
+        if !how.zero && range.end - range.start > self.statfs().free_bytes {
+            return Err(Error::NoSpace);
+        }
+        let file = self.writable(handle)?;
+        let edits =
+            [how.zero.then(|| Edit::Punch(range.clone())), how.grow.then_some(Edit::GrowTo(range.end))];
+        edits.into_iter().flatten().for_each(|edit| self.buffer(&file, edit, None));
+        self.session.drop_pages(file.ino).await;
+        self.fsync(handle).await
+    }
+
+    pub async fn fsync(&self, handle: Handle) -> Result<()> {
+        let opened = self.files.opened(handle)?;
+        let committed = self.commit_writes(opened.file().ino).await;
+        self.session.wait_for_pages(opened.file().ino).await;
+        opened.check().and(committed)
+    }
+
+    pub async fn flush_all(&self) -> Result<()> {
+        join_all(self.files.all().iter().map(|file| self.commit_writes(file.ino))).await.into_iter().collect()
+    }
+
+    pub fn has_any_writes(&self) -> bool {
+        !self.dirty.files.borrow().is_empty()
+    }
+
+    pub fn writable(&self, handle: Handle) -> Result<Rc<File>> {
+        // The end of a lease must be noticed before a write that may have relied on its locks.
+        self.session.sync_lease();
+        let opened = self.files.opened(handle)?;
+        opened.check()?;
+        if opened.writable { Ok(opened.file().clone()) } else { Err(Error::BadHandle) }
+    }
+
+    async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
+        let start = if let Place::At(offset) = place { offset } else { 0 };
+        if start.saturating_add(data.len() as u64) > FILE_BYTES_MAX {
+            return Err(Refusal::FileTooLarge.into());
+        }
+        if data.len() > SEGMENT_BYTES_MAX {
+            return Err(Refusal::Invalid.into());
+        }
+        let file = self.writable(handle)?;
+        if !data.is_empty() {
+            let room = self.wait_for_room(&file, data.len().max(WRITE_CHARGE_BYTES_MIN)).await?;
+            self.writable(handle)?;
+            self.traffic.count("client_written_bytes", file.ino, data.len());
+            let edit = Edit::Put(place, data.into());
+            file.kernel_size.update(|size| edit.size_after(size));
+            self.buffer(&file, edit, room);
+        }
+        Ok(())
+    }
+
+    fn check_space(&self, file: &File) -> Result<()> {
+        let stuck = file.buffer.borrow().batches.front().and_then(|first| first.stuck);
+        stuck.or(self.log.is_full().then_some(Error::NoSpace)).map_or(Ok(()), Err)
+    }
+
+    /// `None` lets the kernel write out pages that it is dropping, which a commit may be waiting for.
+    async fn wait_for_room(&self, file: &File, bytes: usize) -> Result<Option<Permit>> {
+        if let Some(room) = self.dirty.bytes.try_take(bytes) {
+            return Ok(Some(room));
+        }
+        self.dirty.writers_waiting.update(|writers| writers + 1);
+        scopeguard::defer!(self.dirty.writers_waiting.update(|writers| writers - 1));
+        self.hurry();
+        let mut room = std::pin::pin!(self.dirty.bytes.take(bytes));
+        loop {
+            let dropping = std::pin::pin!(self.session.until_dropping_pages(file.ino));
+            match self.session.host().timeout(STUCK_RETRY_PAUSE, select(room.as_mut(), dropping)).await {
+                Ok(Either::Left((room, _))) => return Ok(Some(room)),
+                Ok(Either::Right(_)) => return Ok(None),
+                Err(_) => self.check_space(file)?,
+            }
+        }
+    }
+
+    /// Makes room. Open batches are left to fill, unless it is they that take up most of it.
+    fn hurry(&self) {
+        let files: Vec<_> =
+            self.dirty.files.borrow().iter().filter_map(|&ino| self.files.file(ino)).collect();
+        let unsealed = |file: &Rc<File>| file.buffer.borrow_mut().open_batch().map_or(0, |batch| batch.bytes);
+        let crowded = files.iter().map(unsealed).sum::<usize>() > DIRTY_BYTES_MAX / 2;
+        for file in &files {
+            if crowded {
+                self.seal(file);
+            }
+            file.changed.notify();
+        }
+    }
+
+    fn buffer(&self, file: &Rc<File>, edit: Edit, room: Option<Permit>) {
+        if file.buffer.borrow().is_full_for(edit.bytes()) {
+            self.seal(file);
+        }
+        let opens_batch = file.buffer.borrow_mut().open_batch().is_none();
+        file.buffer.borrow_mut().push(
+            edit,
+            room,
+            self.session.host().now(),
+            self.session.host().wall_clock(),
+        );
+        if file.buffer.borrow().is_full_for(1) {
+            self.seal(file);
+        }
+        if self.dirty.files.borrow_mut().insert(file.ino) {
+            self.session.host().spawn(self.clone().keep_committing(self.files.count_open(file.ino)));
+        } else if opens_batch {
+            file.changed.notify();
+        }
+    }
+
+    fn seal(&self, file: &Rc<File>) {
+        if let Some(batch) = file.buffer.borrow_mut().open_batch() {
+            self.start_saving(file, batch);
+            file.changed.notify();
+        }
+    }
+
+    fn start_saving(&self, file: &Rc<File>, batch: &mut Batch) {
+        if !batch.needs_segment() {
+            batch.stage = Stage::Ready(None);
+            return;
+        }
+        let (writer, file, number, data) = (self.clone(), file.clone(), batch.number, batch.data());
+        let _task = self.session.host().spawn_scoped(async move {
+            let _slot = file.saving.take(1).await;
+            loop {
+                let outcome = writer.log.save(file.ino.shard(), data.clone(), Class::Save).await;
+                file.changed.notify();
+                {
+                    let mut buffer = file.buffer.borrow_mut();
+                    let Some(batch) = buffer.batch(number) else { return };
+                    batch.stuck = outcome.as_ref().err().map(|error| match error {
+                        SaveError::NoSpace => Error::NoSpace,
+                        SaveError::TooFewNodes => Error::TooFewNodes,
+                    });
+                    if let Ok(saved) = outcome {
+                        batch.stage = Stage::Ready(Some(saved));
+                        return;
+                    }
+                }
+                writer.session.host().sleep(STUCK_RETRY_PAUSE).await;
+            }
+        });
+        batch.stage = Stage::Saving { _task };
+    }
+}

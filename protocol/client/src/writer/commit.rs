@@ -1,0 +1,172 @@
+//! Committing a file's buffered writes to its manager, once their bytes are stored.
+//!
+//! A file with buffered writes has one task that commits them, so commits keep their order.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::select;
+use larkfs_base::{Ino, Instant, MIB};
+use larkfs_meta::{Change, Done, Refusal, Token};
+
+use super::Writer;
+use crate::files::buffer::{Batch, Stage};
+use crate::files::{File, Open};
+use crate::session::Order;
+use crate::{Error, Result};
+
+const COMMIT_DELAY: Duration = Duration::from_secs(1);
+const COMMIT_BYTES: usize = 64 * MIB;
+const BATCHES_PER_COMMIT_MAX: usize = 16;
+
+/// What a file's committer should do next.
+enum Step {
+    Commit,
+    Wait(Option<Instant>),
+    End,
+}
+
+impl Writer {
+    /// Commits what has been written to the file so far.
+    pub async fn commit_writes(&self, ino: Ino) -> Result<()> {
+        let Some(file) = self.files.file(ino) else { return Ok(()) };
+        self.seal(&file);
+        let wanted = {
+            let mut buffer = file.buffer.borrow_mut();
+            let (Some(first), Some(last)) = (buffer.batches.front(), buffer.batches.back()) else {
+                return Ok(());
+            };
+            let wanted = first.number..=last.number;
+            if buffer.flushes.back() < Some(wanted.end()) {
+                buffer.flushes.push_back(*wanted.end());
+            }
+            wanted
+        };
+        file.changed.notify();
+        let began = self.session.host().now();
+        let settled = || {
+            let buffer = file.buffer.borrow();
+            match (buffer.batches.front().filter(|first| wanted.contains(&first.number)), buffer.lost) {
+                (Some(first), _) => first.stuck.map(Err),
+                (None, Some((last_lost, error))) if last_lost >= *wanted.start() => Some(Err(error)),
+                (None, _) => Some(Ok(())),
+            }
+        };
+        let outcome = file.changed.wait_for(settled).await;
+        self.session.host().meters().observe("client_flush", self.session.host().now() - began);
+        outcome
+    }
+
+    pub(super) async fn keep_committing(self, open: Open) {
+        let file = &open.file;
+        let mut last_commit = self.session.host().now();
+        loop {
+            match self.next_step(file, last_commit) {
+                Step::Commit => {
+                    self.commit(file).await;
+                    last_commit = self.session.host().now();
+                }
+                Step::Wait(Some(deadline)) => {
+                    drop(select(file.changed.notified(), self.session.host().sleep_until(deadline)).await)
+                }
+                Step::Wait(None) => file.changed.notified().await,
+                Step::End => break,
+            }
+        }
+        self.dirty.files.borrow_mut().remove(&file.ino);
+    }
+
+    fn next_step(&self, file: &Rc<File>, last_commit: Instant) -> Step {
+        let now = self.session.host().now();
+        let seal_time = file.buffer.borrow_mut().open_batch().map(|batch| batch.begun + COMMIT_DELAY);
+        if seal_time.is_some_and(|time| time <= now) {
+            self.seal(file);
+        }
+        let seal_time = seal_time.filter(|&time| time > now);
+        let stuck = file.buffer.borrow().batches.front().and_then(|first| first.stuck);
+        if let Some(error) = stuck.filter(|_| file.handles.borrow().is_empty()) {
+            self.session.give_up_writes(file, error);
+        }
+
+        let mut buffer = file.buffer.borrow_mut();
+        let Some(first) = buffer.batches.front().map(|first| first.number) else {
+            buffer.flushes.clear();
+            return Step::End;
+        };
+        buffer.flushes.retain(|&last| last >= first);
+        let ready = buffer.batches.iter().take_while(|batch| matches!(batch.stage, Stage::Ready(_)));
+        let (count, bytes) =
+            ready.clone().fold((0, 0), |(count, bytes), batch| (count + 1, bytes + batch.bytes));
+        let Some(last_ready) = ready.last() else { return Step::Wait(seal_time) };
+        let commit_time = last_commit + COMMIT_DELAY;
+        let due = buffer.flushes.front().is_some_and(|&last| last <= last_ready.number)
+            || buffer.batches.get(count).is_some_and(|next| next.stuck.is_some())
+            || now >= commit_time
+            || bytes >= COMMIT_BYTES
+            || self.dirty.writers_waiting.get() > 0;
+        if due {
+            Step::Commit
+        } else {
+            Step::Wait(Some(seal_time.map_or(commit_time, |time| time.min(commit_time))))
+        }
+    }
+
+    /// Commits the batches at the front that are ready.
+    async fn commit(&self, file: &Rc<File>) {
+        let ino = file.ino;
+        let turn = file.take_turn().await;
+        let only_under = file.locks.borrow().lease();
+        let (mut writes, mut mtime, mut appends) = (Vec::new(), None, false);
+        let is_ready = |batch: &&mut Batch| matches!(batch.stage, Stage::Ready(_));
+        for batch in
+            file.buffer.borrow_mut().batches.iter_mut().take_while(is_ready).take(BATCHES_PER_COMMIT_MAX)
+        {
+            batch.sent = true;
+            writes.extend(batch.writes());
+            mtime = Some(batch.mtime);
+            appends |= batch.has_appends();
+        }
+        let Some(mtime) = mtime else { return };
+        let order = Order::new(ino.shard(), Change::Commit { ino, writes, mtime }, vec![Token::Inode(ino)]);
+        let outcome = self.session.submit(Order { only_under, ..order }).await.outcome;
+
+        let sent = file.buffer.borrow().batches.iter().take_while(|batch| batch.sent).count();
+        match outcome {
+            Ok(Done::Inode(attr)) => {
+                let mut buffer = file.buffer.borrow_mut();
+                // Appends have landed behind another node's, further on than the kernel thinks.
+                if appends && self.files.is_behind(ino, attr.size) {
+                    self.session.grow(ino, attr.size);
+                }
+                buffer.size_hint = buffer.size_hint.max(attr.size);
+                for batch in buffer.batches.drain(..sent) {
+                    batch.saved().inspect(|saved| self.cache.offer(saved.segment(), batch.data()));
+                }
+                self.session.host().meters().add("client_commits", 1);
+            }
+            // Writes whose lock was lost meanwhile get no second try.
+            Err(Refusal::Fenced) if only_under.is_none() || only_under == file.locks.borrow().lease() => {
+                for batch in file.buffer.borrow_mut().batches.iter_mut().take(sent) {
+                    batch.sent = false;
+                    self.start_saving(file, batch);
+                }
+                self.session.host().meters().add("client_commits_fenced", 1);
+            }
+            failed => {
+                let error = match failed {
+                    Ok(_) | Err(Refusal::Fenced) => Error::LockLost,
+                    Err(refusal) => refusal.into(),
+                };
+                file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.sent = false);
+                self.session.give_up_writes(file, error);
+            }
+        }
+        file.commits.update(|commits| commits + 1);
+        drop(turn);
+        file.changed.notify();
+        if appends {
+            // A fill that could not wait for them has left them out.
+            self.session.let_go(vec![Token::Pages(ino)]);
+        }
+    }
+}
