@@ -8,6 +8,11 @@ fn names_and_attributes_are_shared_between_nodes() {
 }
 
 #[test]
+fn a_former_owner_has_no_rights() {
+    run("owners");
+}
+
+#[test]
 fn bytes_are_shared_between_nodes() {
     run("data");
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use rustix::thread::{CapabilitySet, capabilities};
 
 const PF_SIGNALED: u64 = 0x400;
 
@@ -52,13 +51,6 @@ pub(crate) fn is_renaming(thread: u32) -> Option<bool> {
     }
 }
 
-/// True if we may not look.
-pub(crate) fn may_act_as_any_owner(thread: u32) -> bool {
-    let owners = CapabilitySet::CHOWN | CapabilitySet::FOWNER;
-    let its = Pid::from_raw(thread as i32).and_then(|pid| capabilities(Some(pid)).ok());
-    its.is_none_or(|its| its.effective.intersects(owners))
-}
-
 pub(crate) fn belongs_to(thread: u32, process: u32) -> bool {
     fs::exists(format!("/proc/{process}/task/{thread}")).unwrap_or(false)
 }
@@ -79,6 +71,6 @@ pub(crate) fn is_being_killed(thread: u32) -> bool {
         && read(thread, "stat").and_then(flags).is_some_and(|flags| flags & PF_SIGNALED != 0)
 }
 
-fn read(thread: u32, file: &str) -> Option<String> {
+pub(crate) fn read(thread: u32, file: &str) -> Option<String> {
     Some(String::from_utf8_lossy(&fs::read(format!("/proc/{thread}/{file}")).ok()?).into_owned())
 }

@@ -204,7 +204,8 @@ impl Copies {
         self.ledger.borrow_mut().show(attr, || !self.device.has_inode(attr.ino))
     }
 
-    fn has(&self, attr: &Attr, need: Need) -> bool {
+    /// Whether the kernel's copy is sure to agree with `attr`.
+    pub fn has(&self, attr: &Attr, need: Need) -> bool {
         self.entry(attr.ino).is_some_and(|entry| match need {
             Need::Rights => entry.rights.is(Rights::of(attr)),
             Need::Size => entry.size.is(attr.size),

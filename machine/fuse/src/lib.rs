@@ -10,6 +10,7 @@ mod bridge;
 mod caller;
 mod calls;
 mod copies;
+mod credentials;
 mod delivery;
 mod errno;
 mod grants;

@@ -8,11 +8,12 @@ use super::Server;
 use super::records::permissions_of;
 use crate::copies::Need;
 use crate::errno::Result;
-use crate::wire::abi::{self, AttrOut, GetattrIn, SetattrIn, SetxattrIn, Size, StatfsOut, set};
+use crate::wire::abi::{self, AttrOut, GetattrIn, InHeader, SetattrIn, SetxattrIn, Size, StatfsOut, set};
 use crate::wire::{Reply, Request};
 
 const BLOCK_BYTES: u32 = 4096;
 const ACLS: &str = "system.posix_acl_";
+pub(super) const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 
 impl Server {
     pub(super) async fn getattr(&self, mut request: Request) -> Result<Reply> {
@@ -48,13 +49,7 @@ impl Server {
         let (given, began): (SetattrIn, _) = (request.record()?, self.host.now());
         let has = |field| given.valid & field != 0;
         let _resizing = has(set::SIZE).then(|| self.copies.begin_resizing(request.ino()));
-        let chooses = |time, now| has(time) && !has(now) && !has(set::SIZE);
-        if has(set::MODE | set::UID | set::GID)
-            || chooses(set::ATIME, set::ATIME_NOW)
-            || chooses(set::MTIME, set::MTIME_NOW)
-        {
-            self.require_owner(request.header, request.ino()).await?;
-        }
+        self.require_may_set(request.header, &given).await?;
         // For "now", the kernel fills in its own clock.
         let mut change = SetAttr {
             mode: has(set::MODE).then(|| permissions_of(given.mode)),
@@ -76,6 +71,20 @@ impl Server {
         let attr = self.imposed(&mut reply, request.header.pid, began, stat.attr);
         reply.push(&AttrOut { attr: self.attr(&attr), ..AttrOut::default() });
         Ok(reply)
+    }
+
+    async fn require_may_set(&self, caller: InHeader, given: &SetattrIn) -> Result<()> {
+        let (ino, has) = (Ino(caller.nodeid), |field| given.valid & field != 0);
+        if has(set::UID | set::GID) {
+            return self.require_may_chown(caller, ino, has(set::UID).then_some(given.uid)).await;
+        }
+        // A truncation sets the times too, but needs only the right to write.
+        let sets_times = has(set::ATIME | set::MTIME) && !has(set::SIZE);
+        match has(set::MODE) {
+            false if !sets_times => Ok(()),
+            false if has(set::ATIME_NOW) && has(set::MTIME_NOW) => self.require_may_touch(caller, ino).await,
+            _ => self.require_owner(caller, ino).await,
+        }
     }
 
     pub(super) async fn getxattr(&self, mut request: Request) -> Result<Reply> {

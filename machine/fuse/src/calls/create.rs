@@ -9,6 +9,7 @@ use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal, Stat};
 use rustix::io::Errno;
 
 use super::Server;
+use super::attrs::ACCESS_ACL;
 use super::files::access_of;
 use super::names::new_inode;
 use super::privileges::privileges;
@@ -16,7 +17,6 @@ use crate::errno::Result;
 use crate::wire::abi::{CreateIn, InHeader};
 use crate::wire::{Reply, Request};
 
-const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 const READ_AND_WRITE: u16 = 0o6;
 
 impl Server {

@@ -1,0 +1,111 @@
+"""What only an owner may do, when the kernel's copy of the inode still names a former owner."""
+
+import ctypes
+import os
+import struct
+
+from scenario import *
+
+OWNER, STRANGER, TEAM = 1000, 2000, 3000
+CLONE_NEWUSER = 0x10000000
+libc = ctypes.CDLL(None, use_errno=True)
+
+ACL = struct.pack("<I" + "HHi" * 5, 2, 1, 7, -1, 2, 7, OWNER, 4, 0, -1, 0x10, 7, -1, 0x20, 0, -1)
+CALLS = {
+    "fchmod": lambda file: os.fchmod(file, 0o666),
+    "fchown": lambda file: os.fchown(file, -1, os.getgid()),
+    "futimens": lambda file: os.utime(file, (1, 1)),
+    "touch": os.utime,
+    "set an ACL": lambda file: os.setxattr(file, "system.posix_acl_access", ACL),
+}
+
+
+def become(uid):
+    os.setgroups([])
+    os.setgid(uid)
+    os.setuid(uid)
+
+
+def enter_namespace(id_map):
+    """Leaves the caller as OWNER, with every capability in a new user namespace."""
+    entered, me = Event(), os.getpid()
+
+    def write_maps():
+        entered.wait()
+        for kind in "ug":
+            Path(f"/proc/{me}/{kind}id_map").write_text(id_map)
+
+    writer = start(write_maps) if id_map else None
+    become(OWNER)
+    assert libc.unshare(CLONE_NEWUSER) == 0
+    entered.set()
+    writer and finish(writer)
+
+
+def drop_capabilities():
+    assert libc.capset(struct.pack("Ii", 0x20080522, 0), bytes(24)) == 0
+
+
+@root_scenario
+def a_former_owner_on_a_stopped_node_has_no_rights_left(a, b, *_):
+    """The calls are made while the node is stopped, so nothing can have told its kernel of the new owner."""
+    identities = {
+        "plain": (OWNER, lambda: become(OWNER)),
+        "empty namespace": (OWNER, lambda: enter_namespace("")),
+        "own namespace": (OWNER, lambda: enter_namespace(f"{OWNER} {OWNER} 1")),
+        "root in a namespace": (OWNER, lambda: enter_namespace(f"0 {OWNER} 1\n{STRANGER} 5000 1\n{OWNER} 5001 1")),
+        "root without capabilities": (0, drop_capabilities),
+    }
+    cases = [(who, what) for who in identities for what in CALLS]
+    ready, taken = multiprocessing.Barrier(len(cases) + 1), Event()
+
+    def attempt(who, what):
+        file = os.open(b / f"{who}: {what}", os.O_RDONLY)
+        identities[who][1]()
+        os.fstat(file)
+        ready.wait(WAIT_SECONDS_MAX)
+        taken.wait()
+        with fails("EPERM", "EACCES", "EINVAL"):
+            CALLS[what](file)
+
+    for who, what in cases:
+        (a / f"{who}: {what}").touch()
+        os.chown(a / f"{who}: {what}", identities[who][0], identities[who][0])
+    attempts = [start(attempt, *case) for case in cases]
+    ready.wait(WAIT_SECONDS_MAX)
+    with down(1, by="pause"):
+        for path in a.iterdir():
+            os.chown(path, STRANGER, STRANGER)
+        changed_at = {path.name: path.stat().st_ctime_ns for path in a.iterdir()}
+        taken.set()
+        time.sleep(0.3)
+    for process in attempts:
+        process.join()
+    equal([path.name for path in a.iterdir() if path.stat().st_ctime_ns != changed_at[path.name]], [])
+    finish(*attempts)
+
+
+@root_scenario
+def capabilities_count_over_the_users_that_a_namespace_maps(a, b, *_):
+    def attempt():
+        file = os.open(b / "f", os.O_RDONLY)
+        enter_namespace(f"{OWNER} {OWNER} 1\n7 {STRANGER} 1")
+        for call in CALLS.values():
+            call(file)
+
+    (a / "f").touch()
+    os.chown(a / "f", STRANGER, STRANGER)
+    finish(start(attempt))
+
+
+@root_scenario
+def whoever_may_write_a_file_may_touch_it(a, b, *_):
+    for turn, right in enumerate(("o::w", "g::w", f"u:{OWNER}:w", f"g:{TEAM + 1}:w")):
+        path = a / str(turn)
+        path.touch(0o600)
+        os.chown(path, STRANGER, TEAM)
+        sh(f"setfacl -m {right} {path}")
+        as_user(OWNER, lambda: os.utime(b / path.name), groups=[TEAM, TEAM + 1] if turn else [])
+
+
+main()
