@@ -16,10 +16,12 @@ mod error;
 mod network;
 mod node;
 mod process;
+mod skips;
 mod volume;
 
 pub use cluster::{Cluster, MAX_NODES, Options};
 pub use error::{Error, Result};
 pub use network::{Cut, Direction, Link, Traffic};
 pub use node::{Node, Scope};
+pub use skips::{has_root, skip};
 pub use volume::Volume;

@@ -13,6 +13,7 @@ fn drill(faults: &str, options: &[&str]) -> String {
     let output = check.output().unwrap();
     let [report, faults] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "{faults}{report}");
+    may(&["setpriv", "--reuid=65534", "true"], "a second user for its rule about permissions");
     report.into()
 }
 
@@ -20,7 +21,7 @@ fn drill(faults: &str, options: &[&str]) -> String {
 fn may(command: &[&str], what: &str) -> bool {
     let works = Command::new(command[0]).args(&command[1..]).output().is_ok_and(|it| it.status.success());
     if !works {
-        eprintln!("SKIPPED: this needs {what}, and so root");
+        larkfs_cluster::skip(&format!("{what}, and so root"));
     }
     works
 }

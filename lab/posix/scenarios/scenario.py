@@ -28,13 +28,13 @@ def scenario(function):
 def root_scenario(function):
     if os.geteuid() == 0:
         return scenario(function)
-    print(f"skipped, as it needs root: {function.__name__}", file=sys.stderr)
+    print(f"SKIPPED {function.__name__}: needs root", file=sys.stderr)
 
 
 def real_time_scenario(function):
     if subprocess.run(["chrt", "--fifo", "1", "true"], stderr=subprocess.DEVNULL).returncode == 0:
         return scenario(function)
-    print(f"skipped, as it needs real-time priority: {function.__name__}", file=sys.stderr)
+    print(f"SKIPPED {function.__name__}: needs real-time priority", file=sys.stderr)
 
 
 def main():

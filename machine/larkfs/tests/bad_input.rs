@@ -183,8 +183,8 @@ fn status_of_something_that_is_no_mount() {
 #[test]
 fn an_ordinary_user_cannot_run_operator_commands() {
     const NOBODY: u32 = 65534;
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can act as another user");
+    if !larkfs_cluster::has_root() {
+        return;
     }
     let (cluster, dir) = (TestCluster::up(1, &[]), TempDir::new().unwrap());
     let node = cluster.nodes()[0];
@@ -223,8 +223,8 @@ fn a_machine_whose_address_changes_under_the_node() {
         until "$1" status "$MOUNT" | grep -q forming; do sleep 0.2; done
         ip address delete 10.9.0.1/32 dev lo && give 10.9.0.2
         wait $!"#;
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can mount in a network namespace");
+    if !larkfs_cluster::has_root() {
+        return;
     }
     let (attempt, mut command) =
         (Attempt { listen: "0.0.0.0:7400".into(), ..Attempt::new() }, Command::new("timeout"));
