@@ -1,7 +1,7 @@
 # `make demo` and `make test` first install whatever is missing.
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 
-.PHONY: audit build deb demo demo-down lint setup test test-long
+.PHONY: audit build deb demo demo-down lint setup test test-long test-package
 
 build: setup
 	cargo build --release --workspace
@@ -25,12 +25,17 @@ test: lint
 	scripts/test
 
 # A million fsx operations, a million names in one directory, Blender, the larger models and the slow drills.
-test-long:
+test-long: test-package
 	@scripts/setup long-tests
 	cargo build --release --workspace
 	cargo test --release -p larkfs-posix -- --ignored --nocapture
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs-lab --test check -- --ignored
+
+# The package, on three containers that boot systemd. It needs root, and takes two minutes once the program is built.
+test-package: build
+	@scripts/setup package-test
+	packaging/test "$$(packaging/build-deb target/release/larkfs target)"
 
 lint: setup
 	lab/sim/planted/run --check

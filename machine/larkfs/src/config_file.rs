@@ -4,9 +4,9 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::parser::ValueSource;
-use clap::{ArgMatches, Command};
+use clap::{Arg, ArgMatches, Command};
 
 /// The command line, with a flag added for each line of the file that nothing overrides.
 pub fn arguments(command: Command) -> Result<Vec<OsString>> {
@@ -14,16 +14,23 @@ pub fn arguments(command: Command) -> Result<Vec<OsString>> {
     // Errors are for the second parse to report, once the file has supplied what it can.
     let given = command.clone().ignore_errors(true).try_get_matches_from(&arguments);
     if let Ok(given) = &given
-        && let Some((given, options)) = given.subcommand_matches("node").zip(command.find_subcommand("node"))
+        && let Some((name, given)) = given.subcommand()
+        && let Some(invoked) = command.find_subcommand(name)
+        && option(invoked, "config").is_some()
         && let Some(path) = given.get_one::<PathBuf>("config")
     {
-        arguments
-            .extend(flags(path, options, given).with_context(|| format!("cannot use {}", path.display()))?);
+        let flags = flags(path, invoked, given);
+        arguments.extend(flags.with_context(|| format!("cannot use {}", path.display()))?);
     }
     Ok(arguments)
 }
 
-fn flags(path: &Path, options: &Command, given: &ArgMatches) -> Result<Vec<OsString>> {
+fn option<'a>(command: &'a Command, name: &str) -> Option<&'a Arg> {
+    command.get_arguments().find(|option| option.get_long() == Some(name))
+}
+
+/// The file holds options of `node`. Another command takes only those that it shares with `node`.
+fn flags(path: &Path, invoked: &Command, given: &ArgMatches) -> Result<Vec<OsString>> {
     let is_given =
         |id: &str| given.value_source(id).is_some_and(|source| source != ValueSource::DefaultValue);
     let mut flags = Vec::new();
@@ -34,8 +41,13 @@ fn flags(path: &Path, options: &Command, given: &ArgMatches) -> Result<Vec<OsStr
         let (name, value) =
             line.split_once('=').with_context(|| format!("line {number} is not `name = value`"))?;
         let (name, value) = (name.trim(), value.trim());
-        let Some(option) = options.get_arguments().find(|option| option.get_long() == Some(name)) else {
-            bail!("line {number}: there is no option `{name}`; see `larkfs node --help`");
+        let Some(option) = option(invoked, name) else {
+            // Such a command is not stopped by a misspelt name, which the node will report.
+            ensure!(
+                invoked.get_name() != "node",
+                "line {number}: there is no option `{name}`; see `larkfs node --help`"
+            );
+            continue;
         };
         let is_overridden = match option.get_id().as_str() {
             "new" | "join" => is_given("new") || is_given("join"),

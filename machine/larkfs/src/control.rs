@@ -3,24 +3,23 @@
 //! The mount table names that directory as the mount's source. So a command finds the node from any
 //! network namespace, and never touches the mount, which may be waiting for the cluster.
 
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use larkfs_base::Ino;
 use larkfs_map::Petition;
 use larkfs_operator::Place;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::mount_table::{self, Entry};
+
 const SOCKET_NAME: &str = "control";
-const MOUNT_TYPE: &[u8] = b"fuse.larkfs";
 const REQUEST_BYTES_MAX: u64 = 64 << 10;
 /// For a command that is slow to say what it wants, or to take its answer.
 const COMMAND_LIMIT: Duration = Duration::from_secs(1);
@@ -135,12 +134,7 @@ pub fn only_mount() -> Result<PathBuf> {
 
 /// Each node's data directory and mount point, the newest first.
 fn mounts() -> Result<Vec<(PathBuf, PathBuf)>> {
-    let table = fs::read("/proc/self/mounts").context("cannot read the mount table")?;
-    let parse = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
-        [source, mount, MOUNT_TYPE, ..] => Some((unescape(source), unescape(mount))),
-        _ => None,
-    };
-    Ok(table.rsplit(|&byte| byte == b'\n').filter_map(parse).collect())
+    Ok(mount_table::read()?.into_iter().filter(Entry::is_larkfs).map(|it| (it.source, it.dir)).collect())
 }
 
 fn find_data_directory(place: &Path) -> Result<PathBuf> {
@@ -160,21 +154,5 @@ fn find_data_directory(place: &Path) -> Result<PathBuf> {
             "{} is not a larkfs mount; if its node is still starting, give its data directory",
             place.display()
         ),
-    }
-}
-
-/// The mount table writes a space, for one, as `\040`.
-fn unescape(mut field: &[u8]) -> PathBuf {
-    let mut bytes = Vec::new();
-    loop {
-        let (byte, rest) = match field {
-            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', rest @ ..] => {
-                ((a & 7) << 6 | (b & 7) << 3 | c & 7, rest)
-            }
-            [byte, rest @ ..] => (*byte, rest),
-            [] => return OsString::from_vec(bytes).into(),
-        };
-        bytes.push(byte);
-        field = rest;
     }
 }

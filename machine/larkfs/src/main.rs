@@ -3,6 +3,7 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `node` | `larkfs node`: starting, serving and stopping |
+//! | `mount_point` | keeping saves off the local disk while no node is mounted |
 //! | `options`, `config_file`, `key_file`, `address` | what it is told, and the checks on that |
 //! | `commands`, `control` | the operator's commands, and how they reach the node |
 //! | `http` | metrics and the dashboard |
@@ -14,6 +15,8 @@ mod control;
 mod http;
 mod key_file;
 mod manual;
+mod mount_point;
+mod mount_table;
 mod node;
 mod options;
 mod units;
@@ -55,6 +58,13 @@ enum Command {
     ///
     /// SIGTERM stops it cleanly. SIGHUP makes it read its key file again.
     Node(Box<options::NodeOptions>),
+    /// Make a mount point refuse writes, even from root, whenever no node is mounted on it.
+    ///
+    /// Without this, a program that saves while the node is stopped writes to the local disk, and the next
+    /// mount hides the file. The directory is made if it is missing, and is marked immutable, as by `chattr +i`.
+    /// If it holds files or cannot be marked, an empty read-only file system covers it until the next boot.
+    /// A directory that has a node mounted on it is left alone. The service runs this command before each start.
+    ProtectMountPoint(mount_point::Protect),
     #[command(flatten)]
     Operate(commands::Command),
     /// Write the manual pages and shell completions into DIR.
@@ -83,6 +93,7 @@ fn run(command: Command) -> Result<Exit> {
         Command::Operate(command) => return command.run(),
         Command::Keygen { file } => key_file::create(&file)?,
         Command::Node(options) => node::run(*options)?,
+        Command::ProtectMountPoint(protect) => protect.run()?,
         Command::Manual { dir } => manual::write_all(Arguments::command(), &dir)?,
         Command::Guard => larkfs_fuse::guard()?,
     }

@@ -5,6 +5,7 @@
 
 mod answers;
 mod inbox;
+mod readiness;
 mod site;
 
 use std::cell::OnceCell;
@@ -21,6 +22,7 @@ use larkfs_runtime::{Baton, memory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::inbox::{Inbox, News, Post};
+use self::readiness::Readiness;
 use self::site::Site;
 use crate::options::NodeOptions;
 use crate::{http, key_file};
@@ -40,6 +42,7 @@ struct Parts {
 
 pub fn run(options: NodeOptions) -> Result<()> {
     prepare_process();
+    let readiness = Readiness::start(options.boot_wait)?;
     let Site { disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;
     let (mut inbox, post) = Inbox::new(listener)?;
@@ -75,6 +78,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                     Err(error) => break Err(error.into()),
                 }
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
+                readiness.report_mounted();
             }
             News::Unmounted => {
                 tracing::warn!("somebody has unmounted the file system");

@@ -66,6 +66,11 @@ pub struct NodeOptions {
     /// How long the scrub takes to read all that this node stores [default: a week]
     #[arg(long, env = "LARKFS_SCRUB_PERIOD", value_name = "SECONDS", value_parser = units::parse_seconds)]
     pub scrub_period: Option<Duration>,
+    /// Under systemd, how long the boot waits for the mount. After that the boot goes on, and the node mounts
+    /// as soon as it reaches its cluster
+    #[arg(long, env = "LARKFS_BOOT_WAIT", value_name = "SECONDS", value_parser = units::parse_seconds)]
+    #[arg(default_value = "30")]
+    pub boot_wait: Duration,
 }
 
 impl NodeOptions {

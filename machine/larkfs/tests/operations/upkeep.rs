@@ -111,7 +111,7 @@ fn a_node_that_starts_at_another_address_and_without_its_seed_rejoins_as_itself(
 }
 
 /// A node that the lab does not know of, and so would not stop.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {

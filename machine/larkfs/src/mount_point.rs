@@ -1,0 +1,94 @@
+//! `larkfs protect-mount-point`: makes the directory under the mount refuse writes.
+//!
+//! While no node is mounted, the mount point is a directory of the local disk. A save there would succeed, and the
+//! next mount would hide it. Permissions do not bind root, so the directory is marked immutable. That mark also
+//! holds from the first moment of the next boot, and while the service is disabled.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{IFlags, StatVfsMountFlags};
+use rustix::mount::{MountFlags, UnmountFlags};
+
+use crate::mount_table::{self, Entry};
+
+/// What the mount table shows as the source of a cover.
+const COVER_NAME: &str = "larkfs-is-not-mounted";
+
+/// The command's options.
+#[derive(clap::Args)]
+pub struct Protect {
+    /// Take --mount from a node's configuration FILE.
+    #[arg(long, env = "LARKFS_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The mount point.
+    #[arg(long, env = "LARKFS_MOUNT", value_name = "DIR")]
+    mount: PathBuf,
+    /// Make it an ordinary directory again.
+    #[arg(long)]
+    undo: bool,
+}
+
+impl Protect {
+    pub fn run(&self) -> Result<()> {
+        ensure!(rustix::process::geteuid().is_root(), "only root can protect a mount point, or undo that");
+        // Resolving a path that ends in a slash would ask the mount, which may be dead or waiting for its cluster.
+        let named: PathBuf = path::absolute(&self.mount)?.components().collect();
+        let dir = named.canonicalize().unwrap_or(named);
+        let top = mount_table::read()?.into_iter().find(|mount| mount.dir == dir);
+        let (shown, is_mounted) = (dir.display(), top.as_ref().is_some_and(Entry::is_larkfs));
+        if self.undo {
+            ensure!(!is_mounted, "larkfs is mounted on {shown}: stop the node first");
+            let is_covered = top.is_some_and(|mount| mount.source == Path::new(COVER_NAME));
+            release(&dir, is_covered).with_context(|| format!("cannot make {shown} an ordinary directory"))
+        } else if is_mounted {
+            Ok(())
+        } else {
+            protect(&dir).with_context(|| format!("cannot protect the mount point {shown}"))
+        }
+    }
+}
+
+fn protect(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    if rustix::fs::statvfs(dir)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
+        return Ok(());
+    }
+    // The mark does not protect what is already in the directory. A directory that has contents is not marked at
+    // all, since it may have been named by mistake. The second look finds what arrived just before the mark.
+    let is_empty = || fs::read_dir(dir).map(|mut entries| entries.next().is_none());
+    let shown = dir.display();
+    if is_empty()?
+        && let Err(error) = set_immutable(dir, true)
+    {
+        tracing::warn!(%error, "{shown} cannot be marked immutable, so it is protected only until the next boot");
+    } else if is_empty()? {
+        return Ok(());
+    } else {
+        tracing::warn!(
+            "{shown} holds local files, which the mount hides. To reach them and move them away, stop the node and run \
+             `larkfs protect-mount-point --undo --mount {shown}`"
+        );
+    }
+    Ok(rustix::mount::mount(COVER_NAME, dir, "tmpfs", MountFlags::RDONLY, c"mode=755")?)
+}
+
+fn release(dir: &Path, is_covered: bool) -> io::Result<()> {
+    if is_covered {
+        rustix::mount::unmount(dir, UnmountFlags::DETACH)?;
+    }
+    set_immutable(dir, false)
+}
+
+fn set_immutable(dir: &Path, is_immutable: bool) -> io::Result<()> {
+    let dir = File::open(dir)?;
+    // A file system that has no such flags has no mark to take away.
+    let mut flags = rustix::fs::ioctl_getflags(&dir).unwrap_or(IFlags::empty());
+    if flags.contains(IFlags::IMMUTABLE) != is_immutable {
+        flags.toggle(IFlags::IMMUTABLE);
+        rustix::fs::ioctl_setflags(&dir, flags)?;
+    }
+    Ok(())
+}
