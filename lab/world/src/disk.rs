@@ -10,6 +10,7 @@ use larkfs_host::disk::{Disk, DiskSpace, File};
 use crate::file::Inode;
 
 const CAPACITY_BYTES: u64 = 1 << 40;
+const SECTOR_BYTES: u64 = 4096;
 
 /// The chance that each kind of call fails.
 #[derive(Debug, Clone, Copy, Default)]
@@ -55,6 +56,8 @@ struct State {
     is_copy: bool,
     capacity_bytes: u64,
     faults: DiskFaults,
+    /// Files' names, each with the offset of a sector that cannot be read until it is written whole.
+    bad_sectors: Vec<(String, u64)>,
     changes_until_power_loss: Option<u32>,
     random: fastrand::Rng,
 }
@@ -107,6 +110,7 @@ impl SimulatedDisk {
             is_copy: false,
             capacity_bytes: CAPACITY_BYTES,
             faults: DiskFaults::default(),
+            bad_sectors: Vec::new(),
             changes_until_power_loss: None,
             random: fastrand::Rng::with_seed(seed),
         };
@@ -148,6 +152,25 @@ impl SimulatedDisk {
         lock(&self.state).faults = faults;
     }
 
+    /// Makes the sector at `offset` of a file unreadable, until it is written whole or the file is removed.
+    pub fn spoil_sector(&self, name: &str, offset: u64) {
+        lock(&self.state).bad_sectors.push((name.to_owned(), offset - offset % SECTOR_BYTES));
+    }
+
+    /// Zero if there is no such file.
+    pub fn size_of(&self, name: &str) -> u64 {
+        lock(&self.state).names.get(name).map_or(0, |inode| lock(inode).size())
+    }
+
+    /// Durably cuts a file short, behind its node's back.
+    pub fn truncate(&self, name: &str, size: u64) {
+        if let Some(inode) = lock(&self.state).names.get(name) {
+            let mut inode = lock(inode);
+            inode.set_size(size);
+            inode.sync();
+        }
+    }
+
     /// Writes that need more than this fail. It may be less than is in use, as when others fill the disk.
     pub fn set_capacity(&self, bytes: u64) {
         lock(&self.state).capacity_bytes = bytes;
@@ -186,6 +209,7 @@ impl SimulatedDisk {
         state.is_copy = image.is_copy;
         state.durable_names = state.names.clone();
         state.unsynced_names.clear();
+        state.bad_sectors.clear();
     }
 
     pub fn wipe(&self) {
@@ -244,6 +268,7 @@ impl Disk for Mounted {
         let mut state = self.to_change()?;
         state.names.get(name).ok_or(ErrorKind::NotFound)?;
         state.change_names(vec![(name.to_owned(), None)]);
+        state.bad_sectors.retain(|(spoiled, _)| spoiled != name);
         Ok(())
     }
 
@@ -289,7 +314,14 @@ impl File for Opened {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.disk.to_read()?.roll(&self.name, |faults| faults.read_errors)?;
+        let mut state = self.disk.to_read()?;
+        state.roll(&self.name, |faults| faults.read_errors)?;
+        let end = offset.saturating_add(buffer.len() as u64);
+        let is_touched =
+            |(name, at): &(String, u64)| *name == self.name && *at < end && offset < at + SECTOR_BYTES;
+        if state.bad_sectors.iter().any(is_touched) {
+            return Err(io::Error::other("simulated bad sector"));
+        }
         let inode = lock(&self.inode);
         if !buffer.is_empty() && offset.saturating_add(buffer.len() as u64) > inode.size() {
             return Err(ErrorKind::UnexpectedEof.into());
@@ -299,7 +331,7 @@ impl File for Opened {
     }
 
     fn write_at(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
-        let mut state = self.disk.to_change()?;
+        let (mut state, start) = (self.disk.to_change()?, offset);
         for piece in pieces {
             state.roll(&self.name, |faults| faults.write_errors)?;
             if state.capacity_bytes < CAPACITY_BYTES {
@@ -311,6 +343,9 @@ impl File for Opened {
             lock(&self.inode).write(offset, piece);
             offset += piece.len() as u64;
         }
+        state
+            .bad_sectors
+            .retain(|(name, at)| *name != self.name || *at < start || offset < at + SECTOR_BYTES);
         Ok(())
     }
 

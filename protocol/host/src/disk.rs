@@ -43,3 +43,13 @@ pub trait File: Send + Sync {
     /// After a failure, unsynced writes may be lost even if a later call succeeds.
     fn sync(&self) -> io::Result<()>;
 }
+
+/// How often a read must fail before the bytes count as lost. Giving bytes up cannot be undone, and a loose cable
+/// fails some reads only.
+const READ_TRIES: usize = 8;
+
+/// Like [`File::read_at`], for a caller that will treat a failure as a bad sector.
+pub fn read_with_retries(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    (1..READ_TRIES)
+        .fold(file.read_at(offset, buffer), |last, _| last.or_else(|_| file.read_at(offset, buffer)))
+}

@@ -7,11 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use larkfs_host::disk::{Disk, File};
+use larkfs_host::disk::{Disk, File, read_with_retries};
 use larkfs_stripe::BLOCK_BYTES;
 
 use crate::format::{self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, TABLE_BYTES, ZONE_BYTES};
 use crate::index::{Index, Place};
+
+/// The unit in which a disk fails to read.
+const SECTOR_BYTES: usize = 4096;
+/// With more in its tables the whole disk is failing, and the store is left as it is.
+const BAD_SECTORS_MAX: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -33,11 +38,32 @@ pub struct Recovered {
 pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let file = disk.open(format::FILE_NAME)?;
     let size = file.size()?;
-    check_label(&*file, size)?;
     let zones = size.div_ceil(ZONE_BYTES).max(1) as u32;
-    let mut entries = Vec::new();
+    let (mut entries, mut bad_sectors) = (Vec::new(), Vec::new());
+    let mut label = None;
     for zone in 0..zones {
-        read_table(&*file, size, zone, &mut entries)?;
+        let table = read_table(&*file, size, zone, &mut bad_sectors)?;
+        for (cell, bytes) in (zone * CELLS_PER_ZONE..).zip(table.chunks_exact(CELL_BYTES)) {
+            match cell {
+                0 => label = format::decode_cell(bytes),
+                _ => entries.extend(format::decode_cell::<Entry>(bytes).map(|entry| (cell, entry))),
+            }
+        }
+    }
+    if let Some(Label { magic: format::MAGIC, version }) = label
+        && version != format::VERSION
+    {
+        return Err(OpenError::NewerFormat(version));
+    }
+    for offset in bad_sectors {
+        tracing::warn!(offset, "this disk has an unreadable sector; what it listed is rebuilt from parity");
+        // A disk replaces a bad sector when it is written whole.
+        file.write_at(offset, &[&[0; SECTOR_BYTES]])?;
+    }
+    // A missing or damaged label is written anew: every entry and block vouches for itself.
+    if label.is_none_or(|label| label.magic != format::MAGIC) {
+        let label = Label { magic: format::MAGIC, version: format::VERSION };
+        file.write_at(0, &[&format::encode_cell(&label)])?;
     }
 
     // Newest first: where two entries disagree, the older one's erasure was lost.
@@ -83,30 +109,21 @@ fn verify_and_write_again(file: &dyn File, cell: u32, entry: Entry) -> bool {
     true
 }
 
-/// A missing or damaged label is written anew: every entry and block vouches for itself.
-fn check_label(file: &dyn File, size: u64) -> Result<(), OpenError> {
-    let mut cell = EMPTY_CELL;
-    if size >= CELL_BYTES as u64 {
-        file.read_at(0, &mut cell)?;
+/// Sectors that cannot be read count as empty cells, and their offsets are added to `bad_sectors`.
+fn read_table(file: &dyn File, size: u64, zone: u32, bad_sectors: &mut Vec<u64>) -> io::Result<Vec<u8>> {
+    let start = format::cell_offset(zone * CELLS_PER_ZONE);
+    let mut table = vec![0; (size - start).min(TABLE_BYTES as u64) as usize];
+    if table.is_empty() || file.read_at(start, &mut table).is_ok() {
+        return Ok(table);
     }
-    match format::decode_cell(&cell) {
-        Some(Label { magic: format::MAGIC, version: format::VERSION }) => Ok(()),
-        Some(Label { magic: format::MAGIC, version }) => Err(OpenError::NewerFormat(version)),
-        _ => {
-            let label = Label { magic: format::MAGIC, version: format::VERSION };
-            Ok(file.write_at(0, &[&format::encode_cell(&label)])?)
+    for (offset, sector) in (start..).step_by(SECTOR_BYTES).zip(table.chunks_mut(SECTOR_BYTES)) {
+        if let Err(error) = read_with_retries(file, offset, sector) {
+            if bad_sectors.len() == BAD_SECTORS_MAX {
+                return Err(error);
+            }
+            sector.fill(0);
+            bad_sectors.push(offset);
         }
     }
-}
-
-fn read_table(file: &dyn File, size: u64, zone: u32, entries: &mut Vec<(u32, Entry)>) -> io::Result<()> {
-    let first_cell = zone * CELLS_PER_ZONE;
-    let start = format::cell_offset(first_cell);
-    let mut table = vec![0; (size - start).min(TABLE_BYTES as u64) as usize];
-    if !table.is_empty() {
-        file.read_at(start, &mut table)?;
-    }
-    let cells = (first_cell..).zip(table.chunks_exact(CELL_BYTES)).filter(|&(cell, _)| cell != 0);
-    entries.extend(cells.filter_map(|(cell, bytes)| Some((cell, format::decode_cell(bytes)?))));
-    Ok(())
+    Ok(table)
 }

@@ -280,3 +280,24 @@ fn a_peers_absurd_figures_for_its_space_overflow_nothing() {
         assert!(room_for_users(&view, space, 1.0) >= usable_bytes);
     }
 }
+
+/// The store used to refuse to open, at every start.
+#[test]
+fn an_unreadable_sector_of_the_table_costs_only_the_fragments_that_it_lists() {
+    for (offset, listed) in [(0, 31), (4096, 32)] {
+        let world = World::new(1);
+        let computer = world.add_computer();
+        let (view, _) = open(&computer);
+        computer.run(async move {
+            for counter in 0..100 {
+                put(&view, blocks(counter, KIB), 1, Purpose::User).await.unwrap();
+            }
+        });
+        computer.disk().spoil_sector("fragments", offset);
+        for _start in 0..2 {
+            computer.restart();
+            let (_, store) = open(&computer);
+            assert_eq!(store.list(GroupId(0), None, usize::MAX).len(), 100 - listed);
+        }
+    }
+}

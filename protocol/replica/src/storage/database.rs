@@ -94,7 +94,7 @@ fn last_writes(batches: &[Packed]) -> Vec<Write<'_>> {
 impl Database {
     /// Makes a new database in an empty file. `thorough` reads and verifies every page in use.
     pub fn open(file: Arc<dyn File>, thorough: bool) -> Result<Database, redb::Error> {
-        let pages = Pages::new(file);
+        let pages = Pages::open(file)?;
         let inner = redb::Builder::new()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(thorough)

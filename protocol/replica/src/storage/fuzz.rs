@@ -61,7 +61,7 @@ fn mangle_row<K: Key + 'static>(
     table: TableDefinition<K, &[u8]>,
     random: &mut fastrand::Rng,
 ) {
-    let pages = Pages::new(disk.open("raft.db").unwrap());
+    let pages = Pages::open(disk.open("raft.db").unwrap()).unwrap();
     let database = redb::Builder::new().create_with_backend(pages).unwrap();
     let transaction = database.begin_write().unwrap();
     let mut table = transaction.open_table(table).unwrap();

@@ -5,19 +5,25 @@
 //! a page of their checksums. A power cut can part a page from its checksum, but redb never reads
 //! a page whose transaction did not commit. The exception is its header, which it rewrites in place:
 //! that keeps its checksum in its own sector.
+//!
+//! After a crash redb takes the file's length on trust, and panics if pages in use lie beyond it. So the header's
+//! sector also holds a length that the file is known to have, by which a truncated file is found to be damaged.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use larkfs_host::disk::File;
+use larkfs_host::disk::{File, read_with_retries};
 use redb::{BackendError, StorageBackend};
 
 use super::checksum;
 
 const PAGE_BYTES: u64 = 4096;
 const RUN_PAGES: u64 = PAGE_BYTES / 4;
-const HEADER_BYTES: usize = 508;
+const SECTOR_BYTES: usize = 512;
+/// What is left of the first sector for redb, before the file's least length and a checksum.
+const HEADER_BYTES: usize = CHECKED_BYTES - size_of::<u64>();
+const CHECKED_BYTES: usize = SECTOR_BYTES - size_of::<u32>();
 
 #[derive(Clone)]
 pub struct Pages(Arc<Shared>);
@@ -25,6 +31,9 @@ pub struct Pages(Arc<Shared>);
 struct Shared {
     file: Arc<dyn File>,
     closed: AtomicBool,
+    size: AtomicU64,
+    /// A length below which no power cut can take the file.
+    durable_size: AtomicU64,
     /// A bit for each page that this process has read or written, and that so must match its
     /// checksum. It is held during writes, so that a scrub never sees half of one.
     known: Mutex<Vec<u64>>,
@@ -78,9 +87,28 @@ fn damage(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
 }
 
+/// A sector that cannot be read is damage like any other. A lack of memory is not the disk's fault.
+pub fn read_or_report_damage(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    read_with_retries(file, offset, buffer).map_err(|error| match error.kind() {
+        io::ErrorKind::OutOfMemory => error,
+        _ => damage(&format!("it cannot be read: {error}")),
+    })
+}
+
 impl Pages {
-    pub fn new(file: Arc<dyn File>) -> Pages {
-        Pages(Arc::new(Shared { file, closed: false.into(), known: Mutex::default() }))
+    /// Fails if the file is shorter than it was left.
+    pub fn open(file: Arc<dyn File>) -> io::Result<Pages> {
+        let (size, durable_size, known) = (file.size()?, AtomicU64::new(0), Mutex::default());
+        let pages =
+            Pages(Arc::new(Shared { file, closed: false.into(), size: size.into(), durable_size, known }));
+        if size >= place(0) + SECTOR_BYTES as u64 {
+            let (_, least_size) = pages.read_header()?;
+            if size < least_size {
+                return Err(damage("the database has been truncated"));
+            }
+            pages.0.durable_size.store(least_size, Ordering::Relaxed);
+        }
+        Ok(pages)
     }
 
     /// A node that is stopping must not write from a destructor, as redb would.
@@ -111,8 +139,8 @@ impl Pages {
         for stretch in stretches(offset, out.len())? {
             let pages = &mut out[stretch.within];
             let mut stored = vec![0; pages.len() / PAGE_BYTES as usize * 4];
-            self.file()?.read_at(stretch.at, pages)?;
-            self.file()?.read_at(stretch.checksums_at, &mut stored)?;
+            read_or_report_damage(self.file()?, stretch.at, pages)?;
+            read_or_report_damage(self.file()?, stretch.checksums_at, &mut stored)?;
             if stored != checksums(pages) {
                 return Err(damage("a page of the database fails its checksum"));
             }
@@ -128,15 +156,26 @@ impl Pages {
         }
     }
 
-    fn read_header(&self) -> io::Result<[u8; HEADER_BYTES + 4]> {
-        let mut sector = [0; HEADER_BYTES + 4];
-        self.file()?.read_at(place(0), &mut sector)?;
-        let (header, sum) = sector.split_at(HEADER_BYTES);
-        if checksum(header).to_le_bytes() == sum || sector.iter().all(|&byte| byte == 0) {
-            Ok(sector)
-        } else {
-            Err(damage("the database's header fails its checksum"))
+    /// Returns redb's header, and the file's least length.
+    fn read_header(&self) -> io::Result<([u8; HEADER_BYTES], u64)> {
+        let mut sector = [0; SECTOR_BYTES];
+        read_or_report_damage(self.file()?, place(0), &mut sector)?;
+        let (checked, sum) = sector.split_at(CHECKED_BYTES);
+        if checksum(checked).to_le_bytes() != sum && sector.iter().any(|&byte| byte != 0) {
+            return Err(damage("the database's header fails its checksum"));
         }
+        let least_size = u64::from_le_bytes(std::array::from_fn(|at| checked[HEADER_BYTES + at]));
+        Ok((std::array::from_fn(|at| checked[at]), least_size))
+    }
+
+    fn write_header(&self, header: &[u8]) -> io::Result<()> {
+        let mut sector = [0; SECTOR_BYTES];
+        let (checked, sum) = sector.split_at_mut(CHECKED_BYTES);
+        checked[..header.len()].copy_from_slice(header);
+        checked[HEADER_BYTES..].copy_from_slice(&self.0.durable_size.load(Ordering::Relaxed).to_le_bytes());
+        sum.copy_from_slice(&checksum(checked).to_le_bytes());
+        // In one piece: a write of several may fail between them.
+        self.file()?.write_at(place(0), &[&sector])
     }
 }
 
@@ -152,12 +191,20 @@ impl StorageBackend for Pages {
         if let Some(bits) = known.get_mut(pages as usize / 64) {
             *bits &= (1 << (pages % 64)) - 1;
         }
-        Ok(self.file()?.set_size((pages + pages.div_ceil(RUN_PAGES)) * PAGE_BYTES)?)
+        let size = (pages + pages.div_ceil(RUN_PAGES)) * PAGE_BYTES;
+        // The header must durably allow a shorter file before the file becomes so.
+        if self.0.durable_size.fetch_min(size, Ordering::Relaxed) > size {
+            self.write_header(&self.read_header()?.0)?;
+            self.file()?.sync()?;
+        }
+        self.file()?.set_size(size)?;
+        self.0.size.store(size, Ordering::Relaxed);
+        Ok(())
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         if offset == 0 && out.len() <= HEADER_BYTES {
-            out.copy_from_slice(&self.read_header()?[..out.len()]);
+            out.copy_from_slice(&self.read_header()?.0[..out.len()]);
             return Ok(());
         }
         self.read_pages(offset, out)?;
@@ -171,12 +218,7 @@ impl StorageBackend for Pages {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let mut known = self.known();
         if offset == 0 && data.len() <= HEADER_BYTES {
-            let mut sector = [0; HEADER_BYTES + 4];
-            let (header, sum) = sector.split_at_mut(HEADER_BYTES);
-            header[..data.len()].copy_from_slice(data);
-            sum.copy_from_slice(&checksum(header).to_le_bytes());
-            // In one piece: a write of several may fail between them.
-            return Ok(self.file()?.write_at(place(0), &[&sector])?);
+            return Ok(self.write_header(data)?);
         }
         for stretch in stretches(offset, data.len())? {
             let pages = &data[stretch.within];
@@ -188,6 +230,8 @@ impl StorageBackend for Pages {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.file()?.sync()?)
+        self.file()?.sync()?;
+        self.0.durable_size.store(self.0.size.load(Ordering::Relaxed), Ordering::Relaxed);
+        Ok(())
     }
 }

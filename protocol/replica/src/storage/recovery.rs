@@ -11,6 +11,7 @@ use larkfs_host::disk::{Disk, File};
 
 use super::database::{Checkpoint, Database, Loaded, Summary};
 use super::log::Record;
+use super::pages::read_or_report_damage;
 use super::wal::Cut;
 use super::{OpenError, frames};
 
@@ -120,8 +121,8 @@ pub fn ask_for_check(disk: &dyn Disk) {
     let _ = disk.open(CHECK_WANTED).and_then(|_| disk.sync_names());
 }
 
-fn read_whole(file: &dyn File) -> io::Result<Vec<u8>> {
+fn read_whole(file: &dyn File) -> Result<Vec<u8>, OpenError> {
     let mut contents = vec![0; file.size()? as usize];
-    file.read_at(0, &mut contents)?;
+    read_or_report_damage(file, 0, &mut contents).map_err(redb::Error::Io)?;
     Ok(contents)
 }

@@ -158,3 +158,33 @@ fn a_scrub_finds_damage_that_nobody_reads_and_none_after_a_torn_checkpoint() {
     cluster.wait(ms(60_000), || cluster.computers[2].halted().is_some());
     assert!(matches!(cluster.open(2), Some(Err(OpenError::Damaged(_)))));
 }
+
+/// The database used to panic at each start.
+#[test]
+fn a_truncated_database_is_damage() {
+    let mut cluster = Cluster::with_shard(1, 1);
+    fill(&cluster, 8, 1);
+    cluster.restart(0);
+    cluster.computers[0].kill();
+    let disk = cluster.computers[0].disk().clone();
+    let (image, size) = (disk.copy(), disk.size_of("raft.db"));
+    for tenths in 0..10 {
+        disk.restore(&image);
+        disk.truncate("raft.db", size * tenths / 10);
+        assert!(matches!(cluster.open(0), Some(Err(OpenError::Damaged(_)))), "{tenths} tenths");
+    }
+}
+
+#[test]
+fn an_unreadable_sector_is_damage() {
+    let mut cluster = Cluster::with_shard(1, 1);
+    fill(&cluster, 1, 1);
+    cluster.computers[0].kill();
+    let disk = cluster.computers[0].disk().clone();
+    let image = disk.copy();
+    for name in ["raft.db", "raft.log.1"] {
+        disk.restore(&image);
+        disk.spoil_sector(name, 4096);
+        assert!(matches!(cluster.open(0), Some(Err(OpenError::Damaged(_)))), "{name}");
+    }
+}
