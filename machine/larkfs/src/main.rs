@@ -27,10 +27,15 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use larkfs_node::{JoinError, StartError};
 use larkfs_runtime::memory::Heap;
 use tracing::Level;
 
 use crate::commands::Exit;
+
+/// `EX_CONFIG`, on which the service is not started again: a clone that kept trying would take the place of the
+/// real machine at its next reboot.
+const CLONE_EXIT_CODE: u8 = 78;
 
 #[global_allocator]
 static HEAP: Heap = Heap;
@@ -84,7 +89,10 @@ fn main() -> ExitCode {
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
             eprintln!("larkfs: {error:#}");
         }
-        failure
+        match error.downcast_ref() {
+            Some(StartError::Join(JoinError::IdentityInUse)) => CLONE_EXIT_CODE,
+            _ => failure,
+        }
     }))
 }
 

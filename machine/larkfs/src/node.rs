@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use larkfs_fuse::{Bridge, Mount};
 use larkfs_host::rpc::Rpc;
 use larkfs_net::Network;
@@ -135,7 +135,7 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
                 parts.rpc.host().spawn(node.clone().keep_chronicle());
                 parts.node.get_or_init(|| node);
             });
-            post.send(News::Started(started.map_err(|error| anyhow!("{error}"))));
+            post.send(News::Started(started.map_err(anyhow::Error::msg)));
         });
     });
 }

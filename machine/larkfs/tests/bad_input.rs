@@ -231,3 +231,20 @@ fn a_machine_whose_address_changes_under_the_node() {
     command.args(["180", "unshare", "--net", "sh", "-c", MOVE, "sh", LARKFS]).env("MOUNT", &attempt.mount);
     assert_fails_saying(attempt.add_arguments(&mut command), "changed from 10.9.0.1 to 10.9.0.2");
 }
+
+#[test]
+fn a_copy_of_a_running_nodes_data_directory_is_refused_for_good() {
+    let cluster = TestCluster::up(3, &[]);
+    let (real, attempt) = (cluster.nodes()[1], Attempt::joining(&cluster));
+    fs::create_dir(&attempt.data).unwrap();
+    let copied = files(&real.data_dir());
+    copied.iter().for_each(|(name, contents)| fs::write(attempt.data.join(name), contents).unwrap());
+
+    let output = attempt.add_arguments(&mut Command::new(LARKFS)).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has a copy of this data directory"));
+    assert_eq!(output.status.code(), Some(78));
+    assert!(files(&attempt.data) == copied, "the data directory was changed");
+    let unit = include_str!("../../../packaging/larkfs.service");
+    assert!(unit.lines().any(|line| line.starts_with("RestartPreventExitStatus=") && line.contains("78")));
+    assert!(real.ask("meters").unwrap()["counters"]["council_leases_lost"].is_null());
+}

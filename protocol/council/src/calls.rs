@@ -51,6 +51,8 @@ pub struct Greeting {
     pub map_version: u64,
     /// The caller's, in that map.
     pub incarnation: Option<Incarnation>,
+    /// Where that map has the caller.
+    pub address: Option<SocketAddr>,
 }
 
 /// Asks the chair for a new lease, and for membership if need be.
@@ -90,7 +92,7 @@ pub enum Admission {
     Wait,
     /// The node's Raft state is of an incarnation that the cluster has left behind.
     Outdated,
-    /// Another process has enrolled as this node since.
+    /// Another process has enrolled as this node since, or is running as this node at another address.
     Superseded,
 }
 

@@ -72,6 +72,9 @@ impl Contacts {
     pub fn serve(self: &Rc<Self>, me: NodeId) {
         let contacts = self.clone();
         self.rpc.serve(move |caller, Hello { council }| {
+            if caller.node == me && caller.address != contacts.rpc.address() {
+                tracing::warn!(other = %caller.address, "another machine has a copy of this data directory");
+            }
             contacts.hear_of_council(caller, council);
             let book = contacts.book.borrow();
             let map = contacts.view.get().map(View::map).unwrap_or_default();
@@ -84,6 +87,7 @@ impl Contacts {
                 addresses: named.filter_map(|node| Some((node, *book.addresses.get(&node)?))).collect(),
                 map_version: map.version,
                 incarnation: map.members.get(&caller.node).map(|member| member.incarnation),
+                address: map.members.get(&caller.node).map(|member| member.address),
             })
         });
     }
@@ -145,6 +149,12 @@ impl Contacts {
             }
         }
         None
+    }
+
+    /// Whether a process at `address` answers as `node`. It is asked by datagram, which reaches a sick machine too.
+    pub async fn is_running_at(&self, node: NodeId, address: SocketAddr) -> bool {
+        let hello = Hello { council: 0 };
+        self.rpc.hail(Peer::Address(address), &hello).await.is_some_and(|greeting| greeting.from == node)
     }
 
     /// Notes the latest council that `caller` knows of.

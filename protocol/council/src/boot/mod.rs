@@ -19,7 +19,7 @@ use rand::Rng;
 
 pub(crate) use self::identity::{Identity, Phase};
 use crate::calls::Applicant;
-use crate::contacts::{AddressBook, Contacts};
+use crate::contacts::{AddressBook, Contacts, Survey};
 use crate::enrolment::{Rejection, application, enrol};
 use crate::ledger::Draft;
 use crate::membership::Local;
@@ -60,7 +60,12 @@ pub async fn start(rpc: &Rpc, settings: Settings) -> Result<Membership, JoinErro
             first_contact(host, &contacts).await?;
         }
     }
-    if let Some(storage) = open_if_current(rpc, &contacts, &identity).await? {
+    let survey = contacts.survey().await;
+    if let Some(address) = survey.foreign {
+        return Err(JoinError::OtherCluster(address));
+    }
+    refuse_if_clone(rpc, &contacts, &identity, &survey).await?;
+    if let Some(storage) = open_if_current(rpc, &contacts, &identity, survey).await? {
         return resume(rpc, settings, contacts, identity, storage).await;
     }
     host.meters().add("council_disks_erased", 1);
@@ -93,16 +98,29 @@ async fn first_contact(host: &Host, contacts: &Contacts) -> Result<(), JoinError
     }
 }
 
+/// A copy of a running node's disk must stop before it votes in that node's name, or changes the disk.
+async fn refuse_if_clone(
+    rpc: &Rpc,
+    contacts: &Contacts,
+    identity: &Identity,
+    survey: &Survey,
+) -> Result<(), JoinError> {
+    let node = identity.replica.node;
+    let newest = survey.greetings.iter().max_by_key(|greeting| greeting.map_version);
+    let known = newest.and_then(|greeting| greeting.address).or(identity.book.addresses.get(&node).copied());
+    match known.filter(|&address| address != rpc.address()) {
+        Some(address) if contacts.is_running_at(node, address).await => Err(JoinError::IdentityInUse),
+        _ => Ok(()),
+    }
+}
+
 /// `None` if the Raft state on the disk cannot be trusted.
 async fn open_if_current(
     rpc: &Rpc,
     contacts: &Contacts,
     identity: &Identity,
+    survey: Survey,
 ) -> Result<Option<Storage>, JoinError> {
-    let survey = contacts.survey().await;
-    if let Some(address) = survey.foreign {
-        return Err(JoinError::OtherCluster(address));
-    }
     if identity.phase == Phase::Erased {
         return Ok(None);
     }

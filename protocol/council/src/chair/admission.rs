@@ -2,7 +2,8 @@
 //!
 //! A node's next lease begins only once its last has ended. Usually the node's own word is enough for that:
 //! only one process listens at an address, so whoever asks from the address of the last lease is its holder,
-//! or has outlived it. From any other address, the last lease is ended as if its holder were still running.
+//! or has outlived it. A request from any other address may come from a copy of the disk. It is refused if the
+//! holder still answers, and otherwise waits until the holder has let its lease run out.
 
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -20,6 +21,13 @@ const LABEL_CHARS_MAX: usize = 64;
 impl Chair {
     pub(super) async fn admit(self: Rc<Self>, caller: Caller, request: Enrol) -> Option<Admission> {
         self.local.contacts.hear_of_council(caller, request.council);
+        if let Some((lease, address)) = self.lease_held_elsewhere(caller.address, &request) {
+            if self.local.contacts.is_running_at(lease.node, address).await {
+                tracing::warn!(node = %lease.node, clone = %caller.address, "refused a copy of a running node's disk");
+                return Some(Admission::Superseded);
+            }
+            self.contested.borrow_mut().insert(lease.node, lease.epoch);
+        }
         let admission = decide(&mut self.draft.borrow_mut(), caller.address, &request);
         // The last lease's epoch is only a hint for the next try, and needs no quorum.
         if !matches!(admission, Admission::Replace(_)) {
@@ -29,6 +37,17 @@ impl Chair {
             self.news.notify();
         }
         Some(admission)
+    }
+
+    /// The live lease of the node that `request` claims to be, and its holder's address, unless that is `from`.
+    fn lease_held_elsewhere(&self, from: SocketAddr, request: &Enrol) -> Option<(LeaseId, SocketAddr)> {
+        let node = match request.applicant {
+            Applicant::New | Applicant::Running(_) => return None,
+            Applicant::Erased(node) | Applicant::Restarted(ReplicaId { node, .. }) => node,
+        };
+        let draft = self.draft.borrow();
+        let (lease, address) = (draft.map().lease_of(node)?, draft.map().members.get(&node)?.address);
+        (draft.map().is_live(lease) && address != from).then_some((lease, address))
     }
 
     pub(super) async fn take_back(self: Rc<Self>, lease: LeaseId) -> Option<Option<()>> {
@@ -85,9 +104,6 @@ fn decide(draft: &mut Draft, address: SocketAddr, request: &Enrol) -> Admission 
         return Admission::Wait;
     }
     if member.lease_state != LeaseState::Ended && member.address != address {
-        if member.lease_state == LeaseState::Live {
-            draft.edit_member(node, |member| member.lease_state = LeaseState::Ending);
-        }
         return Admission::Wait;
     }
     let incarnation = incarnation.unwrap_or(Incarnation(member.incarnation.0 + 1));

@@ -75,7 +75,10 @@ impl Chair {
 
         let (mut soonest, mut stepped) = (TERM, Vec::new());
         for (index, (&lease, state)) in request.leases.iter().zip(states).enumerate() {
-            let counts = |testimony: &&Testimony| state == LeaseState::Ending || testimony.is_council_steady;
+            // After a power cut, the council may become steady only once the nodes that have moved are admitted.
+            let is_contested = self.contested.borrow().get(&lease.node) == Some(&lease.epoch);
+            let needs_no_grace = state == LeaseState::Ending || is_contested;
+            let counts = |testimony: &&Testimony| needs_no_grace || testimony.is_council_steady;
             let mut times: Vec<_> =
                 testimonies.iter().filter(counts).filter_map(|t| t.time_left.get(index)).collect();
             times.sort();

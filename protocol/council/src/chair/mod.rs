@@ -9,9 +9,10 @@ mod petitions;
 mod planning;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use larkfs_base::Instant;
+use larkfs_base::{Instant, NodeId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::{Caller, Request};
 use larkfs_map::{Petition, Ruling};
@@ -34,6 +35,8 @@ pub struct Chair {
     commit_done: Signal,
     /// A lease has ended, which every node should hear of now.
     news: Signal,
+    /// The epochs of leases whose nodes have asked for another from a new address.
+    contested: RefCell<BTreeMap<NodeId, u64>>,
     plans: RefCell<Plans>,
     health: RefCell<Option<(Instant, u64, Health)>>,
 }
@@ -78,6 +81,7 @@ impl Chair {
             commit_wanted: Signal::default(),
             commit_done: Signal::default(),
             news: Signal::default(),
+            contested: RefCell::default(),
             health: RefCell::default(),
         });
         local.chair.replace(Rc::downgrade(&chair));

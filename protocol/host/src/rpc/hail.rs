@@ -18,8 +18,8 @@ const CONNECTION_PATIENCE: Duration = Duration::from_millis(300);
 
 impl Rpc {
     /// `request` may be acted on more than once. `None` means only that an ordinary call should be tried.
-    pub async fn hail<R: Request>(&self, to: NodeId, request: &R) -> Option<R::Reply> {
-        let (_, address) = self.locate(Peer::Node(to))?;
+    pub async fn hail<R: Request>(&self, to: impl Into<Peer>, request: &R) -> Option<R::Reply> {
+        let (to, address) = self.locate(to.into())?;
         let (call, _waiting, mut reply) = self.expect_reply(address);
         let head = self.seal(to, Kind::Hail { call, method: R::METHOD }, &codec::encode(request));
         for tried in (0..TRIES).take_while(|_| head.len() <= DATAGRAM_BYTES_MAX) {

@@ -111,6 +111,38 @@ fn of_two_running_copies_of_a_disk_only_one_goes_on() {
     assert_eq!(studio.computers[5].halted().is_some(), has_twin_won);
 }
 
+/// Each start of the clone used to end the lease. The copy is as new as the real disk, or older; and the clone can
+/// reach the real machine, or only the chair can, or neither.
+#[test]
+fn a_clone_never_ends_the_real_machines_lease() {
+    for case in 0..6 {
+        let mut studio = Studio::up(case, 7);
+        let (real, clone) = (6, studio.add_computer());
+        let (lease, image) =
+            (studio.node(real).view().lease().unwrap().id, studio.computers[real].disk().copy());
+        if case % 2 == 1 {
+            studio.save(real, "scene", MIB);
+        }
+        let chair = studio.index_of(studio.status(0).council_leader.unwrap());
+        for &other in &[clone, chair][..case as usize / 2] {
+            studio.world.cut(&studio.computers[real], &studio.computers[other]);
+        }
+        for _start in 0..3 {
+            studio.kill(clone);
+            studio.computers[clone].disk().restore(&image);
+            let started = studio.start(clone, studio.through(0));
+            studio.run_for(seconds(10.0));
+            let is_refused = matches!(started.take(), Some(Err(StartError::Join(JoinError::IdentityInUse))));
+            assert!(is_refused || case >= 4, "case {case}");
+            assert_eq!(
+                studio.node(real).view().valid_lease().map(|held| held.id),
+                Some(lease),
+                "case {case}"
+            );
+        }
+    }
+}
+
 /// Found by the simulator: the chair had stopped planning by then, and a report is no change of the map.
 #[test]
 fn a_node_that_is_slow_to_open_its_store_is_put_to_work_all_the_same() {
