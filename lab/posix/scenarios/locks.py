@@ -131,4 +131,55 @@ def locks_survive_their_managers_but_not_their_holders(a, b, *_):
             end(holder)
 
 
+@scenario
+def two_upgrades_do_not_wait_for_each_other_for_ever(a, b, *_):
+    def upgrade(dir, family, mine, theirs):
+        with opened(dir / "f") as file:
+            family(file, fcntl.LOCK_SH)
+            mine.set()
+            assert theirs.wait(WAIT_SECONDS_MAX)
+            signal.alarm(WAIT_SECONDS_MAX)
+            try:
+                family(file, fcntl.LOCK_EX)
+            except OSError as error:
+                sys.exit(error.errno)
+
+    (a / "f").touch()
+    for family, expected in (fcntl.flock, [0, 0]), (fcntl.lockf, [0, errno.EDEADLK]):
+        for other in a, b:
+            first, second = Event(), Event()
+            processes = [start(upgrade, a, family, first, second), start(upgrade, other, family, second, first)]
+            for process in processes:
+                process.join()
+            equal(sorted(process.exitcode for process in processes), expected)
+
+
+@scenario
+def a_lost_lock_stops_new_descriptors_and_child_processes_too(a, b, *_):
+    for family in FAMILIES:
+        here, there = a / family.__name__, b / family.__name__
+        here.write_text("first")
+        file = opened(here)
+        family(file, fcntl.LOCK_EX)
+        with down(0, by="pause"), opened(there) as successor:
+            family(successor, fcntl.LOCK_EX)
+            successor.write(b"fresh")
+        with fails("EIO"):
+            here.write_text("stale")
+        with fails("EIO"):
+            os.truncate(here, 0)
+        sh(f"! echo stale >> {here}")
+        # Closing this would release a `lockf` lock, so it stays open to the end.
+        with opened(here) as again:
+            with fails("EIO"):
+                again.write(b"stale")
+            if family is fcntl.lockf:
+                with fails("EIO"):
+                    again.read()
+        equal(there.read_text(), "fresh")
+        with fails("EIO"):
+            file.close()
+        eventually(lambda: subprocess.run(["truncate", "-s0", here], stderr=subprocess.DEVNULL).returncode == 0)
+
+
 main()

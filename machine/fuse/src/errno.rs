@@ -34,6 +34,7 @@ impl From<Error> for Failure {
                 Refusal::NoXattr => Errno::NODATA,
                 Refusal::XattrsFull => Errno::NOSPC,
                 Refusal::Locked => Errno::AGAIN,
+                Refusal::Deadlock => Errno::DEADLK,
                 Refusal::LocksFull => Errno::NOLCK,
                 Refusal::Fenced => Errno::IO,
             },

@@ -116,11 +116,18 @@ impl Changes {
 
     pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Stat> {
         let ino = self.writer.writable(handle)?.ino;
-        self.setattr(ino, set).await
+        self.change_attrs(ino, set).await
     }
 
     pub async fn setattr(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
         self.session.require_shards().await?;
+        if let (Some(file), Some(_)) = (self.files.file(ino), set.size) {
+            file.check_no_lost_lock(None)?;
+        }
+        self.change_attrs(ino, set).await
+    }
+
+    async fn change_attrs(&self, ino: Ino, set: SetAttr) -> Result<Stat> {
         let open = self.files.count_open(ino);
         let only_under = set.size.and(open.file.locks.borrow().lease());
         let changes = self.clone();

@@ -235,7 +235,7 @@ impl Client {
         let opened = self.0.files.opened(handle)?;
         let saved = if opened.writable { self.0.writer.fsync(handle).await } else { Ok(()) };
         let unlocked = match owner {
-            Some(owner) => self.0.locks.unlock_if_held(opened, owner, 0..u64::MAX).await,
+            Some(owner) => self.0.locks.unlock_if_held(handle, opened, owner, 0..u64::MAX).await,
             None => Ok(()),
         };
         saved.and(unlocked)
@@ -259,6 +259,12 @@ impl Client {
     /// An owner that has heard of its lost lock, and gives up the whole file, may start afresh.
     pub async fn unlock(&self, handle: Handle, owner: LockOwner, range: Range<u64>) -> Result<()> {
         self.0.locks.unlock(handle, owner, range).await
+    }
+
+    /// Fails if `owner` has lost a lock on the handle's file. An `fcntl` lock belongs to a process and covers all of
+    /// its handles, so a caller that knows which process has read asks this after the read.
+    pub fn check_lock_owner(&self, handle: Handle, owner: LockOwner) -> Result<()> {
+        self.0.locks.check_owner(self.0.files.opened(handle)?.file(), owner)
     }
 
     /// A lock that is in the way of this one, and the node that holds it.

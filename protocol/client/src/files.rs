@@ -73,6 +73,12 @@ impl File {
         self.gate.take(LOOKS_AT_ONCE_MAX).await
     }
 
+    /// Refuses a change to the contents that might be relying on a lost lock. `locker` is the last owner to have
+    /// locked through the handle by which the change comes, if there is one.
+    pub fn check_no_lost_lock(&self, locker: Option<LockOwner>) -> Result<()> {
+        if self.locks.borrow().may_rely_on_lost(locker) { Err(Error::LockLost) } else { Ok(()) }
+    }
+
     /// Drops the buffered writes, except those in a commit that has been sent.
     pub fn discard_writes(&self) {
         self.buffer.borrow_mut().batches.retain(|batch| batch.sent);
@@ -184,6 +190,7 @@ impl OpenFiles {
     pub fn remove_handle(&self, handle: Handle) -> Option<Rc<OpenFile>> {
         let opened = self.table.borrow_mut().handles.remove(&handle)?;
         opened.file().handles.borrow_mut().remove(&handle);
+        opened.file().locks.borrow_mut().clear_lost_through(handle);
         opened.file().changed.notify();
         Some(opened)
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use larkfs_base::NodeId;
-use larkfs_meta::{Change, Done, Found, Lock, LockOwner, Query, Refusal};
+use larkfs_meta::{Change, Done, Found, Lock, LockFamily, LockOwner, Query, Refusal};
 
 use crate::files::{File, OpenFile, OpenFiles};
 use crate::session::{Order, Session};
@@ -57,16 +57,18 @@ impl Locks {
         if is_whole && has_heard && opened.locker.get() == Some(owner) {
             opened.failure.set(None);
         }
-        self.unlock_if_held(opened, owner, range).await
+        self.unlock_if_held(handle, opened, owner, range).await
     }
 
     pub async fn unlock_if_held(
         &self,
+        handle: Handle,
         opened: Rc<OpenFile>,
         owner: LockOwner,
         range: Range<u64>,
     ) -> Result<()> {
         let file = opened.file();
+        file.locks.borrow_mut().clear_lost(owner, &range);
         if file.locking.in_use() == 0 && !file.locks.borrow().holds(owner, &range) {
             return Ok(());
         }
@@ -74,7 +76,7 @@ impl Locks {
         self.session
             .run_detached(async move {
                 let _turn = opened.file().locking.take(1).await;
-                locks.give_up_lock(opened.file(), owner, range).await
+                locks.give_up_lock(opened.file(), handle, owner, range).await
             })
             .await
     }
@@ -84,6 +86,11 @@ impl Locks {
         // A handle that has just been released may still be giving up its locks.
         drop(opened.file().locking.take(1).await);
         self.conflict(opened.file(), &lock, Duration::ZERO).await
+    }
+
+    /// Fails if `owner` has lost a lock on the file, and has not given that lock up since.
+    pub fn check_owner(&self, file: &File, owner: LockOwner) -> Result<()> {
+        if file.locks.borrow().has_lost(owner) { Err(Error::LockLost) } else { Ok(()) }
     }
 
     async fn conflict(&self, file: &File, lock: &Lock, wait: Duration) -> Result<Option<(NodeId, Lock)>> {
@@ -108,9 +115,13 @@ impl Locks {
             Ok(new) => (Ok(()), new),
             Err(error) => (Err(error), Vec::new()),
         };
+        // As on Linux, an `flock` that cannot be upgraded at once is released, so that two upgrades cannot deadlock.
+        if outcome == Err(Refusal::Locked.into()) && lock.owner.family == LockFamily::Flock {
+            let _refused_anyway = self.give_up_lock(file, handle, lock.owner, lock.range).await;
+        }
         if reply.send(outcome).is_err() {
             for range in new {
-                let _nobody_to_tell = self.give_up_lock(file, lock.owner, range).await;
+                let _nobody_to_tell = self.give_up_lock(file, handle, lock.owner, range).await;
             }
         }
     }
@@ -122,17 +133,26 @@ impl Locks {
         loop {
             let lease = self.session.wait_for_lease().await.id;
             opened.check()?;
+            self.check_owner(file, lock.owner)?;
             let order = Order::new(ino.shard(), Change::Lock { ino, lock: lock.clone() }, Vec::new());
             let done = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome?;
             // A lock that was taken under a lease that has since ended went with it.
             if done != Done::Withdrawn && self.session.lease() == Some(lease) {
-                return Ok(file.locks.borrow_mut().add(lease, handle, lock));
+                return Ok(file.locks.borrow_mut().add(lease, handle, lock.owner, &lock.range));
             }
         }
     }
 
-    async fn give_up_lock(&self, file: &File, owner: LockOwner, range: Range<u64>) -> Result<()> {
+    async fn give_up_lock(
+        &self,
+        file: &File,
+        handle: Handle,
+        owner: LockOwner,
+        range: Range<u64>,
+    ) -> Result<()> {
         let ino = file.ino;
+        // The lease may end at any of the waits on the way to this point and past it.
+        scopeguard::defer!(file.locks.borrow_mut().clear_lost(owner, &range));
         if !file.locks.borrow().holds(owner, &range) {
             return Ok(());
         }
@@ -143,8 +163,12 @@ impl Locks {
         }
         let Some(lease) = file.locks.borrow().lease() else { return committed };
         file.locks.borrow_mut().remove(owner, &range);
-        let order = Order::new(ino.shard(), Change::Unlock { ino, owner, range }, Vec::new());
+        let order = Order::new(ino.shard(), Change::Unlock { ino, owner, range: range.clone() }, Vec::new());
         let unlocked = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome;
+        // Only a hole in the middle of a lock can be refused, so all of the range was held, and still is.
+        if unlocked == Err(Refusal::LocksFull) && self.session.lease() == Some(lease) {
+            file.locks.borrow_mut().add(lease, handle, owner, &range);
+        }
         committed.and(unlocked.map(drop).map_err(Error::from))
     }
 
@@ -153,7 +177,8 @@ impl Locks {
         let _turn = file.locking.take(1).await;
         let owners = file.locks.borrow().owners_through(handle);
         for owner in owners {
-            let _nobody_to_tell = self.give_up_lock(file, owner, 0..u64::MAX).await;
+            let _nobody_to_tell = self.give_up_lock(file, handle, owner, 0..u64::MAX).await;
         }
+        file.locks.borrow_mut().clear_lost_through(handle);
     }
 }

@@ -142,7 +142,7 @@ impl Session {
     /// The lease has ended, and others may have taken its locks and written under them.
     fn lose_locks(&self) {
         for file in self.0.files.all() {
-            if file.locks.take().lease().is_some() {
+            if file.locks.borrow_mut().lose_all() {
                 self.host().meters().add("client_locks_lost", 1);
                 self.give_up_writes(&file, Error::LockLost);
             }

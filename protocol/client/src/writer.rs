@@ -132,7 +132,11 @@ impl Writer {
         self.session.sync_lease();
         let opened = self.files.opened(handle)?;
         opened.check()?;
-        if opened.writable { Ok(opened.file().clone()) } else { Err(Error::BadHandle) }
+        if !opened.writable {
+            return Err(Error::BadHandle);
+        }
+        opened.file().check_no_lost_lock(opened.locker.get())?;
+        Ok(opened.file().clone())
     }
 
     async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {

@@ -1,7 +1,6 @@
 //! Answering queries, and granting tokens on the facts in an answer.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use larkfs_base::{Ino, KIB, LeaseId};
 use larkfs_meta::{
@@ -18,7 +17,6 @@ const PAGE_ENTRIES_MAX: usize = 1024;
 /// Answers share a connection with Raft, so a page with files in it stops at about this size.
 const PAGE_BYTES_MAX: usize = 256 * KIB;
 const VIEW_BYTES_ROUGHLY: usize = 100;
-const LOCK_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// An answer in the making. It is made with no `await`, so its facts are all of one instant.
 pub(crate) struct Answering<'a> {
@@ -35,14 +33,13 @@ impl Manager {
         Ask { lease, query, .. }: Ask,
     ) -> Result<Answer<Found>, Redirect> {
         self.host().meters().add("manager_queries", 1);
+        let mut is_deadlocked = false;
         match &query {
             Query::Inode { ino, .. } => self.await_certainty(Token::Inode(*ino)).await,
             Query::Lookup { dir, name } => self.await_certainty(Token::Name(*dir, name.clone())).await,
             Query::List { dir, .. } => self.await_certainty(Token::Listing(*dir)).await,
             Query::TestLock { ino, lock, wait } => {
-                let is_free = || self.applied(|state| state.conflicting_lock(*ino, lease, lock)).is_none();
-                let _either_way =
-                    self.host().timeout(LOCK_WAIT_MAX.min(*wait), self.unlocked.wait_until(is_free)).await;
+                is_deadlocked = self.wait_for_lock(*ino, lease, lock, *wait).await.is_err();
                 // Locks have no tokens, so only a quorum can say that these are the latest.
                 self.barrier().await?;
             }
@@ -56,8 +53,10 @@ impl Manager {
                 Found::Facts
             }),
             Query::List { dir, after, inodes } => answer.page(dir, after.as_ref(), inodes),
+            Query::TestLock { .. } if is_deadlocked => Err(Refusal::Deadlock),
             Query::TestLock { ino, lock, .. } => {
-                Ok(Found::Conflict(self.applied(|state| state.conflicting_lock(ino, lease, &lock))))
+                let conflict = self.applied(|state| state.conflicting_lock(ino, lease, &lock));
+                Ok(Found::Conflict(conflict.map(|(holder, lock)| (holder.node, lock))))
             }
         };
         Ok(answer.finish(found))

@@ -14,6 +14,7 @@
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
 //! | `orphans`, `holes` | clearing away, a little at a time, what a removal or a truncation has left |
+//! | `lock_waits` | waiting for locks, and detecting deadlocks |
 //! | `openers` | for whom a removed file must be kept |
 
 mod ask;
@@ -21,6 +22,7 @@ mod commit;
 mod coordinator;
 mod doubt;
 mod holes;
+mod lock_waits;
 mod manager;
 mod managers;
 mod namespace;

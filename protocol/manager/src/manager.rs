@@ -14,6 +14,7 @@ use larkfs_replica::Leader;
 use larkfs_shard::{Effects, State, Ticket};
 
 use crate::doubt::Proposals;
+use crate::lock_waits::LockWaits;
 use crate::openers::Openers;
 use crate::orphans::Orphans;
 use crate::tokens::Tokens;
@@ -40,6 +41,7 @@ pub struct Manager {
     /// The roll has been called, or an intent resolved.
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
+    pub(crate) lock_waits: LockWaits,
     pub(crate) times_lag: Signal,
     pub(crate) segments_changed: Signal,
 }
@@ -63,6 +65,7 @@ impl Manager {
             openers: Openers::default(),
             unblocked: Signal::default(),
             unlocked: Signal::default(),
+            lock_waits: LockWaits::default(),
             times_lag: Signal::default(),
             segments_changed: Signal::default(),
         });

@@ -113,8 +113,7 @@ impl Manager {
             }
             Change::Unlock { ino, owner, range } => {
                 let unlocked = self.commit_here(submit, |draft| {
-                    draft.unlock(*ino, lease, *owner, range);
-                    Ok(Done::Applied)
+                    draft.unlock(*ino, lease, *owner, range).map(|()| Done::Applied)
                 });
                 unlocked.await.inspect(|_| self.unlocked.notify())
             }

@@ -34,7 +34,8 @@ pub enum Query {
     /// Gives a page of names, and the directory as a fact. With `inodes`, so are those named, if they
     /// are in this shard.
     List { dir: Ino, after: Option<Name>, inodes: bool },
-    /// Finds a lock that conflicts with this one, waiting up to `wait` for there to be none.
+    /// Finds a lock that conflicts with this one, waiting up to `wait` for there to be none. A wait that could
+    /// never end is refused with [`Refusal::Deadlock`].
     TestLock { ino: Ino, lock: Lock, wait: Duration },
 }
 

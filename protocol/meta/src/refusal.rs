@@ -32,6 +32,8 @@ pub enum Refusal {
     XattrsFull,
     #[error("a conflicting lock is held")]
     Locked,
+    #[error("the lock's holder is itself waiting for a lock of the caller's")]
+    Deadlock,
     #[error("no room for more locks")]
     LocksFull,
     /// The bytes must be saved again, in new segments.

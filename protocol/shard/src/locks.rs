@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use larkfs_base::{Ino, LeaseId, NodeId};
+use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Lock, LockOwner, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +36,9 @@ impl HeldLock {
 }
 
 impl State<'_> {
-    pub fn conflicting_lock(self, ino: Ino, lease: LeaseId, lock: &Lock) -> Option<(NodeId, Lock)> {
+    pub fn conflicting_lock(self, ino: Ino, lease: LeaseId, lock: &Lock) -> Option<(LeaseId, Lock)> {
         let conflict = self.locks(ino).into_iter().find(|held| held.excludes(lease, lock))?;
-        Some((conflict.lease.node, conflict.lock))
+        Some((conflict.lease, conflict.lock))
     }
 
     fn locks(self, ino: Ino) -> Vec<HeldLock> {
@@ -76,12 +76,21 @@ impl Draft<'_> {
         Ok(())
     }
 
-    pub fn unlock(&mut self, ino: Ino, lease: LeaseId, owner: LockOwner, range: &Range<u64>) {
+    /// A hole in the middle of a lock makes two of it, so this too can be refused for the number of locks.
+    pub fn unlock(
+        &mut self,
+        ino: Ino,
+        lease: LeaseId,
+        owner: LockOwner,
+        range: &Range<u64>,
+    ) -> Result<(), Refusal> {
         match cut_out(self.state().locks(ino), lease, owner, range) {
             _ if range.is_empty() => {}
             none if none.is_empty() => self.delete(keys::locks(ino)),
+            too_many if too_many.len() > LOCKS_MAX => return Err(Refusal::LocksFull),
             rest => self.put(keys::locks(ino), &rest),
         }
+        Ok(())
     }
 }
 

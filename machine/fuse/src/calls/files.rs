@@ -42,7 +42,11 @@ impl Server {
     }
 
     pub(super) async fn read(&self, read: ReadIn) -> Result<Reply> {
-        Ok(Reply::data(self.client.read(Handle(read.fh), read.offset, read.size as usize).await?))
+        let (handle, process) =
+            (Handle(read.fh), LockOwner { family: LockFamily::Fcntl, id: read.lock_owner });
+        let data = self.client.read(handle, read.offset, read.size as usize).await?;
+        self.client.check_lock_owner(handle, process)?;
+        Ok(Reply::data(data))
     }
 
     /// A failed fill would crash the program that touched the page, so this waits out a lapse.

@@ -2,12 +2,15 @@
 //!
 //! The manager decides who gets a lock. The record is kept so that a `close` without locks costs no call, and so that
 //! writes under a lock can be bound to the lease that holds it.
+//!
+//! A lock that went with its lease stays in the record, as lost, until its owner gives it up. Until then the owner
+//! believes that it holds the lock, and may write through any descriptor, or have a child process write.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use larkfs_base::LeaseId;
-use larkfs_meta::{Lock, LockOwner};
+use larkfs_meta::LockOwner;
 
 use crate::Handle;
 
@@ -16,11 +19,12 @@ use crate::Handle;
 pub(crate) struct HeldLocks {
     lease: LeaseId,
     owners: BTreeMap<LockOwner, Holding>,
+    lost: BTreeMap<LockOwner, Holding>,
 }
 
 /// What one owner holds.
 struct Holding {
-    /// The last that it locked through.
+    /// The last handle that the owner locked through.
     handle: Handle,
     ranges: Vec<Range<u64>>,
 }
@@ -31,13 +35,19 @@ impl HeldLocks {
     }
 
     /// Returns the parts that the owner did not hold before.
-    pub fn add(&mut self, lease: LeaseId, handle: Handle, lock: &Lock) -> Vec<Range<u64>> {
+    pub fn add(
+        &mut self,
+        lease: LeaseId,
+        handle: Handle,
+        owner: LockOwner,
+        range: &Range<u64>,
+    ) -> Vec<Range<u64>> {
         self.lease = lease;
-        let holding = self.owners.entry(lock.owner).or_insert(Holding { handle, ranges: Vec::new() });
-        let new = holding.ranges.iter().fold(vec![lock.range.clone()], |new, held| without(&new, held));
+        let holding = self.owners.entry(owner).or_insert(Holding { handle, ranges: Vec::new() });
+        let new = holding.ranges.iter().fold(vec![range.clone()], |new, held| without(&new, held));
         holding.handle = handle;
-        holding.ranges = without(&holding.ranges, &lock.range);
-        holding.ranges.push(lock.range.clone());
+        holding.ranges = without(&holding.ranges, range);
+        holding.ranges.push(range.clone());
         new
     }
 
@@ -52,9 +62,40 @@ impl HeldLocks {
     }
 
     pub fn remove(&mut self, owner: LockOwner, range: &Range<u64>) {
-        self.owners.entry(owner).and_modify(|holding| holding.ranges = without(&holding.ranges, range));
-        self.owners.retain(|_, holding| !holding.ranges.is_empty());
+        cut_out(&mut self.owners, owner, range);
     }
+
+    /// Marks every lock as lost, and says whether any was held.
+    pub fn lose_all(&mut self) -> bool {
+        let had_any = !self.owners.is_empty();
+        self.lost.append(&mut self.owners);
+        had_any
+    }
+
+    pub fn has_lost(&self, owner: LockOwner) -> bool {
+        self.lost.contains_key(&owner)
+    }
+
+    /// Whether a write might be relying on a lock that was lost. The kernel does not say on whose behalf a process
+    /// writes, so that is true of every write, except one through a handle whose `locker` holds a lock now.
+    pub fn may_rely_on_lost(&self, locker: Option<LockOwner>) -> bool {
+        !self.lost.is_empty() && !locker.is_some_and(|owner| self.owners.contains_key(&owner))
+    }
+
+    /// The owner has unlocked `range`, so it no longer believes that it holds a lock there.
+    pub fn clear_lost(&mut self, owner: LockOwner, range: &Range<u64>) {
+        cut_out(&mut self.lost, owner, range);
+    }
+
+    /// The handle has been closed, which would have released the locks that were taken through it.
+    pub fn clear_lost_through(&mut self, handle: Handle) {
+        self.lost.retain(|_, holding| holding.handle != handle);
+    }
+}
+
+fn cut_out(holdings: &mut BTreeMap<LockOwner, Holding>, owner: LockOwner, range: &Range<u64>) {
+    holdings.entry(owner).and_modify(|holding| holding.ranges = without(&holding.ranges, range));
+    holdings.retain(|_, holding| !holding.ranges.is_empty());
 }
 
 fn without(ranges: &[Range<u64>], cut: &Range<u64>) -> Vec<Range<u64>> {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod kernel;
+mod locks;
 mod model;
 mod overtaken;
 mod random;

@@ -1,0 +1,134 @@
+//! Locks that are lost, upgraded, or waited for in a cycle.
+
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_client::{Access, Allocate, Error, Handle, Lock, LockFamily, LockOwner, Place, Refusal, SetAttr};
+use larkfs_world::World;
+
+use crate::cluster::{LEASE_ENDS, Workstation, cluster};
+
+const LOST: Result<(), Error> = Err(Error::LockLost);
+
+fn whole(family: LockFamily, id: u64, exclusive: bool) -> Lock {
+    Lock { owner: LockOwner { family, id }, range: 0..u64::MAX, exclusive, pid: 1 }
+}
+
+fn locked(ws: &Workstation, ino: Ino, lock: Lock) -> Handle {
+    let handle = ws.open(ino, Access::Write);
+    ws.run(async move |fs| fs.lock(handle, lock, true).await).unwrap();
+    handle
+}
+
+fn write(ws: &Workstation, handle: Handle, text: &'static str) -> Result<(), Error> {
+    ws.run(async move |fs| fs.write(handle, Place::At(0), text.into()).await.and(fs.fsync(handle).await))
+}
+
+/// Node 4 locks a file and is cut off. Node 1 then takes the lock, saves "fresh", and gives the lock up.
+fn lose_lock(seed: u64, lock: &Lock) -> (World, Vec<Workstation>, Ino, Handle) {
+    let (world, ws) = cluster(seed, 5);
+    let ino = ws[0].save(Ino::ROOT, "db", Bytes::new());
+    let handle = locked(&ws[4], ino, lock.clone());
+    world.isolate(&ws[4].computer);
+    let successor = locked(&ws[1], ino, lock.clone());
+    write(&ws[1], successor, "fresh").unwrap();
+    ws[1].run(async move |fs| fs.release(successor));
+    world.heal();
+    world.run_for(LEASE_ENDS);
+    (world, ws, ino, handle)
+}
+
+#[test]
+fn no_new_handle_can_change_a_file_until_its_lost_lock_is_given_up() {
+    for (seed, family) in [(1, LockFamily::Fcntl), (2, LockFamily::Flock)] {
+        let lock = whole(family, 1, true);
+        let (_world, ws, ino, handle) = lose_lock(seed, &lock);
+        let (other, owner) = (ws[4].open(ino, Access::Write), lock.owner);
+        assert_eq!(write(&ws[4], other, "stale"), LOST);
+        ws[4].run(async move |fs| {
+            let empty = SetAttr { size: Some(0), ..SetAttr::default() };
+            assert_eq!(fs.open(ino, Access::Truncate).await.map(drop), LOST);
+            assert_eq!(fs.setattr(ino, empty).await.map(drop), LOST);
+            assert_eq!(fs.setattr_through(other, empty).await.map(drop), LOST);
+            assert_eq!(fs.fallocate(other, 0..5, Allocate { zero: true, grow: false }).await, LOST);
+            assert_eq!(fs.write_back(other, 0, "stale".into()).await, LOST);
+            assert_eq!(fs.lock(other, lock, false).await, LOST);
+            assert_eq!(fs.check_lock_owner(other, owner), LOST);
+        });
+        assert_eq!(ws[4].read_all(ws[4].open(ino, Access::Read)), "fresh");
+
+        ws[4].run(async move |fs| fs.release(handle));
+        assert_eq!(write(&ws[4], ws[4].open(ino, Access::Truncate), "anew"), Ok(()));
+    }
+}
+
+#[test]
+fn a_program_that_locks_afresh_can_write_beside_one_that_has_lost_its_lock() {
+    let (_world, ws, ino, _) = lose_lock(3, &whole(LockFamily::Fcntl, 1, true));
+    let unlocked = ws[4].open(ino, Access::Write);
+    assert_eq!(write(&ws[4], locked(&ws[4], ino, whole(LockFamily::Fcntl, 2, true)), "third"), Ok(()));
+    assert_eq!(write(&ws[4], unlocked, "stale"), LOST);
+}
+
+/// Two nodes hold shared locks, and both wait for an exclusive one. Each unlocks once it has an answer.
+fn upgrade_twice(family: LockFamily, apart: Duration) -> Vec<Result<(), Error>> {
+    let (world, ws) = cluster(4, 5);
+    let ino = ws[0].save(Ino::ROOT, "db", Bytes::new());
+    let handles = [1, 2].map(|node| (node, locked(&ws[node], ino, whole(family, 1, false))));
+    let upgrades = handles.map(|(node, handle)| {
+        let (fs, lock) = (ws[node].node.client(), whole(family, 1, true));
+        let upgrade = ws[node].computer.spawn(async move {
+            let outcome = fs.lock(handle, lock.clone(), true).await;
+            fs.unlock(handle, lock.owner, lock.range).await.and(outcome)
+        });
+        world.run_for(apart);
+        upgrade
+    });
+    assert!(world.run_until(Duration::from_secs(5), || upgrades.iter().all(|upgrade| upgrade.is_ready())));
+    upgrades.iter().map(|upgrade| upgrade.take().unwrap()).collect()
+}
+
+#[test]
+fn two_upgrades_end_as_they_would_on_a_local_disk() {
+    for apart in [0, 1, 1000, 1999, 2001, 7000].map(Duration::from_millis) {
+        assert_eq!(upgrade_twice(LockFamily::Flock, apart), [Ok(()), Ok(())]);
+        let outcomes = upgrade_twice(LockFamily::Fcntl, apart);
+        assert!(
+            outcomes.contains(&Ok(())) && outcomes.contains(&Err(Refusal::Deadlock.into())),
+            "{outcomes:?}"
+        );
+    }
+}
+
+#[test]
+fn a_wait_that_was_interrupted_is_part_of_no_deadlock() {
+    let (world, ws) = cluster(5, 5);
+    let ino = ws[0].save(Ino::ROOT, "db", Bytes::new());
+    let [first, second] = [1, 2].map(|node| locked(&ws[node], ino, whole(LockFamily::Fcntl, 1, false)));
+    let (host, upgrade) = (ws[1].computer.host(), || whole(LockFamily::Fcntl, 1, true));
+    let briefly = Duration::from_millis(100);
+    assert!(ws[1].run(async move |fs| host.timeout(briefly, fs.lock(first, upgrade(), true)).await).is_err());
+    let fs = ws[2].node.client();
+    let waiter = ws[2].computer.spawn(async move { fs.lock(second, upgrade(), true).await });
+    world.run_for(Duration::from_secs(10));
+    ws[1].run(async move |fs| fs.release(first));
+    assert!(world.run_until(briefly, || waiter.is_ready()));
+    assert_eq!(waiter.take(), Some(Ok(())));
+}
+
+#[test]
+fn a_lock_cannot_be_split_past_the_limit_and_still_goes_with_its_handle() {
+    let (world, ws) = cluster(6, 5);
+    let (ino, lock) = (ws[0].save(Ino::ROOT, "db", Bytes::new()), whole(LockFamily::Fcntl, 1, true));
+    let (handle, owner) = (locked(&ws[1], ino, lock.clone()), lock.owner);
+    ws[1].run(async move |fs| {
+        for hole in 1..4096 {
+            fs.unlock(handle, owner, 2 * hole..2 * hole + 1).await.unwrap();
+        }
+        assert_eq!(fs.unlock(handle, owner, 9000..9001).await, Err(Refusal::LocksFull.into()));
+        fs.release(handle);
+    });
+    world.run_for(Duration::from_secs(1));
+    let other = ws[2].open(ino, Access::Write);
+    assert_eq!(ws[2].run(async move |fs| fs.lock(other, lock, false).await), Ok(()));
+}
