@@ -42,6 +42,7 @@ struct Parts {
 
 pub fn run(options: NodeOptions) -> Result<()> {
     prepare_process();
+    larkfs_stripe::self_test()?;
     let readiness = Readiness::start(options.boot_wait)?;
     let Site { disk, network, threads, address, mut address_watch, http, listener, config } =
         Site::claim(&options)?;

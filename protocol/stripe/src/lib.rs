@@ -5,7 +5,9 @@
 mod blocks;
 mod geometry;
 mod parity;
+mod self_test;
 
 pub use blocks::{Blocks, CHECKSUM_BYTES, Damaged, crc32c};
 pub use geometry::{BLOCK_BYTES, Fragment, Piece, locate};
 pub use parity::{TooFewFragments, encode, rebuild};
+pub use self_test::{WrongArithmetic, self_test};
