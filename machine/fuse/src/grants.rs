@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, Ino, Instant};
+use larkfs_base::{Bytes, Ino, Instant, lease_times};
 use larkfs_host::Host;
 use larkfs_map::View;
 use rustix::io::Errno;
@@ -30,10 +30,9 @@ const TIMEOUT: Duration = Duration::from_millis(50);
 const LIFE: Duration = Duration::from_millis(75);
 /// A reply that is written later than this after its grant goes without timeouts.
 const REPLY_TIME_MAX: Duration = Duration::from_millis(20);
-/// Nothing is granted with less than this left of the lease.
-const LEASE_LEFT_MIN: Duration = Duration::from_millis(700);
+const LEASE_LEFT_MIN: Duration = lease_times::KERNEL_GRANT_LEFT_MIN;
 /// With less than this left, whatever has not run out is taken back.
-const LAPSE_WARNING: Duration = Duration::from_millis(300);
+const LAPSE_WARNING: Duration = lease_times::KERNEL_DROP_LEAD;
 /// A directory's names are not granted for this long after one has changed: its gate would keep closing.
 const BUSY_TIME: Duration = Duration::from_secs(1);
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);

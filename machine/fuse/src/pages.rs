@@ -10,14 +10,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant};
+use larkfs_base::{Ino, Instant, lease_times};
 use larkfs_host::{Host, Task};
 use larkfs_map::View;
 
 use crate::guard::Guard;
 
-/// The guard starts this long before the lease lapses, which is enough for some gigabytes.
-const DROPPING_TIME: Duration = Duration::from_millis(300);
+const DROPPING_TIME: Duration = lease_times::KERNEL_DROP_LEAD;
 
 pub(crate) struct Pages {
     host: Host,

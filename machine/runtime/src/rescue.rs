@@ -9,14 +9,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use larkfs_base::Instant;
+use larkfs_base::{Instant, lease_times};
 use larkfs_net::{Loan, hasten_this_thread};
 use rustix::process::Pid;
 
 use crate::clock::{self, Alarm};
 
-/// Half as long again as a round of renewals, and a third of a lease.
-const SILENCE_MAX: Duration = Duration::from_millis(600);
+const SILENCE_MAX: Duration = lease_times::RENEWAL_OVERDUE;
 /// The alarm is put off no more often than this.
 const RESOLUTION: Duration = Duration::from_millis(50);
 /// If that has not helped, the silence is the network's.

@@ -2,6 +2,7 @@
 
 pub mod codec;
 mod ids;
+pub mod lease_times;
 mod rope;
 mod segment;
 mod time;

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
-use larkfs_base::{Instant, LeaseId, NodeId};
+use larkfs_base::{Instant, LeaseId, NodeId, lease_times};
 use larkfs_host::Signal;
 use larkfs_map::HeldLease;
 use larkfs_replica::RaftGroup;
@@ -20,10 +20,8 @@ use crate::enrolment::enrol;
 use crate::lease::{Holder, RENEWAL_INTERVAL, TERM, TERM_HELD};
 use crate::membership::Local;
 
-/// A round that no majority has granted by then is repeated.
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// Short enough that a new chair is in place when the old one's lease runs out.
-const CHAIR_SILENCE_MAX: Duration = Duration::from_millis(700);
+const RETRY_INTERVAL: Duration = lease_times::RENEWAL_RETRY_INTERVAL;
+const CHAIR_SILENCE_MAX: Duration = lease_times::CHAIR_SILENCE_MAX;
 /// How long the other parts get to bring their reports in line with a new map.
 const DIGESTION_TIME: Duration = Duration::from_millis(300);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
-use larkfs_base::{Ino, LeaseId, NodeId};
+use larkfs_base::{Ino, LeaseId, NodeId, lease_times};
 use larkfs_host::rpc::Request;
 use larkfs_map::Petition;
 use larkfs_meta::{Recall, Token};
@@ -18,8 +18,7 @@ use crate::tokens::Holders;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// A dead holder's lease ends by itself well within this. One that outlasts it is alive but deaf.
-const DEAFNESS_MAX: Duration = Duration::from_secs(3);
+const DEAFNESS_MAX: Duration = lease_times::UNREACHABLE_AFTER;
 /// One that answers probes is not deaf. On a full machine its kernel may take many seconds to forget, and that
 /// only keeps a change waiting, while the end of its lease would cost its programs their locks.
 const SLOWNESS_MAX: Duration = Duration::from_secs(15);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use larkfs_base::{Instant, LeaseId};
+use larkfs_base::{Instant, LeaseId, lease_times};
 use larkfs_meta::{Redirect, WhichOpen};
 use larkfs_shard::Presence;
 
@@ -18,7 +18,7 @@ use crate::Manager;
 /// Changes that have waited for a lease to end go into the log first, and so do not wait for one more sync.
 const STRIKE_DELAY: Duration = Duration::from_millis(1);
 /// A dead node's lease has ended by then.
-const REHEARSAL_TIME_MAX: Duration = Duration::from_millis(2500);
+const REHEARSAL_TIME_MAX: Duration = lease_times::ENDED_AFTER_DEATH;
 const REHEARSAL_PAUSE: Duration = Duration::from_millis(50);
 /// Long enough for a successor to be found ready once more.
 const CONSENT_TIME: Duration = Duration::from_millis(500);

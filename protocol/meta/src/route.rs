@@ -6,14 +6,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use larkfs_base::{NodeId, ShardId};
+use larkfs_base::{NodeId, ShardId, lease_times};
 use larkfs_host::rpc::Request;
 use larkfs_map::View;
 
 use crate::{Complaint, Redirect};
 
-/// Longer than a manager may have to wait for a dead holder's lease to end.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
+const ANSWER_TIME_MAX: Duration = lease_times::MANAGER_ANSWER_MAX;
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(150);
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkfs_base::{GroupId, NodeId};
+use larkfs_base::{GroupId, NodeId, lease_times};
 use larkfs_host::Class;
 use larkfs_map::Missing;
 use larkfs_store::{Doubt, LIST_PAGE_FRAGMENTS, Lacking, Purpose, Put, slot_of};
@@ -16,7 +16,7 @@ use crate::{CALL_TIME_MAX, Repair};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Readers learn of a move within a lease renewal or two.
-const GRACE: Duration = Duration::from_secs(1);
+const GRACE: Duration = lease_times::NEWS_TIME;
 
 impl Repair {
     pub(crate) async fn shed_strays(self) {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::NodeId;
+use larkfs_base::{NodeId, lease_times};
 use larkfs_host::Signal;
 use larkfs_map::{Missing, View};
 use larkfs_stripe::Fragment;
@@ -20,7 +20,7 @@ const PENDING_MAX: usize = 65_536;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// Two lease renewals, which carry the reports.
-const HANDOVER_TIME: Duration = Duration::from_secs(1);
+const HANDOVER_TIME: Duration = lease_times::NEWS_TIME;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {

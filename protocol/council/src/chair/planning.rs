@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Instant, NodeId};
+use larkfs_base::{Instant, NodeId, lease_times};
 use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Report, Space, Standing};
 
 use super::Chair;
@@ -33,7 +33,7 @@ const UNSEATED_AFTER: Duration = Duration::from_secs(30);
 /// Above this share of any disk, it matters which nodes hold the old groups.
 const HOLDS_DATA_FROM_PERCENT: u64 = 2;
 const ROOM_WATCH_INTERVAL: Duration = Duration::from_secs(2);
-const SILENCE_REPORTED_AFTER: Duration = Duration::from_millis(1200);
+const SILENCE_REPORTED_AFTER: Duration = lease_times::SILENCE_REPORTED_AFTER;
 const HEALTH_KEPT_TIME: Duration = Duration::from_millis(100);
 
 pub struct Plans {

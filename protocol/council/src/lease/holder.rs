@@ -6,17 +6,15 @@
 
 use std::time::Duration;
 
-use larkfs_base::{Instant, LeaseId, NodeId};
+use larkfs_base::{Instant, LeaseId, NodeId, lease_times};
 use larkfs_map::Council;
 
-use super::{TERM, TERM_HELD, majority_of};
+use super::{TERM_HELD, majority_of};
 
 /// Two rounds of renewals may be lost before the holder is out of touch.
-const TOUCH_TIME: Duration = Duration::from_millis(1000);
-/// A council that was silent for this long may have let healthy nodes' leases lapse.
-const HICCUP_TIME: Duration = Duration::from_millis(1500);
-/// How long those nodes then have to renew.
-const GRACE_TIME: Duration = TERM.saturating_mul(3);
+const TOUCH_TIME: Duration = lease_times::NEWS_TIME;
+const HICCUP_TIME: Duration = lease_times::COUNCIL_HICCUP;
+const GRACE_TIME: Duration = lease_times::HICCUP_GRACE;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct Holder {

@@ -8,15 +8,9 @@
 mod grantor;
 mod holder;
 
-use std::time::Duration;
-
 pub use grantor::Grantor;
 pub use holder::Holder;
-
-pub const TERM: Duration = Duration::from_secs(2);
-/// What a holder makes of a term. The rest allows for clocks whose rates differ by up to 5%.
-pub const TERM_HELD: Duration = Duration::from_millis(1900);
-pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
+pub use larkfs_base::lease_times::{RENEWAL_INTERVAL, TERM, TERM_HELD};
 
 pub fn majority_of(seats: usize) -> usize {
     seats / 2 + 1
