@@ -3,6 +3,7 @@
 mod bench;
 mod check;
 mod cluster;
+mod differential;
 mod faults;
 mod sim;
 
@@ -30,6 +31,8 @@ enum Verb {
     Bench(bench::Bench),
     /// Record clients on real mounts while nodes fail, and check the promises
     Check(check::Check),
+    /// Make the same random calls on real mounts and on a local directory, and compare every answer (needs root)
+    Differential(differential::Differential),
     /// Run whole clusters under seeded faults, and check the promises
     Sim(sim::Sim),
     #[command(flatten)]
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
         Verb::Traffic(dir) => cluster::traffic(&dir),
         Verb::Bench(bench) => bench.run(),
         Verb::Check(check) => check.run(),
+        Verb::Differential(differential) => differential.run(),
         Verb::Sim(sim) => sim.run(),
         Verb::Fault(fault) => fault.run(),
     };

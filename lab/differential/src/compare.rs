@@ -1,0 +1,114 @@
+//! What it means for two answers to match, and which calls have one right answer at all. Nothing here is about
+//! larkfs: these rules would be needed to compare any two local file systems.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustix::fs::FileType;
+
+use crate::answer::{Answer, Ino, Status, Time};
+use crate::state::State;
+use crate::step::{Call, Program};
+
+/// The kernel stamps files with a clock that moves in ticks of up to 10 ms, and may miss a few on a busy host.
+const CLOCK_ERROR_MAX: Duration = Duration::from_millis(50);
+
+/// Compares answers, and remembers which of the mount's inode numbers stands for which of the oracle's.
+pub struct Comparer {
+    began: Time,
+    on_mount: BTreeMap<Ino, Ino>,
+    on_oracle: BTreeMap<Ino, Ino>,
+}
+
+impl Comparer {
+    pub fn new() -> Comparer {
+        Comparer { began: now(), on_mount: BTreeMap::new(), on_oracle: BTreeMap::new() }
+    }
+
+    /// Names what differs, if anything does.
+    pub fn mismatch(&mut self, expected: &Answer, actual: &Answer) -> Option<&'static str> {
+        match (expected, actual) {
+            (Answer::Status(expected), Answer::Status(actual)) => self.status_mismatch(expected, actual),
+            (Answer::Listing(expected), Answer::Listing(actual)) if expected.len() == actual.len() => {
+                // The oracle's root is its own parent, and the directory that stands for it on the mounts is not.
+                let is_root = matches!(&expected[..], [this, parent, ..] if this.ino == parent.ino);
+                expected.iter().zip(actual).find_map(|(expected, actual)| {
+                    if (&expected.name, expected.kind) != (&actual.name, actual.kind) {
+                        return Some("answer");
+                    }
+                    let is_above_root = is_root && expected.name == "..";
+                    (!is_above_root && !self.is_same_inode(expected.ino, actual.ino)).then_some("inode")
+                })
+            }
+            (Answer::Data { len, .. }, Answer::Data { len: actual_len, .. }) if len != actual_len => {
+                Some("length")
+            }
+            (_, Answer::Missing) => Some("answer"),
+            _ => (expected != actual).then_some("answer"),
+        }
+    }
+
+    fn status_mismatch(&mut self, expected: &Status, actual: &Status) -> Option<&'static str> {
+        let fields = [
+            ("inode", self.is_same_inode(expected.ino, actual.ino)),
+            ("mode", expected.mode == actual.mode),
+            ("link count", expected.links == actual.links),
+            ("owner", (expected.user, expected.group) == (actual.user, actual.group)),
+            ("device", expected.device == actual.device),
+            ("size", expected.size == actual.size),
+            ("access time", self.is_same_time(expected.accessed, actual.accessed)),
+            ("modification time", self.is_same_time(expected.modified, actual.modified)),
+            ("change time", self.is_same_time(expected.changed, actual.changed)),
+        ];
+        fields.iter().find(|(_, matches)| !matches).map(|&(field, _)| field)
+    }
+
+    fn is_same_inode(&mut self, expected: Ino, actual: Ino) -> bool {
+        *self.on_mount.entry(expected).or_insert(actual) == actual
+            && *self.on_oracle.entry(actual).or_insert(expected) == expected
+    }
+
+    /// A time that a program chose, which is long ago, must be equal. One from the clock must not be earlier than the
+    /// oracle's, since the oracle gets each call first.
+    fn is_same_time(&self, expected: Time, actual: Time) -> bool {
+        let error = CLOCK_ERROR_MAX.as_nanos() as i64;
+        match expected.0 < self.began.0 - error {
+            true => expected == actual,
+            false => (expected.0 - error..=now().0 + error).contains(&actual.0),
+        }
+    }
+}
+
+/// False for a call whose result POSIX leaves open, or which would break the test itself.
+pub fn has_one_right_answer(state: &State, program: Program, call: &Call) -> bool {
+    let holdings = &state.programs[&program];
+    let is_file = |fd| holdings.descriptors[fd].inode.kind == FileType::RegularFile;
+    match call {
+        // Positions in a directory mean what the file system likes, and so do most transfers from one.
+        Call::Seek { fd, .. } | Call::ReadSparse(fd) | Call::Read { fd, .. } | Call::Map { fd, .. } => {
+            is_file(fd)
+        }
+        // Bytes that are stored past the end of a file may or may not appear when the file grows.
+        Call::Store { map, offset, data } => {
+            let mapping = &holdings.mappings[map];
+            mapping.offset + (offset + data.len) as u64 <= mapping.inode.size()
+        }
+        // A copy that reads its own output depends on the size of its parts.
+        Call::Copy { from, from_offset, to, to_offset, len } => {
+            let (source, len) = (&holdings.descriptors[from].inode, *len as u64);
+            let is_apart = to_offset.is_some_and(|to_offset| to_offset.abs_diff(*from_offset) >= len);
+            is_file(from)
+                && (source.ino != holdings.descriptors[to].inode.ino
+                    || is_apart && from_offset + len <= source.size())
+        }
+        // Every new program must be able to enter the root.
+        Call::ChangeMode { at, .. } | Call::SetXattr { at, .. } => {
+            state.resolve(program, at, true).is_none_or(|inode| inode.ino != state.oracle.root.ino)
+        }
+        _ => true,
+    }
+}
+
+pub fn now() -> Time {
+    Time(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64)
+}

@@ -1,0 +1,254 @@
+//! The only ways in which a mount may differ from the oracle, each with the sentence of `docs/semantics.md` that
+//! says so. A wrong answer is a bug in larkfs, and does not belong here.
+//!
+//! A difference is allowed for in one of three ways: other calls are made first, the call is left out, or another
+//! answer is accepted. The rules apply to replayed and shrunk traces too, so removing steps cannot cause a false alarm.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rustix::fs::{FileType, OFlags};
+use rustix::io::Errno;
+
+use crate::answer::{Answer, Ino, Status, Time};
+use crate::oracle::Inode;
+use crate::state::{Descriptor, State, WHOLE_FILE};
+use crate::step::{Call, Fd, Location, LockKind, Node, Program, SeekTo};
+
+/// How long a removed inode that is not open must stay usable.
+const REMOVAL_GRACE: Duration = Duration::from_secs(1);
+/// The documented second, and as much again for a busy host.
+const DIRECTORY_TIMES_LAG: Duration = Duration::from_secs(2);
+/// The documented moment, on a busy host. It covers the end of a lease, in case the closing node was paused.
+const LOCK_RELEASE_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// A documented difference between larkfs and a local disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Difference {
+    /// Writes are saved before another node's call depends on them.
+    UnsavedWrites,
+    /// Stores are saved before another node's call depends on them, and before their mapping goes.
+    UnsavedStores,
+    /// A descriptor's position is not used between an append and the next seek.
+    AppendPosition,
+    /// A directory's size is compared with the oracle's number of entries.
+    DirectorySize,
+    /// A directory's times and size are not compared just after it has changed.
+    DirectoryTimes,
+    /// Calls that start from a removed inode that is not open may give `ESTALE`, so none that could change anything is made.
+    RemovedInode,
+    /// Directories are locked on one node only.
+    DirectoryLocks,
+    /// A node's locks are released before it is paused.
+    LocksOfPausedNode,
+    /// A lock call is repeated while a lock that went with a `close` is still in its way.
+    LockReleasedByClose,
+}
+
+impl Difference {
+    #[cfg(test)]
+    const SENTENCES: [(Difference, &str); 9] = [
+        (Difference::DirectoryLocks, "A lock on a directory holds only on its own machine"),
+        (Difference::UnsavedWrites, "Other machines see a write once it is saved"),
+        (
+            Difference::UnsavedStores,
+            "Stores to a shared mapping are written as whole pages, at `msync` or when the kernel chooses.",
+        ),
+        (Difference::AppendPosition, "The file position afterwards is this machine's guess."),
+        (Difference::DirectorySize, "A directory's size is its number of entries"),
+        (Difference::DirectoryTimes, "A directory's times and size may lag by a second on other machines."),
+        (
+            Difference::RemovedInode,
+            "So does a program whose working directory, or `O_PATH` descriptor, was removed over a second ago",
+        ),
+        (
+            Difference::LocksOfPausedNode,
+            "A machine that is dead, stopped or cut off for a few seconds loses its locks.",
+        ),
+        (Difference::LockReleasedByClose, "that goes with a `close` is released a moment after it"),
+    ];
+}
+
+/// A call that is made before a step, because of a difference.
+pub struct Preparation {
+    pub reason: Difference,
+    pub program: Program,
+    pub call: Call,
+}
+
+pub fn before_call(state: &State, program: Program, call: &Call) -> Vec<Preparation> {
+    let holdings = &state.programs[&program];
+    match *call {
+        Call::Unmap(map) if holdings.mappings[&map].has_unsaved_stores => {
+            vec![Preparation { reason: Difference::UnsavedStores, program, call: Call::SyncMap(map) }]
+        }
+        // A mapping would keep the descriptor's locks, where they could not be released before a pause.
+        Call::Close(fd) if holdings.descriptors[&fd].was_mapped => {
+            unlocks(program, fd, &holdings.descriptors[&fd]).collect()
+        }
+        _ => {
+            let needs = contents_needed(state, program, call);
+            needs.into_iter().flat_map(|(ino, range)| saves(state, holdings.node, ino, range)).collect()
+        }
+    }
+}
+
+pub fn before_exit(state: &State, program: Program) -> Vec<Preparation> {
+    let mappings = state.programs[&program].mappings.keys();
+    mappings.flat_map(|&map| before_call(state, program, &Call::Unmap(map))).collect()
+}
+
+pub fn before_pause(state: &State, node: Node) -> Vec<Preparation> {
+    let programs = state.programs.iter().filter(|(_, holdings)| holdings.node == node);
+    programs
+        .flat_map(|(&program, holdings)| {
+            holdings.descriptors.iter().flat_map(move |(&fd, descriptor)| unlocks(program, fd, descriptor))
+        })
+        .collect()
+}
+
+/// Why the call must be left out, if it must.
+pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Difference> {
+    let descriptors = &state.programs[&program].descriptors;
+    match call {
+        Call::Read { fd, offset: None, .. } | Call::Seek { fd, to: SeekTo::Current(_) } => {
+            descriptors[fd].has_appended.then_some(Difference::AppendPosition)
+        }
+        Call::Stat { .. }
+        | Call::Access { .. }
+        | Call::ReadLink(_)
+        | Call::GetXattr { .. }
+        | Call::ListXattrs(_) => None,
+        Call::Lock { fd, .. } | Call::TestLock { fd, .. } => {
+            let is_directory = descriptors[fd].inode.kind == FileType::Directory;
+            (is_directory && state.programs[&program].node != Node(0)).then_some(Difference::DirectoryLocks)
+        }
+        // This can only fail.
+        Call::MakeDirectory { at, .. } if !at.path.contains('/') => None,
+        _ => removed_bases(state, program, call).next().map(|_| Difference::RemovedInode),
+    }
+}
+
+/// Why the mount may give an answer that is not the oracle's, if it may.
+pub fn excuses(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
+    let is_past_grace = |inode: &Inode| state.unlinked_at[&inode.ino].elapsed() > REMOVAL_GRACE;
+    (*actual == Errno::STALE.into() && removed_bases(state, program, call).any(is_past_grace))
+        .then_some(Difference::RemovedInode)
+}
+
+/// Why the mount should be asked again, if it should.
+pub fn delays(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
+    let (Call::Lock { fd, .. } | Call::TestLock { fd, .. }) = call else { return None };
+    let closed_at = state.closed_locked_at.get(&state.programs[&program].descriptors[fd].inode.ino)?;
+    let is_blocked = [Errno::AGAIN.into(), Answer::Conflict(true)].contains(actual);
+    (is_blocked && closed_at.elapsed() < LOCK_RELEASE_TIME_MAX).then_some(Difference::LockReleasedByClose)
+}
+
+/// Turns the oracle's status of a file into what a mount may show. `asked_at` is from before the mount was asked.
+pub fn adjust(
+    state: &State,
+    inode: &Inode,
+    expected: &mut Status,
+    actual: &Status,
+    asked_at: Time,
+) -> Vec<Difference> {
+    let mut used = Vec::new();
+    let mut ignores_times = None;
+    if inode.kind == FileType::Directory {
+        expected.size = inode.count_entries();
+        used.push(Difference::DirectorySize);
+        if asked_at.0 - expected.changed.0 < DIRECTORY_TIMES_LAG.as_nanos() as i64 {
+            expected.size = actual.size;
+            ignores_times = Some(Difference::DirectoryTimes);
+        }
+    } else if state.mapped_for_writing.contains(&inode.ino) {
+        // The file's times change when the kernel chooses to write a page, and on a tmpfs hardly ever.
+        ignores_times = Some(Difference::UnsavedStores);
+    }
+    if let Some(difference) = ignores_times {
+        (expected.modified, expected.changed) = (actual.modified, actual.changed);
+        used.push(difference);
+    }
+    used
+}
+
+/// The removed inodes from which the call starts, if the program holds them without having them open.
+fn removed_bases<'a>(state: &'a State, program: Program, call: &'a Call) -> impl Iterator<Item = &'a Inode> {
+    let descriptors = &state.programs[&program].descriptors;
+    let is_open = move |at: &Location| at.base.is_some_and(|fd| !descriptors[&fd].is_path_only());
+    let unopened = call.locations().into_iter().filter(move |at| !is_open(at));
+    unopened.map(move |at| state.base(program, at)).filter(|base| base.is_removed())
+}
+
+/// The bytes on which the call's answer or effect depends. Writes to different bytes do not depend on each other.
+fn contents_needed(state: &State, program: Program, call: &Call) -> Vec<(Ino, Range<u64>)> {
+    let holdings = &state.programs[&program];
+    let whole = |inode: &Inode| (inode.ino, WHOLE_FILE);
+    let whole_at = |at, follow| state.resolve(program, at, follow).iter().map(whole).collect();
+    match call {
+        Call::Stat { at, follow } => whole_at(at, *follow),
+        Call::Truncate { at, .. } | Call::SetTimes { at, .. } => whole_at(at, true),
+        Call::Open { at, flags, .. } if flags.get().contains(OFlags::TRUNC) => whole_at(at, true),
+        Call::Write { fd, offset, data, .. } => {
+            let descriptor = &holdings.descriptors[fd];
+            vec![(descriptor.inode.ino, descriptor.range_written(*offset, data.len as u64))]
+        }
+        Call::Read { .. }
+        | Call::ReadSparse(_)
+        | Call::Copy { .. }
+        | Call::Allocate { .. }
+        | Call::Seek { to: SeekTo::End(_), .. } => {
+            call.descriptors().iter().map(|fd| whole(&holdings.descriptors[fd].inode)).collect()
+        }
+        Call::Load { map, .. } | Call::Store { map, .. } => vec![whole(&holdings.mappings[map].inode)],
+        _ => Vec::new(),
+    }
+}
+
+/// The calls that save what nodes other than `reader` have written to a range.
+fn saves(state: &State, reader: Node, ino: Ino, range: Range<u64>) -> Vec<Preparation> {
+    let overlaps = |written: &Range<u64>| written.start < range.end && range.start < written.end;
+    let mut saves = Vec::new();
+    for (&program, holdings) in state.programs.iter().filter(|(_, holdings)| holdings.node != reader) {
+        for (&fd, descriptor) in &holdings.descriptors {
+            if descriptor.inode.ino == ino && descriptor.unsaved.iter().any(overlaps) {
+                saves.push(Preparation { reason: Difference::UnsavedWrites, program, call: Call::Sync(fd) });
+            }
+        }
+        for (&map, mapping) in &holdings.mappings {
+            if mapping.inode.ino == ino && mapping.has_unsaved_stores {
+                saves.push(Preparation {
+                    reason: Difference::UnsavedStores,
+                    program,
+                    call: Call::SyncMap(map),
+                });
+            }
+        }
+    }
+    saves
+}
+
+fn unlocks(program: Program, fd: Fd, descriptor: &Descriptor) -> impl Iterator<Item = Preparation> {
+    descriptor.locks.iter().map(move |&family| Preparation {
+        reason: Difference::LocksOfPausedNode,
+        program,
+        call: Call::Lock { fd, family, kind: LockKind::Unlock, start: 0, len: 0 },
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_difference_is_documented() {
+        let document =
+            include_str!("../../../docs/semantics.md").split_whitespace().collect::<Vec<_>>().join(" ");
+        for (difference, sentence) in Difference::SENTENCES {
+            assert!(
+                document.contains(sentence),
+                "docs/semantics.md no longer allows {difference:?}: {sentence}"
+            );
+        }
+    }
+}

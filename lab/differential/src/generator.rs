@@ -1,0 +1,182 @@
+//! Turns a seed into steps. It looks at the oracle, so that most calls name things that exist, and never at larkfs.
+
+mod calls;
+mod profile;
+mod targets;
+mod values;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rustix::fs::{FileType, OFlags};
+
+use crate::answer::Ino;
+use crate::identity::Identity;
+use crate::state::State;
+use crate::step::{Call, Fd, Location, MOUNTS, Node, Octal, OpenFlags, Program, Step};
+use profile::Profile;
+
+const PROGRAMS_PER_NODE: u8 = 3;
+
+/// The lengths of idle gaps in milliseconds, and the mean number of steps between two gaps of each length.
+const GAPS: [(Range<u64>, u32); 5] = [
+    // The kernel's names and attributes expire.
+    (60..200, 1_000),
+    // Buffered writes are saved, and removed files are freed.
+    (1_100..2_500, 5_000),
+    // A node stops expecting a program to go on as it began.
+    (10_500..14_000, 40_000),
+    // The mount forgets recent names, and idle nodes leave their shards' rolls.
+    (62_000..95_000, 60_000),
+    // Unused tokens are given back.
+    (335_000..345_000, 600_000),
+];
+const STEPS_BETWEEN_PAUSES: u32 = 5_000;
+/// Longer than a lease.
+const LAPSE_MILLIS: Range<u64> = 2_500..4_000;
+/// Long enough for a resumed node to get a new lease.
+const RECOVERY_MILLIS: Range<u64> = 300..2_000;
+/// How many steps are made while a node is paused, and then mostly on that node.
+const PAUSE_STEPS: Range<u32> = 5..60;
+
+/// What to generate. The same workload always gives the same steps.
+#[derive(Clone, Copy)]
+pub struct Workload {
+    pub seed: u64,
+    /// After this many calls, every node reads everything once, and the run ends.
+    pub calls: u64,
+    /// Longer idle gaps are left out.
+    pub longest_idle: Duration,
+}
+
+/// What the steps concentrate on, for a number of steps.
+#[derive(Clone, Copy)]
+enum Phase {
+    Ordinary,
+    /// The other nodes use what this one holds.
+    Paused(Node, u32),
+    /// This node uses what it holds, which may have changed.
+    Resumed(Node, u32),
+    Audit,
+}
+
+/// The source of one run's steps.
+pub(crate) struct Generator {
+    rng: Rng,
+    workload: Workload,
+    profile: Profile,
+    phase: Phase,
+    queue: VecDeque<Step>,
+    /// The inodes that were used last. Bugs need several calls on one inode, so these are favoured.
+    recent: VecDeque<Ino>,
+}
+
+impl Generator {
+    pub fn new(workload: Workload) -> Generator {
+        let mut rng = Rng::with_seed(workload.seed);
+        let profile = Profile::draw(&mut rng);
+        let (queue, recent) = Default::default();
+        let mut generator = Generator { rng, workload, profile, phase: Phase::Ordinary, queue, recent };
+        (0..MOUNTS * PROGRAMS_PER_NODE).for_each(|number| generator.start(Program(number)));
+        generator
+    }
+
+    pub fn next(&mut self, state: &State, calls_made: u64) -> Option<Step> {
+        while self.queue.is_empty() {
+            match self.phase {
+                Phase::Audit => return None,
+                _ if calls_made >= self.workload.calls => self.audit(state),
+                _ => {
+                    self.pass_time(state);
+                    self.add_calls(state);
+                }
+            }
+        }
+        self.queue.pop_front()
+    }
+
+    /// The first program on each node is root, so that any permission can be undone.
+    fn start(&mut self, program: Program) {
+        let identity = if program.0 < MOUNTS { Identity::ROOT } else { self.identity() };
+        let umask = Octal(self.pick(&[0, 0, 0o002, 0o022]));
+        self.queue.push_back(Step::Start { program, node: Node(program.0 % MOUNTS), identity, umask });
+    }
+
+    fn pass_time(&mut self, state: &State) {
+        for (millis, steps_between) in GAPS {
+            if self.rng.f64() * f64::from(steps_between) < self.profile.gap_rate {
+                self.idle(millis);
+            }
+        }
+        self.phase = match self.phase {
+            Phase::Ordinary if self.rng.f64() * f64::from(STEPS_BETWEEN_PAUSES) < self.profile.pause_rate => {
+                let node = Node(self.rng.u8(..MOUNTS));
+                self.queue.push_back(Step::Pause(node));
+                if self.chance(60) {
+                    self.idle(LAPSE_MILLIS);
+                }
+                self.favour_holdings_of(state, node);
+                Phase::Paused(node, self.rng.u32(PAUSE_STEPS))
+            }
+            Phase::Paused(node, 0) => {
+                // Otherwise the next calls meet the node while it is still paused.
+                if self.chance(60) {
+                    self.queue.push_back(Step::Resume);
+                    if self.chance(50) {
+                        self.idle(RECOVERY_MILLIS);
+                    }
+                }
+                Phase::Resumed(node, self.rng.u32(PAUSE_STEPS))
+            }
+            Phase::Resumed(_, 0) => {
+                self.queue.push_back(Step::Resume);
+                Phase::Ordinary
+            }
+            Phase::Paused(node, left) => Phase::Paused(node, left - 1),
+            Phase::Resumed(node, left) => Phase::Resumed(node, left - 1),
+            phase => phase,
+        };
+    }
+
+    fn idle(&mut self, millis: Range<u64>) {
+        let millis = self.rng.u64(millis);
+        if Duration::from_millis(millis) <= self.workload.longest_idle {
+            self.queue.push_back(Step::Idle { millis });
+        }
+    }
+
+    /// Ends every program, and has a new one on each node look at every name.
+    fn audit(&mut self, state: &State) {
+        self.phase = Phase::Audit;
+        self.queue.push_back(Step::Resume);
+        self.queue.extend(state.programs.keys().map(|&program| Step::Exit(program)));
+        let names = state.oracle.names.iter().map(|name| (name.path.as_str(), name.kind));
+        for program in (0..MOUNTS).map(Program) {
+            self.start(program);
+            for (path, kind) in names.clone().chain([("/", FileType::Directory)]) {
+                let (fd, at) = (Fd(0), Location::path(path));
+                let contents = match kind {
+                    FileType::Directory => Call::List { fd, buffer_bytes: 4096 },
+                    FileType::RegularFile => Call::ReadSparse(fd),
+                    _ => Call::ReadLink(at.clone()),
+                };
+                let flags = OpenFlags::new(OFlags::RDONLY | OFlags::NOFOLLOW);
+                let (stat, xattrs) =
+                    (Call::Stat { at: at.clone(), follow: false }, Call::ListXattrs(at.clone()));
+                let calls =
+                    [stat, xattrs, Call::Open { fd, at, flags, mode: Octal(0) }, contents, Call::Close(fd)];
+                self.queue.extend(calls.map(|call| Step::Call(program, call)));
+            }
+        }
+    }
+
+    fn chance(&mut self, percent: u8) -> bool {
+        self.rng.u8(..100) < percent
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.rng.usize(..choices.len())]
+    }
+}

@@ -1,0 +1,178 @@
+//! Chooses who makes a call, on which inode, and by which path or descriptor.
+
+use rustix::fs::FileType;
+
+use super::{Generator, Phase};
+use crate::answer::Ino;
+use crate::oracle::Name;
+use crate::state::{Descriptor, Holdings, Mapping, State};
+use crate::step::{Fd, Location, Map, Node, Program};
+
+const RECENT_INODES_MAX: usize = 6;
+const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+const NAME_BYTES_MAX: usize = 255;
+/// Renames can make a tree deeper than this, but new directories do not.
+const DEPTH_MAX: usize = 4;
+
+/// Whether a call can take a path that starts from a descriptor.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Bases {
+    Any,
+    WorkingDirectory,
+}
+
+impl Generator {
+    pub(super) fn program(&mut self, state: &State) -> Program {
+        let programs = self.callers(state);
+        self.pick(&programs).0
+    }
+
+    /// A descriptor that suits a call, or now and then any.
+    pub(super) fn descriptor<'a>(
+        &mut self,
+        state: &'a State,
+        suits: impl Fn(&Descriptor) -> bool,
+    ) -> Option<(Program, Fd, &'a Descriptor)> {
+        let takes_any = self.chance(2);
+        let all = self.callers(state).into_iter().flat_map(|(program, holdings)| {
+            holdings.descriptors.iter().map(move |(&fd, descriptor)| (program, fd, descriptor))
+        });
+        self.favouring_recent(all.filter(|it| takes_any || suits(it.2)).collect(), |it| it.2.inode.ino)
+    }
+
+    pub(super) fn mapping<'a>(
+        &mut self,
+        state: &'a State,
+        suits: impl Fn(&Mapping) -> bool,
+    ) -> Option<(Program, Map, &'a Mapping)> {
+        let all = self.callers(state).into_iter().flat_map(|(program, holdings)| {
+            holdings.mappings.iter().map(move |(&map, mapping)| (program, map, mapping))
+        });
+        self.favouring_recent(all.filter(|it| suits(it.2)).collect(), |it| it.2.inode.ino)
+    }
+
+    /// A name of a kind that suits a call, or now and then any.
+    pub(super) fn name<'a>(
+        &mut self,
+        state: &'a State,
+        suits: impl Fn(FileType) -> bool,
+    ) -> Option<&'a Name> {
+        let takes_any = self.chance(5);
+        let names = state.oracle.names.iter().filter(|name| takes_any || suits(name.kind));
+        self.favouring_recent(names.collect(), |name| name.ino)
+    }
+
+    pub(super) fn existing(
+        &mut self,
+        state: &State,
+        bases: Bases,
+        suits: impl Fn(FileType) -> bool,
+    ) -> Option<(Program, Location)> {
+        let (program, name) = (self.program(state), self.name(state, suits)?);
+        Some((program, self.route(state, program, bases, &name.path)))
+    }
+
+    /// For a call that takes a descriptor or a path.
+    pub(super) fn held_or_existing(
+        &mut self,
+        state: &State,
+        bases: Bases,
+        suits: impl Fn(FileType) -> bool,
+    ) -> Option<(Program, Location)> {
+        if self.chance(self.profile.descriptor_percent) {
+            self.descriptor(state, |it| suits(it.inode.kind))
+                .map(|(program, fd, _)| (program, Location::of(fd)))
+        } else if suits(FileType::Directory) && self.chance(10) {
+            let path = if self.profile.climbs { self.pick(&[".", ".."]) } else { "." };
+            Some((self.program(state), Location::path(path)))
+        } else {
+            self.existing(state, bases, suits)
+        }
+    }
+
+    /// A name in an existing directory, which may or may not be taken.
+    pub(super) fn new_name(&mut self, state: &State, program: Program) -> Location {
+        let shallow =
+            |name: &&Name| name.kind == FileType::Directory && name.path.matches('/').count() < DEPTH_MAX;
+        let directories = state.oracle.names.iter().filter(shallow).map(|name| name.path.as_str());
+        let directory = self.pick(&directories.chain([""]).collect::<Vec<_>>());
+        let name = match self.rng.u16(..400) {
+            0 => "n".repeat(NAME_BYTES_MAX),
+            1 => "n".repeat(NAME_BYTES_MAX + 1),
+            _ => self.pick(&NAMES).to_owned(),
+        };
+        self.route(state, program, Bases::Any, &format!("{directory}/{name}"))
+    }
+
+    /// One of the ways in which a program can name an absolute path, or now and then a path at random.
+    pub(super) fn route(&mut self, state: &State, program: Program, bases: Bases, goal: &str) -> Location {
+        let holdings = &state.programs[&program];
+        let directories = holdings.descriptors.iter().filter(|(_, it)| it.inode.kind == FileType::Directory);
+        let mut starts = vec![(None, holdings.working_directory.ino)];
+        starts.extend(directories.filter(|_| bases == Bases::Any).map(|(&fd, it)| (Some(fd), it.inode.ino)));
+        let (base, start) = self.pick(&starts);
+        if self.chance(3) {
+            return Location { base, path: self.random_path() };
+        }
+        match state.oracle.path_of(start).map(|start| relative_path(start, goal)) {
+            Some(path) if (self.profile.climbs || !path.starts_with("..")) && self.chance(75) => {
+                Location { base, path }
+            }
+            _ => Location::path(goal),
+        }
+    }
+
+    pub(super) fn random_path(&mut self) -> String {
+        let parent = if self.profile.climbs { ".." } else { "." };
+        let mut component =
+            || if self.chance(30) { self.pick(&[".", parent, parent]) } else { self.pick(&NAMES) };
+        let components = [component(), component(), component()];
+        components[..self.rng.usize(1..=components.len())].join("/") + if self.chance(10) { "/" } else { "" }
+    }
+
+    pub(super) fn favour_holdings_of(&mut self, state: &State, node: Node) {
+        let mut held = Vec::new();
+        for holdings in state.programs.values().filter(|holdings| holdings.node == node) {
+            held.push(holdings.working_directory.ino);
+            held.extend(holdings.descriptors.values().map(|descriptor| descriptor.inode.ino));
+            held.extend(holdings.mappings.values().map(|mapping| mapping.inode.ino));
+        }
+        self.rng.shuffle(&mut held);
+        self.recent = held.into_iter().take(RECENT_INODES_MAX).collect();
+    }
+
+    fn callers<'a>(&mut self, state: &'a State) -> Vec<(Program, &'a Holdings)> {
+        let is_anywhere = self.chance(20);
+        let may_call = |node| match self.phase {
+            Phase::Paused(paused, _) => node != paused,
+            Phase::Resumed(resumed, _) => node == resumed || is_anywhere,
+            Phase::Ordinary | Phase::Audit => true,
+        };
+        state
+            .programs
+            .iter()
+            .filter(|(_, it)| may_call(it.node))
+            .map(|(&program, it)| (program, it))
+            .collect()
+    }
+
+    fn favouring_recent<T: Copy>(&mut self, mut choices: Vec<T>, ino: impl Fn(&T) -> Ino) -> Option<T> {
+        if self.chance(70) && choices.iter().any(|choice| self.recent.contains(&ino(choice))) {
+            choices.retain(|choice| self.recent.contains(&ino(choice)));
+        }
+        let choice = self.rng.choice(choices)?;
+        // Around a pause, the inodes that the paused node holds stay in favour.
+        if matches!(self.phase, Phase::Ordinary) && !self.recent.contains(&ino(&choice)) {
+            self.recent.push_front(ino(&choice));
+            self.recent.truncate(RECENT_INODES_MAX);
+        }
+        Some(choice)
+    }
+}
+
+fn relative_path(start: &str, goal: &str) -> String {
+    let [start, goal] = [start, goal].map(|path| path.split('/').skip(1).collect::<Vec<_>>());
+    // The last name is always spelt out, since `rename` and `rmdir` refuse `.` and `..`.
+    let shared = start.iter().zip(&goal[..goal.len() - 1]).take_while(|(a, b)| a == b).count();
+    [vec![".."; start.len() - shared], goal[shared..].to_vec()].concat().join("/")
+}
