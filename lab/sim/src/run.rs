@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use larkfs_check::{Event, History, Promise, Report, check};
 use larkfs_node::{Status, Verdict as Health};
+use larkfs_world::TURN_MAX;
 
 use crate::Scenario;
 use crate::nemesis::{Nemesis, lose_power};
@@ -55,6 +56,7 @@ pub fn run(scenario: &Scenario) -> Verdict {
             "a replica took part in its group without entries that it had acknowledged",
         );
     }
+    check_turns(&studio, &mut report);
     if scenario.lone_fault {
         check_stalls(&history, studio.power_back_at, &mut report);
     }
@@ -64,6 +66,16 @@ pub fn run(scenario: &Scenario) -> Verdict {
     studio.count("simulated_seconds", studio.world.now().as_secs());
     studio.count("simulated_events", studio.world.events());
     Verdict { report, counts: std::mem::take(&mut studio.counts), digest: studio.world.digest() }
+}
+
+/// A node that holds its lock for long seems dead to the others, whatever the work was for.
+fn check_turns(studio: &Studio, report: &mut Report) {
+    for (index, station) in studio.stations.iter().enumerate() {
+        let held = station.computer.longest_turn();
+        if held >= TURN_MAX {
+            report.fail(Promise::Progress, format!("node {index} held its lock for {held:?} at a stretch"));
+        }
+    }
 }
 
 fn may_fill(scenario: &Scenario) -> bool {

@@ -17,6 +17,8 @@ use crate::world::Core;
 
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const DISK_LATENCY: Duration = Duration::from_millis(1);
+/// Metadata is small, and mostly in the kernel's cache.
+const METADATA_READ_LATENCY: Duration = Duration::from_micros(100);
 /// Simulated time after which [`Computer::run`] takes its future to be stuck.
 const RUN_LIMIT: Duration = Duration::from_secs(3600);
 
@@ -38,6 +40,8 @@ pub(crate) struct Hardware {
     pub(crate) clock: Cell<Clock>,
     pub(crate) disk: SimulatedDisk,
     pub(crate) disk_latency: Cell<Duration>,
+    pub(crate) metadata_read_latency: Cell<Duration>,
+    pub(crate) longest_turn: Cell<Duration>,
     pub(crate) link: RefCell<Link>,
     process: RefCell<Option<Rc<Process>>>,
 }
@@ -98,6 +102,8 @@ impl Computer {
             clock: Cell::new(Clock::new()),
             disk: SimulatedDisk::new(core.random.borrow_mut().u64(..)),
             disk_latency: Cell::new(DISK_LATENCY),
+            metadata_read_latency: Cell::new(METADATA_READ_LATENCY),
+            longest_turn: Cell::default(),
             link: RefCell::default(),
             process: RefCell::default(),
         });
@@ -229,6 +235,17 @@ impl Computer {
     /// What a disk job takes on average. 1 ms at first.
     pub fn set_disk_latency(&self, latency: Duration) {
         self.hardware.disk_latency.set(latency);
+    }
+
+    /// What fetching metadata takes on average, whether a job does it or the logic itself. 0.1 ms at first.
+    pub fn set_metadata_read_latency(&self, latency: Duration) {
+        self.hardware.metadata_read_latency.set(latency);
+    }
+
+    /// The longest that any of its processes has held the node's lock at a stretch, by the work that it was charged
+    /// for and the disk reads that it made meanwhile.
+    pub fn longest_turn(&self) -> Duration {
+        self.hardware.longest_turn.get()
     }
 
     fn adjust_clock(&self, adjust: impl FnOnce(&mut Clock)) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use larkfs_host::disk::{Disk, DiskSpace, File};
@@ -40,6 +40,7 @@ impl DiskImage {
 pub struct SimulatedDisk {
     state: Arc<Mutex<State>>,
     lost_power: Arc<AtomicBool>,
+    reads: Arc<AtomicU32>,
 }
 
 type Shared<T> = Arc<Mutex<T>>;
@@ -114,7 +115,11 @@ impl SimulatedDisk {
             changes_until_power_loss: None,
             random: fastrand::Rng::with_seed(seed),
         };
-        SimulatedDisk { state: Arc::new(Mutex::new(state)), lost_power: Arc::default() }
+        SimulatedDisk {
+            state: Arc::new(Mutex::new(state)),
+            lost_power: Arc::default(),
+            reads: Arc::default(),
+        }
     }
 
     /// The directory, for as long as the current process lives or the power lasts.
@@ -125,6 +130,11 @@ impl SimulatedDisk {
 
     pub(crate) fn unmount(&self) {
         lock(&self.state).mount += 1;
+    }
+
+    /// How many reads there have been since the last call.
+    pub(crate) fn take_reads(&self) -> u32 {
+        self.reads.swap(0, Ordering::Relaxed)
     }
 
     pub(crate) fn has_lost_power(&self) -> bool {
@@ -322,6 +332,7 @@ impl File for Opened {
         if state.bad_sectors.iter().any(is_touched) {
             return Err(io::Error::other("simulated bad sector"));
         }
+        self.disk.disk.reads.fetch_add(1, Ordering::Relaxed);
         let inode = lock(&self.inode);
         if !buffer.is_empty() && offset.saturating_add(buffer.len() as u64) > inode.size() {
             return Err(ErrorKind::UnexpectedEof.into());

@@ -33,4 +33,5 @@ pub use computer::{Computer, Outcome};
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use mangle::mangle;
 pub use network::Weather;
+pub use process::TURN_MAX;
 pub use world::World;

@@ -18,6 +18,10 @@ use crate::world::Core;
 const COMPUTE_TIME: Duration = Duration::from_micros(50);
 /// Charged for a full run of the executor, so that a task that spins cannot stop time.
 const BUSY_TIME: Duration = Duration::from_micros(100);
+/// No node may hold its lock for this long at a stretch, since it answers no probe and renews no lease meanwhile.
+pub const TURN_MAX: Duration = Duration::from_millis(50);
+/// A turn that costs less than this takes no simulated time. It is lost in the jitter of the network and the disks.
+const TURN_NOTICED_MIN: Duration = Duration::from_millis(1);
 /// What a paused process's socket holds.
 const DATAGRAMS_WAITING_MAX: usize = 256;
 
@@ -35,6 +39,10 @@ pub(crate) struct Process {
     /// `Some` while it is paused.
     pub(crate) waiting: RefCell<Option<Vec<Input>>>,
     alarm: Cell<Option<Duration>>,
+    /// Of the work that the logic has done, how much has been turned into time.
+    work_paid_for: Cell<Duration>,
+    /// Until then its last turn holds the lock, and whatever arrives waits.
+    busy_until: Cell<Duration>,
 }
 
 impl Process {
@@ -43,7 +51,8 @@ impl Process {
         let machine = Rc::new(Simulated { core: core.clone(), hardware: hardware.clone(), boot, disk });
         let executor = Executor::new(machine, core.random.borrow_mut().u64(..));
         let rpc = Rpc::new(executor.host(), address_of(hardware.index));
-        Process { executor, rpc, boot, waiting: RefCell::default(), alarm: Cell::new(None) }
+        let (waiting, alarm, work_paid_for, busy_until) = Default::default();
+        Process { executor, rpc, boot, waiting, alarm, work_paid_for, busy_until }
     }
 }
 
@@ -56,6 +65,11 @@ impl Hardware {
                 waiting.push(input);
             }
             return;
+        }
+        if core.now() < process.busy_until.get() {
+            let index = self.index;
+            return core
+                .at(process.busy_until.get(), move |core| core.hardware(index).input(core, boot, input));
         }
         logs::set_speaker(core.now(), Some(self.index));
         let deliver = |from, message| {
@@ -78,7 +92,8 @@ impl Hardware {
             return;
         };
         logs::set_speaker(core.now(), Some(self.index));
-        let busy = self.is_sound() && process.executor.run();
+        let busy =
+            self.is_sound() && (core.now() < process.busy_until.get() || self.take_turn(core, &process));
         if !self.is_sound() {
             drop(process);
             return self.crash(core);
@@ -88,6 +103,7 @@ impl Hardware {
             Some(deadline) => self.clock.get().moment_of(deadline).max(core.now()),
             None => return,
         };
+        let next = next.max(process.busy_until.get());
         if process.alarm.get().is_some_and(|alarm| alarm <= next) {
             return;
         }
@@ -101,6 +117,21 @@ impl Hardware {
                 hardware.poll(core);
             }
         });
+    }
+
+    /// Runs the executor once, and charges for what it did. Returns true if tasks are still ready.
+    fn take_turn(&self, core: &Core, process: &Process) -> bool {
+        let _made_by_jobs = self.disk.take_reads();
+        let is_unfinished = process.executor.run();
+        let work = process.executor.host().work_done();
+        let held = work - process.work_paid_for.replace(work)
+            + self.metadata_read_latency.get() * self.disk.take_reads();
+        if held >= TURN_NOTICED_MIN {
+            tracing::debug!(?held, "a long turn");
+            process.busy_until.set(core.now() + held);
+        }
+        self.longest_turn.update(|longest| longest.max(held));
+        is_unfinished
     }
 }
 
@@ -150,7 +181,11 @@ impl Machine for Simulated {
         if !self.is_alive() {
             return;
         }
-        let usual = if lane == Lane::Compute { COMPUTE_TIME } else { self.hardware.disk_latency.get() };
+        let usual = match lane {
+            Lane::Compute => COMPUTE_TIME,
+            Lane::MetadataRead => self.hardware.metadata_read_latency.get(),
+            _ => self.hardware.disk_latency.get(),
+        };
         let (index, boot) = (self.hardware.index, self.boot);
         let took = usual / 2 + self.core.up_to(usual);
         self.core.after(took, move |core| core.hardware(index).input(core, boot, Input::Job(job)));

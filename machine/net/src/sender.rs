@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use larkfs_host::{Class, Message, Parcel};
+use larkfs_host::{Class, Parcel};
 use mio::{Registry, Waker};
 use slab::Slab;
 
@@ -163,7 +163,7 @@ impl Connections {
 
     fn push(&mut self, queued: Queued, now: Instant) {
         let Parcel { to, ref message, .. } = queued.parcel;
-        if message.head.len() > Message::HEAD_BYTES_MAX || message.body.len() > Message::BODY_BYTES_MAX {
+        if message.is_too_long() {
             self.local.complaints.warn("dropped a message", to, "it is too long to send");
             return self.lost.push(to);
         }

@@ -15,6 +15,7 @@ use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use larkfs_base::Instant;
@@ -28,6 +29,8 @@ use crate::lock::Lock;
 const NOTES_MAX: usize = 256;
 /// A thread has a job of its own, so it takes the baton back for others' notes only so often.
 const ROUNDS_FOR_OTHERS_MAX: usize = 4;
+/// Turns that hold the mutex for at least this long are metered.
+const LONG_TURN: Duration = Duration::from_millis(1);
 
 type Deferred = Box<dyn FnOnce() + Send>;
 type Note = Box<dyn FnOnce(&Host) + Send>;
@@ -115,13 +118,17 @@ impl Core {
     }
 
     fn run<R>(&self, mut logic: MutexGuard<Logic>, work: impl FnOnce(&Host) -> R) -> R {
-        let executor = &logic.executor.0;
+        let (executor, began) = (&logic.executor.0, clock::now());
         // First, so that each thread's events stay in order.
         let notes = std::mem::take(&mut *self.notes());
         notes.into_iter().for_each(|note| note(executor.host()));
         let result = work(executor.host());
         // What is left over goes to the alarm's thread, so that this one can get back to its own job.
         let next = if executor.run() { Some(clock::now()) } else { executor.next_deadline() };
+        let held = clock::now() - began;
+        if held >= LONG_TURN {
+            executor.host().meters().observe("node_long_turn_seconds", held);
+        }
         if let Some(next) = next {
             self.ring_by(&mut logic, next);
         }

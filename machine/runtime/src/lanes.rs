@@ -11,8 +11,14 @@ use std::time::Duration;
 use larkfs_host::{Job, Lane};
 
 /// In the order in which they get a thread.
-const LANES: [Lane; 5] =
-    [Lane::WriteAhead, Lane::Compute, Lane::FragmentWrite, Lane::FragmentRead, Lane::Upkeep];
+const LANES: [Lane; 6] = [
+    Lane::WriteAhead,
+    Lane::MetadataRead,
+    Lane::Compute,
+    Lane::FragmentWrite,
+    Lane::FragmentRead,
+    Lane::Upkeep,
+];
 pub(crate) const SHARED_THREADS_MAX: usize = 2;
 const THREADS_MAX: usize = LANES.len() + SHARED_THREADS_MAX;
 const IDLE_LIMIT: Duration = Duration::from_secs(5);

@@ -27,10 +27,10 @@ pub fn start(
     address: SocketAddr,
 ) -> io::Result<Baton<Rpc>> {
     let baton = Baton::start(|nudge| {
-        let after_sync = nudge.clone();
-        let write_ahead = Lanes::new(0, hasten_this_thread, move || after_sync.post());
+        let after_urgent_job = nudge.clone();
+        let urgent_lanes = Lanes::new(0, hasten_this_thread, move || after_urgent_job.post());
         let lanes = Lanes::new(SHARED_THREADS_MAX, || (), move || nudge.run());
-        Rc::new(RealMachine { disk, network, write_ahead, lanes })
+        Rc::new(RealMachine { disk, network, urgent_lanes, lanes })
     })?;
     let baton = baton.map(|(), host| Rpc::new(host, address));
     let (listener, rescue) = (baton.clone(), Rescue::start()?);
@@ -62,8 +62,9 @@ pub fn start(
 struct RealMachine {
     disk: Arc<DataDirectory>,
     network: Arc<Network>,
-    /// A sync sleeps several times, and every commit and election waits for it, so this thread goes first.
-    write_ahead: Lanes,
+    /// Every commit and election waits for a sync of the log, and a new manager for its metadata. These threads
+    /// sleep several times in each job, so they go first.
+    urgent_lanes: Lanes,
     lanes: Lanes,
 }
 
@@ -96,7 +97,12 @@ impl Machine for RealMachine {
     }
 
     fn run_blocking(&self, lane: Lane, job: Job) {
-        let lanes = if lane == Lane::WriteAhead { &self.write_ahead } else { &self.lanes }.clone();
+        let lanes = if matches!(lane, Lane::WriteAhead | Lane::MetadataRead) {
+            &self.urgent_lanes
+        } else {
+            &self.lanes
+        }
+        .clone();
         if lanes.enqueue(lane, job) {
             defer(move || lanes.staff());
         }

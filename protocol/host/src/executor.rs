@@ -17,10 +17,13 @@ use rand::{Rng, SeedableRng};
 use slab::Slab;
 
 use crate::timers::Timers;
+use crate::work::Account;
 use crate::{Lane, Machine, Meters};
 
 /// Polls in one call of [`Executor::run`], so that a busy node still hears from outside.
 const POLLS_PER_RUN_MAX: usize = 512;
+/// For the same reason, a run ends once its tasks have been charged for this much work.
+const WORK_PER_RUN_MAX: Duration = Duration::from_millis(5);
 
 /// Owns a node's tasks. Dropping it is a crash: they all end where they are.
 pub struct Executor {
@@ -40,6 +43,7 @@ struct Shared {
     timers: Timers,
     random: RefCell<SmallRng>,
     meters: Meters,
+    account: Account,
 }
 
 struct Running {
@@ -82,6 +86,7 @@ impl Executor {
             timers: Timers::default(),
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             meters: Meters::default(),
+            account: Account::default(),
         };
         Executor { host: Host(Rc::new(shared)) }
     }
@@ -94,11 +99,15 @@ impl Executor {
     pub fn run(&self) -> bool {
         let shared = &self.host.0;
         shared.timers.fire(shared.machine.now());
-        for _ in 0..POLLS_PER_RUN_MAX {
-            let Some(slot) = shared.ready.lock().pop_front() else { return false };
-            self.poll(slot);
-        }
-        true
+        let is_unfinished = 'run: {
+            for _ in (0..POLLS_PER_RUN_MAX).take_while(|_| shared.account.in_this_run() < WORK_PER_RUN_MAX) {
+                let Some(slot) = shared.ready.lock().pop_front() else { break 'run false };
+                self.poll(slot);
+            }
+            true
+        };
+        shared.account.end_run();
+        is_unfinished
     }
 
     /// When to call [`run`](Self::run) again if nothing else happens.
@@ -149,6 +158,10 @@ impl Host {
 
     pub(crate) fn timers(&self) -> &Timers {
         &self.0.timers
+    }
+
+    pub(crate) fn account(&self) -> &Account {
+        &self.0.account
     }
 
     pub fn now(&self) -> Instant {

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `machine`, `disk` | the outside world, as traits |
 //! | `executor`, `timers` | running tasks |
+//! | `work` | counting the time spent under the node's lock, and sharing the lock |
 //! | `signal`, `budget` | waiting for a condition, or for a share of something bounded |
 //! | `rpc` | typed calls between nodes, and telling gone from busy |
 //! | `meters` | counting, for people to look at |
@@ -21,6 +22,7 @@ mod meters;
 pub mod rpc;
 mod signal;
 mod timers;
+mod work;
 
 pub use budget::{Budget, Permit};
 pub use executor::{Executor, Host, Task};
@@ -28,3 +30,4 @@ pub use machine::{Class, Job, Lane, Machine, Message, Parcel};
 pub use meters::{Histogram, Meters, Readings};
 pub use signal::Signal;
 pub use timers::TimedOut;
+pub use work::Work;

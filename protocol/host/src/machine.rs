@@ -36,6 +36,11 @@ pub struct Message {
 impl Message {
     pub const HEAD_BYTES_MAX: usize = 64 * larkfs_base::MIB;
     pub const BODY_BYTES_MAX: usize = 16 * larkfs_base::MIB;
+
+    /// Whether a machine would have to drop it.
+    pub fn is_too_long(&self) -> bool {
+        self.head.len() > Message::HEAD_BYTES_MAX || self.body.len() > Message::BODY_BYTES_MAX
+    }
 }
 
 /// A message on its way out.
@@ -61,6 +66,8 @@ impl Parcel {
 pub enum Lane {
     /// The Raft write-ahead log, and other small writes that somebody waits for.
     WriteAhead,
+    /// Reading metadata that is not in memory, for a request that waits.
+    MetadataRead,
     /// Checkpoints and other slow upkeep.
     Upkeep,
     FragmentWrite,

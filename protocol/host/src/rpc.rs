@@ -26,7 +26,7 @@ use self::server::{ReplyTo, Server};
 use self::silence::Silences;
 use self::wire::{Envelope, Kind};
 pub use self::wire::{Method, Refusal, Service};
-use crate::{Class, Host, Message, Parcel};
+use crate::{Class, Host, Message, Parcel, Work};
 
 pub trait Request: Serialize + DeserializeOwned + 'static {
     const METHOD: Method;
@@ -173,7 +173,11 @@ impl Rpc {
         let (call, waiting, reply) = self.expect_reply(address);
         let head = self.seal(node, Kind::Call { call, method, class }, request);
         let (began, has_body) = (self.0.host.now(), !body.is_empty());
-        self.send(address, class, Message { head, body }, Some(&waiting.interest));
+        let message = Message { head, body };
+        if message.is_too_long() {
+            return Err(Refusal::TooLong.into());
+        }
+        self.send(address, class, message, Some(&waiting.interest));
         let reply = async { reply.await.unwrap_or(Err(CallError::Unreachable)) };
         let outcome = self.0.host.timeout(limit, self.unless_silent(node, address, has_body, reply)).await;
         if address != self.0.address && matches!(outcome, Ok(Ok(_))) {
@@ -212,6 +216,7 @@ impl Rpc {
         if from != self.0.address {
             self.0.received_bytes.update(|bytes| bytes + (message.head.len() + message.body.len()) as u64);
         }
+        self.0.host.charge(Work::Bytes(message.head.len()));
         let admitted = envelope.check_addressee(self.0.identity.get());
         let caller = |class| Caller { node: envelope.from, address: from, class };
         match envelope.kind {
@@ -220,8 +225,7 @@ impl Rpc {
                     self.start(caller(class), ReplyTo::Call(call), method, payload, message.body)
                 });
                 if let Err(refusal) = started {
-                    let head = self.seal(envelope.from, Kind::Refused { call, refusal }, &[]);
-                    self.send(from, Class::Control, Message { head, body: Rope::new() }, None);
+                    self.refuse(caller(class), call, refusal);
                 }
             }
             Kind::Refused { call, refusal } => self.finish(from, call, Err(refusal.into())),
@@ -264,6 +268,11 @@ impl Rpc {
         lost.into_iter().for_each(|call| self.finish(peer, call, Err(CallError::Unreachable)));
     }
 
+    fn refuse(&self, caller: Caller, call: u64, refusal: Refusal) {
+        let head = self.seal(caller.node, Kind::Refused { call, refusal }, &[]);
+        self.send(caller.address, Class::Control, Message { head, body: Rope::new() }, None);
+    }
+
     fn finish(&self, from: SocketAddr, call: u64, outcome: Outcome) {
         if let Some(waiter) = self.0.waiting.borrow_mut().remove(&(from, call)) {
             drop(waiter.send(outcome));
@@ -281,6 +290,7 @@ impl Rpc {
         let (cluster, from) = self.0.identity.get();
         let mut head = codec::encode(&Envelope { cluster, from, to, kind });
         head.extend_from_slice(payload);
+        self.0.host.charge(Work::Bytes(head.len()));
         head.into()
     }
 

@@ -1,6 +1,6 @@
 //! The called side: a handler for each method, and a bound on the requests in hand.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -10,9 +10,10 @@ use larkfs_base::{Rope, codec};
 use super::hail::DATAGRAM_BYTES_MAX;
 use super::wire::Kind;
 use super::{Caller, Method, Refusal, Request, Rpc};
-use crate::Message;
+use crate::{Budget, Message, Permit};
 
-/// Requests that a node works on at once. More are refused as [`Refusal::Overloaded`].
+/// Requests of one method that a node works on at once. More are refused as [`Refusal::Overloaded`]. Each method has
+/// its own count, because users' requests may be waiting for the very Raft and lease traffic that they would shut out.
 const SERVING_MAX: usize = 16_384;
 
 type Handler = dyn Fn(Caller, &[u8], Rope) -> Result<LocalBoxFuture<'static, (Vec<u8>, Rope)>, Refusal>;
@@ -27,7 +28,13 @@ pub(super) enum ReplyTo {
 #[derive(Default)]
 pub(super) struct Server {
     handlers: RefCell<BTreeMap<Method, Rc<Handler>>>,
-    serving: Cell<usize>,
+    serving: RefCell<BTreeMap<Method, Budget>>,
+}
+
+impl Server {
+    fn admit(&self, method: Method) -> Option<Permit> {
+        self.serving.borrow_mut().entry(method).or_insert_with(|| Budget::new(SERVING_MAX)).try_take(1)
+    }
 }
 
 impl Rpc {
@@ -65,22 +72,23 @@ impl Rpc {
         body: Rope,
     ) -> Result<(), Refusal> {
         let handler = self.0.server.handlers.borrow().get(&method).cloned().ok_or(Refusal::NotServing)?;
-        if self.0.server.serving.get() >= SERVING_MAX {
-            return Err(Refusal::Overloaded);
-        }
+        let place = self.0.server.admit(method).ok_or(Refusal::Overloaded)?;
         let reply = handler(caller, request, body)?;
-        self.0.server.serving.update(|serving| serving + 1);
         let rpc = self.clone();
         self.0.host.spawn(async move {
             let (reply, body) = reply.await;
-            rpc.0.server.serving.update(|serving| serving - 1);
+            drop(place);
             let (ReplyTo::Call(call) | ReplyTo::Hail(call)) = reply_to else { return };
-            let head = rpc.seal(caller.node, Kind::Reply { call }, &reply);
+            let message = Message { head: rpc.seal(caller.node, Kind::Reply { call }, &reply), body };
             match reply_to {
-                ReplyTo::Hail(_) if head.len() <= DATAGRAM_BYTES_MAX => {
-                    rpc.send_datagram(caller.address, head)
+                _ if message.is_too_long() => {
+                    tracing::error!(?method, to = %caller.node, "a reply is too long to send");
+                    rpc.refuse(caller, call, Refusal::TooLong)
                 }
-                _ => rpc.send(caller.address, caller.class, Message { head, body }, None),
+                ReplyTo::Hail(_) if message.head.len() <= DATAGRAM_BYTES_MAX => {
+                    rpc.send_datagram(caller.address, message.head)
+                }
+                _ => rpc.send(caller.address, caller.class, message, None),
             }
         });
         Ok(())

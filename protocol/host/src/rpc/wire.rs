@@ -24,7 +24,7 @@ pub enum Service {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Method(pub Service, pub u8);
 
-/// The peer did not act on a request.
+/// Why a request gets no reply. Except after `TooLong`, the peer did not act on it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the peer belongs to another cluster")]
@@ -33,10 +33,13 @@ pub enum Refusal {
     OtherNode,
     #[error("the peer does not serve that request, or not yet")]
     NotServing,
-    #[error("the peer has too many requests in hand")]
+    #[error("the peer has too many requests of that kind in hand")]
     Overloaded,
     #[error("the message is malformed")]
     Malformed,
+    /// Sending the request again would not help.
+    #[error("the request or its reply is too long to send")]
+    TooLong,
 }
 
 #[derive(Serialize, Deserialize)]
