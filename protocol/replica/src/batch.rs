@@ -34,6 +34,10 @@ impl Batch {
         self.0.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// In the order of the keys. `None` deletes.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         self.0.iter().map(|(key, value)| (&key[..], value.as_deref()))
@@ -109,6 +113,46 @@ pub trait Read {
 
     /// The pairs with `from <= key < below`, ascending. Fewer than `limit` only at the end.
     fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)>;
+
+    /// Whether keys may have read as absent only because they are not in memory. Then whatever the reader works out
+    /// will be thrown away, and it must not panic at what it finds. See [`Leader::read`](crate::Leader::read).
+    fn is_partial(&self) -> bool {
+        false
+    }
+}
+
+pub type Pairs<'a> = &'a mut dyn Iterator<Item = (Bytes, Bytes)>;
+
+/// Keys and values over which further writes can be laid.
+pub(crate) trait Source {
+    fn value(&self, key: &[u8]) -> Option<Bytes>;
+
+    /// Lends the pairs with `from <= key < below`, ascending. `take` is expected to use about `limit` of them.
+    fn with_pairs<T: Default>(
+        &self,
+        from: &[u8],
+        below: &[u8],
+        limit: usize,
+        take: impl FnOnce(Pairs) -> T,
+    ) -> T;
+
+    fn has_misses(&self) -> bool {
+        false
+    }
+}
+
+impl<S: Source> Read for S {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.value(key)
+    }
+
+    fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        self.with_pairs(from, below, limit, |pairs| pairs.take(limit).collect())
+    }
+
+    fn is_partial(&self) -> bool {
+        self.has_misses()
+    }
 }
 
 /// Lays ascending writes over ascending pairs.

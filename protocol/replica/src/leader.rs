@@ -12,7 +12,7 @@ use futures::channel::oneshot;
 use larkfs_base::{Bytes, Instant, ReplicaId};
 use larkfs_host::Signal;
 
-use crate::batch::{Packed, key_range, overlay};
+use crate::batch::{Packed, Source, key_range, overlay};
 use crate::driver::{Agenda, Input};
 use crate::{Batch, Key, RaftGroup, Read, State};
 
@@ -74,15 +74,22 @@ impl Leader {
         self.0.term
     }
 
+    /// Calls `read` with the [applied](Self::applied) state and the [tip](Self::tip), as they are at the instant at
+    /// which this returns. The node never waits for the disk: `read` is run again once a job has fetched the rows that
+    /// were not in memory, so it must have no side effects. This also [gives way](larkfs_host::Host::give_way).
+    pub async fn read<T>(&self, read: impl Fn(&dyn Read, &dyn Read) -> T) -> T {
+        self.0.state.read_cached(|applied| read(applied, &Tip { term: &self.0, applied })).await
+    }
+
     /// The committed state. It is the latest only for as long as no other leader has been elected,
-    /// which this one may not have heard.
+    /// which this one may not have heard. Reading it may block the node on the disk.
     pub fn applied(&self) -> impl Read + '_ {
         self.0.state.clone()
     }
 
     /// The state once all of this term's proposals are applied.
     pub fn tip(&self) -> impl Read + '_ {
-        Tip(&self.0)
+        Tip { term: &self.0, applied: &self.0.state }
     }
 
     /// Takes effect on [`tip`](Self::tip) at the call, and goes ahead whether or not it is awaited.
@@ -209,23 +216,33 @@ impl Leader {
     pub(crate) fn depose(&self) {
         self.0.deposed.set(true);
         self.0.proposals.borrow_mut().pending.clear();
+        self.0.state.empty_cache();
         self.0.ended.notify();
     }
 }
 
-struct Tip<'a>(&'a Term);
+/// The proposals that are in flight, laid over the applied state.
+struct Tip<'a, S> {
+    term: &'a Term,
+    applied: &'a S,
+}
 
-impl Read for Tip<'_> {
+impl<S: Source> Read for Tip<'_, S> {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        match self.0.proposals.borrow().tip.get(key) {
+        match self.term.proposals.borrow().tip.get(key) {
             Some((_, value)) => value.clone(),
-            None => self.0.state.get(key),
+            None => self.applied.value(key),
         }
     }
 
     fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
-        let (range, proposals) = (key_range(from, below), self.0.proposals.borrow());
-        let writes = proposals.tip.range::<[u8], _>(range).map(|(key, (_, value))| (key, value));
-        self.0.state.with_pairs(range, |pairs| overlay(writes, pairs).take(limit).collect())
+        let proposals = self.term.proposals.borrow();
+        let writes =
+            proposals.tip.range::<[u8], _>(key_range(from, below)).map(|(key, (_, value))| (key, value));
+        self.applied.with_pairs(from, below, limit, |pairs| overlay(writes, pairs).take(limit).collect())
+    }
+
+    fn is_partial(&self) -> bool {
+        self.applied.has_misses()
     }
 }

@@ -62,10 +62,11 @@ impl Chair {
 
     async fn preside(local: Rc<Local>, leader: Leader) {
         let host = local.host();
+        let loaded = leader.read(|applied, _| Draft::load(applied)).await;
         if leader.is_deposed() {
             return;
         }
-        let draft = match Draft::load(&leader.applied()) {
+        let draft = match loaded {
             Ok(draft) => draft,
             Err(error) => return host.machine().halt(&format!("the council's state is unreadable: {error}")),
         };

@@ -1,10 +1,13 @@
 //! A group's keys and values: recent writes in memory, over a table in the database.
 //!
 //! Applying a batch touches only memory. A checkpoint freezes those writes, saves them away from
-//! the logic, and then swaps in a newer view of the database. A read that misses both layers goes
-//! to the database at once, which nearly always means its cache or the kernel's.
+//! the logic, and then swaps in a newer view of the database. Managers read through a cache that jobs
+//! fill (`fetch`). A direct read that misses both layers goes to the database at once, and may wait for the disk.
 //!
 //! Four replicas in five are never read. So a layer is a list of batches, and is indexed only by a read.
+
+mod fetch;
+mod row_cache;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -18,15 +21,15 @@ use larkfs_host::{Host, Lane, Signal};
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
+use self::fetch::Cache;
+use self::row_cache::Tick;
 use super::database::{SavedTable, View};
-use crate::batch::{KeyRange, Packed, key_range, overlay};
-use crate::{Key, Read};
+use crate::Key;
+use crate::batch::{KeyRange, Packed, Pairs, Source, key_range, overlay};
 
 /// A snapshot arrives in a new table, so that the old one stays whole until the switch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TableId(pub u64);
-
-pub type Pairs<'a> = &'a mut dyn Iterator<Item = (Bytes, Bytes)>;
 
 #[derive(Clone)]
 pub struct Tables(Rc<Shared>);
@@ -39,6 +42,8 @@ struct Shared {
     dead: RefCell<Vec<TableId>>,
     next: Cell<u64>,
     unsaved_bytes: Cell<usize>,
+    /// Counts the reads of the caches.
+    clock: Cell<Tick>,
     /// Notified when there is more for a checkpoint to do.
     changed: Signal,
     failed: Cell<bool>,
@@ -54,6 +59,7 @@ struct Table {
     recent: RefCell<Layer>,
     /// Being saved by the checkpoint that is under way.
     frozen: RefCell<Layer>,
+    cache: Cache,
 }
 
 type Index = BTreeMap<Key, Option<Bytes>>;
@@ -92,6 +98,7 @@ impl Tables {
             dead: RefCell::default(),
             next: Cell::new(0),
             unsaved_bytes: Cell::new(0),
+            clock: Cell::default(),
             changed: Signal::default(),
             failed: Cell::new(false),
         }));
@@ -107,8 +114,8 @@ impl Tables {
         self.0.next.update(|next| next.max(id.0.saturating_add(1)));
         let mut live = self.0.live.borrow_mut();
         State(live.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (recent, frozen) = Default::default();
-            let table = Rc::new(Table { id, tables: self.clone(), recent, frozen });
+            let (recent, frozen, cache) = Default::default();
+            let table = Rc::new(Table { id, tables: self.clone(), recent, frozen, cache });
             live.insert(id, Rc::downgrade(&table));
             table
         }))
@@ -137,11 +144,18 @@ impl Tables {
         (frozen.collect(), self.0.dead.take())
     }
 
-    /// Ends a checkpoint: `view` has what was frozen. Freeing that takes milliseconds, so it is done elsewhere.
+    /// Ends a checkpoint: `view` has what was frozen.
     pub fn thaw(&self, view: View) {
-        let frozen: Vec<_> = self.all().iter().map(|table| table.frozen.take()).collect();
+        let frozen: Vec<_> =
+            self.all().iter().map(|table| (table.frozen.take(), table.cache.forget_unsaved())).collect();
         self.0.view.replace(view);
-        self.0.host.machine().run_blocking(Lane::Upkeep, Box::new(|| drop(frozen)));
+        self.free_elsewhere(frozen);
+        self.trim_caches();
+    }
+
+    /// Freeing a large map takes milliseconds.
+    fn free_elsewhere(&self, garbage: impl Send + 'static) {
+        self.0.host.machine().run_blocking(Lane::Upkeep, Box::new(|| drop(garbage)));
     }
 
     fn all(&self) -> Vec<Rc<Table>> {
@@ -187,6 +201,7 @@ impl State {
         }
         let shared = &self.0.tables.0;
         shared.unsaved_bytes.update(|bytes| bytes + batch.bytes().len());
+        self.0.cache.apply(&shared.host, &batch);
         self.0.recent.borrow_mut().batches.push(batch);
         shared.changed.notify();
     }
@@ -199,11 +214,6 @@ impl State {
     /// Of what the database has, without the writes since.
     pub(crate) fn saved_picture(&self) -> Picture {
         Picture { unsaved: Vec::new(), index: OnceLock::new(), saved: self.saved() }
-    }
-
-    pub(crate) fn with_pairs<T: Default>(&self, range: KeyRange, take: impl FnOnce(Pairs) -> T) -> T {
-        let (mut recent, mut frozen) = (self.0.recent.borrow_mut(), self.0.frozen.borrow_mut());
-        self.or_halt(with_pairs([recent.index(), frozen.index()], self.saved().as_deref(), range, take))
     }
 
     fn saved(&self) -> Option<Arc<SavedTable>> {
@@ -219,8 +229,8 @@ impl State {
     }
 }
 
-impl Read for State {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
+impl Source for State {
+    fn value(&self, key: &[u8]) -> Option<Bytes> {
         for layer in [&self.0.recent, &self.0.frozen] {
             if let Some(written) = layer.borrow_mut().index().get(key) {
                 return written.clone();
@@ -231,8 +241,16 @@ impl Read for State {
         self.or_halt(value.map_err(Into::into))
     }
 
-    fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
-        self.with_pairs(key_range(from, below), |pairs| pairs.take(limit).collect())
+    fn with_pairs<T: Default>(
+        &self,
+        from: &[u8],
+        below: &[u8],
+        _: usize,
+        take: impl FnOnce(Pairs) -> T,
+    ) -> T {
+        let (mut recent, mut frozen) = (self.0.recent.borrow_mut(), self.0.frozen.borrow_mut());
+        let layers = [recent.index(), frozen.index()];
+        self.or_halt(with_pairs(layers, self.saved().as_deref(), key_range(from, below), take))
     }
 }
 
