@@ -11,6 +11,7 @@ use larkfs_base::{Instant, NodeId, SEGMENT_BYTES_MAX, Segment, SegmentId, Span};
 use larkfs_log::{Rewrite, full_width};
 use larkfs_manager::Manager;
 use larkfs_map::{Garbage, Standing};
+use larkfs_shard::PIECES_PER_RELOCATION_MAX;
 use rand::seq::IteratorRandom;
 
 use crate::Cleaner;
@@ -26,7 +27,6 @@ const SURVEY_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 /// Victims whose copy fits nowhere stand back for this long, or the best would bar the way for all the rest.
 const REST_WITHOUT_ROOM: Duration = Duration::from_secs(2);
-const SPANS_PER_JOB_MAX: usize = 2048;
 /// How many nodes are offered a job, on ever easier terms.
 const WORKERS_TRIED: [(Activity, usize); 3] =
     [(Activity::Idle, 10), (Activity::Loading, 4), (Activity::Saving, 4)];
@@ -119,7 +119,7 @@ impl Cleaner {
         pressure: Pressure,
     ) -> (Vec<SegmentId>, bool) {
         let (view, host) = (&self.0.view, self.0.view.host());
-        let spans = live_spans(manager, job.iter().map(|it| it.usage.segment));
+        let spans = live_spans(manager, job.iter().map(|it| it.usage.segment)).await;
         // The spans may have left some out.
         let victims: BTreeSet<Segment> = spans.iter().map(|span| span.segment).collect();
         let disk_bytes_max = job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1;
@@ -152,11 +152,11 @@ impl Cleaner {
 }
 
 /// What is live in the victims now, in the order of its files, so that they read well afterwards.
-pub fn live_spans(manager: &Manager, victims: impl IntoIterator<Item = Segment>) -> Vec<Span> {
+pub async fn live_spans(manager: &Manager, victims: impl IntoIterator<Item = Segment>) -> Vec<Span> {
     let mut pieces = Vec::new();
     for whole in victims.into_iter().map(Span::whole) {
-        if pieces.len() < SPANS_PER_JOB_MAX {
-            let live = manager.applied(|state| state.pieces(whole));
+        if let room @ 1.. = PIECES_PER_RELOCATION_MAX - pieces.len() {
+            let live = manager.applied(|state| state.pieces(whole, room)).await;
             let spans = live
                 .into_iter()
                 .map(|it| ((it.ino, it.file_offset), Span { offset: it.offset, len: it.len, ..whole }));
@@ -164,7 +164,6 @@ pub fn live_spans(manager: &Manager, victims: impl IntoIterator<Item = Segment>)
             pieces.extend(spans.filter(|(_, span)| span.is_within_segment()));
         }
     }
-    pieces.truncate(SPANS_PER_JOB_MAX);
     pieces.sort();
     pieces.into_iter().map(|(_, span)| span).collect()
 }

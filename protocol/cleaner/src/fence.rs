@@ -46,19 +46,19 @@ impl Cleaner {
     async fn fates(self, manager: Rc<Manager>, segments: Vec<SegmentId>) -> Result<Vec<Fate>, Redirect> {
         let fates = || manager.applied(|state| segments.iter().map(|&id| state.fate(id)).collect::<Vec<_>>());
         let mut earliest_open: BTreeMap<NodeId, SegmentId> = BTreeMap::new();
-        for (&id, _) in segments.iter().zip(fates()).filter(|&(_, fate)| fate == Fate::Open) {
+        for (&id, _) in segments.iter().zip(fates().await).filter(|&(_, fate)| fate == Fate::Open) {
             earliest_open.entry(id.writer.node).and_modify(|it| *it = id.min(*it)).or_insert(id);
         }
         if earliest_open.is_empty() {
-            return Ok(fates());
+            return Ok(fates().await);
         }
         let fences =
             join_all(earliest_open.into_values().map(|open| self.fence_past(manager.shard(), open))).await;
         if fences.iter().any(Option::is_some) {
-            manager.record(|draft| fences.into_iter().flatten().for_each(|it| draft.raise_fence(it))).await?;
+            manager.record(|draft| fences.iter().flatten().for_each(|&it| draft.raise_fence(it))).await?;
             self.0.view.host().meters().add("cleaner_fences", 1);
         }
-        Ok(fates())
+        Ok(fates().await)
     }
 
     /// A fence above `open` that overtakes no live writer, if there is one.

@@ -28,7 +28,7 @@ impl Cleaner {
         let mut from = SegmentId::default();
         loop {
             let changed = manager.segments_changed().notified();
-            let dead = manager.applied(|state| state.dead_segments(from, SEGMENTS_PER_ROUND_MAX));
+            let dead = manager.applied(|state| state.dead_segments(from, SEGMENTS_PER_ROUND_MAX)).await;
             if dead.is_empty() && from == SegmentId::default() {
                 changed.await;
                 host.sleep(GATHERING_TIME).await;

@@ -42,8 +42,8 @@ impl Cleaner {
         self.0.managers.serve(
             |ask: &AskLiveSpans| (ask.segment.shard, ask.complaint),
             async |manager, ask| {
-                let usage = manager.applied(|state| state.usage(ask.segment.id));
-                Ok(live_spans(&manager, usage.map(|usage| usage.segment)))
+                let usage = manager.applied(|state| state.usage(ask.segment.id)).await;
+                Ok(live_spans(&manager, usage.map(|usage| usage.segment)).await)
             },
         );
     }

@@ -80,7 +80,7 @@ impl Survey {
         let mut survey = Survey { full_width, job_bytes: SEGMENT_BYTES_MAX, ..Survey::default() };
         let (mut from, now) = (SegmentId::default(), host.wall_clock());
         loop {
-            let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP));
+            let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP)).await;
             survey.segments += usages.len();
             for &usage in &usages {
                 let need = f64::from(usage.live_bytes) * cost_per_byte / disk_bytes(usage.segment) as f64;

@@ -4,11 +4,14 @@
 //! waiting for a round trip each. That is safe because an entry commits only if all before it do.
 //! Nothing is locked. Whenever a change has had to wait, it is simply planned again, and the last
 //! plan is proposed with no `await` in between.
+//!
+//! A plan runs under the node's lock, so its work must have a bound that no user can raise.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use larkfs_base::{LeaseId, MIB, Timestamp};
+use larkfs_base::{LeaseId, Timestamp};
+use larkfs_host::Work;
 use larkfs_meta::{Redirect, Refusal, Token};
 use larkfs_replica::Batch;
 use larkfs_shard::{Draft, Effects, Obstacle};
@@ -18,9 +21,6 @@ use crate::Manager;
 /// How long a change waits for another's intent. It may have intents of its own standing in other
 /// shards, so giving up and starting over is what breaks a deadlock.
 const INTENT_WAIT_MAX: Duration = Duration::from_millis(50);
-/// An entry that fits in no message would stop its shard for good. Only a commit that overwrites
-/// hundreds of thousands of extents comes near.
-const ENTRY_BYTES_MAX: usize = 32 * MIB;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -82,7 +82,7 @@ impl Manager {
         self.unblocked.wait_until(|| self.roll_called.get()).await;
         let mut withheld = Withheld { manager: self, tokens: BTreeSet::new() };
         loop {
-            let (planned, batch, effects) = self.draft(now, &plan);
+            let (planned, batch, effects) = self.draft(now, &plan).await;
             let is_free = || !self.prepared.borrow().values().any(|prepared| effects.must_wait_for(prepared));
             if !is_free() {
                 let freed = self.host().timeout(INTENT_WAIT_MAX, self.unblocked.wait_until(is_free)).await;
@@ -90,11 +90,6 @@ impl Manager {
                 continue;
             }
             let planned = planned?;
-            if batch.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len)).sum::<usize>()
-                > ENTRY_BYTES_MAX
-            {
-                return Err(Refusal::FileTooLarge.into());
-            }
             withheld.extend(&effects.falsified);
             let mut holders = self.tokens.borrow().holders(&effects.falsified);
             holders.retain(|&lease, tokens| {
@@ -113,9 +108,10 @@ impl Manager {
         }
     }
 
-    /// Makes a change that no holder of a token could notice, and that so waits for none.
-    pub async fn record<T>(&self, plan: impl FnOnce(&mut Draft<'_>) -> T) -> Result<T, Redirect> {
-        let (planned, batch, effects) = self.draft(self.host().wall_clock(), plan);
+    /// Makes a change that no holder of a token could notice, and that so waits for none. `plan` may run
+    /// several times.
+    pub async fn record<T>(&self, plan: impl Fn(&mut Draft<'_>) -> T) -> Result<T, Redirect> {
+        let (planned, batch, effects) = self.draft(self.host().wall_clock(), plan).await;
         self.propose(batch, &effects).await?;
         Ok(planned)
     }
@@ -126,12 +122,15 @@ impl Manager {
         self.record(|_| ()).await
     }
 
-    fn draft<T>(&self, now: Timestamp, plan: impl FnOnce(&mut Draft<'_>) -> T) -> (T, Batch, Effects) {
-        let tip = self.leader.tip();
-        let mut draft = Draft::new(&tip, self.shard, now);
-        let planned = plan(&mut draft);
-        let (batch, effects) = draft.finish();
-        (planned, batch, effects)
+    async fn draft<T>(&self, now: Timestamp, plan: impl Fn(&mut Draft<'_>) -> T) -> (T, Batch, Effects) {
+        let drafted = self.tip(|tip| {
+            let mut draft = Draft::new(tip.0, self.shard, now);
+            let planned = plan(&mut draft);
+            let (batch, effects) = draft.finish();
+            self.host().charge(Work::RecordsWritten(batch.len()));
+            (planned, batch, effects)
+        });
+        drafted.await
     }
 
     async fn propose(&self, batch: Batch, effects: &Effects) -> Result<(), Redirect> {

@@ -68,7 +68,7 @@ impl Manager {
         }
         // "No decision" is final only from the present manager, with all earlier entries applied.
         self.barrier().await?;
-        let decision = self.applied(|state| state.decision(transaction.serial));
+        let decision = self.applied(|state| state.decision(transaction.serial)).await;
         Ok(Some(decision.is_some_and(|decision| decision.intents.contains(&intent))))
     }
 }

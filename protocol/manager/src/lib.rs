@@ -9,11 +9,11 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `managers`, `manager` | taking up a shard, and what lives as long as the term |
-//! | `ask`, `doubt`, `tokens` | answering reads, and remembering who relies on them |
+//! | `ask`, `facts`, `doubt`, `tokens` | answering reads, and remembering who relies on them |
 //! | `submit`, `commit`, `recall` | making a change exactly once, after its tokens are back |
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
-//! | `orphans`, `holes` | clearing away, a little at a time, what a removal or a truncation has left |
+//! | `orphans`, `pending` | clearing away, a little at a time, what a removal, a truncation or an overwrite has left |
 //! | `lock_waits` | waiting for locks, and detecting deadlocks |
 //! | `openers` | for whom a removed file must be kept |
 
@@ -21,7 +21,7 @@ mod ask;
 mod commit;
 mod coordinator;
 mod doubt;
-mod holes;
+mod facts;
 mod lock_waits;
 mod manager;
 mod managers;
@@ -29,6 +29,7 @@ mod namespace;
 mod openers;
 mod orphans;
 mod participant;
+mod pending;
 mod recall;
 mod roll;
 mod submit;

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Lock, LockFamily, LockOwner};
+use larkfs_shard::State;
 
 use crate::Manager;
 
@@ -46,19 +47,24 @@ impl Manager {
         scopeguard::defer! {
             waits.wanted.borrow_mut().remove(&(waiter, number));
         }
-        let is_free = || self.applied(|state| state.conflicting_lock(ino, lease, lock)).is_none();
-        let waited = self.host().timeout(LOCK_WAIT_MAX.min(wait), self.unlocked.wait_until(is_free)).await;
+        let freed = async {
+            while self.applied(|state| state.conflicting_lock(ino, lease, lock)).await.is_some() {
+                self.unlocked.notified().await;
+            }
+        };
+        let waited = self.host().timeout(LOCK_WAIT_MAX.min(wait), freed).await;
         // As on Linux, there is no search among `flock` locks. A mere test for a lock is no wait at all.
         let may_deadlock = waited.is_err() && !wait.is_zero() && lock.owner.family == LockFamily::Fcntl;
-        if may_deadlock && self.leads_back(waiter, number) { Err(Deadlock) } else { Ok(()) }
+        let is_deadlock = may_deadlock && self.applied(|state| self.leads_back(state, waiter, number)).await;
+        if is_deadlock { Err(Deadlock) } else { Ok(()) }
     }
 
     /// Goes from a waiter to the owner in its way, and on through the waits from number `since` on.
-    fn leads_back(&self, first: Waiter, since: u64) -> bool {
+    fn leads_back(&self, state: State<'_>, first: Waiter, since: u64) -> bool {
         let wanted = self.lock_waits.wanted.borrow();
         let in_the_way_of = |&waiter: &Waiter| {
             let (_, (ino, lock)) = wanted.range((waiter, since)..=(waiter, u64::MAX)).next()?;
-            let (holder, held) = self.applied(|state| state.conflicting_lock(*ino, waiter.0, lock))?;
+            let (holder, held) = state.conflicting_lock(*ino, waiter.0, lock)?;
             Some((holder, held.owner))
         };
         std::iter::successors(in_the_way_of(&first), in_the_way_of)

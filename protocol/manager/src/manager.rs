@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::{Either, select};
-use larkfs_base::{NodeId, ShardId};
+use larkfs_base::{Ino, LeaseId, NodeId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::View;
 use larkfs_meta::{Router, Serial, Term, Token};
@@ -26,8 +26,13 @@ pub struct Manager {
     pub(crate) leader: Leader,
     last_serial: Cell<u64>,
     pub(crate) tokens: RefCell<Tokens>,
+    /// Whether `prepared` has the intents of earlier terms. No request is looked at before.
+    pub(crate) knows_intents: Cell<bool>,
     /// Whether every lease on the roll has heard of this term, or ended.
     pub(crate) roll_called: Cell<bool>,
+    /// Leases that have ended, whose grants are still in `tokens`.
+    pub(crate) ended_holders: RefCell<BTreeSet<LeaseId>>,
+    pub(crate) holder_ended: Signal,
     /// Holders whose leases are live, but who answer no recall.
     pub(crate) unreachable: RefCell<BTreeSet<NodeId>>,
     /// Intents, from when they are proposed until their resolution is applied.
@@ -36,9 +41,12 @@ pub struct Manager {
     pub(crate) proposal_applied: Signal,
     /// Transactions that this manager coordinates, and may yet commit.
     pub(crate) undecided: RefCell<BTreeSet<Serial>>,
+    /// Files whose pending writes a task is merging.
+    pub(crate) merging: RefCell<BTreeSet<Ino>>,
+    pub(crate) merged: Signal,
     pub(crate) orphans: Orphans,
     pub(crate) openers: Openers,
-    /// The roll has been called, or an intent resolved.
+    /// The old intents are known, the roll has been called, or an intent has been resolved.
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
     pub(crate) lock_waits: LockWaits,
@@ -55,12 +63,17 @@ impl Manager {
             leader,
             last_serial: Cell::new(0),
             tokens: RefCell::default(),
+            knows_intents: Cell::new(false),
             roll_called: Cell::new(false),
+            ended_holders: RefCell::default(),
+            holder_ended: Signal::default(),
             unreachable: RefCell::default(),
             prepared: RefCell::default(),
             proposals: RefCell::default(),
             proposal_applied: Signal::default(),
             undecided: RefCell::default(),
+            merging: RefCell::default(),
+            merged: Signal::default(),
             orphans: Orphans::default(),
             openers: Openers::default(),
             unblocked: Signal::default(),
@@ -69,21 +82,26 @@ impl Manager {
             times_lag: Signal::default(),
             segments_changed: Signal::default(),
         });
-        manager.applied(|state| {
-            state.intents().into_iter().for_each(|intent| manager.watch_intent(intent));
-            state
-                .decisions()
-                .into_iter()
-                .for_each(|decision| manager.spawn(manager.clone().announce(decision)));
-            manager.spawn(manager.clone().call_roll(state.roll().collect()));
-        });
+        manager.spawn(manager.clone().take_over());
         manager.spawn(manager.clone().rehearse_before_moving());
         manager.spawn(manager.clone().strike_ended_leases());
+        manager.spawn(manager.clone().sweep_ended_holders());
         manager.spawn(manager.clone().recall_lagging_times());
         manager.spawn(manager.clone().reap_orphans());
         manager.spawn(manager.clone().question_openers());
-        manager.spawn(manager.clone().clear_old_holes());
+        manager.spawn(manager.clone().merge_inherited());
         manager
+    }
+
+    /// Picks up the transactions of earlier terms, and calls the roll.
+    async fn take_over(self: Rc<Self>) {
+        let (intents, decisions, roll) =
+            self.applied(|state| (state.intents(), state.decisions(), state.roll().collect())).await;
+        intents.into_iter().for_each(|intent| self.watch_intent(intent));
+        decisions.into_iter().for_each(|decision| self.spawn(self.clone().announce(decision)));
+        self.knows_intents.set(true);
+        self.unblocked.notify();
+        self.call_roll(roll).await;
     }
 
     pub fn shard(&self) -> ShardId {
@@ -105,13 +123,20 @@ impl Manager {
     }
 
     /// Reads committed state, which is stale if this manager has been deposed without knowing it.
-    pub fn applied<T>(&self, read: impl FnOnce(State<'_>) -> T) -> T {
-        read(State(&self.leader.applied()))
+    ///
+    /// The result is of the instant at which this returns. `read` may run several times, and must have no side effects.
+    pub async fn applied<T>(&self, read: impl Fn(State<'_>) -> T) -> T {
+        self.applied_and_tip(|applied, _| read(applied)).await
     }
 
-    /// Reads the state as it will be if all that has been proposed commits.
-    pub(crate) fn tip<T>(&self, read: impl FnOnce(State<'_>) -> T) -> T {
-        read(State(&self.leader.tip()))
+    /// Likewise reads the state as it will be if all that has been proposed commits.
+    pub(crate) async fn tip<T>(&self, read: impl Fn(State<'_>) -> T) -> T {
+        self.applied_and_tip(|_, tip| read(tip)).await
+    }
+
+    /// Likewise reads both, at one instant.
+    pub(crate) async fn applied_and_tip<T>(&self, read: impl Fn(State<'_>, State<'_>) -> T) -> T {
+        self.leader.read(|applied, tip| read(State(applied), State(tip))).await
     }
 
     /// Starts a task that ends with the term.

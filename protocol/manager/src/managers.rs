@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
@@ -101,7 +102,10 @@ impl Managers {
             async move {
                 let group = RaftGroup::Shard(shard);
                 let reply = match work {
-                    Some((manager, work)) => manager.unless_deposed(work).await,
+                    Some((manager, work)) => {
+                        let ready = manager.unblocked.wait_until(|| manager.knows_intents.get());
+                        manager.unless_deposed(ready.then(|()| work)).await
+                    }
                     None => None,
                 };
                 match reply {

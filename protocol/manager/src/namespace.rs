@@ -30,7 +30,7 @@ impl Manager {
     ) -> Result<Receipt, Failure> {
         self.check_absent(dir, name).await?;
         let (parent, newborn) =
-            self.tip(|state| Ok::<_, Refusal>((state.attr(dir)?, state.newborn(dir, inode)?)))?;
+            self.tip(|state| Ok::<_, Refusal>((state.attr(dir)?, state.newborn(dir, inode)?))).await?;
         let spreads = inode.kind == Kind::Directory || parent.size >= HUGE_DIRECTORY_ENTRIES;
         let home = if spreads { self.draw_shard(wish) } else { self.shard };
         self.give_name(submit, dir, name, home, Step::Add(newborn)).await
@@ -143,7 +143,7 @@ impl Manager {
             return Ok(self.peek_at(dir, Some(name)).await?.entry);
         }
         self.await_name(dir, name).await;
-        Ok(self.tip(|state| state.entry(dir, name))?)
+        Ok(self.tip(|state| state.entry(dir, name)).await?)
     }
 
     async fn peek_at(&self, dir: Ino, name: Option<&Name>) -> Result<Peeked, Failure> {

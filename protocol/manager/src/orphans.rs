@@ -53,7 +53,7 @@ impl Manager {
         let mut from = Ino::default();
         loop {
             let added = self.orphans.added.notified();
-            let round = self.applied(|state| state.orphans(from, ORPHANS_PER_ROUND_MAX));
+            let round = self.applied(|state| state.orphans(from, ORPHANS_PER_ROUND_MAX)).await;
             if round.is_empty() && from == Ino::default() {
                 added.await;
                 continue;
@@ -62,7 +62,7 @@ impl Manager {
             self.host().sleep(GRACE).await;
 
             self.orphans.unclaimed.replace(round.iter().copied().collect());
-            let enrolments = self.applied(|state| state.enrolments());
+            let enrolments = self.applied(|state| state.enrolments()).await;
             for claimed in
                 join_all(enrolments.into_iter().map(|enrolment| self.claims(enrolment, &round))).await
             {

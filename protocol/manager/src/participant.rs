@@ -73,7 +73,7 @@ impl Manager {
             None => self.await_intents(&[Token::Inode(dir)]).await,
         }
         let peeked = self.record(|draft| {
-            let entry = name.map(|name| draft.state().entry(dir, &name)).transpose()?.flatten();
+            let entry = name.as_ref().map(|name| draft.state().entry(dir, name)).transpose()?.flatten();
             Ok(Peeked { parent: draft.state().directory(dir)?.parent, entry })
         });
         peeked.await

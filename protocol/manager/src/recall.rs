@@ -31,10 +31,10 @@ const TIMES_LAG: Duration = Duration::from_millis(500);
 impl Manager {
     pub(crate) async fn recall(&self, holders: Holders) {
         let recalls = holders.into_iter().map(|(lease, tokens)| async move {
-            let size = tokens
-                .iter()
-                .find(|token| matches!(token, Token::Size(_)))
-                .map_or(0, |token| self.size(token.ino()));
+            let size = match tokens.iter().find(|token| matches!(token, Token::Size(_))) {
+                Some(token) => self.size(token.ino()).await,
+                None => 0,
+            };
             let recall = Recall { shard: self.shard, serial: self.next_serial(), tokens, size };
             self.host().meters().add("manager_recalls", 1);
             let ended = self.view.map_changed().wait_until(|| self.view.map().has_ended(lease));
@@ -54,7 +54,7 @@ impl Manager {
 
     /// Just after a file's bytes have changed. Its writer sees to its own kernel.
     pub(crate) async fn recall_contents(&self, ino: Ino, writer: LeaseId) {
-        let size = (self.size(ino) > 0).then_some(Token::Size(ino));
+        let size = (self.size(ino).await > 0).then_some(Token::Size(ino));
         let mut holders = self.tokens.borrow().holders([&Token::Pages(ino)].into_iter().chain(&size));
         holders.remove(&writer);
         self.recall(holders).await;
@@ -62,12 +62,12 @@ impl Manager {
 
     /// Just after a file has been given away. That is rare, so nobody keeps count of who has it open.
     pub(crate) async fn recall_owner(&self, ino: Ino, giver: LeaseId) {
-        let others = self.applied(|state| state.roll()).filter(|&lease| lease != giver);
+        let others = self.applied(|state| state.roll()).await.filter(|&lease| lease != giver);
         self.recall(others.map(|lease| (lease, vec![Token::Owner(ino)])).collect()).await;
     }
 
-    fn size(&self, ino: Ino) -> u64 {
-        self.applied(|state| state.attr(ino)).map_or(0, |attr| attr.size)
+    async fn size(&self, ino: Ino) -> u64 {
+        self.applied(|state| state.attr(ino)).await.map_or(0, |attr| attr.size)
     }
 
     /// Returns once the holder has answered.

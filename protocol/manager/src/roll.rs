@@ -10,8 +10,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use larkfs_base::{Instant, LeaseId, lease_times};
+use larkfs_host::Work;
 use larkfs_meta::{Redirect, WhichOpen};
-use larkfs_shard::Presence;
+use larkfs_shard::{Presence, State};
 
 use crate::Manager;
 
@@ -38,7 +39,7 @@ impl Manager {
         let (view, mut deadline) = (&self.view, Instant::default());
         loop {
             self.leader.consent_until(deadline).await;
-            let answers = self.applied(|state| state.roll()).map(async |lease| {
+            let answers = self.applied(|state| state.roll()).await.map(async |lease| {
                 while !view.map().has_ended(lease)
                     && view.rpc().hail(lease.node, &WhichOpen(Vec::new())).await.is_none()
                 {
@@ -51,46 +52,83 @@ impl Manager {
         }
     }
 
-    /// A lease counts from when its joining is applied, until its leaving is proposed.
-    pub(crate) fn may_answer(&self, lease: LeaseId) -> bool {
-        self.applied(|state| state.is_on_roll(lease)) && self.tip(|state| state.is_on_roll(lease))
+    pub(crate) async fn enrol(&self, lease: LeaseId) -> Result<(), Redirect> {
+        self.read_for(lease, |_, _| ()).await
     }
 
-    pub(crate) async fn enrol(&self, lease: LeaseId) -> Result<(), Redirect> {
-        while !self.may_answer(lease) {
-            if self.view.map().has_ended(lease) || self.tip(|state| state.has_ended(lease)) {
+    /// Like [`applied_and_tip`](Self::applied_and_tip), at an instant when `lease` may be answered. It is put on the
+    /// roll if need be.
+    pub(crate) async fn read_for<T>(
+        &self,
+        lease: LeaseId,
+        read: impl Fn(State<'_>, State<'_>) -> T,
+    ) -> Result<T, Redirect> {
+        loop {
+            let looked = self.applied_and_tip(|applied, tip| match may_answer(applied, tip, lease) {
+                true => Ok(read(applied, tip)),
+                false => Err((tip.has_ended(lease), tip.enrolment(lease.node))),
+            });
+            let (has_ended, known) = match looked.await {
+                Ok(result) => return Ok(result),
+                Err(absent) => absent,
+            };
+            if has_ended || self.view.map().has_ended(lease) {
                 return Err(Redirect::LeaseEnded);
             }
             if lease.epoch > self.view.map().version {
                 self.view.map_wanted().notify();
             }
-            let earlier = self.tip(|state| state.enrolment(lease.node)).filter(|known| known.lease < lease);
             self.record(|draft| draft.set_presence(lease, Presence::OnRoll)).await?;
-            if let Some(earlier) = earlier {
-                self.forget_lease(earlier.lease);
-            }
+            self.forget_leases(known.map(|known| known.lease).filter(|&earlier| earlier < lease));
         }
-        Ok(())
     }
 
     pub(crate) async fn strike_ended_leases(self: Rc<Self>) -> Result<(), Redirect> {
         loop {
             let map_changed = self.view.map_changed().notified();
-            let ended: Vec<LeaseId> =
-                self.tip(|state| state.roll()).filter(|&lease| self.view.map().has_ended(lease)).collect();
+            let roll = self.tip(|state| state.roll()).await;
+            let ended: Vec<LeaseId> = roll.filter(|&lease| self.view.map().has_ended(lease)).collect();
             if !ended.is_empty() {
-                let struck_off = Presence::StruckOff { next_ino: self.tip(|state| state.next_ino()) };
-                self.record(|draft| ended.iter().for_each(|&lease| draft.set_presence(lease, struck_off)))
-                    .await?;
-                ended.into_iter().for_each(|lease| self.forget_lease(lease));
+                let struck = self.record(|draft| {
+                    let struck_off = Presence::StruckOff { next_ino: draft.state().next_ino() };
+                    ended.iter().for_each(|&lease| draft.set_presence(lease, struck_off));
+                });
+                struck.await?;
+                self.forget_leases(ended);
             }
             map_changed.await;
             self.host().sleep(STRIKE_DELAY).await;
         }
     }
 
-    pub(crate) fn forget_lease(&self, lease: LeaseId) {
-        self.tokens.borrow_mut().release_all(lease);
-        self.unlocked.notify();
+    fn forget_leases(&self, ended: impl IntoIterator<Item = LeaseId>) {
+        for lease in ended {
+            self.ended_holders.borrow_mut().insert(lease);
+            self.unlocked.notify();
+            self.holder_ended.notify();
+        }
     }
+
+    /// The token table has no index by holder and may be large, so it is swept in steps. Until then an ended lease
+    /// only looks like a holder whose recall is answered at once.
+    pub(crate) async fn sweep_ended_holders(self: Rc<Self>) {
+        loop {
+            self.holder_ended.wait_until(|| !self.ended_holders.borrow().is_empty()).await;
+            let (ended, mut after) = (self.ended_holders.take(), None);
+            loop {
+                self.host().give_way().await;
+                let (last, visited) = self.tokens.borrow_mut().release_some(&ended, after);
+                self.host().charge(Work::Items(visited));
+                after = last;
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+/// A lease counts from when its joining is applied, until its leaving is proposed.
+pub(crate) fn may_answer(applied: State<'_>, tip: State<'_>, lease: LeaseId) -> bool {
+    applied.is_on_roll(lease) && tip.is_on_roll(lease)
 }

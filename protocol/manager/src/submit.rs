@@ -5,10 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_meta::{Answer, Change, Done, Redirect, Refusal, Submit, Token};
+use larkfs_host::Work;
+use larkfs_meta::{Answer, Attr, Change, Done, Redirect, Refusal, Submit, Token, WRITES_PER_COMMIT_MAX};
 use larkfs_shard::{Draft, Obstacle, Presence, Receipt, State};
 
-use crate::ask::{Answering, EXTENTS_ASKED_MAX};
+use crate::facts::{EXTENTS_ASKED_MAX, Facts};
+use crate::roll::may_answer;
 use crate::{Failure, Manager};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(1);
@@ -21,10 +23,14 @@ impl Manager {
         for (token, serial) in submit.surrendered.iter().filter(|(_, serial)| serial.term == self.term()) {
             self.tokens.borrow_mut().release(token.clone(), lease, serial.count);
         }
+        self.host().charge(Work::RecordsRead(submit.surrendered.len() + submit.still_read.len()));
         submit.still_read.iter().for_each(|&ino| answer.grant(Token::Size(ino)));
         let Some(change) = &submit.change else { return Ok(answer.finish(Ok(Done::Applied))) };
         self.host().meters().add("manager_changes", 1);
-        let given = given_away(change).map(|ino| self.applied(|state| state.attr(ino)));
+        let given = match given_away(change) {
+            Some(ino) => Some(self.applied(|state| state.attr(ino)).await),
+            None => None,
+        };
         let receipt = self.settle(&submit, change).await?;
 
         // A creator has its file open, even if the name has gone by now and no fact of it is offered.
@@ -36,7 +42,7 @@ impl Manager {
             && may_change_contents(change)
         {
             self.recall_contents(attr.ino, lease).await;
-            self.clear_hole(attr.ino).await?;
+            self.merge_pending(attr.ino).await?;
         }
         // Copying tools name the owner that a file has already.
         if let (Ok(Done::Inode(attr)), Some(before)) = (&receipt, given)
@@ -44,22 +50,34 @@ impl Manager {
         {
             self.recall_owner(attr.ino, lease).await;
         }
+        let facts = self.applied_and_tip(|applied, tip| {
+            let mut facts = Facts::new(&self, applied);
+            if may_answer(applied, tip, lease) {
+                offer_facts(&mut facts, change, &receipt);
+            }
+            facts.found
+        });
+        let facts = facts.await;
         let mut answer = self.answering(lease);
-        if self.may_answer(lease) {
-            offer_facts(&mut answer, change, &receipt);
-        }
+        answer.offer(facts);
         Ok(answer.finish(receipt))
     }
 
     async fn settle(self: &Rc<Self>, submit: &Submit, change: &Change) -> Result<Receipt, Redirect> {
         let mut pause = RETRY_PAUSE_MIN;
         loop {
-            self.enrol(submit.lease).await?;
             let find = |state: State<'_>| state.receipt(submit.lease.node, submit.id);
-            if let Some(receipt) = self.tip(find) {
+            let (applied, proposed) =
+                self.read_for(submit.lease, |applied, tip| (find(applied), find(tip))).await?;
+            if let Some(receipt) = proposed {
                 // Still in flight, on disks so slow that the client has asked again. A barrier would double its wait.
-                if self.applied(find).is_none() {
-                    return Ok(self.proposal_applied.wait_for(|| self.applied(find)).await);
+                if applied.is_none() {
+                    loop {
+                        self.proposal_applied.notified().await;
+                        if let Some(receipt) = self.applied(find).await {
+                            return Ok(receipt);
+                        }
+                    }
                 }
                 // It may come from a term whose readers have yet to hear of ours.
                 self.unblocked.wait_until(|| self.roll_called.get()).await;
@@ -89,8 +107,10 @@ impl Manager {
             Change::Rename { dir, name, new_dir, new_name, replace } => {
                 self.rename(submit, (*dir, name), (*new_dir, new_name), *replace).await
             }
+            Change::SetAttr { ino, set } if set.size.is_some() => {
+                self.change_contents(submit, *ino, |draft| draft.set_attr(*ino, set)).await
+            }
             Change::SetAttr { ino, set } => {
-                self.clear_hole(*ino).await?;
                 self.commit_here(submit, |draft| draft.set_attr(*ino, set).map(Done::Inode)).await
             }
             Change::SetXattr { ino, name, value, mode } => {
@@ -99,10 +119,11 @@ impl Manager {
                 })
                 .await
             }
+            Change::Commit { writes, .. } if writes.len() > WRITES_PER_COMMIT_MAX => {
+                Err(Refusal::Invalid.into())
+            }
             Change::Commit { ino, writes, mtime } => {
-                self.clear_hole(*ino).await?;
-                self.commit_here(submit, |draft| draft.commit_writes(*ino, writes, *mtime).map(Done::Inode))
-                    .await
+                self.change_contents(submit, *ino, |draft| draft.commit_writes(*ino, writes, *mtime)).await
             }
             Change::Lock { ino, lock } => {
                 let locked = self
@@ -126,6 +147,21 @@ impl Manager {
             }
             Change::Withdraw => self.commit_here(submit, |_| Ok(Done::Withdrawn)).await,
         }
+    }
+
+    /// Another change may leave something pending while this one waits for a recall. Then this one starts over.
+    async fn change_contents(
+        &self,
+        submit: &Submit,
+        ino: Ino,
+        plan: impl Fn(&mut Draft<'_>) -> Result<Attr, Refusal>,
+    ) -> Result<Receipt, Failure> {
+        self.merge_pending(ino).await?;
+        let changed = self.commit_once(submit, |draft| match draft.state().has_pending(ino) {
+            true => Err(Obstacle::Retry),
+            false => Ok(Ok(Done::Inode(plan(draft)?))),
+        });
+        changed.await
     }
 
     async fn commit_here(
@@ -175,27 +211,27 @@ fn may_change_contents(change: &Change) -> bool {
 }
 
 /// Tells the client what it would otherwise ask next.
-fn offer_facts(answer: &mut Answering<'_>, change: &Change, receipt: &Receipt) {
+fn offer_facts(facts: &mut Facts<'_>, change: &Change, receipt: &Receipt) {
     match change {
         Change::Create { dir, name, .. }
         | Change::Link { dir, name, .. }
         | Change::Remove { dir, name, .. } => {
-            answer.offer_name(*dir, name);
-            answer.offer_inode(*dir, 0);
+            facts.offer_name(*dir, name);
+            facts.offer_inode(*dir, 0);
         }
         Change::Rename { dir, name, new_dir, new_name, .. } => {
-            answer.offer_name(*dir, name);
-            answer.offer_name(*new_dir, new_name);
-            answer.offer_inode(*dir, 0);
+            facts.offer_name(*dir, name);
+            facts.offer_name(*new_dir, new_name);
+            facts.offer_inode(*dir, 0);
             if new_dir != dir {
-                answer.offer_inode(*new_dir, 0);
+                facts.offer_inode(*new_dir, 0);
             }
         }
         Change::SetAttr { ino, .. } | Change::SetXattr { ino, .. } | Change::Commit { ino, .. } => {
-            answer.offer_inode(*ino, EXTENTS_ASKED_MAX);
+            facts.offer_inode(*ino, EXTENTS_ASKED_MAX);
         }
         // Whoever takes a lock is about to read.
-        Change::Lock { ino, .. } if receipt.is_ok() => drop(answer.offer_inode(*ino, EXTENTS_ASKED_MAX)),
+        Change::Lock { ino, .. } if receipt.is_ok() => drop(facts.offer_inode(*ino, EXTENTS_ASKED_MAX)),
         Change::Lock { .. } | Change::Unlock { .. } | Change::LeaveRoll | Change::Withdraw => {}
     }
 }

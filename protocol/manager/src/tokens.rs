@@ -3,7 +3,8 @@
 //! It may name holders that have let go, which costs a needless recall. It never omits one that
 //! has not. Grants are ordered by the count of their serial.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, LeaseId, NodeId};
@@ -11,6 +12,7 @@ use larkfs_meta::Token;
 
 /// For one shard. Past this, reads are answered without tokens.
 const GRANTS_MAX: usize = 500_000;
+const GRANTS_PER_SWEEP_STEP: usize = 4096;
 /// Something recalled again within this time changes often. It is withheld for a while, a little
 /// longer each time, so that its writers do not pay for a recall on every change.
 const RESTLESS_WITHIN: Duration = Duration::from_secs(2);
@@ -20,11 +22,12 @@ const WITHHOLD_STEPS_MAX: u32 = 10;
 /// directories at the top of a busy tree are like that: every path goes through them.
 const REFUSALS_MAX: u32 = 4;
 
+type Grant = (Token, LeaseId);
 pub(crate) type Holders = BTreeMap<LeaseId, Vec<Token>>;
 
 #[derive(Default)]
 pub(crate) struct Tokens {
-    grants: BTreeMap<(Token, LeaseId), u64>,
+    grants: BTreeMap<Grant, u64>,
     /// How many changes to each are under way.
     changing: BTreeMap<Token, u32>,
     recalled: BTreeMap<Token, Recalled>,
@@ -74,8 +77,20 @@ impl Tokens {
         }
     }
 
-    pub fn release_all(&mut self, lease: LeaseId) {
-        self.grants.retain(|(_, holder), _| *holder != lease);
+    /// Forgets the grants to `ended` among the next few after `after`. Returns where to go on, unless that was the
+    /// end of the table, and how many grants it looked at.
+    pub fn release_some(
+        &mut self,
+        ended: &BTreeSet<LeaseId>,
+        after: Option<Grant>,
+    ) -> (Option<Grant>, usize) {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let last = self.grants.range((start.as_ref(), Bound::Unbounded)).nth(GRANTS_PER_SWEEP_STEP);
+        let last = last.map(|(grant, _)| grant.clone());
+        let visited = self.grants.len().min(GRANTS_PER_SWEEP_STEP);
+        let step = (start, last.clone().map_or(Bound::Unbounded, Bound::Included));
+        self.grants.extract_if(step, |(_, holder), _| ended.contains(holder)).for_each(drop);
+        (last, visited)
     }
 
     pub fn is_held(&self, token: Token, lease: LeaseId) -> bool {

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Attr, Data, Kind, Lock, LockOwner, Name};
 
+/// Bounds the work of planning one [`Change::Commit`]. A longer one is refused.
+pub const WRITES_PER_COMMIT_MAX: usize = 2048;
+
 /// Makes a change apply once, however often and under whichever lease it is sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChangeId {

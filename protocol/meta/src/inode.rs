@@ -31,7 +31,7 @@ pub struct Attr {
     pub nlink: u32,
     pub rdev: u32,
     pub size: u64,
-    /// The size without holes.
+    /// The size without holes. Just after a change that covers very many extents, it still counts some of those.
     pub stored_bytes: u64,
     pub atime: Timestamp,
     pub mtime: Timestamp,

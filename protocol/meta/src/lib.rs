@@ -14,7 +14,7 @@ mod route;
 mod token;
 
 pub use calls::{Answer, Ask, Complaint, Fact, Found, Purpose, Query, Redirect, Submit, WhichOpen};
-pub use change::{Change, ChangeId, Done, NewInode, SetAttr, Write, XattrMode};
+pub use change::{Change, ChangeId, Done, NewInode, SetAttr, WRITES_PER_COMMIT_MAX, Write, XattrMode};
 pub use extent::{Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX};
 pub use inode::{Attr, Entry, InodeView, Kind, Xattrs};
 pub use lock::{Lock, LockFamily, LockOwner};

@@ -66,7 +66,9 @@ impl Operator {
         self.managers.serve(
             |ask: &InspectNames| (ask.dir.shard(), ask.complaint),
             async |manager: Rc<Manager>, ask| {
-                Ok(manager.applied(|state| state.entries(ask.dir, ask.after.as_ref(), ENTRIES_PER_STEP_MAX)))
+                Ok(manager
+                    .applied(|state| state.entries(ask.dir, ask.after.as_ref(), ENTRIES_PER_STEP_MAX))
+                    .await)
             },
         );
         let me = self.view.me();
@@ -75,7 +77,7 @@ impl Operator {
             move |manager, InspectInode { ino, from, .. }| async move {
                 // A name may point to an inode whose shard has yet to hear the decision.
                 manager.await_intents(&[Token::Inode(ino)]).await;
-                let view = manager.applied(|state| state.view(ino, from, EXTENTS_PER_VIEW_MAX));
+                let view = manager.applied(|state| state.view(ino, from, EXTENTS_PER_VIEW_MAX)).await;
                 Ok(view.map(|view| Inspected {
                     view,
                     manager: me,

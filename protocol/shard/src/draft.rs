@@ -30,6 +30,18 @@ impl<'a> State<'a> {
         self.0.get(&key.bytes).map(|value| decode_record(&value))
     }
 
+    /// See [`Read::is_partial`].
+    pub(crate) fn is_partial(self) -> bool {
+        self.0.is_partial()
+    }
+
+    /// A record that must exist, unless the reading is partial.
+    pub(crate) fn expect<V: DeserializeOwned>(self, key: Key<V>, why: &str) -> Option<V> {
+        let record = self.get(key);
+        assert!(record.is_some() || self.is_partial(), "{why}");
+        record
+    }
+
     /// Up to `limit` of a family's records from `from` on, each with the rest of its key.
     pub(crate) fn scan_keyed<V: DeserializeOwned>(
         self,
@@ -171,5 +183,9 @@ impl Read for Draft<'_> {
             from = end;
         }
         found
+    }
+
+    fn is_partial(&self) -> bool {
+        self.base.is_partial()
     }
 }

@@ -1,78 +1,131 @@
 //! Extent maps: publishing writes at byte granularity, and making holes.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use larkfs_base::{Ino, Timestamp};
+use larkfs_base::{Ino, Span, Timestamp};
 use larkfs_meta::{Attr, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal, Write};
 
 use crate::inodes::check_is_file;
-use crate::{Draft, keys};
+use crate::pending::Replacement;
+use crate::{Draft, State, keys};
+
+/// How many extents a cursor reads at once after a jump. It doubles that while it is read in sequence.
+const PAGE_EXTENTS_MIN: usize = 4;
+const PAGE_EXTENTS_MAX: usize = 256;
+
+/// Walks forwards through one file's extents, and reads each record once.
+pub(crate) struct Cursor {
+    ino: Ino,
+    ahead: VecDeque<Extent>,
+    page_extents: usize,
+    /// Where the last extent that was read ends. `None` if no more follow.
+    read_to: Option<u64>,
+}
+
+impl Cursor {
+    pub fn new(ino: Ino) -> Cursor {
+        Cursor { ino, ahead: VecDeque::new(), page_extents: 0, read_to: Some(0) }
+    }
+
+    /// The first extent that overlaps `range`, which must not start before any earlier one.
+    pub fn first_in(&mut self, state: State<'_>, range: Range<u64>) -> Option<&mut Extent> {
+        if range.is_empty() {
+            return None;
+        }
+        while self.ahead.pop_front_if(|extent| extent.end() <= range.start).is_some() {}
+        if let Some(read_to) = self.read_to.filter(|_| self.ahead.is_empty()) {
+            let wanted = if range.start == read_to { self.page_extents * 2 } else { 0 };
+            self.page_extents = wanted.clamp(PAGE_EXTENTS_MIN, PAGE_EXTENTS_MAX);
+            self.ahead =
+                state.scan(keys::extent(self.ino, range.start).successor(), self.page_extents).into();
+            // A partial reading goes on, so that all that it lacks is fetched at once.
+            let is_last = self.ahead.len() < self.page_extents && !state.is_partial();
+            self.read_to = (!is_last).then(|| self.ahead.back().map_or(0, Extent::end));
+        }
+        self.ahead.front_mut().filter(|extent| extent.offset < range.end)
+    }
+}
+
+/// What a run of writes comes to: replacements that do not overlap, by their start.
+#[derive(Default)]
+struct NetEffect(BTreeMap<u64, Replacement>);
+
+impl NetEffect {
+    fn add(&mut self, new: Replacement) {
+        let Range { start, end } = new.range;
+        if start >= end {
+            return;
+        }
+        while let Some((&at, old)) = self.0.range(..end).next_back()
+            && old.range.end > start
+        {
+            let sides = [old.clip(0..start), old.clip(end..u64::MAX)];
+            self.0.remove(&at);
+            self.0.extend(sides.into_iter().flatten().map(|side| (side.range.start, side)));
+        }
+        self.0.insert(start, new);
+    }
+}
 
 impl Draft<'_> {
+    /// The file must have nothing [pending](State::has_pending). The work grows with the number of writes, and not
+    /// with what they cover.
     pub fn commit_writes(&mut self, ino: Ino, writes: &[Write], mtime: Timestamp) -> Result<Attr, Refusal> {
         let mut attr = self.load_attr(ino)?;
         check_is_file(&attr)?;
-        // Before any extent goes, or a segment that this touches could pass for one just admitted.
+        self.admit_all(writes)?;
+        let (mut size, mut effect) = (attr.size, NetEffect::default());
         for write in writes {
-            match write {
-                Write::At(_, Data::Stored(span)) | Write::Append(Data::Stored(span)) => self.admit(*span)?,
-                _ => {}
-            }
-        }
-        self.clear_all(&mut attr);
-        for (index, write) in writes.iter().enumerate() {
-            match write {
-                Write::At(offset, data) => self.place(&mut attr, *offset, data)?,
-                Write::Append(data) => {
-                    let end = attr.size;
-                    self.place(&mut attr, end, data)?;
+            let replacement = match write {
+                Write::At(offset, data) => placement(ino, *offset, data)?,
+                Write::Append(data) => placement(ino, size, data)?,
+                Write::Punch(range) => Replacement::new(ino, range.start..range.end.min(size), None),
+                Write::GrowTo(end) if *end > FILE_BYTES_MAX => return Err(Refusal::FileTooLarge),
+                Write::GrowTo(end) => {
+                    size = size.max(*end);
+                    continue;
                 }
-                // As `fallocate` sends it.
-                Write::Punch(range) if matches!(writes[index + 1..], [] | [Write::GrowTo(_)]) => {
-                    self.make_hole(&mut attr, range.clone())
-                }
-                Write::Punch(range) => attr.stored_bytes -= self.punch(ino, range.clone()),
-                Write::GrowTo(size) if *size > FILE_BYTES_MAX => return Err(Refusal::FileTooLarge),
-                Write::GrowTo(size) => attr.size = attr.size.max(*size),
+            };
+            if !replacement.range.is_empty() {
+                size = size.max(replacement.range.end);
             }
+            effect.add(replacement);
         }
-        attr.mtime = mtime;
+        self.publish(&mut attr, effect.0.into_values());
+        (attr.size, attr.mtime) = (size, mtime);
         self.store_attr(&mut attr);
         Ok(attr)
     }
 
-    fn place(&mut self, attr: &mut Attr, offset: u64, data: &Data) -> Result<(), Refusal> {
-        let extent = Extent { offset, data: data.clone() };
-        match data {
-            _ if extent.end() > FILE_BYTES_MAX => return Err(Refusal::FileTooLarge),
-            _ if data.is_empty() => return Ok(()),
-            Data::Inline(bytes) if bytes.len() > INLINE_BYTES_MAX => return Err(Refusal::Invalid),
-            Data::Stored(span) if !self.state().pieces(*span).is_empty() => return Err(Refusal::Invalid),
-            _ => {}
+    /// Admits the segments that `writes` point to. No two of them may name the same byte.
+    fn admit_all(&mut self, writes: &[Write]) -> Result<(), Refusal> {
+        let stored = writes.iter().filter_map(|write| match write {
+            Write::At(_, Data::Stored(span)) | Write::Append(Data::Stored(span)) => Some(*span),
+            _ => None,
+        });
+        let mut spans: Vec<Span> = stored.collect();
+        spans.sort_by_key(|span| (span.segment.id, span.offset, span.len));
+        for (index, &span) in spans.iter().enumerate() {
+            match spans[..index].last().filter(|before| before.segment.id == span.segment.id) {
+                None => self.admit(span)?,
+                Some(before)
+                    if before.segment == span.segment
+                        && span.is_within_segment()
+                        && before.offset + before.len <= span.offset => {}
+                Some(_) => return Err(Refusal::Invalid),
+            }
         }
-        attr.stored_bytes -= self.punch(attr.ino, offset..extent.end().min(attr.size));
-        attr.stored_bytes += data.len();
-        attr.size = attr.size.max(extent.end());
-        self.add_extent(attr.ino, &extent);
         Ok(())
     }
 
-    /// Makes `range` a hole, and returns how much of it was not one already.
-    pub(crate) fn punch(&mut self, ino: Ino, range: Range<u64>) -> u64 {
-        if range.is_empty() {
-            return 0;
+    /// Takes `range` out of an extent that overlaps it. Returns how many bytes that removes.
+    pub(crate) fn cut_extent(&mut self, ino: Ino, extent: &Extent, range: Range<u64>) -> u64 {
+        self.remove_extent(ino, extent);
+        for rest in [extent.clip(0..range.start), extent.clip(range.end..u64::MAX)].iter().flatten() {
+            self.add_extent(ino, rest);
         }
-        let first = keys::extent(ino, range.start).successor();
-        let mut punched = 0;
-        for extent in self.state().scan_while(first, |extent| extent.offset < range.end) {
-            self.remove_extent(ino, &extent);
-            punched += extent.data.len();
-            for rest in [extent.clip(0..range.start), extent.clip(range.end..u64::MAX)].iter().flatten() {
-                self.add_extent(ino, rest);
-                punched -= rest.data.len();
-            }
-        }
-        punched
+        extent.end().min(range.end) - extent.offset.max(range.start)
     }
 
     pub(crate) fn add_extent(&mut self, ino: Ino, extent: &Extent) {
@@ -87,5 +140,14 @@ impl Draft<'_> {
         if let Data::Stored(span) = extent.data {
             self.stop_pointing_to(span);
         }
+    }
+}
+
+fn placement(ino: Ino, offset: u64, data: &Data) -> Result<Replacement, Refusal> {
+    let end = offset.saturating_add(data.len());
+    match data {
+        _ if end > FILE_BYTES_MAX => Err(Refusal::FileTooLarge),
+        Data::Inline(bytes) if bytes.len() > INLINE_BYTES_MAX => Err(Refusal::Invalid),
+        _ => Ok(Replacement::new(ino, offset..end, Some(data.clone()))),
     }
 }

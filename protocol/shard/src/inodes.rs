@@ -9,6 +9,7 @@ use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
 
 use crate::acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
+use crate::pending::Replacement;
 use crate::{Draft, State, keys};
 
 /// Names and values together, for one inode. They travel with every view of it.
@@ -72,12 +73,10 @@ impl State<'_> {
     /// With at most `extents_max` extents, starting at offset `from`.
     pub fn view(self, ino: Ino, from: u64, extents_max: usize) -> Result<InodeView, Refusal> {
         let attr = self.attr(ino)?;
-        let mut extents = match attr.stored_bytes {
-            0 => Vec::new(),
-            _ => self.extents(ino, from, extents_max + 1),
+        let (extents, end) = match attr.stored_bytes {
+            0 => (Vec::new(), u64::MAX),
+            _ => self.window(ino, from, extents_max),
         };
-        let end = extents.get(extents_max).map_or(u64::MAX, |next| next.offset);
-        extents.truncate(extents_max);
         Ok(InodeView { attr, xattrs: self.xattrs(ino), extents, mapped: from..end, must_ask_to_open: false })
     }
 
@@ -118,7 +117,7 @@ impl State<'_> {
     }
 
     pub fn next_ino(self) -> Ino {
-        self.get(keys::next_ino()).expect("every shard is founded with this record")
+        self.expect(keys::next_ino(), "every shard is founded with this record").unwrap_or_default()
     }
 
     /// Inodes with no name left, from `from` on.
@@ -181,6 +180,7 @@ impl Draft<'_> {
         self.put(keys::inode(attr.ino), attr);
     }
 
+    /// If it sets the size, the file must have nothing [pending](State::has_pending).
     pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
         let mut attr = self.load_attr(ino)?;
         if let Some(size) = set.size {
@@ -188,9 +188,8 @@ impl Draft<'_> {
             if size > FILE_BYTES_MAX {
                 return Err(Refusal::FileTooLarge);
             }
-            let cut = size..attr.size;
-            self.clear_all(&mut attr);
-            self.make_hole(&mut attr, cut);
+            let cut = (size < attr.size).then(|| Replacement::new(ino, size..attr.size, None));
+            self.publish(&mut attr, cut);
             (attr.size, attr.mtime) = (size, self.now);
         }
         if let Some(mode) = set.mode {
@@ -258,7 +257,6 @@ impl Draft<'_> {
             self.delete(keys::inode(ino));
             self.delete(keys::xattrs(ino));
             self.delete(keys::locks(ino));
-            self.delete(keys::hole(ino));
         }
         let extents = self.state().scan(keys::extent(ino, 0), extents_max);
         extents.iter().for_each(|extent| self.remove_extent(ino, extent));

@@ -79,8 +79,8 @@ impl Draft<'_> {
         self.delete(keys::intent(ticket));
         if commit {
             self.now = intent.now;
-            self.take_steps(&intent.steps)
-                .expect("nothing that an intent depends on changes while it stands");
+            let is_sound = self.take_steps(&intent.steps).is_ok() || self.state().is_partial();
+            assert!(is_sound, "nothing that an intent depends on changes while it stands");
             // A new inode counts from its preparing, since when its creator may have had it open.
             self.effects.born = None;
         }

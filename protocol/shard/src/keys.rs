@@ -3,12 +3,12 @@
 //! A key is a tag and then big-endian fields, so that records which are read together sort together.
 
 use std::marker::PhantomData;
-use std::ops::Range;
 
 use larkfs_base::{Ino, NodeId, Segment, SegmentId};
 use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Xattrs};
 
 use crate::locks::HeldLock;
+use crate::pending::Replacement;
 use crate::{Decision, Enrolment, Intent, Piece, Receipt, Ticket, Usage};
 
 pub(crate) struct Key<V> {
@@ -95,8 +95,14 @@ pub(crate) fn extent(ino: Ino, end: u64) -> Key<Extent> {
     Key::new(b'e').number(ino.0).family().number(end)
 }
 
-pub(crate) fn hole(ino: Ino) -> Key<(Ino, Range<u64>)> {
+/// Those of all files, from `ino` on.
+pub(crate) fn all_pending(ino: Ino) -> Key<Replacement> {
     Key::new(b'h').number(ino.0)
+}
+
+/// Keyed by its end, as an extent is.
+pub(crate) fn pending(ino: Ino, end: u64) -> Key<Replacement> {
+    all_pending(ino).family().number(end)
 }
 
 pub(crate) fn locks(ino: Ino) -> Key<Vec<HeldLock>> {

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `keys`, `draft` | how records are laid out, read and changed |
 //! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
-//! | `holes` | truncating any number of extents atomically, in a bounded change |
+//! | `pending` | overwriting or truncating any number of extents atomically, in a bounded change |
 //! | `segments` | which stored bytes are live, and the fence that makes "dead" final |
 //! | `roll` | whom the shard may answer, and what it has answered |
 //! | `intents` | its part in a change that spans shards |
@@ -16,12 +16,12 @@
 mod acl;
 mod draft;
 mod extents;
-mod holes;
 mod inodes;
 mod intents;
 mod keys;
 mod locks;
 mod names;
+mod pending;
 mod roll;
 mod segments;
 #[cfg(test)]
@@ -32,4 +32,4 @@ pub use inodes::{Newborn, founding_batch};
 pub use intents::{Decision, Intent, Ticket, TransactionId};
 pub use names::Step;
 pub use roll::{Enrolment, Presence, Receipt};
-pub use segments::{Fate, Move, Piece, Usage};
+pub use segments::{Fate, Move, PIECES_PER_RELOCATION_MAX, Piece, Usage};

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Draft, State, keys};
 
+/// Bounds the work of one [`Draft::relocate`].
+pub const PIECES_PER_RELOCATION_MAX: usize = 2048;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub segment: Segment,
@@ -54,10 +57,13 @@ impl State<'_> {
         self.scan(keys::usage(from), limit)
     }
 
-    /// The pieces that overlap `span`, whole and in order.
-    pub fn pieces(self, span: Span) -> Vec<Piece> {
-        let first = keys::piece(span.segment.id, span.offset).successor();
-        self.scan_while(first, |piece| piece.offset < span.offset + span.len)
+    /// The first `limit` pieces that overlap `span`, whole and in order. Bytes that are still pending have none.
+    pub fn pieces(self, span: Span, limit: usize) -> Vec<Piece> {
+        let (first, mut count) = (keys::piece(span.segment.id, span.offset).successor(), 0);
+        self.scan_while(first, |piece| {
+            count += 1;
+            count <= limit && piece.offset < span.offset + span.len
+        })
     }
 
     /// The dead list, from `from` on.
@@ -96,26 +102,39 @@ impl Draft<'_> {
 
     /// Points whatever still points into each `from` at its copy instead. Bytes overwritten since
     /// they were copied have no pointer left, so the user's write wins. No token is made false.
+    /// Pieces beyond [`PIECES_PER_RELOCATION_MAX`] stay where they are.
     pub fn relocate(&mut self, moves: &[Move]) -> Result<(), Refusal> {
+        if moves.len() > PIECES_PER_RELOCATION_MAX {
+            return Err(Refusal::Invalid);
+        }
         for Move { from, to } in moves {
             if from.len != to.len || !from.is_within_segment() {
                 return Err(Refusal::Invalid);
             }
             self.admit(*to)?;
         }
-        for Move { from, to } in moves {
-            for piece in self.state().pieces(*from) {
-                let start = piece.offset.max(from.offset);
-                let len = (piece.offset + piece.len).min(from.offset + from.len) - start;
-                let offset = piece.file_offset + u64::from(start - piece.offset);
-                let extent = Extent { offset, data: Data::Stored(to.slice(start - from.offset, len)) };
-                if len > 0 {
-                    self.punch(piece.ino, offset..extent.end());
-                    self.add_extent(piece.ino, &extent);
-                }
-            }
+        // All are found before any moves, so that no scan has to step over the pieces that have.
+        let mut found = Vec::new();
+        for each in moves {
+            let pieces = self.state().pieces(each.from, PIECES_PER_RELOCATION_MAX - found.len());
+            found.extend(pieces.into_iter().map(|piece| (each, piece)));
         }
+        found.into_iter().for_each(|(each, piece)| self.move_piece(each, piece));
         Ok(())
+    }
+
+    fn move_piece(&mut self, Move { from, to }: &Move, piece: Piece) {
+        let start = piece.offset.max(from.offset);
+        let len = (piece.offset + piece.len).min(from.offset + from.len) - start;
+        let offset = piece.file_offset + u64::from(start - piece.offset);
+        let moved = Extent { offset, data: Data::Stored(to.slice(start - from.offset, len)) };
+        let data = Data::Stored(Span { offset: piece.offset, len: piece.len, ..*from });
+        let old = Extent { offset: piece.file_offset, data };
+        // It differs only if two moves share a piece, or if the victim was described wrongly.
+        if len > 0 && self.state().get(keys::extent(piece.ino, old.end())).as_ref() == Some(&old) {
+            self.cut_extent(piece.ino, &old, offset..moved.end());
+            self.add_extent(piece.ino, &moved);
+        }
     }
 
     /// Lets this change, and no later one, point to the span's segment.
@@ -136,18 +155,31 @@ impl Draft<'_> {
     pub(crate) fn point_to(&mut self, span: Span, ino: Ino, file_offset: u64) {
         let piece = Piece { offset: span.offset, len: span.len, ino, file_offset };
         self.put(keys::piece(span.segment.id, span.offset + span.len), &piece);
-        self.usage_of(span).live_bytes += span.len;
+        self.count_live(span);
     }
 
     pub(crate) fn stop_pointing_to(&mut self, span: Span) {
         self.delete(keys::piece(span.segment.id, span.offset + span.len));
-        self.usage_of(span).live_bytes -= span.len;
+        self.count_dead(span);
     }
 
-    fn usage_of(&mut self, span: Span) -> &mut Usage {
-        let id = span.segment.id;
-        let usage = self.usages.get(&id).copied().or_else(|| self.state().usage(id));
-        self.usages.entry(id).or_insert(usage.expect("an extent points only to an admitted segment"))
+    pub(crate) fn count_live(&mut self, span: Span) {
+        if let Some(usage) = self.usage_of(span.segment.id) {
+            usage.live_bytes += span.len;
+        }
+    }
+
+    pub(crate) fn count_dead(&mut self, span: Span) {
+        if let Some(usage) = self.usage_of(span.segment.id) {
+            usage.live_bytes -= span.len;
+        }
+    }
+
+    /// `None` only if the reading is partial, when the counts no longer matter.
+    fn usage_of(&mut self, id: SegmentId) -> Option<&mut Usage> {
+        let stored = || self.state().expect(keys::usage(id), "an extent points only to an admitted segment");
+        let usage = self.usages.get(&id).copied().or_else(stored).filter(|_| !self.state().is_partial())?;
+        Some(self.usages.entry(id).or_insert(usage))
     }
 
     pub(crate) fn settle_usages(&mut self) {

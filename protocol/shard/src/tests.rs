@@ -160,7 +160,7 @@ fn extents_and_live_bytes_follow_a_plain_model_through_writes_truncates_and_move
 
 #[test]
 fn a_hole_over_many_extents_shows_at_once_and_is_cleared_in_bounded_changes() {
-    const EXTENTS: u64 = 10 * holes::EXTENTS_PER_CHANGE_MAX as u64;
+    const EXTENTS: u64 = 10 * pending::EXTENTS_PER_CHANGE_MAX as u64;
     let truncation = SetAttr { size: Some(4), ..SetAttr::default() };
     for punches in [false, true] {
         let mut shard = Shard::new();
@@ -172,7 +172,7 @@ fn a_hole_over_many_extents_shows_at_once_and_is_cleared_in_bounded_changes() {
             let mut draft = Draft::new(shard, SHARD, NOW);
             plan(&mut draft);
             let (batch, _) = draft.finish();
-            assert!(batch.iter().count() < 5 * holes::EXTENTS_PER_CHANGE_MAX);
+            assert!(batch.iter().count() < 5 * pending::EXTENTS_PER_CHANGE_MAX);
             shard.apply(&batch);
         };
         if punches {
@@ -186,9 +186,9 @@ fn a_hole_over_many_extents_shows_at_once_and_is_cleared_in_bounded_changes() {
         // The cleaner knows nothing of the hole.
         let moved = Move { from: segment(EXTENTS / 2, 3), to: segment(EXTENTS, 3) };
         shard.try_change(|draft| draft.relocate(&[moved])).unwrap();
-        while State(&shard).files_with_uncleared_holes() == [file] {
+        while State(&shard).next_with_pending(Ino::default()) == Some(file) {
             assert_eq!(shard.addresses(file), model);
-            bounded(&mut shard, &|draft| draft.clear_some(file));
+            bounded(&mut shard, &|draft| draft.merge_some(file));
         }
         assert_eq!(shard.addresses(file), model);
         let live = State(&shard).usages(SegmentId::default(), usize::MAX);

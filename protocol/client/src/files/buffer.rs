@@ -9,13 +9,13 @@ use std::ops::Range;
 use larkfs_base::{Bytes, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
 use larkfs_host::{Permit, Task};
 use larkfs_log::Saved;
-use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, Write};
+use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, WRITES_PER_COMMIT_MAX, Write};
 
 use crate::{Error, Place};
 
 /// The link idles until a save's first batch is sealed, so that one is short.
 const FIRST_BATCH_BYTES_MAX: usize = 2 * MIB;
-const EDITS_PER_BATCH_MAX: usize = 2048;
+const EDITS_PER_BATCH_MAX: usize = WRITES_PER_COMMIT_MAX;
 /// Adjacent pieces are copied together while they are smaller than this.
 const PIECE_BYTES_MIN: usize = 16 * KIB;
 /// A larger file's bytes never go into the shard, or a database would end up there page by page.
@@ -123,6 +123,10 @@ pub(crate) struct Batch {
 impl Batch {
     pub fn needs_segment(&self) -> bool {
         self.bytes > if self.small_file { INLINE_BYTES_MAX } else { 0 }
+    }
+
+    pub fn write_count(&self) -> usize {
+        self.edits.len()
     }
 
     pub fn has_appends(&self) -> bool {

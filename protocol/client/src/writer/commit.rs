@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Ino, Instant, MIB};
-use larkfs_meta::{Change, Done, Refusal, Token};
+use larkfs_meta::{Change, Done, Refusal, Token, WRITES_PER_COMMIT_MAX};
 
 use super::Writer;
 use crate::files::buffer::{Batch, Stage};
@@ -97,12 +97,14 @@ impl Writer {
         let ready = buffer.batches.iter().take_while(|batch| matches!(batch.stage, Stage::Ready(_)));
         let (count, bytes) =
             ready.clone().fold((0, 0), |(count, bytes), batch| (count + 1, bytes + batch.bytes));
+        let writes: usize = ready.clone().map(Batch::write_count).sum();
         let Some(last_ready) = ready.last() else { return Step::Wait(seal_time) };
         let commit_time = last_commit + COMMIT_DELAY;
         let due = buffer.flushes.front().is_some_and(|&last| last <= last_ready.number)
             || buffer.batches.get(count).is_some_and(|next| next.stuck.is_some())
             || now >= commit_time
             || bytes >= COMMIT_BYTES
+            || writes >= WRITES_PER_COMMIT_MAX
             || self.dirty.writers_waiting.get() > 0;
         if due {
             Step::Commit
@@ -111,7 +113,7 @@ impl Writer {
         }
     }
 
-    /// Commits the batches at the front that are ready.
+    /// Commits the batches at the front that are ready, or as many of them as one commit may hold.
     async fn commit(&self, file: &Rc<File>) {
         let ino = file.ino;
         let turn = file.take_turn().await;
@@ -121,6 +123,9 @@ impl Writer {
         for batch in
             file.buffer.borrow_mut().batches.iter_mut().take_while(is_ready).take(BATCHES_PER_COMMIT_MAX)
         {
+            if writes.len() + batch.write_count() > WRITES_PER_COMMIT_MAX {
+                break;
+            }
             batch.sent = true;
             writes.extend(batch.writes());
             mtime = Some(batch.mtime);

@@ -1,0 +1,96 @@
+//! Collecting the facts for one answer, within a bound on its size.
+//!
+//! This only reads, since it may be run several times. `ask` then grants the tokens.
+
+use larkfs_base::{Ino, KIB};
+use larkfs_host::Work;
+use larkfs_meta::{Data, Entry, Fact, Found, InodeView, Name, Refusal, Token};
+use larkfs_shard::State;
+
+use crate::Manager;
+
+/// In a view that was asked for: enough for 2 GiB of full segments.
+pub(crate) const EXTENTS_ASKED_MAX: usize = 256;
+/// In a view that only comes along with a listing.
+const EXTENTS_LISTED_MAX: usize = 16;
+const PAGE_ENTRIES_MAX: usize = 1024;
+/// Answers share a connection with Raft, so a page stops at about this size.
+const PAGE_BYTES_MAX: usize = 256 * KIB;
+/// After a view as large as this, a page goes on with names alone. Otherwise a listing of such files would take a
+/// call for every few names.
+const LISTED_VIEW_BYTES_MAX: usize = 32 * KIB;
+/// What a name, an extent or an extended attribute counts for besides its bytes, since each takes time to handle.
+const ITEM_BYTES: usize = 32;
+const ATTR_BYTES: usize = 100;
+
+/// Facts that are all of one instant.
+pub(crate) struct Facts<'a> {
+    manager: &'a Manager,
+    applied: State<'a>,
+    pub found: Vec<Fact>,
+}
+
+impl<'a> Facts<'a> {
+    pub fn new(manager: &'a Manager, applied: State<'a>) -> Facts<'a> {
+        Facts { manager, applied, found: Vec::new() }
+    }
+
+    /// Returns roughly how many bytes it added.
+    pub fn inode(&mut self, ino: Ino, from: u64, extents_max: usize) -> Result<usize, Refusal> {
+        let view = self.applied.view(ino, from, extents_max)?;
+        self.manager.host().charge(Work::RecordsRead(view.xattrs.len()));
+        let bytes = view_bytes(&view);
+        self.found.push(Fact::Inode(view));
+        Ok(bytes)
+    }
+
+    /// Adds an inode that was not asked for, if it is at hand and not in doubt.
+    pub fn offer_inode(&mut self, ino: Ino, extents_max: usize) -> usize {
+        let at_hand = ino.shard() == self.manager.shard && !self.manager.is_in_doubt(&Token::Inode(ino));
+        if at_hand { self.inode(ino, 0, extents_max).unwrap_or(0) } else { 0 }
+    }
+
+    pub fn name_and_inode(&mut self, dir: Ino, name: &Name) -> Result<(), Refusal> {
+        let entry = self.applied.entry(dir, name)?;
+        self.found.push(Fact::Name { dir, name: name.clone(), entry });
+        if let Some(Entry { ino, .. }) = entry {
+            self.offer_inode(ino, EXTENTS_ASKED_MAX);
+        }
+        Ok(())
+    }
+
+    /// Adds a name that was not asked for, with its inode, if it is at hand and not in doubt.
+    pub fn offer_name(&mut self, dir: Ino, name: &Name) {
+        if dir.shard() == self.manager.shard && !self.manager.is_in_doubt(&Token::Name(dir, name.clone())) {
+            let _directory_may_be_gone = self.name_and_inode(dir, name);
+        }
+    }
+
+    pub fn page(&mut self, dir: Ino, after: Option<&Name>, mut inodes: bool) -> Result<Found, Refusal> {
+        let mut entries = self.applied.entries(dir, after, PAGE_ENTRIES_MAX + 1)?;
+        let (mut taken, mut bytes) = (0, 0);
+        while let Some((name, entry)) = entries.get(taken)
+            && taken < PAGE_ENTRIES_MAX
+            && bytes < PAGE_BYTES_MAX
+        {
+            let view_bytes = if inodes { self.offer_inode(entry.ino, EXTENTS_LISTED_MAX) } else { 0 };
+            inodes &= view_bytes < LISTED_VIEW_BYTES_MAX;
+            // That one view is let in over the bound, so that it leaves room for the names.
+            bytes += ITEM_BYTES + name.as_bytes().len() + if inodes { view_bytes } else { 0 };
+            taken += 1;
+        }
+        let last = taken == entries.len();
+        entries.truncate(taken);
+        self.offer_inode(dir, 0);
+        Ok(Found::Page { entries, last })
+    }
+}
+
+fn view_bytes(view: &InodeView) -> usize {
+    let extents = view.extents.iter().map(|extent| match &extent.data {
+        Data::Inline(bytes) => bytes.len(),
+        Data::Stored(_) => 0,
+    });
+    let xattrs = view.xattrs.iter().map(|(name, value)| name.len() + value.len());
+    ATTR_BYTES + extents.chain(xattrs).map(|bytes| ITEM_BYTES + bytes).sum::<usize>()
+}
