@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
@@ -10,6 +10,8 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::data::Content;
+use crate::reading::Reading;
+use crate::saving::Saving;
 use crate::{Error, Result};
 
 /// The most that one read or write asks for.
@@ -50,6 +52,8 @@ pub struct Log {
     pub failures: Vec<Failure>,
     /// Checked bytes, by the second in which they arrived.
     pub read_by_second: Vec<u64>,
+    /// Checked bytes that came after [`Client::begin_rereading`].
+    pub reread_bytes: Option<u64>,
     /// By the second in which it began.
     pub slowest_read_s: Vec<f64>,
     pub longest_call: Span,
@@ -137,13 +141,7 @@ impl Client {
 
     /// Creates or truncates, writes, syncs and closes.
     pub fn save(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let path = self.dir.join(name);
-        let mut file = self.call("create", &path, || File::create(&path))?;
-        for piece in bytes.chunks(CALL_BYTES) {
-            self.call("write", &path, || file.write_all(piece))?;
-        }
-        self.call("fsync", &path, || file.sync_all())?;
-        self.call("close", &path, || close(file))
+        Saving::PLAIN.save(self, name, bytes)
     }
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
@@ -158,25 +156,21 @@ impl Client {
 
     /// Reads a whole file, and checks its bytes and its length.
     pub fn load(&self, name: &str, content: Content) -> Result<()> {
-        let path = self.dir.join(name);
-        let mut buffer = vec![0; CALL_BYTES.min(content.size as usize + 1)];
-        let mut file = self.call("open", &path, || File::open(&path))?;
-        let mut offset = 0;
-        while let count @ 1.. = self.call("read", &path, || file.read(&mut buffer))? {
-            if let Some(offset) = content.first_difference(offset, &buffer[..count]) {
-                return Err(Error::WrongData { path, offset });
-            }
-            offset += count as u64;
-            self.count_read(count as u64);
-        }
-        if offset != content.size {
-            return Err(Error::WrongData { path, offset });
-        }
-        self.call("close", &path, || close(file))
+        Reading::LargeCalls.load(self, name, content)
+    }
+
+    /// From now on, what this client reads is not new to its node, and is counted apart.
+    pub fn begin_rereading(&self) {
+        self.lock().reread_bytes.get_or_insert(0);
     }
 
     pub fn count_read(&self, bytes: u64) {
-        let (second, seconds) = (self.now_s() as usize, &mut self.lock().read_by_second);
+        let log = &mut *self.lock();
+        if let Some(reread_bytes) = &mut log.reread_bytes {
+            *reread_bytes += bytes;
+            return;
+        }
+        let (second, seconds) = (self.now_s() as usize, &mut log.read_by_second);
         seconds.resize(seconds.len().max(second + 1), 0);
         seconds[second] += bytes;
     }

@@ -1,7 +1,7 @@
 //! File contents made from a seed: incompressible, and checked at any offset with no stored copy.
 
 /// Eight bytes cost one multiplication, so checking is far faster than any mount.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct Content {
     seed: u64,
     pub size: u64,
@@ -13,10 +13,19 @@ impl Content {
         Content { seed: fastrand::u64(..), size }
     }
 
+    /// The content that begins with these bytes. A reader can so check a file without knowing which version it got.
+    pub fn beginning_with(first: [u8; 8], size: u64) -> Content {
+        Content { seed: u64::from_le_bytes(first), size }
+    }
+
+    /// The first word is the seed itself.
     fn word(self, index: u64) -> [u8; 8] {
+        let mix = |state: u64| {
+            let product = u128::from(state) * u128::from(state ^ 0xd6e8_feb8_6659_fd93);
+            (product >> 64) as u64 ^ product as u64
+        };
         let state = self.seed.wrapping_add(index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let product = u128::from(state) * u128::from(state ^ 0xd6e8_feb8_6659_fd93);
-        ((product >> 64) as u64 ^ product as u64).to_le_bytes()
+        (mix(state) ^ mix(self.seed) ^ self.seed).to_le_bytes()
     }
 
     fn byte(self, offset: u64) -> u8 {

@@ -49,3 +49,23 @@ fn the_small_workloads_pass_on_a_local_disk() {
         assert!(ok && report["ok"] == true, "{words}: {report}");
     }
 }
+
+#[test]
+fn the_peak_saves_in_every_way_reads_scenes_and_outlasts_its_packs_unless_it_is_plain() {
+    let (ok, report) = bench("mixed", SMALL_PEAK, &[], 4);
+    assert!(ok, "{report}");
+    assert_eq!(report["save_by_way"].as_object().unwrap().len(), 4);
+    assert!(report["scene_load"]["count"] != 0);
+    assert!(report["readers_out_of_packs"] == 0 || report["reread_mb"] != 0.0);
+
+    let (ok, report) = bench("plain", SMALL_PEAK, &["--plain"], 4);
+    assert!(ok, "{report}");
+    assert_eq!(report["save_by_way"].as_object().unwrap().len(), 1);
+    assert!(report["scene_load"]["count"] == 0 && report["reread_mb"] == 0.0);
+}
+
+#[test]
+fn every_way_of_saving_and_reading_works_on_a_local_disk() {
+    let (ok, report) = bench("calls", "calls --save-size 100001 --read-size 3000001 --rounds 1", &[], 2);
+    assert!(ok && report["warm_mb_s"].as_object().unwrap().len() == 4, "{report}");
+}

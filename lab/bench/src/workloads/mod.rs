@@ -1,5 +1,6 @@
 //! The workloads. To add one, write its file and give it a line in each list here.
 
+pub mod calls;
 pub mod creates;
 pub mod frames;
 pub mod fresh;
@@ -21,6 +22,8 @@ use crate::report::Report;
 pub enum Workload {
     /// The studio's peak: readers load shared packs while writers save scenes
     Peak(Box<On<peak::Options>>),
+    /// One save in each way that programs save, and one read in each way that they read, cold and warm
+    Calls(On<calls::Options>),
     /// Overwrite and fsync on one mount, and read at once through an open descriptor on another
     Fresh(On<fresh::Options>),
     /// Many cold readers of one pack, against one reader alone
@@ -51,6 +54,7 @@ impl Workload {
     pub fn run(&self) -> Result<Report> {
         match self {
             Workload::Peak(on) => peak::run(&on.options, &on.mounts),
+            Workload::Calls(on) => calls::run(&on.options, &on.mounts),
             Workload::Fresh(on) => fresh::run(&on.options, &on.mounts),
             Workload::Tiles(on) => tiles::run(&on.options, &on.mounts),
             Workload::Hot(on) => hot::run(&on.options, &on.mounts),

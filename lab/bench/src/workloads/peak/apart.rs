@@ -12,9 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use super::artist::{SCENES_PER_WRITER, Scenes, scene_name};
+use super::artist::{SCENES_PER_WRITER, Scenes, save_first_versions, scene_name};
 use super::figures::Figures;
-use super::{Options, Shape, fresh_packs, read};
+use super::{Options, Shape, fresh_packs, render};
 use crate::crew::{Crew, Outcome, alone};
 use crate::data::Content;
 use crate::pack::{Pack, make_dirs, publish_share};
@@ -60,13 +60,13 @@ pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report>
     let start: SystemTime = read_note(&dir, "start")?;
     sleep(start.duration_since(SystemTime::now()).map_err(|_| Error::Failed("missed the start".into()))?);
 
-    let (mut crew, scenes, end_s) = (Crew::default(), Scenes::default(), f64::from(shape.seconds));
+    let (mut crew, scenes) = (Crew::default(), Scenes::default());
+    let (its_shape, habits) = (shape.clone(), options.habits);
     if shape.readers.contains(&part) {
-        crew.spawn(dir.clone(), move |client| read(client, &packs, end_s));
+        crew.spawn(dir.clone(), move |client| render::work(client, &packs, &its_shape, habits));
     } else if shape.writers.contains(&part) {
-        let (scenes, size) = (scenes.clone(), shape.save_bytes);
-        let habits = options.habits;
-        crew.spawn(dir.clone(), move |client| habits.work(client, part, &scenes, size, end_s));
+        let scenes = scenes.clone();
+        crew.spawn(dir.clone(), move |client| habits.work(client, part, &scenes, &its_shape));
     } else {
         sleep(Duration::from_secs(shape.seconds.into()));
     }
@@ -95,6 +95,10 @@ fn prepare(options: &Options, shape: &Shape, part: usize, dir: &Path) -> Result<
         let mut crew = Crew::default();
         publish_share(&mut crew, &packs, dir, turn, publishers.len());
         crew.succeed()?;
+    }
+    if shape.writers.contains(&part) && !shape.plain {
+        let size = shape.save_bytes;
+        alone(dir.into(), move |client| save_first_versions(client, part, size))?;
     }
     write_note(dir, &format!("ready-{part}"), &())?;
     if part == 0 {

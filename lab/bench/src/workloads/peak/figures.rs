@@ -1,14 +1,15 @@
 //! The peak's figures. All but `victims` are of the nodes that no fault struck.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 
 use serde::Serialize;
 
-use super::{LOAD, SAVE, Shape};
+use super::{LOAD, LOAD_SCENE, Shape};
 use crate::client::{CallTimes, Span};
 use crate::crew::Outcome;
+use crate::saving::Saving;
 use crate::stats::Latency;
 use crate::units::{megabytes, wire_time};
 
@@ -21,12 +22,15 @@ const FAILOVER_S: usize = 5;
 pub struct Figures {
     shape: Shape,
     save: Latency,
+    save_by_way: BTreeMap<&'static str, Latency>,
     /// Where the time of a save goes, on average.
     save_calls_s: CallTimes,
     slowest_hundredth_calls_s: CallTimes,
     pack_load: Latency,
     /// The one that all readers begin with, at the same instant.
     first_pack_load: Latency,
+    /// Finding an artist's newest scene, and reading it.
+    scene_load: Latency,
     save_p99_to_wire: Option<f64>,
     pack_load_p99_to_wire: Option<f64>,
     /// Bytes that were new to their node, within the run's seconds.
@@ -34,8 +38,10 @@ pub struct Figures {
     saved_mb_s: f64,
     total_mb_s: f64,
     longest_call: Span,
-    /// Readers that had loaded every pack before time was up, and so left the rest of the run too quiet.
+    /// Readers that had loaded every pack before time was up.
     readers_out_of_packs: usize,
+    /// What they read after that. It counts in no other figure, because a large cache may have had it.
+    reread_mb: f64,
     fault: Option<AroundFault>,
     victims: Vec<Victim>,
     timeline: Vec<Second>,
@@ -82,11 +88,12 @@ impl Figures {
         struck: &[Outcome],
         fault_at_s: Option<f64>,
     ) -> Figures {
-        let waits = |what, keep: &dyn Fn(&Span) -> bool| {
-            let tasks = spared.iter().flat_map(|outcome| &outcome.log.tasks);
-            Latency::of(tasks.filter(|task| task.what == what && keep(task)).map(|task| task.took_s))
+        let tasks = || spared.iter().flat_map(|outcome| &outcome.log.tasks);
+        let waits = |keep: &dyn Fn(&Span) -> bool| {
+            Latency::of(tasks().filter(|task| keep(task)).map(|task| task.took_s))
         };
-        let (save, pack_load) = (waits(SAVE, &|_| true), waits(LOAD, &|_| true));
+        let (save, pack_load) = (waits(&is_save), waits(&is_load));
+        let ways: BTreeSet<_> = tasks().filter(|task| is_save(task)).map(|task| task.what).collect();
         let (timeline, end) = (timeline(&shape, spared), shape.seconds as usize);
         let rate = |from: usize, bytes: fn(&Second) -> u64| {
             megabytes(timeline[from..end].iter().map(bytes).sum()) / (end - from) as f64
@@ -96,29 +103,31 @@ impl Figures {
             let after = |task: &Span| task.ended_s() >= at_s && task.began_s < at_s + FAULT_WINDOW_S;
             let settled = at_s.ceil() as usize + FAILOVER_S;
             let slowest_save = |outcome: &Outcome| {
-                let saves = outcome.log.tasks.iter().filter(|task| task.what == SAVE && after(task));
+                let saves = outcome.log.tasks.iter().filter(|task| is_save(task) && after(task));
                 Some((outcome.dir.parent()?.into(), saves.map(|save| save.took_s).reduce(f64::max)?))
             };
             AroundFault {
                 at_s,
-                save_after: waits(SAVE, &after),
-                pack_load_after: waits(LOAD, &after),
-                save_otherwise: waits(SAVE, &|task| !after(task)),
-                pack_load_otherwise: waits(LOAD, &|task| !after(task)),
+                save_after: waits(&|task| is_save(task) && after(task)),
+                pack_load_after: waits(&|task| is_load(task) && after(task)),
+                save_otherwise: waits(&|task| is_save(task) && !after(task)),
+                pack_load_otherwise: waits(&|task| is_load(task) && !after(task)),
                 slowest_save_after_s: spared.iter().filter_map(slowest_save).collect(),
                 settled_mb_s: (settled < end).then(|| rate(settled, total)),
             }
         });
         let ran_out = |outcome: &&Outcome| {
-            let last = outcome.log.tasks.get(shape.packs as usize - 1);
-            last.is_some_and(|task| task.what == LOAD && task.ended_s() < end as f64)
+            let last = outcome.log.tasks.iter().filter(|task| is_load(task)).nth(shape.packs as usize - 1);
+            last.is_some_and(|task| task.ended_s() < end as f64)
         };
         let wire = |bytes| shape.link_bits_per_second.map(|link| wire_time(bytes, link));
         let calls = spared.iter().map(|outcome| outcome.log.longest_call);
-        let first_loads =
-            spared.iter().filter_map(|it| it.log.tasks.first()).filter(|task| task.what == LOAD);
+        let first_loads = spared.iter().filter_map(|it| it.log.tasks.first()).filter(|task| is_load(task));
         Figures {
             save,
+            save_by_way: ways.into_iter().map(|way| (way, waits(&|task| task.what == way))).collect(),
+            scene_load: waits(&|task| task.what == LOAD_SCENE),
+            reread_mb: megabytes(spared.iter().filter_map(|outcome| outcome.log.reread_bytes).sum()),
             save_calls_s: mean_calls(spared, 0.0),
             slowest_hundredth_calls_s: mean_calls(spared, save.p99_s),
             pack_load,
@@ -150,10 +159,18 @@ impl Victim {
     }
 }
 
+fn is_save(task: &Span) -> bool {
+    task.what.starts_with(Saving::PLAIN.task)
+}
+
+fn is_load(task: &Span) -> bool {
+    task.what == LOAD
+}
+
 /// Of the saves that took at least `least_s`.
 fn mean_calls(outcomes: &[Outcome], least_s: f64) -> CallTimes {
     let tasks = outcomes.iter().flat_map(|outcome| outcome.log.tasks.iter().zip(&outcome.log.task_calls));
-    let saves: Vec<_> = tasks.filter(|(task, _)| task.what == SAVE && task.took_s >= least_s).collect();
+    let saves: Vec<_> = tasks.filter(|(task, _)| is_save(task) && task.took_s >= least_s).collect();
     let mut means = CallTimes::new();
     for (call, seconds) in saves.iter().flat_map(|(_, calls)| *calls) {
         *means.entry(call).or_default() += seconds / saves.len() as f64;
@@ -175,7 +192,7 @@ fn timeline(shape: &Shape, outcomes: &[Outcome]) -> Vec<Second> {
             let second = at(&mut timeline, second);
             second.slowest_read_s = second.slowest_read_s.max(took_s);
         }
-        for save in log.tasks.iter().filter(|task| task.what == SAVE) {
+        for save in log.tasks.iter().filter(|task| is_save(task)) {
             let second = at(&mut timeline, save.ended_s() as usize);
             second.saved_bytes += shape.save_bytes;
             second.saves += 1;
@@ -211,7 +228,13 @@ impl fmt::Display for Figures {
             writeln!(f, "{name:24}{latency}{ratio}")
         };
         row("save", self.save, self.save_p99_to_wire)?;
+        for (way, &latency) in self.save_by_way.iter().filter(|_| self.save_by_way.len() > 1) {
+            row(&format!("  {way}"), latency, None)?;
+        }
         row("pack load", self.pack_load, self.pack_load_p99_to_wire)?;
+        if self.scene_load.count > 0 {
+            row("scene load", self.scene_load, None)?;
+        }
         if let Some(fault) = &self.fault {
             row("save, 10 s after fault", fault.save_after, None)?;
             row("save, otherwise", fault.save_otherwise, None)?;
@@ -233,10 +256,11 @@ impl fmt::Display for Figures {
         let Span { what, began_s, took_s } = self.longest_call;
         writeln!(f, "longest call: {took_s:.3} s ({what}, at {began_s:.1} s)")?;
         if let count @ 1.. = self.readers_out_of_packs {
-            writeln!(
-                f,
-                "NOTE: {count} readers ran out of new packs, which flatters saves; raise --pack-budget"
-            )?;
+            let effect = match self.shape.plain {
+                true => "which flatters saves".into(),
+                false => format!("and read {:.0} MB again, which is not counted", self.reread_mb),
+            };
+            writeln!(f, "NOTE: {count} readers ran out of new packs, {effect}; raise --pack-budget")?;
         }
         for Victim { mount, tasks_done, errors, first_error, hang } in &self.victims {
             let mount = mount.clone().unwrap_or_default();

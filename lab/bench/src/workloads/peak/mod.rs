@@ -1,11 +1,14 @@
 //! The studio's peak: of every 12 nodes, 8 load packs that are new to them, 3 save scenes and 1 is idle.
 //!
+//! Artists save and renders read with the calls that real programs make: see [`crate::saving`] and [`crate::reading`].
+//!
 //! Everyone works back to back until time is up; what is in flight then finishes, and is timed.
 //! Afterwards each writer's last saves are read back through another mount.
 
 mod apart;
 mod artist;
 mod figures;
+mod render;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -15,8 +18,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use self::artist::{Scenes, scene_name};
-use crate::client::Client;
+use self::artist::{Scenes, save_first_versions, scene_name};
 use crate::crew::{Crew, Outcome, alone};
 use crate::fault::{self, Armed};
 use crate::pack::{Pack, publish};
@@ -30,11 +32,18 @@ const MAX_PACKS: u64 = 2000;
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// How long after the end a victim has to finish its work.
 const VICTIM_GRACE_S: f64 = 2.0;
-const SAVE: &str = "save";
+/// Without `--link`, nothing says how many packs are enough.
+const PACK_BUDGET_BYTES: u64 = 4_000_000_000;
 const LOAD: &str = "load";
+const RELOAD: &str = "reload";
+const LOAD_SCENE: &str = "load a scene";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
+    /// The peak of larkfs 0.1: all calls are of 1 MiB, saves end with fsync, writers make their own directories, nobody
+    /// reads a scene, and a reader stops when it has loaded every pack
+    #[arg(long)]
+    pub plain: bool,
     /// How long clients go on starting new work
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub seconds: u32,
@@ -47,7 +56,7 @@ pub struct Options {
     /// The size of a pack, whatever the scale
     #[arg(long, value_parser = units::bytes)]
     pub pack_size: Option<u64>,
-    /// The first mount makes the writers' directories, as a pipeline would, and not each its own
+    /// With --plain too, the first mount makes the writers' directories, as a pipeline would, and not each its own
     #[arg(long)]
     pub shared_setup: bool,
     /// Writers load packs too, while they save
@@ -55,9 +64,9 @@ pub struct Options {
     pub writers_read: bool,
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub files_per_pack: u32,
-    /// The most to publish beforehand, in all packs together
-    #[arg(long, default_value = "4GB", value_parser = units::bytes)]
-    pub pack_budget: u64,
+    /// The most to publish beforehand, in all packs together [default: enough for --link, or else 4GB]
+    #[arg(long, value_parser = units::bytes)]
+    pub pack_budget: Option<u64>,
     /// The nodes' link rate, such as 200mbit: gives ratios to wire time, and spares needless packs
     #[arg(long, value_parser = units::bits_per_second)]
     pub link: Option<u64>,
@@ -70,8 +79,9 @@ pub struct Options {
 }
 
 /// The run's shape. Roles go by a mount's place in the list: one idle, readers, writers, the other idle ones.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 struct Shape {
+    plain: bool,
     mounts: usize,
     readers: Range<usize>,
     writers: Range<usize>,
@@ -92,8 +102,11 @@ impl Shape {
         // Half as many again as a link can carry, so that some packs stay less popular than others.
         let enough =
             |link| (1.5 * f64::from(options.seconds) / units::wire_time(pack_bytes, link)) as u64 + 2;
-        let packs = (options.pack_budget / pack_bytes).min(options.link.map_or(u64::MAX, enough));
+        let is_unbounded = options.link.is_some() && !options.plain;
+        let budget = options.pack_budget.unwrap_or(if is_unbounded { u64::MAX } else { PACK_BUDGET_BYTES });
+        let packs = (budget / pack_bytes).min(options.link.map_or(u64::MAX, enough));
         Shape {
+            plain: options.plain,
             mounts,
             readers: first_reader..first_writer,
             writers: first_writer..first_writer + writers,
@@ -130,17 +143,15 @@ pub fn run(options: &Options, mounts: &[PathBuf]) -> Result<Report> {
         shape.readers.len(),
         shape.writers.len()
     );
-    let (mut crew, end_s, save_bytes) = (Crew::default(), f64::from(shape.seconds), shape.save_bytes);
+    let (mut crew, end_s, habits) = (Crew::default(), f64::from(shape.seconds), options.habits);
     for mount in shape.readers.clone().chain(shape.writers.clone().filter(|_| options.writers_read)) {
-        let packs = packs.clone();
-        crew.spawn(scratch.dir(mount), move |client| read(client, &packs, end_s));
+        let (packs, shape) = (packs.clone(), shape.clone());
+        crew.spawn(scratch.dir(mount), move |client| render::work(client, &packs, &shape, habits));
     }
     let scenes: Vec<_> = shape.writers.clone().map(|writer| (writer, Scenes::default())).collect();
     for (writer, scenes) in scenes.clone() {
-        let habits = options.habits;
-        crew.spawn(scratch.dir(writer), move |client| {
-            habits.work(client, writer, &scenes, save_bytes, end_s)
-        });
+        let shape = shape.clone();
+        crew.spawn(scratch.dir(writer), move |client| habits.work(client, writer, &scenes, &shape));
     }
     let began = crew.began;
     let fault = armed.zip(fault_at).map(|(armed, at)| {
@@ -177,32 +188,24 @@ fn prepare(options: &Options, shape: &Shape, scratch: &Scratch) -> Result<Arc<[P
     let publishers = (0..shape.mounts).filter(|mount| !shape.readers.contains(mount));
     publish(&packs, &Vec::from_iter(publishers.map(|mount| scratch.dir(mount))))?;
     for writer in shape.writers.clone() {
-        let maker = if options.shared_setup { 0 } else { writer };
+        let maker = if options.plain && !options.shared_setup { writer } else { 0 };
         alone(scratch.dir(maker), move |client| client.make_dir(&format!("artist-{writer}")))?;
     }
+    let (mut crew, size) = (Crew::default(), shape.save_bytes);
+    for writer in shape.writers.clone().filter(|_| !shape.plain) {
+        crew.spawn(scratch.dir(writer), move |client| {
+            _ = client.task("publish", || save_first_versions(client, writer, size))
+        });
+    }
+    crew.succeed()?;
     Ok(packs)
 }
 
 fn fresh_packs(options: &Options, shape: &Shape) -> Vec<Pack> {
     eprintln!("publishing {} packs of {} MB", shape.packs, units::megabytes(shape.pack_bytes));
-    let pack = |number| Pack::fresh(format!("pack-{number}"), shape.pack_bytes, options.files_per_pack);
+    let fresh = if shape.plain { Pack::fresh } else { Pack::fresh_and_uneven };
+    let pack = |number| fresh(format!("pack-{number}"), shape.pack_bytes, options.files_per_pack);
     (0..shape.packs).map(pack).collect()
-}
-
-/// Pack 0 first; then the rest, each once, drawn with odds of 1/n for pack n.
-fn popular_order(packs: usize) -> Vec<usize> {
-    let mut draws: Vec<_> =
-        (1..packs).map(|pack| (-(1.0 - fastrand::f64()).ln() * pack as f64, pack)).collect();
-    draws.sort_by(|a, b| a.0.total_cmp(&b.0));
-    [0].into_iter().chain(draws.into_iter().map(|(_, pack)| pack)).collect()
-}
-
-fn read(client: &Client, packs: &[Pack], end_s: f64) {
-    for pack in popular_order(packs.len()).into_iter().take_while(|_| client.now_s() < end_s) {
-        if !client.task(LOAD, || packs[pack].load(client)) {
-            thread::sleep(REST_AFTER_FAILURE);
-        }
-    }
 }
 
 /// Every confirmed save that is still current, a victim's too, must be there for another node.
