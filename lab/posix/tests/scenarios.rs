@@ -43,6 +43,11 @@ fn attributes_that_are_overtaken_leave_nothing_stale() {
 }
 
 #[test]
+fn no_call_sees_a_half_applied_answer() {
+    run("torn");
+}
+
+#[test]
 fn calls_that_race_inside_the_kernel_leave_nothing_stale() {
     run("races");
 }

@@ -66,14 +66,11 @@ impl Server {
         baton: Baton<()>,
     ) -> Rc<Server> {
         let guard = Rc::new(Guard::new(host, device.clone(), dir, baton.clone()));
+        let grants =
+            Grants::new(view, device.clone(), guard.clone(), features & feature::HAS_EXPIRE_ONLY != 0);
         Rc::new(Server {
-            grants: Grants::new(
-                view,
-                device.clone(),
-                guard.clone(),
-                features & feature::HAS_EXPIRE_ONLY != 0,
-            ),
-            copies: Copies::new(host, device.clone(), guard.clone()),
+            copies: Copies::new(host, device.clone(), guard.clone(), grants.clone()),
+            grants,
             pages: Pages::new(host, view, guard),
             moves: RefCell::default(),
             host: host.clone(),

@@ -9,6 +9,7 @@
 
 mod fills;
 mod ledger;
+mod timeouts;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -17,16 +18,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, Instant};
-use larkfs_client::Attr;
+use larkfs_client::{Attr, SetAttr};
 use larkfs_host::{Host, Signal};
 use rustix::thread::{CapabilitySet, capabilities};
 
 use self::fills::HeldFill;
-use self::ledger::{Entry, Ledger, Rights};
+use self::ledger::{Entry, Ledger, Rights, Whole};
 use crate::delivery::Delivery;
+use crate::grants::Grants;
 use crate::guard::Guard;
-use crate::wire::Device;
 use crate::wire::abi::InHeader;
+use crate::wire::{Device, Reply};
 
 /// For a fill or a recall, whose wait is other nodes' too. Only a stalled call or guard takes so long.
 const HOLD_MAX: Duration = Duration::from_secs(1);
@@ -37,6 +39,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(1);
 pub(crate) enum Need {
     Rights,
     Size,
+    Everything,
 }
 
 /// An answer to a change, which the kernel may not have taken in yet.
@@ -50,6 +53,7 @@ pub(crate) struct Copies {
     host: Host,
     device: Arc<Device>,
     guard: Rc<Guard>,
+    grants: Rc<Grants>,
     /// Finding an inode by its number takes a privilege.
     can_renew: bool,
     ledger: RefCell<Ledger>,
@@ -64,7 +68,7 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
-    pub fn new(host: &Host, device: Arc<Device>, guard: Rc<Guard>) -> Copies {
+    pub fn new(host: &Host, device: Arc<Device>, guard: Rc<Guard>, grants: Rc<Grants>) -> Copies {
         let can_renew =
             capabilities(None).is_ok_and(|ours| ours.effective.contains(CapabilitySet::DAC_READ_SEARCH));
         if !can_renew {
@@ -76,6 +80,7 @@ impl Copies {
             host: host.clone(),
             device,
             guard,
+            grants,
             can_renew,
             ledger: RefCell::default(),
             imposed: RefCell::default(),
@@ -117,12 +122,16 @@ impl Copies {
 
     /// Waits until the kernel's copy is no older than `attr`, which has been shown.
     pub async fn renew(&self, attr: &Attr, need: Need) {
+        if self.is_news(attr, SetAttr::default()) {
+            self.outlast_timeout(attr.ino).await;
+        }
         self.renew_unless(attr.ino, || self.has(attr, need)).await;
     }
 
     /// After another node has given a file away.
     pub async fn renew_owner(&self, ino: Ino) {
         if self.can_renew && self.device.has_inode(ino) {
+            self.outlast_timeout(ino).await;
             let _or_the_next_stat_does_it =
                 self.host.timeout(HOLD_MAX, self.renew_unless(ino, || false)).await;
         }
@@ -153,9 +162,20 @@ impl Copies {
         self.renewed.wait_until(|| !is_asked()).await;
     }
 
-    /// Shows the answer to a change that `began` then. Returns it with what the kernel must not lose.
-    pub fn impose(&self, attr: Attr, began: Instant, delivery: Rc<Delivery>) -> Attr {
-        let attr = self.ledger.borrow().brought_up_to_date(attr, began);
+    /// Shows the answer to a `change` that `began` then. Returns `attr` with what the kernel must not lose.
+    pub async fn impose(
+        &self,
+        attr: Attr,
+        change: SetAttr,
+        began: Instant,
+        thread: u32,
+        reply: &mut Reply,
+    ) -> Attr {
+        let up_to_date = || self.ledger.borrow().brought_up_to_date(attr, began);
+        if self.is_news(&up_to_date(), change) {
+            self.outlast_timeout(attr.ino).await;
+        }
+        let (attr, delivery) = (up_to_date(), self.grants.follow(thread, reply));
         let entry = self.note(&attr);
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
         attr
@@ -167,13 +187,6 @@ impl Copies {
         let mut unlinks = self.unlinks.borrow_mut();
         unlinks.retain(|(_, answer)| answer.taken_by().is_none());
         unlinks.push((ino, answer));
-    }
-
-    /// Whether an imposed answer could still put other rights in the place of these.
-    pub fn is_contested(&self, attr: &Attr) -> bool {
-        self.count_taken();
-        let differs = |it: &Imposed| it.ino == attr.ino && it.entry.rights.last_shown != Rights::of(attr);
-        self.imposed.borrow().iter().any(differs)
     }
 
     /// Before a notice of growth, which an imposed answer would undo.
@@ -201,7 +214,7 @@ impl Copies {
 
     fn note(&self, attr: &Attr) -> Entry {
         self.count_taken();
-        self.ledger.borrow_mut().show(attr, || !self.device.has_inode(attr.ino))
+        self.ledger.borrow_mut().show(attr, self.host.now(), || !self.device.has_inode(attr.ino))
     }
 
     /// Whether the kernel's copy is sure to agree with `attr`.
@@ -209,6 +222,7 @@ impl Copies {
         self.entry(attr.ino).is_some_and(|entry| match need {
             Need::Rights => entry.rights.is(Rights::of(attr)),
             Need::Size => entry.size.is(attr.size),
+            Need::Everything => entry.whole.is(Whole::of(attr)),
         })
     }
 

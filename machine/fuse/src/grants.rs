@@ -81,6 +81,8 @@ pub(crate) struct Grants {
     /// Before Linux 6.2 a name can only be removed, which breaks `getcwd` below it. It runs out instead.
     can_expire_names: bool,
     attrs: RefCell<Granted<Ino>>,
+    /// When the timeouts of attributes that have been expired run out. The kernel does not stop them.
+    revoked_attrs: RefCell<BTreeMap<Ino, Instant>>,
     dirs: RefCell<BTreeMap<Ino, Directory>>,
     /// Those that are not known to have been taken in, by thread.
     deliveries: RefCell<BTreeMap<u32, Rc<Delivery>>>,
@@ -96,6 +98,7 @@ impl Grants {
             guard,
             can_expire_names,
             attrs: RefCell::default(),
+            revoked_attrs: RefCell::default(),
             dirs: RefCell::default(),
             deliveries: RefCell::default(),
             sweeping: Cell::new(false),
@@ -179,7 +182,18 @@ impl Grants {
                 self.host.sleep(RETRY_PAUSE).await;
             }
         }
+        if let Some(last) = granted.values().map(|delivery| runs_out(delivery)).max() {
+            let mut revoked = self.revoked_attrs.borrow_mut();
+            let until = revoked.entry(ino).or_default();
+            *until = last.min(self.host.now() + LIFE).max(*until);
+        }
         remove_done(&mut self.attrs.borrow_mut(), granted);
+    }
+
+    /// What is left of a timeout on attributes that have been forgotten.
+    pub fn revoked_timeout(&self, ino: Ino) -> Option<Duration> {
+        let now = self.host.now();
+        self.revoked_attrs.borrow().get(&ino).filter(|&&until| now < until).map(|&until| until - now)
     }
 
     /// Revokes one name or all. If this returns true, forgetting `dir`'s attributes closes its gate.
@@ -288,7 +302,12 @@ impl Grants {
             directory.revoked.retain(|_, delivery| now < runs_out(delivery));
             now < directory.busy_until || !directory.granted.is_empty() || !directory.revoked.is_empty()
         });
-        !attrs.is_empty() || !dirs.is_empty() || !self.deliveries.borrow().is_empty()
+        let mut revoked_attrs = self.revoked_attrs.borrow_mut();
+        revoked_attrs.retain(|_, until| now < *until);
+        !attrs.is_empty()
+            || !revoked_attrs.is_empty()
+            || !dirs.is_empty()
+            || !self.deliveries.borrow().is_empty()
     }
 
     /// No recall will reach a node that is cut off, and a caller may wait for a core past the lease.

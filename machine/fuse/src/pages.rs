@@ -42,6 +42,10 @@ impl Pages {
         self.guard.is_watching(ino)
     }
 
+    pub fn is_open(&self, ino: Ino) -> bool {
+        self.open.borrow().contains_key(&ino)
+    }
+
     pub fn closed(&self, ino: Ino) {
         let mut open = self.open.borrow_mut();
         match open.get_mut(&ino) {

@@ -28,7 +28,12 @@ impl Server {
         let need = if getattr_flags & abi::GETATTR_FH != 0 { Need::Size } else { Need::Rights };
         self.grants.pass_gate(request.ino()).await;
         let mut stat = self.stat(request.ino()).await?;
-        if self.copies.could_mislead(request.header, &stat.attr, need) {
+        let need = if self.copies.could_mislead(request.header, &stat.attr, need) {
+            Some(need)
+        } else {
+            self.copies.is_worth_renewing(request.header.pid, &stat.attr).then_some(Need::Everything)
+        };
+        if let Some(need) = need {
             self.copies.renew(&stat.attr, need).await;
             // Its token may have been recalled meanwhile.
             stat = self.stat(request.ino()).await?;
@@ -68,7 +73,7 @@ impl Server {
             false => self.client.setattr(request.ino(), change).await?,
         };
         let mut reply = Reply::default();
-        let attr = self.imposed(&mut reply, request.header.pid, began, stat.attr);
+        let attr = self.copies.impose(stat.attr, change, began, request.header.pid, &mut reply).await;
         reply.push(&AttrOut { attr: self.attr(&attr), ..AttrOut::default() });
         Ok(reply)
     }

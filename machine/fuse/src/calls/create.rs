@@ -5,7 +5,7 @@
 //! where the caller's right to the file is plain, it is opened here.
 
 use larkfs_base::Ino;
-use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal, Stat};
+use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal, SetAttr, Stat};
 use rustix::io::Errno;
 
 use super::Server;
@@ -32,10 +32,8 @@ impl Server {
             }
             // Each turn of the loop means that some other node has got its own way.
             if let Some((attr, handle)) = self.open_existing(request.header, dir, &name, flags).await? {
-                break (
-                    Stat { attr: self.imposed(&mut reply, thread, began, attr), keep_until: None },
-                    handle,
-                );
+                let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
+                break (Stat { attr, keep_until: None }, handle);
             }
         };
         let entry = self.granted_entry(&mut reply, thread, stat);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Kind, Lookup, Named, NewInode, Stat};
+use larkfs_client::{Kind, Lookup, Named, NewInode, SetAttr, Stat};
 use rustix::io::Errno;
 
 use super::Server;
@@ -68,8 +68,8 @@ impl Server {
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
         let (LinkIn { oldnodeid }, began) = (request.record()?, self.host.now());
         let linked = self.client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
-        let mut reply = Reply::default();
-        let attr = self.imposed(&mut reply, request.header.pid, began, linked.stat.attr);
+        let (mut reply, attr, thread) = (Reply::default(), linked.stat.attr, request.header.pid);
+        let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
         reply.push(&self.entry(&attr));
         Ok(reply)
     }

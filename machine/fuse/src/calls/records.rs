@@ -6,7 +6,7 @@
 
 use std::mem::offset_of;
 
-use larkfs_base::{Bytes, Ino, Instant, MIB};
+use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_client::{Attr, Kind, Lookup, Named, Stat};
 
 use super::Server;
@@ -72,12 +72,12 @@ impl Server {
     }
 
     fn grant_attrs(&self, Stat { attr, keep_until }: Stat, slot: Slot) -> u32 {
-        self.grants.grant_attrs(attr.ino, keep_until.filter(|_| !self.copies.is_contested(&attr)), slot)
-    }
-
-    /// The attributes to put in the answer to a change of an inode that the kernel may have.
-    pub(super) fn imposed(&self, reply: &mut Reply, thread: u32, began: Instant, attr: Attr) -> Attr {
-        self.copies.impose(attr, began, self.grants.follow(thread, reply))
+        let keep_until = keep_until.filter(|_| self.copies.may_grant(&attr, self.pages.is_open(attr.ino)));
+        let (thread, timeout) = (slot.thread, self.grants.grant_attrs(attr.ino, keep_until, slot));
+        if timeout == 0 {
+            self.copies.void_if_unsafe(thread, &attr);
+        }
+        timeout
     }
 
     /// With nothing granted.

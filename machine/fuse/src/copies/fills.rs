@@ -42,6 +42,7 @@ impl Copies {
         }
         let mut shortening = pin!(async {
             self.await_imposed(ino, |entry| entry.size.last_shown > end).await;
+            self.outlast_timeout(ino).await;
             self.guard.shorten(ino, end).await;
             self.ledger.borrow_mut().note_end(ino, end);
         });

@@ -19,10 +19,13 @@ const RETRY_PAUSE: Duration = Duration::from_micros(100);
 const NODES_ANSWER: AtFlags = AtFlags::STATX_FORCE_SYNC;
 const KERNELS_COPY: AtFlags = AtFlags::STATX_DONT_SYNC;
 
-#[derive(PartialEq)]
+/// What a look at an inode has shown.
+#[derive(Default, PartialEq)]
 struct Seen {
     rights: (u16, u32, u32),
     size: u64,
+    links: u32,
+    times: [(i64, u32); 2],
 }
 
 pub(super) fn renew(mount: &Path, ino: Ino) -> io::Result<()> {
@@ -58,9 +61,13 @@ fn ask_until_kept(inode: &OwnedFd) -> io::Result<()> {
 
 fn look(inode: &OwnedFd, at: AtFlags) -> io::Result<Seen> {
     let it = fs::statx(inode, "", AtFlags::EMPTY_PATH | at, StatxFlags::BASIC_STATS)?;
-    // A directory's size matters to nobody, and may never hold still.
-    let is_file = FileType::from_raw_mode(it.stx_mode.into()).is_file();
-    Ok(Seen { rights: (it.stx_mode, it.stx_uid, it.stx_gid), size: if is_file { it.stx_size } else { 0 } })
+    let rights = (it.stx_mode, it.stx_uid, it.stx_gid);
+    // Only the rights of a directory are followed, for the rest may never hold still.
+    if FileType::from_raw_mode(it.stx_mode.into()).is_dir() {
+        return Ok(Seen { rights, ..Seen::default() });
+    }
+    let times = [it.stx_mtime, it.stx_ctime].map(|time| (time.tv_sec, time.tv_nsec));
+    Ok(Seen { rights, size: it.stx_size, links: it.stx_nlink, times })
 }
 
 /// Finds an inode that the kernel has, with no name or lock.
