@@ -21,6 +21,18 @@ def a_mapping_shows_what_another_node_has_saved(a, b, *_):
 
 
 @scenario
+def a_mapping_is_fresh_at_any_offset(a, b, *_):
+    (a / "f").touch()
+    for offset in (1 << 32, (1 << 62) - mmap.PAGESIZE, 1 << 62, (1 << 63) - 2 * mmap.PAGESIZE):
+        save(a / "f", b"old".ljust(mmap.PAGESIZE), offset)
+        with opened(b / "f", "rb") as file:
+            with mmap.mmap(file.fileno(), mmap.PAGESIZE, prot=mmap.PROT_READ, offset=offset) as map:
+                equal(map[:3], b"old")
+                save(a / "f", b"new", offset)
+                equal(map[:3], b"new")
+
+
+@scenario
 def a_busy_mapping_never_goes_back_in_time(a, b, *_):
     (a / "f").write_bytes(bytes(MIB))
     saved = multiprocessing.RawValue("i", 0)

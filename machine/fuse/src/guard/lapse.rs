@@ -14,7 +14,7 @@ use larkfs_base::Ino;
 
 use super::threads::Threads;
 
-pub(super) const WHOLE_FILE: Range<u64> = 0..1 << 62;
+pub(super) const WHOLE_FILE: Range<u64> = 0..1 << 63;
 const PAGE_BYTES: u64 = 4096;
 const PARTS: u64 = 4;
 const STUCK_TIME: Duration = Duration::from_millis(2);
@@ -40,9 +40,10 @@ pub(super) fn drop_around_fills(
     while let Some((ino, range, ended, began)) = notices.pop_front() {
         let is_stuck =
             ended.recv_timeout(STUCK_TIME.saturating_sub(began.elapsed())) == Err(RecvTimeoutError::Timeout);
-        let part = (range.end - range.start) / PARTS;
-        if is_stuck && part >= PAGE_BYTES {
-            notices.extend(range.step_by(part as usize).map(|from| start(ino, from..from + part)));
+        let part = ((range.end - range.start) / PARTS).next_multiple_of(PAGE_BYTES);
+        if is_stuck && range.end - range.start > PAGE_BYTES {
+            let starts = range.clone().step_by(part as usize);
+            notices.extend(starts.map(|from| start(ino, from..range.end.min(from + part))));
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::wire::Device;
 
 const NICE: i32 = -10;
 /// Far beyond the end of any real file.
-const ENDLESS_BYTES: u64 = WHOLE_FILE.end;
+const ENDLESS_BYTES: u64 = 1 << 62;
 
 struct Shared {
     device: Device,

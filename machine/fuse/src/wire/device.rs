@@ -93,8 +93,9 @@ impl Device {
 
     /// Blocks, and cannot be killed, while a page in the range is being filled or written back.
     pub fn drop_pages(&self, ino: Ino, range: Range<u64>) {
-        let notice =
-            InvalInodeOut { ino: ino.0, off: range.start as i64, len: (range.end - range.start) as i64 };
+        // The kernel adds the two as signed numbers. It takes a length of zero to mean all the rest.
+        let len = i64::try_from(range.end).map_or(0, |end| end - range.start as i64);
+        let notice = InvalInodeOut { ino: ino.0, off: range.start as i64, len };
         let _nothing_to_drop = self.notify(abi::NOTIFY_INVAL_INODE, &Reply::of(&notice));
     }
 
