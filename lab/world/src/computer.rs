@@ -13,6 +13,7 @@ use crate::clock::Clock;
 use crate::disk::SimulatedDisk;
 use crate::link::Link;
 use crate::process::Process;
+use crate::sickness::Sickness;
 use crate::world::Core;
 
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
@@ -43,6 +44,7 @@ pub(crate) struct Hardware {
     pub(crate) metadata_read_latency: Cell<Duration>,
     pub(crate) longest_turn: Cell<Duration>,
     pub(crate) link: RefCell<Link>,
+    pub(crate) sickness: RefCell<Sickness>,
     process: RefCell<Option<Rc<Process>>>,
 }
 
@@ -105,6 +107,7 @@ impl Computer {
             metadata_read_latency: Cell::new(METADATA_READ_LATENCY),
             longest_turn: Cell::default(),
             link: RefCell::default(),
+            sickness: RefCell::default(),
             process: RefCell::default(),
         });
         core.hardware.borrow_mut().push(hardware.clone());

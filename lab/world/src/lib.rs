@@ -27,6 +27,7 @@ mod logs;
 mod mangle;
 mod network;
 mod process;
+mod sickness;
 mod world;
 
 pub use computer::{Computer, Outcome};
@@ -34,4 +35,5 @@ pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use mangle::mangle;
 pub use network::Weather;
 pub use process::TURN_MAX;
+pub use sickness::{DiskHang, LinkFault};
 pub use world::World;

@@ -17,6 +17,8 @@ use crate::{Computer, World};
 
 /// After a cut heals, held messages wait this long at most to be sent again.
 const RETRANSMIT_MAX: Duration = Duration::from_millis(300);
+/// A connection that a sick link has stalled is given up after this long, as a real one is.
+const STALL_LIMIT: Duration = Duration::from_secs(3);
 /// A connection that holds more than this behind a cut gives up.
 const HELD_MESSAGES_MAX: usize = 4096;
 
@@ -101,7 +103,10 @@ impl Core {
         from.link.borrow_mut().sent_bytes += head.len() as u64;
         let Some(to) = self.find(to) else { return };
         let (path, weather) = ((from.index, to.index), self.network.borrow().weather);
-        if self.network.borrow().is_cut(path) || self.chance(weather.datagram_loss) {
+        if self.network.borrow().is_cut(path)
+            || self.chance(weather.datagram_loss)
+            || self.loses_datagram(from, &to, head.len())
+        {
             return;
         }
         for _ in 0..1 + usize::from(self.chance(weather.datagram_duplication)) {
@@ -121,10 +126,11 @@ impl Core {
         let arrival = to.link.borrow_mut().receive(arrival, chunk.class, chunk.bytes);
         let Some(message) = chunk.ends else { return };
         let path = (from.index, to.index);
+        let lateness = self.retransmission_time(from, &to, message.head.len() + message.body.len());
         let mut network = self.network.borrow_mut();
         let stream = network.stream(path);
         let (serial, last) = (stream.serial, &mut stream.last_arrival[chunk.class as usize]);
-        *last = arrival.max(*last);
+        *last = arrival.max(*last) + lateness;
         self.at(*last, move |core| core.arrive(path, serial, message));
     }
 
@@ -134,7 +140,17 @@ impl Core {
         let Some(stream) = network.streams.get_mut(&path).filter(|stream| stream.serial == serial) else {
             return;
         };
-        if blocked || !stream.held.is_empty() {
+        let bytes = message.head.len() + message.body.len();
+        let is_stalled = self.stalls(&self.hardware(path.0), &self.hardware(path.1), bytes);
+        if is_stalled && stream.held.is_empty() {
+            self.after(STALL_LIMIT, move |core| {
+                let is_same = core.network.borrow().streams.get(&path).is_some_and(|it| it.serial == serial);
+                if is_same {
+                    core.break_connection(path);
+                }
+            });
+        }
+        if blocked || is_stalled || !stream.held.is_empty() {
             stream.held.push_back(message);
             if stream.held.len() > HELD_MESSAGES_MAX {
                 drop(network);

@@ -188,7 +188,7 @@ impl Machine for Simulated {
         };
         let (index, boot) = (self.hardware.index, self.boot);
         let took = usual / 2 + self.core.up_to(usual);
-        self.core.after(took, move |core| core.hardware(index).input(core, boot, Input::Job(job)));
+        self.core.after(took, move |core| core.hardware(index).finish_job(core, boot, lane, job));
     }
 
     fn disk(&self) -> Arc<dyn Disk> {
