@@ -126,6 +126,7 @@ impl State {
             incarnation: Incarnation(1),
             standing: Standing::Serving,
             lease_epoch: LEASE.epoch,
+            condition: Default::default(),
             lease_state: match lease {
                 Phase::Live => LeaseState::Live,
                 Phase::Ending => LeaseState::Ending,

@@ -43,7 +43,7 @@ impl Cache {
             let zeros = Rope::from_iter([vec![0; flight.chunk.bytes()].into()]);
             return flight.advance(Progress::Landed(Blocks::seal(fragment, blocks.start, zeros)));
         }
-        if self.0.store.has(fragment) {
+        if self.0.store.has(fragment) && self.0.view.is_responsive(self.0.view.me()) {
             return self.host().spawn(self.clone().fly(flight.clone(), None));
         }
         let Some(mut holders) = self.holders_of(fragment) else {

@@ -64,7 +64,7 @@ impl Cleaner {
     /// A fence above `open` that overtakes no live writer, if there is one.
     async fn fence_past(&self, shard: ShardId, open: SegmentId) -> Option<SegmentId> {
         let (view, writer) = (&self.0.view, open.writer);
-        if view.is_responsive(writer.node)
+        if view.is_client_responsive(writer.node)
             && let Ok(Some(lowest)) =
                 view.rpc().call(writer.node, &LowestPending(shard), WRITER_ANSWER_TIME_MAX).await
         {

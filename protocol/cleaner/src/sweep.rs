@@ -67,7 +67,8 @@ impl Cleaner {
     async fn doubt_everything_at_times(&self, unvetted: &Unvetted) {
         let (view, store, host) = (&self.0.view, &self.0.store, self.0.view.host());
         loop {
-            let lease = view.wait_for_lease().await.id;
+            view.wait_for_lease().await;
+            let returned_at = view.returned_at();
             host.sleep(RETURN_NEWS_TIME).await;
             unvetted.overflowed.set(false);
             for group in store.groups() {
@@ -78,11 +79,10 @@ impl Cleaner {
                     page.iter().for_each(|&fragment| unvetted.add(fragment));
                 }
             }
-            let new_lease =
-                pin!(view.lease_changed().wait_until(|| view.lease().map(|it| it.id) != Some(lease)));
+            let returned = pin!(view.lease_changed().wait_until(|| view.returned_at() != returned_at));
             let overflow = pin!(unvetted.changed.wait_until(|| unvetted.overflowed.get()));
             let _or_time_is_up =
-                host.timeout(host.jitter(FULL_SWEEP_INTERVAL), select(new_lease, overflow)).await;
+                host.timeout(host.jitter(FULL_SWEEP_INTERVAL), select(returned, overflow)).await;
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use larkfs_base::{Bytes, KIB, NodeId, codec};
 use larkfs_host::Signal;
-use larkfs_map::{ClusterMap, Edit, View};
+use larkfs_map::{Ailment, ClusterMap, Edit, View};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -106,7 +106,11 @@ impl Atlas {
     }
 
     pub fn hear_of(&self, version: u64, from: NodeId) {
-        if version > self.version() && self.rumour.get().is_none_or(|(newest, _)| version >= newest) {
+        let is_sick = self.view.map().ailment_of(from).is_some_and(Ailment::is_of_link);
+        if !is_sick
+            && version > self.version()
+            && self.rumour.get().is_none_or(|(newest, _)| version >= newest)
+        {
             self.rumour.set(Some((version, from)));
             self.rumoured.notify();
         }

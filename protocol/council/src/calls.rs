@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, ClusterId, Incarnation, Instant, LeaseId, NodeId, ReplicaId};
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_map::{ClusterMap, Council, Garbage, Report, Space};
+use larkfs_map::{Ailment, ClusterMap, Council, Garbage, Report, Space};
 use larkfs_replica::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +119,8 @@ pub struct Renew {
     pub stamp: Stamp,
     pub map_version: u64,
     pub report: Filed,
+    /// What the node's self-tests find wrong with it.
+    pub ailment: Option<Ailment>,
 }
 
 /// A node's report, with the newest map that its parts had had time to act on.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use larkfs_base::NodeId;
-use larkfs_map::{ClusterMap, Space, Standing};
+use larkfs_map::{ClusterMap, Member, Space, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
@@ -83,7 +83,7 @@ impl Progress {
         };
         let (mut managed, mut settled, mut garbage_bytes) = (0, 0, 0u64);
         // A node that has not yet seen a lease end or begin may have fragments to check on.
-        let newest_lease = map.members.values().map(|member| member.lease_epoch).max().unwrap_or(0);
+        let newest_return = map.members.values().map(Member::returned_at).max().unwrap_or(0);
         for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
@@ -98,7 +98,7 @@ impl Progress {
             }
             let accounted_for = report.shards_managed.saturating_add(report.shards_declined);
             progress.are_managers_in_place &=
-                map_version >= newest_lease && accounted_for >= due.get(node).copied().unwrap_or(0);
+                map_version >= newest_return && accounted_for >= due.get(node).copied().unwrap_or(0);
             if map_version >= shards_edited {
                 managed += report.shards_managed as usize;
                 settled += report.shards_managed.saturating_sub(report.shards_moving) as usize;
@@ -156,6 +156,10 @@ impl Health {
                 let concern = format!("{} down, and {fate}: {}", nodes.len(), names(map, &nodes));
                 health.raise(Verdict::Degraded, concern);
             }
+        }
+        let sick = map.members.iter().filter_map(|(&node, member)| Some((node, member.ailment()?)));
+        for (node, ailment) in sick.take(NODES_NAMED_MAX) {
+            health.concerns.push(format!("{} is sick, and counts as down: {ailment}", names(map, &[node])));
         }
 
         let mut count = |verdict, count: usize, what: &str| {

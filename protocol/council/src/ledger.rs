@@ -12,6 +12,7 @@ use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
 
 use crate::atlas::Delta;
+use crate::chair::History;
 
 const COUNCIL: u8 = b'c';
 const DOSSIER: u8 = b'd';
@@ -44,6 +45,9 @@ pub enum Succession {
 pub struct Dossier {
     /// The process that took the node's latest lease.
     pub process: u64,
+    /// False once that process has given its lease back.
+    pub is_running: bool,
+    pub history: History,
     /// It is not expected back, and leaves the map once it has no duties.
     pub forgotten: bool,
 }
@@ -137,6 +141,12 @@ impl Draft {
 
     pub fn dossier(&self, node: NodeId) -> Dossier {
         self.dossiers.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Of the nodes that have lately crashed or been quarantined.
+    pub fn histories(&self) -> impl Iterator<Item = (NodeId, History)> {
+        let histories = self.dossiers.iter().map(|(&node, dossier)| (node, dossier.history));
+        histories.filter(|&(_, history)| history != History::default())
     }
 
     pub fn set_dossier(&mut self, node: NodeId, dossier: Dossier) {

@@ -1,9 +1,10 @@
 //! Members, leases and placement: the few nodes that write the cluster map.
 //!
 //! Every node runs all of this crate, in up to three roles:
-//! - as a **member** it joins (`boot`), renews its lease (`renewal`) and follows the map (`atlas`);
+//! - as a **member** it joins (`boot`), renews its lease (`renewal`), follows the map (`atlas`) and tests its own
+//!   link and disk (`self_test`);
 //! - in a **seat** it grants leases (`seat`) and keeps a replica of the map (`ledger`);
-//! - in the **chair**, as the seats' Raft leader, it admits nodes, ends leases and places duties.
+//! - in the **chair**, as the seats' Raft leader, it admits nodes, ends leases, quarantines sick nodes and places duties.
 //!
 //! The rules of leases (`lease`) and of placement (`placement`) are pure, and usable on their own.
 
@@ -20,6 +21,7 @@ mod membership;
 pub mod placement;
 mod renewal;
 mod seat;
+mod self_test;
 mod settings;
 
 pub use boot::start;

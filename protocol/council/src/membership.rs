@@ -20,6 +20,7 @@ use crate::health::names;
 use crate::ledger::{self, Draft};
 use crate::renewal::Renewal;
 use crate::seat::Seat;
+use crate::self_test::SelfTest;
 use crate::{Health, Settings, Verdict};
 
 const HEALTH_TIME_MAX: Duration = Duration::from_millis(1500);
@@ -44,6 +45,7 @@ pub struct Local {
     pub atlas: Rc<Atlas>,
     pub renewal: Renewal,
     pub seat: Seat,
+    pub self_test: SelfTest,
     pub chair: RefCell<Weak<Chair>>,
     /// `None` in the process that first joined.
     pub restarted_at: Option<Instant>,
@@ -70,6 +72,7 @@ impl Local {
             atlas: Atlas::start(&view),
             renewal: Renewal::new(restarted),
             seat: Seat::default(),
+            self_test: SelfTest::default(),
             chair: RefCell::default(),
             restarted_at: restarted.then(|| rpc.host().now()),
             view: view.clone(),
@@ -83,6 +86,7 @@ impl Local {
         rpc.host().spawn(local.clone().follow_members());
         local.serve_seat();
         local.start_renewing();
+        local.start_self_tests();
         Chair::stand_by(&local);
         local
     }
@@ -207,6 +211,9 @@ impl Membership {
                 let concern = "this node cannot reach the council, so the rest may be out of date";
                 health.raise(Verdict::Isolated, concern);
                 health.concerns.insert(1, format!("most of these must be up: {}", names(&map, &seats)));
+                if let Some(ailment) = local.self_test.ailment() {
+                    health.concerns.insert(0, format!("this node is sick: {ailment}"));
+                }
                 health
             }
         }

@@ -144,10 +144,12 @@ impl Local {
             stamp: self.replicas.stamps().own(),
             map_version: map.version,
             report: Filed { report: self.view.report(), map_version: digested },
+            ailment: self.self_test.ailment(),
         };
         council.seats.iter().for_each(|seat| self.view.rpc().cast_datagram(seat.node, &request));
         // A founder that returns with its first disk knows nobody to ask.
-        if self.chair().is_some() && map.members.contains_key(&FOUNDER.node) && !map.is_up(FOUNDER.node) {
+        if self.chair().is_some() && map.members.contains_key(&FOUNDER.node) && !map.holds_lease(FOUNDER.node)
+        {
             self.view.rpc().cast_datagram(FOUNDER.node, &Hello { council: council.version });
         }
     }

@@ -8,8 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Instant, LeaseId, NodeId, ReplicaId};
+use larkfs_host::Signal;
 use larkfs_host::rpc::Peer;
-use larkfs_map::{ClusterMap, Garbage, Space, Standing};
+use larkfs_map::{Ailment, ClusterMap, Garbage, Space, Standing};
 
 use crate::calls::{Filed, Renew, Renewed, Testify, Testimony};
 use crate::contacts::AddressBook;
@@ -17,6 +18,8 @@ use crate::lease::{Grantor, RENEWAL_INTERVAL};
 use crate::membership::Local;
 
 pub const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(500);
+/// Long enough for a few renewals in a row to be lost.
+const SYMPTOM_KEPT: Duration = Duration::from_millis(1500);
 const SPACE_SUM_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -25,6 +28,9 @@ pub struct Seat {
     taken_at: Cell<Option<Instant>>,
     grantor: RefCell<Grantor>,
     reports: RefCell<BTreeMap<NodeId, Filed>>,
+    /// What nodes have found wrong with themselves, and when each last said so.
+    symptoms: RefCell<BTreeMap<NodeId, (Ailment, Instant)>>,
+    symptom_reported: Signal,
     space: Cell<(Instant, Space)>,
     /// Summed when `space` is.
     garbage: Cell<Garbage>,
@@ -41,6 +47,25 @@ impl Seat {
 
     pub fn reports(&self) -> Ref<'_, BTreeMap<NodeId, Filed>> {
         self.reports.borrow()
+    }
+
+    /// The ailments that nodes are reporting.
+    pub fn symptoms(&self, now: Instant) -> BTreeMap<NodeId, Ailment> {
+        let mut symptoms = self.symptoms.borrow_mut();
+        symptoms.retain(|_, &mut (_, heard)| now - heard < SYMPTOM_KEPT);
+        symptoms.iter().map(|(&node, &(ailment, _))| (node, ailment)).collect()
+    }
+
+    /// Notified when a node begins to report one.
+    pub fn symptom_reported(&self) -> &Signal {
+        &self.symptom_reported
+    }
+
+    fn note_symptom(&self, node: NodeId, ailment: Ailment, now: Instant) {
+        let earlier = self.symptoms.borrow_mut().insert(node, (ailment, now));
+        if earlier.is_none_or(|(_, heard)| now - heard >= SYMPTOM_KEPT) {
+            self.symptom_reported.notify();
+        }
     }
 
     /// `None` until every node has had time to report to a new seat.
@@ -110,6 +135,7 @@ impl Local {
         let is_seated = seat.follow(&map, self.view.me(), now);
         if is_seated {
             seat.file(node, request.report);
+            request.ailment.into_iter().for_each(|ailment| seat.note_symptom(node, ailment, now));
         }
         let deltas = self.atlas.datagram_after(request.map_version);
         let stays_behind = deltas.is_empty() && request.map_version < map.version;

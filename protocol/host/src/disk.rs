@@ -6,6 +6,15 @@
 use std::io;
 use std::sync::Arc;
 
+/// The meter that counts failed reads, writes and syncs, but not those that failed for want of space. A node whose
+/// count keeps rising reports its disk as failing.
+pub const ERRORS_METER: &str = "disk_errors";
+
+/// Whether a call failed only because the disk is full.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// One flat directory.
 pub trait Disk: Send + Sync {
     /// Opens a file, creating it empty if need be.

@@ -1,9 +1,10 @@
 //! Tasks, polled one at a time in the order in which they were woken.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
@@ -44,6 +45,14 @@ struct Shared {
     random: RefCell<SmallRng>,
     meters: Meters,
     account: Account,
+    jobs: RefCell<BTreeMap<Lane, Arc<JobCounts>>>,
+}
+
+/// The blocking jobs of one lane. They finish on other threads.
+#[derive(Default)]
+struct JobCounts {
+    begun: AtomicU64,
+    finished: AtomicU64,
 }
 
 struct Running {
@@ -87,6 +96,7 @@ impl Executor {
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             meters: Meters::default(),
             account: Account::default(),
+            jobs: RefCell::default(),
         };
         Executor { host: Host(Rc::new(shared)) }
     }
@@ -201,6 +211,14 @@ impl Host {
         Task(handle)
     }
 
+    /// The jobs of `lane` that have not finished, as a range of their count: its start rises with each that does.
+    pub fn unfinished_jobs(&self, lane: Lane) -> Range<u64> {
+        let range = |counts: &Arc<JobCounts>| {
+            counts.finished.load(Ordering::Relaxed)..counts.begun.load(Ordering::Relaxed)
+        };
+        self.0.jobs.borrow().get(&lane).map_or(0..0, range)
+    }
+
     /// Runs `work` away from the logic. It starts now, and finishes even if nobody waits for it.
     pub fn blocking<T, F>(&self, lane: Lane, work: F) -> impl Future<Output = T> + use<T, F>
     where
@@ -208,7 +226,14 @@ impl Host {
         F: FnOnce() -> T + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
-        self.0.machine.run_blocking(lane, Box::new(move || drop(sender.send(work()))));
+        let counts = self.0.jobs.borrow_mut().entry(lane).or_default().clone();
+        counts.begun.fetch_add(1, Ordering::Relaxed);
+        let job = move || {
+            let result = work();
+            counts.finished.fetch_add(1, Ordering::Relaxed);
+            drop(sender.send(result));
+        };
+        self.0.machine.run_blocking(lane, Box::new(job));
         async move {
             match receiver.await {
                 Ok(result) => result,

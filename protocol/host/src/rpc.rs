@@ -22,6 +22,7 @@ use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::hail::Reflect;
 use self::server::{ReplyTo, Server};
 use self::silence::Silences;
 use self::wire::{Envelope, Kind};
@@ -114,6 +115,7 @@ impl Rpc {
             received_bytes: Cell::new(0),
         }));
         rpc.serve_relays();
+        rpc.serve(|_, Reflect(bytes)| std::future::ready(bytes));
         rpc.drop_handlers_at_a_crash();
         rpc
     }
@@ -247,6 +249,7 @@ impl Rpc {
                 );
             }
             Kind::Probe { sent } => {
+                self.probed().notify();
                 self.send_datagram(from, self.seal(envelope.from, Kind::Echo { sent }, &[]))
             }
             Kind::Echo { sent } => self.0.silences.echoed(from, self.0.host.now() - sent),

@@ -7,8 +7,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::select;
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Lock, LockFamily, LockOwner};
 use larkfs_shard::State;
@@ -47,16 +49,22 @@ impl Manager {
         scopeguard::defer! {
             waits.wanted.borrow_mut().remove(&(waiter, number));
         }
-        let freed = async {
-            while self.applied(|state| state.conflicting_lock(ino, lease, lock)).await.is_some() {
-                self.unlocked.notified().await;
-            }
-        };
-        let waited = self.host().timeout(LOCK_WAIT_MAX.min(wait), freed).await;
+        let waited = self.host().timeout(LOCK_WAIT_MAX.min(wait), self.until_free(ino, lease, lock)).await;
         // As on Linux, there is no search among `flock` locks. A mere test for a lock is no wait at all.
         let may_deadlock = waited.is_err() && !wait.is_zero() && lock.owner.family == LockFamily::Fcntl;
         let is_deadlock = may_deadlock && self.applied(|state| self.leads_back(state, waiter, number)).await;
         if is_deadlock { Err(Deadlock) } else { Ok(()) }
+    }
+
+    async fn until_free(&self, ino: Ino, lease: LeaseId, lock: &Lock) {
+        loop {
+            let unlocked = self.unlocked.notified();
+            match self.applied(|state| state.conflicting_lock(ino, lease, lock)).await {
+                None => return,
+                Some((holder, _)) if holder == lease => unlocked.await,
+                Some((holder, _)) => drop(select(unlocked, pin!(self.evict_when_link_is_sick(holder))).await),
+            }
+        }
     }
 
     /// Goes from a waiter to the owner in its way, and on through the waits from number `since` on.

@@ -109,7 +109,7 @@ impl Manager {
         loop {
             let is_due = || !openers.large.borrow().is_empty() && self.is_room_scarce();
             openers.told_of_large.wait_until(is_due).await;
-            openers.begin_round(|node| self.view.map().is_up(node));
+            openers.begin_round(|node| self.view.map().holds_lease(node));
             self.host().sleep(USE_TIME).await;
             let mut by_node: BTreeMap<NodeId, Vec<Ino>> = BTreeMap::new();
             for &(node, ino) in openers.questioned.borrow().iter() {

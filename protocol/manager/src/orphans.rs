@@ -79,7 +79,7 @@ impl Manager {
             WhichOpen(orphans.iter().copied().filter(|&ino| self.could_have_open(enrolment, ino)).collect());
         let (is_up, is_forgotten) = {
             let map = self.view.map();
-            (map.is_up(node), !map.members.contains_key(&node) && map.has_ended(enrolment.lease))
+            (map.holds_lease(node), !map.members.contains_key(&node) && map.has_ended(enrolment.lease))
         };
         if question.0.is_empty() || is_forgotten {
             Vec::new()

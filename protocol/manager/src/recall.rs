@@ -1,5 +1,6 @@
 //! Getting tokens back. A recall ends in one of two ways: the holder answers, or its lease ends.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use larkfs_base::{Ino, LeaseId, NodeId, lease_times};
 use larkfs_host::rpc::Request;
-use larkfs_map::Petition;
+use larkfs_map::{Ailment, Petition};
 use larkfs_meta::{Recall, Token};
 use rand::seq::IndexedRandom;
 
@@ -22,6 +23,9 @@ const DEAFNESS_MAX: Duration = lease_times::UNREACHABLE_AFTER;
 /// One that answers probes is not deaf. On a full machine its kernel may take many seconds to forget, and that
 /// only keeps a change waiting, while the end of its lease would cost its programs their locks.
 const SLOWNESS_MAX: Duration = Duration::from_secs(15);
+/// A holder that has itself found its link to be sick has time for two rounds of datagrams.
+const SICK_HOLDER_TIME_MAX: Duration = Duration::from_secs(1);
+const EVICTION_PAUSE: Duration = Duration::from_millis(250);
 const REPLY_TIMES_ALLOWED: u32 = 8;
 /// If more holders than this seem deaf, the fault is more likely ours.
 const DEAF_HOLDERS_MAX: usize = 2;
@@ -38,7 +42,12 @@ impl Manager {
             let recall = Recall { shard: self.shard, serial: self.next_serial(), tokens, size };
             self.host().meters().add("manager_recalls", 1);
             let ended = self.view.map_changed().wait_until(|| self.view.map().has_ended(lease));
-            let still_read = match select(pin!(ended), pin!(self.insist(lease, &recall))).await {
+            let evicted = async {
+                self.host().sleep(SICK_HOLDER_TIME_MAX).await;
+                self.evict_when_link_is_sick(lease).await
+            };
+            let (ended, evicted) = (pin!(ended), pin!(evicted));
+            let still_read = match select(select(ended, evicted), pin!(self.insist(lease, &recall))).await {
                 Either::Left(_) => Vec::new(),
                 Either::Right((still_read, _)) => still_read,
             };
@@ -99,6 +108,20 @@ impl Manager {
         }
     }
 
+    /// For as long as this runs, has `lease` ended if its holder is quarantined for a sick link. Such a node can renew
+    /// its lease, but may never manage to give back a token or a lock.
+    pub(crate) async fn evict_when_link_is_sick(&self, lease: LeaseId) -> Infallible {
+        let is_due = || {
+            let map = self.view.map();
+            map.is_live(lease) && map.ailment_of(lease.node).is_some_and(Ailment::is_of_link)
+        };
+        loop {
+            self.view.map_changed().wait_until(is_due).await;
+            let _or_ask_again = self.view.petition(&Petition::EndLease(lease)).await;
+            self.host().sleep(EVICTION_PAUSE).await;
+        }
+    }
+
     /// When everybody is slow to answer, nobody is deaf for being so.
     fn patience(&self, least: Duration) -> Duration {
         least + self.view.rpc().reply_time() * REPLY_TIMES_ALLOWED
@@ -121,7 +144,7 @@ impl Manager {
     }
 
     async fn accuse(&self, lease: LeaseId) {
-        if !self.view.map().is_up(lease.node) {
+        if !self.view.map().holds_lease(lease.node) {
             return;
         }
         // The first time round only counts, so that all who seem deaf are known before any is ended.

@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use larkfs_base::{ClusterId, GroupId, Incarnation, LeaseId, NodeId, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::{Ailment, Condition};
+
 /// All that the council has committed, up to `version`. A node's copy may be old.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -37,6 +39,29 @@ pub struct Member {
     /// Of its latest lease. All earlier ones have ended.
     pub lease_epoch: u64,
     pub lease_state: LeaseState,
+    pub condition: Condition,
+}
+
+impl Member {
+    pub fn is_up(&self) -> bool {
+        self.lease_state == LeaseState::Live && self.ailment().is_none()
+    }
+
+    /// Why it is quarantined, if it is.
+    pub fn ailment(&self) -> Option<Ailment> {
+        match self.condition {
+            Condition::Quarantined(ailment) => Some(ailment),
+            Condition::Healthy | Condition::Recovered(_) => None,
+        }
+    }
+
+    /// The version of the map at which it last came back, with a new lease or from quarantine.
+    pub fn returned_at(&self) -> u64 {
+        match self.condition {
+            Condition::Recovered(version) => version.max(self.lease_epoch),
+            Condition::Healthy | Condition::Quarantined(_) => self.lease_epoch,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,8 +137,19 @@ impl ClusterMap {
         (0..=u32::MAX).map(GroupId).zip(&self.groups)
     }
 
+    /// Whether the node performs its duties: it holds a lease, and is not quarantined.
     pub fn is_up(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(Member::is_up)
+    }
+
+    /// Whether the node may hold tokens, locks and open files, as a quarantined one does too.
+    pub fn holds_lease(&self, node: NodeId) -> bool {
         self.members.get(&node).is_some_and(|member| member.lease_state == LeaseState::Live)
+    }
+
+    /// Why the node is quarantined, if it is.
+    pub fn ailment_of(&self, node: NodeId) -> Option<Ailment> {
+        self.members.get(&node)?.ailment()
     }
 
     pub fn is_replica_up(&self, replica: ReplicaId) -> bool {
@@ -133,7 +169,7 @@ impl ClusterMap {
 
     /// Whether `lease` is still being renewed.
     pub fn is_live(&self, lease: LeaseId) -> bool {
-        self.lease_of(lease.node) == Some(lease) && self.is_up(lease.node)
+        self.lease_of(lease.node) == Some(lease) && self.holds_lease(lease.node)
     }
 
     /// Once true, true for ever. False for a lease that is newer than this map.

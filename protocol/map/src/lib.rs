@@ -3,12 +3,14 @@
 //! The council writes these; every other part only reads them, and asks for changes by [`Petition`].
 
 mod cluster;
+mod condition;
 mod missing;
 mod petition;
 mod space;
 mod view;
 
 pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Shard, Slot, Standing};
+pub use condition::{Ailment, Condition};
 pub use missing::Missing;
 pub use petition::{Petition, PetitionError, Ruling};
 pub use space::{Garbage, Report, Space};

@@ -13,7 +13,8 @@ const RULING_TIME_MAX: Duration = Duration::from_secs(2);
 /// Each may be made twice, or late, without harm.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Petition {
-    /// Its holder renews it, but answers no recall, not even by way of the council.
+    /// Its holder renews it, but answers no recall, not even by way of the council; or its link is sick, and
+    /// others wait for its tokens or locks.
     EndLease(LeaseId),
     /// The slot's node has all that it should hold, as listed under `version` of the group.
     SlotFilled { group: GroupId, version: u64, slot: usize },
@@ -48,7 +49,7 @@ impl View {
     /// Tries each seat of the council once.
     pub async fn petition(&self, petition: &Petition) -> Result<(), PetitionError> {
         let mut seats: Vec<NodeId> = self.map().council.seats.iter().map(|seat| seat.node).collect();
-        seats.sort_by_key(|&node| self.rpc().is_silent(node));
+        seats.sort_by_key(|&node| self.rpc().is_silent(node) || self.map().ailment_of(node).is_some());
         for node in seats {
             match self.rpc().call(node, petition, RULING_TIME_MAX).await {
                 Ok(Ruling::Granted) => return Ok(()),

@@ -89,9 +89,21 @@ impl View {
         &self.0.map_wanted
     }
 
-    /// Whether `node` is worth asking first.
+    /// Whether `node` is worth asking first, as a store, a manager or a cache.
     pub fn is_responsive(&self, node: NodeId) -> bool {
-        node == self.me() || self.map().is_up(node) && !self.0.rpc.is_silent(node)
+        self.map().ailment_of(node).is_none() && self.is_client_responsive(node)
+    }
+
+    /// Whether `node` is worth asking about what its own programs are doing.
+    pub fn is_client_responsive(&self, node: NodeId) -> bool {
+        node == self.me() || self.map().holds_lease(node) && !self.0.rpc.is_silent(node)
+    }
+
+    /// Changes whenever this node comes back, with a new lease or from quarantine. Nobody has told it what it
+    /// missed before that. `None` while it has no lease.
+    pub fn returned_at(&self) -> Option<u64> {
+        let in_map = self.map().members.get(&self.me()).map_or(0, Member::returned_at);
+        self.lease().map(|lease| lease.id.epoch.max(in_map))
     }
 
     /// For how long `node` has been down without a break, as far as this process has seen.
@@ -150,7 +162,7 @@ impl View {
 impl View {
     pub fn replace_map(&self, map: ClusterMap) {
         for (&node, member) in &map.members {
-            self.note_member(node, member);
+            self.note_member(&self.map(), node, member);
         }
         self.0.map.replace(Rc::new(map));
         self.0.map_changed.notify();
@@ -162,7 +174,7 @@ impl View {
         let map = Rc::make_mut(&mut map);
         for edit in edits {
             if let Edit::Member(node, Some(member)) = &edit {
-                self.note_member(*node, member);
+                self.note_member(map, *node, member);
             }
             map.apply(edit);
         }
@@ -170,8 +182,12 @@ impl View {
         self.0.map_changed.notify();
     }
 
-    fn note_member(&self, node: NodeId, member: &Member) {
+    fn note_member(&self, before: &ClusterMap, node: NodeId, member: &Member) {
         self.0.rpc.set_address(node, member.address);
+        // A sick node answers probes, so the calls that wait for it would not fail by themselves.
+        if node != self.me() && member.ailment().is_some() && before.ailment_of(node).is_none() {
+            self.0.rpc.connection_lost(member.address);
+        }
         let mut absences = self.0.absences.borrow_mut();
         if member.lease_state == LeaseState::Live {
             absences.remove(&node);

@@ -31,7 +31,7 @@ impl Node {
                 Some(false) => tracing::warn!("this node cannot reach the council; its users are waiting"),
                 None => {}
             }
-            if self.0.membership.chair() != Some(view.me()) || view.valid_lease().is_none() {
+            if !self.is_council_leader() || view.valid_lease().is_none() {
                 continue;
             }
             let status = self.status().await;

@@ -102,6 +102,11 @@ impl Node {
         &self.0.view
     }
 
+    /// As far as this node has heard.
+    pub fn is_council_leader(&self) -> bool {
+        self.0.membership.chair() == Some(self.0.view.me())
+    }
+
     /// Answers within two seconds, with what the node knows if the council cannot be reached.
     pub async fn status(&self) -> Status {
         let mut health = self.0.membership.health().await;

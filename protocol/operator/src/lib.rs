@@ -85,8 +85,9 @@ impl Operator {
         questions: Vec<(NodeId, R)>,
         limit: Duration,
     ) -> Vec<(NodeId, R::Reply)> {
-        let calls =
-            questions.into_iter().filter(|(node, _)| *node == self.view.me() || self.view.map().is_up(*node));
+        let calls = questions
+            .into_iter()
+            .filter(|(node, _)| *node == self.view.me() || self.view.map().holds_lease(*node));
         let calls = calls.map(async |(node, question)| {
             Some((node, self.view.rpc().call(node, &question, limit).await.ok()?))
         });

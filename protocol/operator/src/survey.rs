@@ -48,6 +48,8 @@ pub enum NodeState {
     Slow,
     /// The map has it up, but it does not answer even this node's probes.
     Unreachable,
+    /// Quarantined: it runs, but its duties have moved to others. `larkfs status` says why.
+    Sick,
     Draining,
     Down,
     /// Given up on: its duties have been, or are being, rebuilt elsewhere.
@@ -116,6 +118,7 @@ impl Operator {
         let nodes = map.members.iter().map(|(&id, member)| {
             let vitals = vitals.remove(&id);
             let state = match (member.standing, member.lease_state) {
+                _ if member.ailment().is_some() => NodeState::Sick,
                 (Standing::Lost, _) => NodeState::Lost,
                 (_, LeaseState::Ending | LeaseState::Ended) => NodeState::Down,
                 _ if vitals.is_none() && self.view.rpc().is_silent(id) => NodeState::Unreachable,

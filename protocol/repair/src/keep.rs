@@ -1,8 +1,8 @@
 //! When to audit which slot.
 //!
 //! A slot is audited when it is given to this node, and the council is then told that it is filled. All are
-//! audited whenever the node has a new lease, because writers stop telling a node that is down what it has
-//! missed; when it is told of more than it can remember; and now and then regardless. A group that is founded
+//! audited whenever the node returns, because writers stop telling a node that is down or quarantined what it
+//! has missed; when it is told of more than it can remember; and now and then regardless. A group that is founded
 //! under this node's eyes has missed nothing. Audits that fill no slot take turns, or a cluster that starts
 //! would open every connection at once.
 //!
@@ -46,13 +46,13 @@ impl Repair {
         let mut keepers: BTreeMap<(GroupId, usize), (Option<u64>, Task)> = BTreeMap::new();
         let mut seen = None;
         loop {
-            let now_seen = (view.map().version, view.lease().map(|lease| lease.id));
+            let now_seen = (view.map().version, view.returned_at());
             if seen == Some(now_seen) {
                 select(view.map_changed().notified(), view.lease_changed().notified()).await;
                 continue;
             }
             let was_watching =
-                seen.replace(now_seen).is_some_and(|(_, lease)| lease.is_some() && lease == now_seen.1);
+                seen.replace(now_seen).is_some_and(|(_, since)| since.is_some() && since == now_seen.1);
             if !was_watching {
                 keepers.clear();
             }

@@ -36,6 +36,7 @@ pub enum Input {
     Complaint,
     LivenessChanged,
     Abdicate,
+    Resign,
     Floor(Floor),
     /// A term that a replica on probation wants this one to have reached.
     Fence(u64),
@@ -93,6 +94,8 @@ pub struct Node {
     /// Of the entries that all logs keep in memory.
     pub log_bytes: Cell<usize>,
     pub handing_over: Cell<bool>,
+    /// Set while the machine is sick, and should lead only where no other voter can.
+    pub is_sick: Cell<bool>,
     pub liveness: RefCell<Option<Rc<Liveness>>>,
     pub on_apply: RefCell<Vec<(RaftGroup, Rc<OnApply>)>>,
     pub on_leadership: RefCell<Vec<Rc<OnLeadership>>>,
@@ -125,6 +128,7 @@ impl Node {
             lags: Lags::default(),
             log_bytes: Cell::new(0),
             handing_over: Cell::new(false),
+            is_sick: Cell::new(false),
             liveness: RefCell::default(),
             on_apply: RefCell::default(),
             on_leadership: RefCell::default(),

@@ -154,6 +154,7 @@ impl Replica {
             Input::Floor(floor) => self.take_floor(floor),
             Input::Fence(term) => self.take_fence(term),
             Input::Abdicate => self.abdicate(),
+            Input::Resign => self.resign(),
             Input::Checked { term, healthy } => self.take_check(term, healthy),
             Input::SnapshotSent { term, to, index } if term == self.raft.term => {
                 self.take_snapshot_outcome(to, index)

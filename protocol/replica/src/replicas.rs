@@ -120,6 +120,16 @@ impl Replicas {
         self.held().into_iter().for_each(|group| self.0.agenda.push(group, Input::LivenessChanged));
     }
 
+    /// While the machine is sick, it leads only those groups that no other voter can.
+    pub fn set_sick(&self, is_sick: bool) {
+        self.0.is_sick.set(is_sick);
+    }
+
+    /// Stops leading `group` at once, and has the other voters elect a successor.
+    pub fn resign(&self, group: RaftGroup) {
+        self.0.agenda.push(group, Input::Resign);
+    }
+
     /// Somebody could not reach the leader. It is checked on, and replaced only if it is silent.
     pub fn complain(&self, group: RaftGroup) {
         self.0.agenda.push(group, Input::Complaint);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use larkfs_base::{MIB, Rope};
-use larkfs_host::disk::File;
+use larkfs_host::disk::{self, File};
 use larkfs_host::{Lane, Signal};
 use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
@@ -137,9 +137,9 @@ impl Store {
                 self.0.room.note_disk(disk_space, &self.0.index.borrow());
             }
             self.report_space();
-            let verdict = outcome.as_ref().copied().map_err(|error| match error.kind() {
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => PutError::Full,
-                _ => PutError::Disk,
+            let verdict = outcome.as_ref().copied().map_err(|error| match disk::is_full(error) {
+                true => PutError::Full,
+                false => PutError::Disk,
             });
             for answer in answers {
                 let _nobody_waits = answer.send(verdict);
@@ -151,6 +151,7 @@ impl Store {
                         tracing::warn!(%error, "the disk cannot store fragments; writers will use other nodes");
                     }
                     host.meters().add("store_failed_batches", 1);
+                    host.meters().add(disk::ERRORS_METER, u64::from(!disk::is_full(&error)));
                     host.sleep(PAUSE_AFTER_FAILURE).await;
                 }
             }

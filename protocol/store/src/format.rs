@@ -7,6 +7,7 @@
 //! Index and data share a file so that one sync covers both. Cells are changed in place, so there is no
 //! log to compact, and none crosses a sector, so a torn write harms no other.
 
+use std::io;
 use std::ops::Range;
 
 use larkfs_base::{Bytes, KIB, MIB, Rope, codec};
@@ -73,16 +74,21 @@ pub fn decode_cell<T: DeserializeOwned>(cell: &[u8]) -> Option<T> {
     codec::decode_prefix(bytes).ok().map(|(value, _)| value)
 }
 
-/// `None` if they are unreadable or damaged.
-pub fn read_blocks(file: &dyn File, offset: u64, fragment: Fragment, blocks: Range<u32>) -> Option<Blocks> {
+/// `None` if they are damaged.
+pub fn read_blocks(
+    file: &dyn File,
+    offset: u64,
+    fragment: Fragment,
+    blocks: Range<u32>,
+) -> io::Result<Option<Blocks>> {
     let mut body = vec![0; Blocks::body_bytes(blocks.len())];
     if blocks.len() == fragment.blocks() as usize {
-        file.read_at(offset, &mut body).ok()?;
+        file.read_at(offset, &mut body)?;
     } else {
         let (data, checksums) = body.split_at_mut(blocks.len() * BLOCK_BYTES);
         let first = blocks.start as usize;
-        file.read_at(offset + (first * BLOCK_BYTES) as u64, data).ok()?;
-        file.read_at(offset + (fragment.bytes() + first * CHECKSUM_BYTES) as u64, checksums).ok()?;
+        file.read_at(offset + (first * BLOCK_BYTES) as u64, data)?;
+        file.read_at(offset + (fragment.bytes() + first * CHECKSUM_BYTES) as u64, checksums)?;
     }
-    Blocks::from_body(fragment, blocks, &Rope::from(Bytes::from(body))).ok()
+    Ok(Blocks::from_body(fragment, blocks, &Rope::from(Bytes::from(body))).ok())
 }

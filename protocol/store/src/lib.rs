@@ -9,6 +9,7 @@
 //! | `commit` | many fragments under one sync |
 //! | `format`, `index`, `free`, `recover` | the one file, and finding things in it |
 //! | `room`, `limits` | how much space there is, and who may take it |
+//! | `sample` | finding out whether a failing disk still fails |
 //! | `pace` | the limit on the rate of upkeep |
 //! | `remind` | telling a slot's owner of a fragment that it may lack |
 //! | `census` | asking every store before a segment is called lost |
@@ -24,6 +25,7 @@ mod pace;
 mod recover;
 mod remind;
 mod room;
+mod sample;
 mod serve;
 
 use std::cell::RefCell;
@@ -33,7 +35,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use larkfs_base::{GroupId, SegmentId};
-use larkfs_host::disk::File;
+use larkfs_host::disk::{self, File};
 use larkfs_host::{Lane, Signal};
 use larkfs_map::{Missing, View};
 use larkfs_stripe::{Blocks, Fragment};
@@ -95,6 +97,7 @@ impl Store {
         store.serve();
         view.host().spawn(store.clone().commit_for_ever(recovered.next_batch));
         view.host().spawn(store.clone().watch_disk());
+        view.host().spawn(store.clone().sample_while_failing());
         Ok(store)
     }
 
@@ -121,7 +124,8 @@ impl Store {
             }
             let (host, file, range) = (self.0.view.host(), self.0.file.clone(), blocks.clone());
             let read = move || format::read_blocks(&*file, place.offset, fragment, range);
-            match host.blocking(Lane::FragmentRead, read).await {
+            let read = host.blocking(Lane::FragmentRead, read).await;
+            match read.inspect_err(|_| host.meters().add(disk::ERRORS_METER, 1)).ok().flatten() {
                 Some(blocks) => {
                     host.meters().add("store_read_bytes", blocks.data().len() as u64);
                     return Ok(blocks);

@@ -101,7 +101,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
 /// written anew. Where that fails, the fragment may well be the only good copy, so it is kept all the same.
 fn verify_and_write_again(file: &dyn File, cell: u32, entry: Entry) -> bool {
     let Entry { fragment, offset, .. } = entry;
-    let Some(blocks) = format::read_blocks(file, offset, fragment, 0..fragment.blocks()) else {
+    let Ok(Some(blocks)) = format::read_blocks(file, offset, fragment, 0..fragment.blocks()) else {
         return false;
     };
     let _ = file.write_at(offset, &[&blocks.into_body().to_bytes()]);

@@ -59,6 +59,7 @@ impl Studio {
             standing: Standing::Serving,
             lease_epoch: 1,
             lease_state: LeaseState::Live,
+            condition: Default::default(),
         };
         let slot = |index| Slot { node: id_of(index % holders), previous: None };
         let group = |first| Group { version: 1, slots: (first..first + STRIPE_WIDTH).map(slot).collect() };

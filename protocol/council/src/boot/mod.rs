@@ -196,6 +196,7 @@ fn found(local: &Local, cluster: ClusterId) {
         standing: Standing::Serving,
         lease_epoch: 0,
         lease_state: LeaseState::Ended,
+        condition: Default::default(),
     };
     let first_state = Draft::found(cluster, data_fragments_max, FOUNDER, founder);
     local.replicas.found(RaftGroup::Council, &[FOUNDER], first_state);

@@ -13,6 +13,7 @@ use larkfs_host::rpc::Caller;
 use larkfs_map::{Edit, LeaseState, Member, Standing};
 
 use super::Chair;
+use super::quarantine::note_crash;
 use crate::calls::{Admission, Admitted, Applicant, Enrol};
 use crate::ledger::{Dossier, Draft};
 
@@ -56,6 +57,9 @@ impl Chair {
                 tracing::info!(node = %lease.node, name = member.name, "a node has been stopped");
                 member.lease_state = LeaseState::Ended;
             });
+            let draft = &mut self.draft.borrow_mut();
+            let stopped = Dossier { is_running: false, ..draft.dossier(lease.node) };
+            draft.set_dossier(lease.node, stopped);
         }
         self.commit().await?;
         self.news.notify();
@@ -117,7 +121,7 @@ fn oust(draft: &mut Draft, address: SocketAddr, heir: Option<NodeId>) -> bool {
     });
     let others: Vec<NodeId> = others.map(|(&node, _)| node).collect();
     for &node in &others {
-        if draft.map().is_up(node) {
+        if draft.map().holds_lease(node) {
             draft.edit_member(node, |member| member.lease_state = LeaseState::Ending);
         }
     }
@@ -134,9 +138,14 @@ fn begin_lease(
     // The disk that was at this address must be given no more duties, or one machine would get two in a set.
     oust(draft, address, Some(node));
     let label = |text: &String| text.chars().take(LABEL_CHARS_MAX).collect();
-    let standing = match draft.map().members.get(&node).map(|member| member.standing) {
-        None | Some(Standing::Lost) => Standing::Joining,
-        Some(standing) => standing,
+    let earlier = draft.dossier(node);
+    if earlier.is_running && earlier.process != request.process {
+        note_crash(draft, node);
+    }
+    let known = draft.map().members.get(&node);
+    let standing = match known.map(|member| (member.standing, member.ailment())) {
+        None | Some((Standing::Lost, None)) => Standing::Joining,
+        Some((standing, _)) => standing,
     };
     let member = Member {
         name: label(&request.name),
@@ -147,11 +156,15 @@ fn begin_lease(
         standing,
         lease_epoch: draft.next_version(),
         lease_state: LeaseState::Live,
+        condition: known.map(|member| member.condition).unwrap_or_default(),
     };
     let event = if draft.map().members.contains_key(&node) { "is up" } else { "has joined" };
     tracing::info!(%node, name = member.name, %address, "a node {event}");
     draft.edit(Edit::Member(node, Some(member)));
-    draft.set_dossier(node, Dossier { process: request.process, forgotten: false });
+    draft.set_dossier(
+        node,
+        Dossier { process: request.process, is_running: true, forgotten: false, ..draft.dossier(node) },
+    );
     admitted(draft, node)
 }
 

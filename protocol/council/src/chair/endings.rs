@@ -183,7 +183,11 @@ impl Chair {
             news = self.news.notified();
             let nodes: Vec<NodeId> = {
                 let map = view.map();
-                map.members.keys().copied().filter(|&node| map.is_up(node) && node != view.me()).collect()
+                map.members
+                    .keys()
+                    .copied()
+                    .filter(|&node| map.holds_lease(node) && node != view.me())
+                    .collect()
             };
             let latest = News(self.local.atlas.datagram_of_latest());
             nodes.iter().for_each(|&node| view.rpc().cast_datagram(node, &latest));

@@ -7,6 +7,7 @@ mod admission;
 mod endings;
 mod petitions;
 mod planning;
+mod quarantine;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -15,10 +16,11 @@ use std::rc::Rc;
 use larkfs_base::{Instant, NodeId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::{Caller, Request};
-use larkfs_map::{Petition, Ruling};
+use larkfs_map::Ruling;
 use larkfs_replica::{Leader, RaftGroup};
 
 use self::planning::Plans;
+pub use self::quarantine::History;
 use crate::Health;
 use crate::calls::{Admission, AskHealth, Enrol, GiveBack};
 use crate::ledger::Draft;
@@ -33,7 +35,7 @@ pub struct Chair {
     commits_done: Cell<u64>,
     commit_wanted: Signal,
     commit_done: Signal,
-    /// A lease has ended, which every node should hear of now.
+    /// A lease has ended or a node is quarantined, which every node should hear of now.
     news: Signal,
     /// The epochs of leases whose nodes have asked for another from a new address.
     contested: RefCell<BTreeMap<NodeId, u64>>,
@@ -52,7 +54,7 @@ impl Chair {
         });
         serve(local, || Admission::NotChair, |chair, caller, request: Enrol| chair.admit(caller, request));
         serve(local, || None, |chair, _, GiveBack(lease)| chair.take_back(lease));
-        serve(local, || Ruling::NotLeader, |chair, _, petition: Petition| chair.rule_on(petition));
+        serve(local, || Ruling::NotLeader, |chair, caller, petition| chair.rule_on(caller.node, petition));
         let local_too = local.clone();
         local
             .view
@@ -95,6 +97,7 @@ impl Chair {
             host.spawn_scoped(chair.clone().spread_news()),
             host.spawn_scoped(chair.clone().complete_successions()),
             host.spawn_scoped(chair.clone().plan()),
+            host.spawn_scoped(chair.clone().review_quarantines()),
         ];
         leader.deposed().await;
         chair.commit_done.notify();

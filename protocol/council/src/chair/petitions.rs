@@ -3,14 +3,18 @@
 use std::rc::Rc;
 
 use larkfs_base::{GroupId, NodeId};
-use larkfs_map::{Edit, LeaseState, Petition, Ruling, Standing};
+use larkfs_map::{Ailment, Edit, LeaseState, Petition, Ruling, Standing};
 
 use super::Chair;
 use crate::ledger::{Dossier, Draft};
 use crate::placement::{NODES_MIN, groups, shards};
 
 impl Chair {
-    pub(super) async fn rule_on(self: Rc<Self>, petition: Petition) -> Option<Ruling> {
+    pub(super) async fn rule_on(self: Rc<Self>, petitioner: NodeId, petition: Petition) -> Option<Ruling> {
+        let symptom = self.local.seat.symptoms(self.local.host().now()).remove(&petitioner);
+        if matches!(petition, Petition::EndLease(_)) && symptom.is_some_and(Ailment::is_of_link) {
+            return Some(Ruling::Denied("to a node whose link is sick, healthy nodes look deaf".into()));
+        }
         let outcome = decide(&mut self.draft.borrow_mut(), petition);
         self.commit().await?;
         Some(outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted))

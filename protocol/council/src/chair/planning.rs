@@ -204,6 +204,12 @@ impl Chair {
                 health
                     .raise(Verdict::Degraded, format!("not renewing their leases: {}", names(&map, &silent)));
             }
+            for (node, ailment) in self.local.seat.symptoms(now) {
+                if map.is_up(node) {
+                    let concern = format!("{} is sick, and still on duty: {ailment}", names(&map, &[node]));
+                    health.raise(Verdict::Degraded, concern);
+                }
+            }
             health.concerns.extend(self.outlook(&map, now));
             (now, map.version, health)
         });
@@ -221,12 +227,13 @@ impl Chair {
     }
 }
 
-/// The nodes whose leases have ended, and whose duties wait for them.
+/// The nodes whose leases have ended or that are quarantined, and whose duties wait for them.
 fn awaited(map: &ClusterMap) -> BTreeSet<NodeId> {
     let mut nodes = missed(map);
     nodes.retain(|node| {
         let member = &map.members[node];
-        member.lease_state == LeaseState::Ended && member.standing != Standing::Lost
+        (member.lease_state == LeaseState::Ended || member.ailment().is_some())
+            && member.standing != Standing::Lost
     });
     nodes
 }

@@ -26,6 +26,7 @@ fn add(map: &mut ClusterMap, zone: Option<usize>, capacity_bytes: u64) {
         standing: Standing::Serving,
         lease_epoch: map.version,
         lease_state: LeaseState::Live,
+        condition: Default::default(),
     };
     map.members.insert(node, member);
 }

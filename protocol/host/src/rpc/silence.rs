@@ -35,6 +35,7 @@ pub(super) struct Silences {
     doubts: RefCell<BTreeMap<SocketAddr, Doubt>>,
     /// Notified when a peer has missed its first probe.
     missed: Signal,
+    probed: Signal,
     /// Smoothed over all peers: when this machine or its link is overloaded, it is more patient.
     echo_time: Cell<Duration>,
     /// Likewise, of calls that carry no body.
@@ -125,6 +126,11 @@ impl Rpc {
         self.0.silences.is_silent(address)
     }
 
+    /// Notified when a probe is sent or received: this node has had to wait for another, or another for this one.
+    pub fn probed(&self) -> &Signal {
+        &self.0.silences.probed
+    }
+
     /// How long this node's calls have taken of late, up to a second. Time limits that blame a peer should allow for it.
     pub fn reply_time(&self) -> Duration {
         self.0.silences.reply_time.get()
@@ -168,6 +174,7 @@ impl Rpc {
         let now = self.0.host.now();
         if self.0.silences.take_probe(address, now) {
             self.0.host.meters().add("rpc_probes", 1);
+            self.probed().notify();
             self.send_datagram(address, self.seal(node, Kind::Probe { sent: now }, &[]));
         }
     }

@@ -8,4 +8,5 @@ mod losses;
 mod old_disks;
 mod room;
 mod scale;
+mod sickness;
 mod studio;

@@ -56,6 +56,7 @@ impl Rig {
             standing: Standing::Serving,
             lease_epoch: 1,
             lease_state: LeaseState::Live,
+            condition: Default::default(),
         };
         let slots = (1..=slots).map(|index| Slot { node: id(index), previous: None }).collect();
         let map = ClusterMap {

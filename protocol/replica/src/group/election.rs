@@ -6,10 +6,13 @@
 //! apart, so that the first usually wins unopposed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::select;
 use larkfs_base::{Instant, ReplicaId};
 use larkfs_host::Task;
+use larkfs_host::rpc::Rpc;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
@@ -23,6 +26,8 @@ const STAGGER: Duration = Duration::from_millis(50);
 const STAGGER_MAX: Duration = Duration::from_millis(250);
 /// Founders hear of a new group some hundreds of milliseconds apart, and nobody is waiting for it yet.
 const FOUNDING_STAGGER: Duration = Duration::from_millis(700);
+/// Time for the healthy voters to find their leader gone, and to elect one of themselves.
+const SICK_VOTER_DELAY: Duration = Duration::from_secs(2);
 const TRIAL_RETRY_MIN: Duration = Duration::from_millis(200);
 const TRIAL_RETRY_MAX: Duration = Duration::from_millis(1000);
 /// For a real vote. It doubles with each that fails.
@@ -36,6 +41,7 @@ const BALLOT_SYNCS_TIME_MAX: Duration = Duration::from_secs(4);
 const CHECK_GAP: Duration = Duration::from_millis(100);
 /// For a leader that answers probes. It is most likely busy with a crowd, which would only follow its successor.
 const CHECK_TIME_MAX: Duration = Duration::from_secs(3);
+const CHECK_BY_DATAGRAM_GAP: Duration = Duration::from_millis(150);
 const SHARE_DOUBT_AFTER: Duration = Duration::from_millis(30);
 /// A follower with unsettled entries expects to hear from its leader within this.
 const LEADER_QUIET_MAX: Duration = Duration::from_millis(700);
@@ -102,6 +108,7 @@ impl Replica {
         let is_leading_idly = self.group != RaftGroup::Council
             && self.leading.as_ref().is_some_and(|leading| now >= leading.in_use_until);
         !self.node.handing_over.get()
+            && !self.node.is_sick.get()
             && now >= self.election.unwilling_until
             && self.election.take_over_by.is_none_or(|deadline| now < deadline)
             && (is_leading_idly || !self.node.is_disk_slow(now))
@@ -132,6 +139,14 @@ impl Replica {
         self.node.host().meters().add("replica_step_downs", 1);
         self.election.decline(self.now() + UNWILLING_AFTER_FAILING);
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+    }
+
+    /// Unlike abdicating, this does not wait for a successor to catch up, which a sick link may never let it do.
+    pub(super) fn resign(&mut self) {
+        if self.leading.is_some() {
+            self.step_down();
+            self.share_doubt();
+        }
     }
 
     pub(super) fn accept_take_over(&mut self) -> bool {
@@ -240,7 +255,7 @@ impl Replica {
             voters.len()
         };
         let stagger = if self.raft.term <= 1 { FOUNDING_STAGGER } else { self.stagger() };
-        stagger * ahead as u32
+        stagger * ahead as u32 + if self.node.is_sick.get() { SICK_VOTER_DELAY } else { Duration::ZERO }
     }
 
     pub(super) fn follow(&mut self) -> Option<Instant> {
@@ -275,9 +290,8 @@ impl Replica {
             let (node, group) = (self.node.clone(), self.group);
             doubt.share_at = Some(now + SHARE_DOUBT_AFTER);
             doubt.check = Some(self.node.host().spawn_scoped(async move {
-                let answer =
-                    node.rpc.call(leader.node, &AreYouLeading { group, leader, term }, CHECK_TIME_MAX).await;
-                node.agenda.push(group, Input::Checked { term, healthy: answer == Ok(true) });
+                let healthy = is_leading(&node.rpc, AreYouLeading { group, leader, term }).await;
+                node.agenda.push(group, Input::Checked { term, healthy });
             }));
         }
         let share_at = doubt.share_at.filter(|_| doubt.share)?;
@@ -327,4 +341,20 @@ impl Replica {
         }
         Some(self.election.next_hello)
     }
+}
+
+/// A leader must say yes over a connection, as its clients need one. But one that has resigned because its
+/// connections stall can say so only by datagram.
+async fn is_leading(rpc: &Rpc, question: AreYouLeading) -> bool {
+    let leader = question.leader.node;
+    let by_connection = async { rpc.call(leader, &question, CHECK_TIME_MAX).await == Ok(true) };
+    let denied_by_datagram = async {
+        loop {
+            rpc.host().sleep(CHECK_BY_DATAGRAM_GAP + rpc.reply_time() * 2).await;
+            if rpc.hail(leader, &question).await == Some(false) {
+                return false;
+            }
+        }
+    };
+    select(pin!(by_connection), pin!(denied_by_datagram)).await.factor_first().0
 }

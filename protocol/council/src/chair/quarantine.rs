@@ -1,0 +1,164 @@
+//! Taking sick nodes off duty, and putting them back.
+//!
+//! A node is quarantined when it reports that it has failed a self-test, or when it keeps crashing. It then counts as
+//! down, so its duties move, and are rebuilt elsewhere if that lasts. It is released once it has run for a while
+//! without a symptom. That while doubles with each relapse, so a fault that comes and goes keeps the node out.
+//!
+//! The clocks start again with each chair, which can only make a node wait longer.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Instant, NodeId, PARITY_FRAGMENTS};
+use larkfs_map::{Ailment, ClusterMap, Condition, LeaseState, Standing};
+use serde::{Deserialize, Serialize};
+
+use super::Chair;
+use crate::ledger::{Dossier, Draft};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+const OBSERVATION_TIME_MIN: Duration = Duration::from_secs(5);
+const OBSERVATION_TIME_MAX: Duration = Duration::from_secs(60);
+/// A node's crashes and quarantines are forgotten after this long without a symptom or a change of its lease.
+const HISTORY_KEPT: Duration = Duration::from_secs(120);
+const CRASHES_IN_A_LOOP: u8 = 3;
+/// If more than one node in this many is sick, the cause is more likely shared, such as an overload or a power cut.
+const NODES_PER_SICK_NODE_MIN: usize = 10;
+/// A smaller cluster can do without only one node.
+const NODES_TO_SPARE_TWO: usize = 5;
+
+/// A node's recent troubles. It is replicated, because a node that keeps crashing may be the chair.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    crashes: u8,
+    quarantines: u8,
+}
+
+impl History {
+    /// How long the node must run without a symptom before it is released.
+    fn observation_time(self) -> Duration {
+        let doublings = u32::from(self.quarantines.saturating_sub(1));
+        OBSERVATION_TIME_MIN.saturating_mul(2u32.saturating_pow(doublings)).min(OBSERVATION_TIME_MAX)
+    }
+}
+
+/// For each node that has a history: its lease, and when that last changed or the node last had a symptom.
+type Clocks = BTreeMap<NodeId, ((u64, LeaseState), Instant)>;
+
+impl Chair {
+    pub(super) async fn review_quarantines(self: Rc<Self>) {
+        let (host, seat, mut clocks) = (self.local.host(), &self.local.seat, Clocks::new());
+        loop {
+            let (reported, symptoms) = (seat.symptom_reported().notified(), seat.symptoms(host.now()));
+            let has_news = {
+                let draft = &mut *self.draft.borrow_mut();
+                admit_sick(draft, &symptoms) | release_healed(draft, &symptoms, &mut clocks, host.now())
+            };
+            let is_changed = self.draft.borrow().is_changed();
+            if is_changed && self.commit().await.is_some() && has_news {
+                self.news.notify();
+            }
+            let _either_way = host.timeout(REVIEW_INTERVAL, reported).await;
+        }
+    }
+}
+
+/// Returns whether it has changed the draft.
+fn admit_sick(draft: &mut Draft, symptoms: &BTreeMap<NodeId, Ailment>) -> bool {
+    if symptoms.is_empty() {
+        return false;
+    }
+    let is_widespread = is_widespread(draft.map(), |node| symptoms.contains_key(&node));
+    let mut is_changed = false;
+    for (&node, &ailment) in symptoms {
+        let Some(member) = draft.map().members.get(&node) else { continue };
+        match member.ailment() {
+            None if !is_widespread => quarantine(draft, node, ailment),
+            // A lossy link also stalls connections, and the map need not follow each change between the two.
+            Some(known) if known != ailment && !(known.is_of_link() && ailment.is_of_link()) => {
+                draft.edit_member(node, |member| member.condition = Condition::Quarantined(ailment))
+            }
+            _ => continue,
+        }
+        is_changed = true;
+    }
+    is_changed
+}
+
+/// Returns whether it has released any node.
+fn release_healed(
+    draft: &mut Draft,
+    symptoms: &BTreeMap<NodeId, Ailment>,
+    clocks: &mut Clocks,
+    now: Instant,
+) -> bool {
+    let histories: BTreeMap<NodeId, History> = draft.histories().collect();
+    clocks.retain(|node, _| histories.contains_key(node));
+    let mut has_released = false;
+    for (node, history) in histories {
+        let Some(member) = draft.map().members.get(&node) else { continue };
+        let lease = (member.lease_epoch, member.lease_state);
+        let clock = clocks.entry(node).or_insert((lease, now));
+        if clock.0 != lease || symptoms.contains_key(&node) {
+            *clock = (lease, now);
+        }
+        let quiet_for = now - clock.1;
+        let is_healed = member.lease_state == LeaseState::Live && quiet_for >= history.observation_time();
+        // A node that has stayed away for so long is simply down.
+        if member.ailment().is_some() && (is_healed || quiet_for >= HISTORY_KEPT) {
+            release(draft, node);
+            has_released = true;
+        }
+        if quiet_for >= HISTORY_KEPT {
+            draft.set_dossier(node, Dossier { history: History::default(), ..draft.dossier(node) });
+        }
+    }
+    has_released
+}
+
+/// For a node that is back with a new process, although its last did not stop cleanly.
+pub(super) fn note_crash(draft: &mut Draft, node: NodeId) {
+    let mut dossier = draft.dossier(node);
+    dossier.history.crashes = dossier.history.crashes.saturating_add(1);
+    draft.set_dossier(node, dossier);
+    // After power cuts in a row, the first nodes to return find all others one crash behind them.
+    let is_nearly_looping = |other| draft.dossier(other).history.crashes >= CRASHES_IN_A_LOOP - 1;
+    if dossier.history.crashes >= CRASHES_IN_A_LOOP
+        && draft.map().ailment_of(node).is_none()
+        && !is_widespread(draft.map(), is_nearly_looping)
+    {
+        quarantine(draft, node, Ailment::CrashLoop);
+    }
+}
+
+/// Whether too many nodes are sick to do without them all. Those that have been replaced are not missed.
+fn is_widespread(map: &ClusterMap, has_symptom: impl Fn(NodeId) -> bool) -> bool {
+    let members = || map.members.iter().filter(|(_, member)| member.standing != Standing::Lost);
+    let sick = members().filter(|&(&node, member)| member.ailment().is_some() || has_symptom(node)).count();
+    let count = members().count();
+    sick > if count < NODES_TO_SPARE_TWO { 1 } else { PARITY_FRAGMENTS.max(count / NODES_PER_SICK_NODE_MIN) }
+}
+
+fn quarantine(draft: &mut Draft, node: NodeId, ailment: Ailment) {
+    let mut dossier = draft.dossier(node);
+    dossier.history.quarantines = dossier.history.quarantines.saturating_add(1);
+    draft.set_dossier(node, dossier);
+    draft.edit_member(node, |member| {
+        tracing::warn!(%node, name = member.name, address = %member.address, "a node is quarantined: {ailment}");
+        member.condition = Condition::Quarantined(ailment);
+    });
+}
+
+fn release(draft: &mut Draft, node: NodeId) {
+    let version = draft.next_version();
+    draft.edit_member(node, |member| {
+        member.condition = Condition::Recovered(version);
+        if member.lease_state == LeaseState::Live {
+            tracing::info!(%node, name = member.name, "a node is out of quarantine");
+            if member.standing == Standing::Lost {
+                member.standing = Standing::Joining;
+            }
+        }
+    });
+}

@@ -1,0 +1,80 @@
+//! Testing the node's disk, by watching the work that it does anyway.
+//!
+//! A slow disk finishes its jobs late, and a hung one finishes none. The limits are generous, because saves and reads
+//! go round a bad disk long before it is declared sick. They count looks, and not time, so that a pause of the
+//! process does not count against the disk.
+
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_host::disk::{self, Disk};
+use larkfs_host::{Host, Lane};
+use larkfs_map::Ailment;
+
+use crate::membership::Local;
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// The lanes whose jobs are short. A checkpoint, or opening a large store, may take minutes.
+const WATCHED_LANES: [Lane; 3] = [Lane::WriteAhead, Lane::FragmentWrite, Lane::FragmentRead];
+/// A disk is hung if a lane has had work, and finished none, at this many looks in a row.
+const HUNG_LOOKS: u32 = 10;
+/// A disk is failing if half of this many looks have found new errors, and until none has. One bad sector is mended
+/// after the first.
+const ERROR_LOOKS: usize = 10;
+/// A disk that has stored no fragment for this long is given something to write.
+const TEST_WRITE_INTERVAL: Duration = Duration::from_secs(10);
+const TEST_FILE: &str = "self-test";
+
+impl Local {
+    pub(super) async fn keep_testing_disk(self: Rc<Self>) {
+        let host = self.host();
+        host.spawn(write_when_idle(host.clone()));
+        // For each lane, the jobs that it has finished, and for how many looks it has finished no more.
+        let mut lanes = WATCHED_LANES.map(|lane| (lane, 0, 0));
+        let mut error_counts = VecDeque::from([0; ERROR_LOOKS + 1]);
+        let mut is_failing = false;
+        loop {
+            host.sleep(LOOK_INTERVAL).await;
+            for (lane, finished, looks) in &mut lanes {
+                let jobs = host.unfinished_jobs(*lane);
+                let is_stuck = std::mem::replace(finished, jobs.start) == jobs.start && !jobs.is_empty();
+                *looks = if is_stuck { *looks + 1 } else { 0 };
+            }
+            error_counts.pop_front();
+            error_counts.push_back(host.meters().count(disk::ERRORS_METER));
+            let bad_looks =
+                error_counts.make_contiguous().windows(2).filter(|pair| pair[0] < pair[1]).count();
+            is_failing = bad_looks >= if is_failing { 1 } else { ERROR_LOOKS / 2 };
+
+            let is_hung = lanes.iter().any(|&(_, _, looks)| looks >= HUNG_LOOKS);
+            let finding = is_hung.then_some(Ailment::HungDisk).or(is_failing.then_some(Ailment::FailingDisk));
+            self.record_finding(&self.self_test.disk, finding).await;
+        }
+    }
+}
+
+async fn write_when_idle(host: Host) {
+    loop {
+        let jobs = host.unfinished_jobs(Lane::FragmentWrite);
+        host.sleep(TEST_WRITE_INTERVAL).await;
+        if host.unfinished_jobs(Lane::FragmentWrite) != jobs {
+            continue;
+        }
+        let write = || {
+            let disk = host.machine().disk();
+            host.blocking(Lane::FragmentWrite, move || write_test_file(&*disk))
+        };
+        while write().await.is_err_and(|error| !disk::is_full(&error)) {
+            host.meters().add(disk::ERRORS_METER, 1);
+            host.sleep(LOOK_INTERVAL / 2).await;
+        }
+    }
+}
+
+fn write_test_file(disk: &dyn Disk) -> io::Result<()> {
+    let file = disk.open(TEST_FILE)?;
+    file.write_at(0, &[b"larkfs writes this file to test the disk\n"])?;
+    file.sync()
+}

@@ -1,0 +1,87 @@
+//! A node's tests of its own link and disk.
+//!
+//! A machine can renew its lease and answer probes, and still be unable to do its work. Only the machine itself says
+//! so, with each renewal, and the chair then quarantines it. No node can have another quarantined, so a sick node, to
+//! which all others look sick, harms none of them.
+
+mod disk;
+mod link;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::select;
+use larkfs_host::Signal;
+use larkfs_map::Ailment;
+use larkfs_replica::RaftGroup;
+
+use crate::membership::Local;
+
+/// A new finding is sent this many times more than renewals alone would send it, because the link may be lossy.
+const EXTRA_REPORTS: usize = 4;
+const EXTRA_REPORT_GAP: Duration = Duration::from_millis(60);
+
+/// What the tests last found.
+#[derive(Default)]
+pub struct SelfTest {
+    link: Cell<Option<Ailment>>,
+    disk: Cell<Option<Ailment>>,
+    changed: Signal,
+}
+
+impl SelfTest {
+    /// A sick link comes first, because it also keeps others waiting for the node's tokens and locks.
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.link.get().or(self.disk.get())
+    }
+}
+
+impl Local {
+    pub fn start_self_tests(self: &Rc<Self>) {
+        self.host().spawn(self.clone().keep_testing_link());
+        self.host().spawn(self.clone().keep_testing_disk());
+        self.host().spawn(self.clone().follow_quarantine());
+    }
+
+    async fn record_finding(&self, of_test: &Cell<Option<Ailment>>, finding: Option<Ailment>) {
+        let earlier = of_test.replace(finding);
+        if earlier.is_some() == finding.is_some() {
+            return;
+        }
+        self.self_test.changed.notify();
+        let Some(ailment) = finding else {
+            return tracing::info!("this node has passed its self-test again");
+        };
+        tracing::error!("this node is sick: {ailment}");
+        self.host().meters().add("council_self_tests_failed", 1);
+        // With a sick link, the chair may be unable to commit its own quarantine.
+        if ailment.is_of_link() {
+            self.replicas.resign(RaftGroup::Council);
+        }
+        for _ in 0..EXTRA_REPORTS {
+            self.renewal.prompt();
+            self.host().sleep(EXTRA_REPORT_GAP).await;
+        }
+    }
+
+    /// Gives up the node's leaderships when it is quarantined, and takes none until it is released.
+    async fn follow_quarantine(self: Rc<Self>) {
+        let mut was_quarantined = false;
+        loop {
+            let changed = select(self.atlas.members_changed().notified(), self.self_test.changed.notified());
+            let ailment = self.view.map().ailment_of(self.view.me());
+            self.replicas.set_sick(ailment.is_some() || self.self_test.link.get().is_some());
+            match (ailment, std::mem::replace(&mut was_quarantined, ailment.is_some())) {
+                (Some(ailment), false) => {
+                    tracing::warn!("this node is quarantined, and others take its duties: {ailment}");
+                    self.host().meters().add("council_quarantines", 1);
+                    self.replicas.held().into_iter().for_each(|group| self.replicas.resign(group));
+                }
+                (None, true) => tracing::info!("this node is out of quarantine"),
+                _ => {}
+            }
+            changed.await;
+        }
+    }
+}

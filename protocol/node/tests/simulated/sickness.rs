@@ -1,0 +1,202 @@
+//! Machines that are sick, and not dead; and machines that are only slow, and must not be taken for sick.
+
+use std::time::Duration;
+
+use larkfs_base::MIB;
+use larkfs_node::Verdict;
+use larkfs_world::{Computer, DiskFaults, DiskHang, LinkFault};
+
+use crate::studio::{LOST_AFTER, Studio, seconds};
+
+/// One more than a group has, so that there is somewhere to rebuild.
+const NODES: usize = 13;
+const SCENE_BYTES: usize = 300_000;
+const STALL_MAX: Duration = Duration::from_secs(5);
+
+/// A cluster with some data, and the manager of its root directory.
+fn studio_and_manager(seed: u64) -> (Studio, usize) {
+    let studio = Studio::up(seed, NODES);
+    (0..NODES).for_each(|index| studio.save(index, &format!("first {index}"), MIB));
+    let manager = studio.index_of(studio.map(0).shards[0].replicas[0].node);
+    (studio, manager)
+}
+
+/// Saves and reads for `span` on nodes other than `victim`, none of which may stall.
+fn work_beside(studio: &Studio, victim: usize, span: Duration) {
+    let (worked, [writer, reader]) = (studio.stopwatch(), [1, 2].map(|step| (victim + step) % NODES));
+    while worked() < span {
+        let (name, taken) = (format!("scene {:?}", studio.world.now()), studio.stopwatch());
+        studio.save(writer, &name, SCENE_BYTES);
+        assert!(taken() < STALL_MAX, "a save took {:?}", taken());
+        studio.assert_holds(reader, &name, SCENE_BYTES);
+        studio.run_for(seconds(0.3));
+    }
+}
+
+/// Whether status names `index`, and says `what` is wrong with it.
+fn is_named(studio: &Studio, index: usize, what: &str) -> bool {
+    let concerns = studio.status((index + 1) % NODES).concerns;
+    concerns.iter().any(|concern| concern.starts_with(&format!("ws{index} ")) && concern.contains(what))
+}
+
+fn has_slots(studio: &Studio, index: usize) -> bool {
+    let map = studio.map((index + 1) % NODES);
+    let holders = map.groups.iter().flat_map(|group| &group.slots).flat_map(|slot| slot.holders());
+    holders.map(|node| map.members[&node].address).any(|at| at == studio.computers[index].address())
+}
+
+fn sicken_link(fault: LinkFault) -> impl Fn(&Computer) {
+    move |computer| computer.sicken_link(Some(fault), Some(fault))
+}
+
+/// The victim is a manager, a store and a token holder, and then the same as the council's leader.
+fn goes_through_quarantine(what: &str, sicken: impl Fn(&Computer), heal: impl Fn(&Computer)) {
+    for is_chair in [false, true] {
+        let (studio, manager) = studio_and_manager(u64::from(is_chair));
+        let victim =
+            if is_chair { studio.index_of(studio.status(0).council_leader.unwrap()) } else { manager };
+        let (other, id) = ((victim + 1) % NODES, studio.id(victim));
+        sicken(&studio.computers[victim]);
+        work_beside(&studio, victim, seconds(25.0));
+        assert!(is_named(&studio, victim, what), "{:#?}", studio.status(other));
+        assert_eq!(studio.status(other).health, Verdict::Degraded);
+        assert!(studio.status(victim).concerns.iter().any(|concern| concern.contains(what)));
+
+        // The wait begins again when the council's leader changes, as it does once the old one has lost its seat.
+        work_beside(&studio, victim, LOST_AFTER * 3 / 2);
+        assert!(!has_slots(&studio, victim) && is_named(&studio, victim, what));
+        assert!(!studio.status(other).council.contains(&id));
+        assert_eq!(studio.count("council_quarantines"), 1);
+
+        heal(&studio.computers[victim]);
+        studio.wait_until_ok(other, seconds(60.0));
+        assert!(has_slots(&studio, victim) && !is_named(&studio, victim, what));
+        assert_eq!(studio.count("council_quarantines"), 1);
+        (0..NODES).for_each(|index| studio.assert_holds(victim, &format!("first {index}"), MIB));
+    }
+}
+
+#[test]
+fn a_node_that_loses_large_packets_is_named_replaced_and_taken_back() {
+    goes_through_quarantine("MTU", sicken_link(LinkFault::DropsLargePackets), Computer::heal_link);
+}
+
+#[test]
+fn a_node_without_tcp_is_named_replaced_and_taken_back() {
+    goes_through_quarantine("firewall", sicken_link(LinkFault::BlocksConnections), Computer::heal_link);
+}
+
+#[test]
+fn a_node_with_a_lossy_link_is_named_replaced_and_taken_back() {
+    goes_through_quarantine("loses many packets", sicken_link(LinkFault::Loses(0.3)), Computer::heal_link);
+}
+
+#[test]
+fn a_node_with_a_hung_disk_is_named_replaced_and_taken_back() {
+    goes_through_quarantine("disk does not answer", |it| it.hang_disk(DiskHang::Writes), Computer::heal_disk);
+}
+
+#[test]
+fn a_node_with_a_failing_disk_is_named_replaced_and_taken_back() {
+    let faults = DiskFaults { write_errors: 1.0, prefix: "fragments", ..DiskFaults::default() };
+    let heal = |it: &Computer| it.disk().set_faults(DiskFaults::default());
+    goes_through_quarantine("returning errors", |it| it.disk().set_faults(faults), heal);
+}
+
+#[test]
+fn a_disk_that_fails_every_read_stays_out_although_nobody_reads_it_any_longer() {
+    let (studio, victim) = studio_and_manager(1);
+    let faults = DiskFaults { read_errors: 1.0, prefix: "fragments", ..DiskFaults::default() };
+    studio.computers[victim].disk().set_faults(faults);
+    for index in 0..NODES {
+        (0..NODES).for_each(|reader| studio.assert_holds(reader, &format!("first {index}"), MIB));
+        studio.run_for(seconds(1.0));
+    }
+    let id = studio.id(victim);
+    assert!(!studio.run_until(seconds(40.0), || studio.running().any(|node| node.view().map().is_up(id))));
+}
+
+#[test]
+fn an_idle_cluster_finds_a_sick_link_and_a_hung_disk_whose_user_goes_on_saving() {
+    let (studio, _) = studio_and_manager(2);
+    studio.run_for(seconds(60.0));
+    sicken_link(LinkFault::DropsLargePackets)(&studio.computers[6]);
+    studio.computers[9].hang_disk(DiskHang::Everything);
+    studio.run_for(seconds(35.0));
+    assert!(is_named(&studio, 6, "MTU") && is_named(&studio, 9, "disk does not answer"));
+    studio.save(9, "scene", MIB);
+    studio.assert_holds(9, "first 0", MIB);
+    assert_eq!(studio.count("council_leases_lost"), 0);
+}
+
+/// Each start used to count as a return, so the node was never given up.
+#[test]
+fn a_node_that_keeps_crashing_is_named_replaced_and_taken_back() {
+    for life_s in [0.0, 4.0, 12.0] {
+        let studio = studio_and_manager(3).0;
+        let (victim, looped) =
+            (studio.index_of(studio.status(0).council_leader.unwrap()), studio.stopwatch());
+        while looped() < LOST_AFTER * 5 / 2 {
+            studio.kill(victim);
+            work_beside(&studio, victim, seconds(1.0));
+            studio.finish(studio.start(victim, studio.through((victim + 1) % NODES))).unwrap();
+            work_beside(&studio, victim, seconds(life_s));
+        }
+        assert!(is_named(&studio, victim, "keeps crashing") && !has_slots(&studio, victim), "{life_s} s");
+        studio.wait_until_ok(victim, seconds(60.0));
+        assert!(has_slots(&studio, victim));
+    }
+}
+
+#[test]
+fn a_fault_that_comes_and_goes_soon_keeps_its_node_out() {
+    let (studio, victim) = studio_and_manager(4);
+    for _ in 0..8 {
+        sicken_link(LinkFault::BlocksConnections)(&studio.computers[victim]);
+        work_beside(&studio, victim, seconds(12.0));
+        studio.computers[victim].heal_link();
+        work_beside(&studio, victim, seconds(12.0));
+    }
+    assert!(studio.count("council_quarantines") <= 3);
+}
+
+#[test]
+fn two_sick_nodes_cost_no_healthy_node_its_duties_or_its_lease() {
+    let (studio, first) = studio_and_manager(5);
+    let second = (first + NODES - 1) % NODES;
+    sicken_link(LinkFault::Loses(0.3))(&studio.computers[first]);
+    sicken_link(LinkFault::BlocksConnections)(&studio.computers[second]);
+    work_beside(&studio, first, seconds(30.0));
+    for index in (0..NODES).filter(|index| ![first, second].contains(index)) {
+        let meters = studio.computers[index].host().meters().read().counters;
+        assert!(
+            !meters.contains_key("council_self_tests_failed") && !meters.contains_key("council_leases_lost")
+        );
+    }
+    assert_eq!(studio.count("council_quarantines"), 2);
+}
+
+#[test]
+fn a_link_that_is_full_slow_or_a_little_lossy_and_a_slow_disk_are_not_sick() {
+    let (studio, victim) = studio_and_manager(6);
+    studio.computers[victim].set_link_rate(Some(5_000_000));
+    let saves: Vec<_> = (0..8).map(|file| studio.saving(victim, &format!("large {file}"), 2 * MIB)).collect();
+    studio.computers[(victim + 3) % NODES].set_link_delay(seconds(0.3));
+    studio.computers[(victim + 4) % NODES].set_connection_delay(seconds(0.5));
+    sicken_link(LinkFault::Loses(0.02))(&studio.computers[(victim + 5) % NODES]);
+    studio.computers[(victim + 6) % NODES].set_disk_latency(seconds(4.0));
+    while !saves.iter().all(|save| save.is_ready()) {
+        studio.save((victim + 1) % NODES, &format!("scene {:?}", studio.world.now()), SCENE_BYTES);
+    }
+    assert_eq!(studio.count("council_self_tests_failed"), 0);
+}
+
+/// As in an overload that all share.
+#[test]
+fn when_many_nodes_fail_their_tests_at_once_none_is_kept_from_its_duties() {
+    let (studio, _) = studio_and_manager(7);
+    studio.computers.iter().for_each(|computer| computer.set_connection_delay(seconds(3.0)));
+    studio.run_for(seconds(30.0));
+    assert!(studio.count("council_self_tests_failed") > 2 && studio.count("council_quarantines") <= 2);
+    assert_eq!(studio.count("council_leases_lost"), 0);
+}
