@@ -38,6 +38,9 @@ pub struct Sim {
     /// Strike once, late and for this long, and hold the other nodes' calls to 5 s
     #[arg(long, value_name = "SECONDS", conflicts_with = "faults")]
     lone_fault: Option<u64>,
+    /// Make the lone fault a sick machine, or else add one to each seed's faults
+    #[arg(long, conflicts_with = "faults")]
+    sick: bool,
     /// Hold up one message in 500 for up to this long, and all behind it on its connection
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "lone_fault")]
     stragglers: Option<u64>,
@@ -50,8 +53,9 @@ pub struct Sim {
 }
 
 fn parse_harm(name: &str) -> Result<Harm, String> {
-    let found = Harm::ALL.into_iter().find(|harm| format!("{harm:?}").eq_ignore_ascii_case(name));
-    found.ok_or_else(|| format!("the faults are {:?}", Harm::ALL))
+    let all = [&Harm::ALL[..], &Harm::SICKNESSES].concat();
+    let found = all.iter().copied().find(|harm| format!("{harm:?}").eq_ignore_ascii_case(name));
+    found.ok_or_else(|| format!("the faults are {all:?}"))
 }
 
 impl Sim {
@@ -62,6 +66,8 @@ impl Sim {
             let late = self.stragglers.map(Duration::from_millis);
             let drawn = late.into_iter().fold(drawn, Scenario::with_stragglers);
             let struck = match self.lone_fault {
+                Some(seconds) if self.sick => drawn.with_lone_sickness(Duration::from_secs(seconds)),
+                None if self.sick => drawn.with_added_sickness(),
                 Some(seconds) => drawn.with_lone_fault(Duration::from_secs(seconds)),
                 None if self.faults.is_empty() => drawn,
                 None => drawn.with_harms(&self.faults),

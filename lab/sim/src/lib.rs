@@ -11,6 +11,7 @@ mod mount;
 mod nemesis;
 mod run;
 mod scenario;
+mod sickness;
 mod studio;
 
 pub use batch::{Tally, run_seeds};

@@ -19,10 +19,14 @@ const CHANGE_TIME: Duration = Duration::from_millis(6);
 const UNDRAIN_TRIES: usize = 10;
 
 type Undo = Box<dyn FnOnce(&mut Studio)>;
+/// A fault that strikes again and again. It is called at each tick, for as long as it returns true.
+type Relapse = Box<dyn FnMut(&mut Studio) -> bool>;
 
 #[derive(Default)]
 pub(crate) struct Nemesis {
     undos: Vec<(Duration, Undo)>,
+    /// Each with the time at which it ends.
+    pub relapses: Vec<(Duration, Relapse)>,
     /// The one station whose stored data may be destroyed in this run.
     pub victim: Option<usize>,
     /// Copies of the disks from a while ago.
@@ -36,6 +40,7 @@ impl Nemesis {
     pub fn undo_due(&mut self, studio: &mut Studio) {
         let now = studio.world.now();
         self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo(studio));
+        self.relapses.retain_mut(|(until, relapse)| now < *until && relapse(studio));
     }
 
     pub fn undo_all(&mut self, studio: &mut Studio) {
@@ -85,6 +90,9 @@ impl Nemesis {
         if harm == Harm::OldDisk && !studio.first_backups.is_empty() && studio.random.bool() {
             order.sort_unstable();
         }
+        if Harm::SICKNESSES.contains(&harm) && studio.random.u8(..3) == 0 {
+            order.sort_by_key(|&index| !studio.is_chair(index));
+        }
         let index = if harm.destroys() { *self.victim.get_or_insert(order[0]) } else { order[0] };
         if !order.contains(&index) {
             return;
@@ -123,6 +131,7 @@ impl Nemesis {
                 self.harm_disk(studio, harm, computer, span);
             }
             Harm::GoneForGood => lose_power(studio, index, Duration::MAX),
+            _ if Harm::SICKNESSES.contains(&harm) => self.sicken(studio, harm, index, span),
             _ => self.hinder(studio, harm, &order, span),
         }
         if harm == Harm::TornPowerLoss {
@@ -131,7 +140,7 @@ impl Nemesis {
         }
     }
 
-    fn later(&mut self, studio: &Studio, span: Duration, undo: impl FnOnce(&mut Studio) + 'static) {
+    pub fn later(&mut self, studio: &Studio, span: Duration, undo: impl FnOnce(&mut Studio) + 'static) {
         self.undos.push((studio.world.now() + span, Box::new(undo)));
     }
 
@@ -224,7 +233,7 @@ impl Nemesis {
 }
 
 /// What the names of the store's files start with.
-const FRAGMENT_FILES: &str = "frag";
+pub(crate) const FRAGMENT_FILES: &str = "frag";
 
 /// Runs until some node is a little way into a save or a change of names, and returns that node.
 fn await_change(studio: &mut Studio) -> Option<usize> {

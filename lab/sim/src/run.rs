@@ -58,6 +58,12 @@ pub fn run(scenario: &Scenario) -> Verdict {
     }
     check_turns(&studio, &mut report);
     if scenario.lone_fault {
+        let victim = history.outages.first().map(|outage| outage.node);
+        let is_misjudged =
+            |&index: &usize| Some(index) != victim && studio.meter(index, "council_self_tests_failed") > 0;
+        if let Some(index) = (0..studio.stations.len()).find(is_misjudged) {
+            report.fail(Promise::Progress, format!("the healthy node {index} took itself for sick"));
+        }
         check_stalls(&history, studio.power_back_at, &mut report);
     }
     studio.count("calls", history.events.len() as u64);

@@ -44,6 +44,20 @@ pub enum Harm {
     EmptyDisk,
     OldDisk,
     GoneForGood,
+    LostLargePackets,
+    /// 30% of them.
+    LostPackets,
+    /// Only datagrams pass.
+    NoTcp,
+    HungDisk,
+    /// Every read or every write of fragments fails.
+    FailingDisk,
+    /// In any file, found at a restart.
+    BadSector,
+    TruncatedDatabase,
+    CrashLoop,
+    /// Another machine keeps starting with a copy of the disk.
+    Clone,
 }
 
 impl Harm {
@@ -55,12 +69,19 @@ impl Harm {
          DiskErrors, BitFlips, EmptyDisk, OldDisk, GoneForGood]
     };
 
+    /// The faults of a machine that is sick, and not dead. No seed draws them by itself.
+    #[rustfmt::skip]
+    pub const SICKNESSES: [Harm; 9] = {
+        use Harm::*;
+        [LostLargePackets, LostPackets, NoTcp, HungDisk, FailingDisk, BadSector, TruncatedDatabase, CrashLoop, Clone]
+    };
+
     /// Whether it can destroy what a node has synced. A save is promised to survive one such loss.
     pub(crate) fn destroys(self) -> bool {
         matches!(
             self,
             Harm::DiskErrors | Harm::BitFlips | Harm::EmptyDisk | Harm::OldDisk | Harm::GoneForGood
-        )
+        ) || matches!(self, Harm::FailingDisk | Harm::BadSector | Harm::TruncatedDatabase)
     }
 }
 
@@ -149,6 +170,19 @@ impl Scenario {
             latecomers: 0,
             ..self
         }
+    }
+
+    /// Like [`with_lone_fault`](Self::with_lone_fault), but the fault is a sickness.
+    pub fn with_lone_sickness(self, span: Duration) -> Scenario {
+        let sickness = Harm::SICKNESSES[self.seed as usize % Harm::SICKNESSES.len()];
+        Scenario { harms: vec![sickness], ..self.with_lone_fault(span) }
+    }
+
+    /// Adds a sickness to the seed's own faults. Not a clone, which would rightly take the place of a dead machine.
+    pub fn with_added_sickness(self) -> Scenario {
+        let sickness = Harm::SICKNESSES[self.seed as usize % (Harm::SICKNESSES.len() - 1)];
+        let harms = [&self.harms[..], &[sickness]].concat();
+        self.with_harms(&harms)
     }
 
     /// For one seed in four, the first old disk is from this soon after the founding.

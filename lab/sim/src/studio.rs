@@ -23,7 +23,7 @@ const FIRST_DISK_HALT: &str = "start it again and it will catch up";
 const NOTICE_TIME_MAX: Duration = Duration::from_millis(400);
 pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(20);
 const TICK: Duration = Duration::from_millis(50);
-const RESTART_PAUSE: Duration = Duration::from_millis(500);
+pub(crate) const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) type Client = Worker<SimulatedMount, Box<dyn Fn(Line)>>;
 
@@ -117,16 +117,29 @@ impl Studio {
         }
     }
 
-    fn boot(&mut self, index: usize, entry: Entry) {
-        self.collect_meters(index);
-        let (scenario, station) = (&self.scenario, &mut self.stations[index]);
-        station.computer.restart();
-        station.host = station.computer.host();
+    /// Of the station's present process, or its last.
+    pub fn meter(&self, index: usize, name: &str) -> u64 {
+        self.stations[index].host.meters().count(name)
+    }
+
+    pub fn is_chair(&self, index: usize) -> bool {
+        matches!(&self.stations[index].state, State::Up { node, .. } if node.is_council_leader())
+    }
+
+    pub fn config(&self, index: usize, entry: Entry) -> Config {
+        let scenario = &self.scenario;
         let mut settings = Settings::new(entry, format!("c{index}"), scenario.capacity_bytes);
         (settings.data_fragments_max, settings.lost_after) =
             (scenario.data_fragments_max, scenario.lost_after);
         settings.zone = index.checked_rem(scenario.zones).map(|zone| format!("z{zone}"));
-        let config = Config { scrub_period: SCRUB_PERIOD, ..Config::new(settings, scenario.cache_bytes) };
+        Config { scrub_period: SCRUB_PERIOD, ..Config::new(settings, scenario.cache_bytes) }
+    }
+
+    fn boot(&mut self, index: usize, entry: Entry) {
+        self.collect_meters(index);
+        let (config, station) = (self.config(index, entry), &mut self.stations[index]);
+        station.computer.restart();
+        station.host = station.computer.host();
         let (rpc, kernel) = (station.computer.rpc(), Rc::new(GreedyKernel::default()));
         let for_node = kernel.clone();
         let started = station.computer.spawn(async move { Node::start(&rpc, config, for_node).await });

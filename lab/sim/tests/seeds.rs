@@ -1,6 +1,7 @@
 //! A fixed set of seeds. To look into one that fails, run `larkfs-lab sim --seed S [--faults HARM]`.
 
 use std::thread;
+use std::time::Duration;
 
 use larkfs_sim::{Harm, Scenario, Tally, run, run_seeds};
 
@@ -30,6 +31,20 @@ fn each_kind_of_fault_by_itself_breaks_no_promise() {
     for harm in Harm::ALL {
         assert!(tally.counts.contains_key(&format!("fault_{harm:?}")), "{harm:?} never struck");
     }
+}
+
+#[test]
+fn one_sick_machine_stalls_no_other_for_over_five_seconds() {
+    let lone = |seed| Scenario::draw(seed).with_lone_sickness(Duration::from_secs(14));
+    let tally = hold_every_promise((0..2 * Harm::SICKNESSES.len() as u64).map(lone));
+    for harm in Harm::SICKNESSES {
+        assert!(tally.counts.contains_key(&format!("fault_{harm:?}")), "{harm:?} never struck");
+    }
+}
+
+#[test]
+fn a_sick_machine_among_other_faults_breaks_no_promise() {
+    hold_every_promise((200..216).map(|seed| Scenario::draw(seed).with_added_sickness()));
 }
 
 #[test]
