@@ -3,6 +3,9 @@
 //! A fragment enters the index, and its put is answered, only after that sync. A cell or range is used
 //! again only after the cell is durably empty. If anything in a batch fails, all of it has failed, and what
 //! it wrote is erased by the next.
+//!
+//! On a disk with no room for a second copy, a damaged fragment is written over in place. That is safe through a
+//! power cut, because the new bytes differ from the old only where the old are damaged.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -29,6 +32,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub enum Change {
     Put(Fragment, Rope),
+    /// The right bytes of a fragment that is here already, to be written over it.
+    Overwrite(Fragment, Rope),
     /// Claims that have left the index. With none, it just waits for the changes before it.
     Erase(Vec<Claim>),
 }
@@ -49,6 +54,8 @@ struct Writes {
     punches: Vec<Range<u64>>,
     erasures: Vec<Claim>,
     puts: Vec<(Fragment, Claim, Rope)>,
+    /// Bodies, each with its offset in the file.
+    overwrites: Vec<(u64, Rope)>,
 }
 
 impl Writes {
@@ -56,11 +63,14 @@ impl Writes {
         for range in &self.punches {
             let _only_costs_space = file.punch_hole(range.start, range.end - range.start);
         }
-        if self.erasures.is_empty() && self.puts.is_empty() {
+        if self.erasures.is_empty() && self.puts.is_empty() && self.overwrites.is_empty() {
             return Ok(());
         }
         for claim in &self.erasures {
             file.write_at(format::cell_offset(claim.place.cell), &[&EMPTY_CELL])?;
+        }
+        for (offset, body) in &self.overwrites {
+            file.write_at(*offset, &body.pieces().iter().map(|piece| &piece[..]).collect::<Vec<_>>())?;
         }
         for (fragment, Claim { place, bytes }, body) in &self.puts {
             // Whole pages, so that the kernel need not first read what was there.
@@ -76,7 +86,18 @@ impl Writes {
 
 impl Store {
     pub fn has_room_to_restore(&self, fragment: Fragment) -> bool {
-        self.admits(fragment, &Purpose::Replacing(vec![fragment.segment]))
+        self.has(fragment) || self.admits(fragment, &Purpose::Replacing(vec![fragment.segment]))
+    }
+
+    /// Stores a whole fragment durably, in place of any copy that it has. It may use the reserve.
+    pub async fn restore(&self, blocks: Blocks) -> Result<(), PutError> {
+        let (fragment, is_whole) = (blocks.fragment(), blocks.range() == (0..blocks.fragment().blocks()));
+        let purpose = Purpose::Replacing(vec![fragment.segment]);
+        // A new place is preferred, because the old one may lie on a bad sector.
+        if is_whole && self.has(fragment) && !self.admits(fragment, &purpose) {
+            return self.submit(Change::Overwrite(fragment, blocks.into_body())).await;
+        }
+        self.put(fragment, blocks.into_body(), purpose).await
     }
 
     fn admits(&self, fragment: Fragment, purpose: &Purpose) -> bool {
@@ -167,6 +188,7 @@ impl Store {
     fn plan(&self, batch: u64, mut erasures: Vec<Claim>) -> (Writes, Vec<Answer>) {
         let (queue, mut index) = (&self.0.queue, self.0.index.borrow_mut());
         let (mut puts, mut answers, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut overwrites = Vec::new();
         while batch_bytes < BATCH_BYTES_MAX
             && let Some((change, answer)) = queue.waiting.borrow_mut().pop_front()
         {
@@ -177,12 +199,16 @@ impl Store {
                     batch_bytes += claim.bytes;
                     puts.push((fragment, claim, body));
                 }
+                // A fragment that has been deleted meanwhile needs no mending.
+                Change::Overwrite(fragment, body) => {
+                    overwrites.extend(index.place(fragment).map(|place| (place.offset, body)))
+                }
                 Change::Erase(claims) => erasures.extend(claims),
             }
         }
         queue.bytes.update(|bytes| bytes - batch_bytes);
         let keep_bytes = self.0.room.warm_limit_bytes(&index);
-        (Writes { batch, punches: index.cool(keep_bytes), erasures, puts }, answers)
+        (Writes { batch, punches: index.cool(keep_bytes), erasures, puts, overwrites }, answers)
     }
 
     /// Returns what the next batch must erase.

@@ -137,12 +137,6 @@ impl Store {
         }
     }
 
-    /// Stores a whole fragment durably, in place of any copy that it has. It may use the reserve.
-    pub async fn restore(&self, blocks: Blocks) -> Result<(), PutError> {
-        let fragment = blocks.fragment();
-        self.put(fragment, blocks.into_body(), Purpose::Replacing(vec![fragment.segment])).await
-    }
-
     /// Returns once the fragments are durably gone, or the disk has failed to say so.
     pub async fn delete(&self, fragments: Vec<Fragment>) {
         for fragment in &fragments {

@@ -301,3 +301,35 @@ fn an_unreadable_sector_of_the_table_costs_only_the_fragments_that_it_lists() {
         }
     }
 }
+
+/// Found by the simulator: among three full disks nothing can be moved, so the damage stayed for good.
+#[test]
+fn a_damaged_fragment_is_mended_on_a_disk_with_no_room_for_a_second_copy() {
+    for changes_before_power_cut in [0, 1, 2, u32::MAX] {
+        let world = World::new(changes_before_power_cut.into());
+        let computer = world.add_computer();
+        let (view, store) = open(&computer);
+        let (file, disk) = (computer.disk().mount().open("fragments").unwrap(), computer.disk().clone());
+        let fragment = blocks(0, 2 * MIB).fragment();
+        let mended = computer.spawn(async move {
+            put(&view, blocks(0, 2 * MIB), 1, Purpose::User).await.unwrap();
+            assert_eq!(fill(&view, 1..1000, Purpose::User).await, PutError::Full);
+            file.write_at(128 * KIB as u64 + 5000, &[&[3]]).unwrap();
+            assert!(!store.is_sound(fragment).await && store.has_room_to_restore(fragment));
+            disk.lose_power_after(changes_before_power_cut);
+            store.restore(blocks(0, 2 * MIB)).await.is_ok()
+        });
+        assert!(world.run_until(Duration::from_secs(60), || mended.is_ready() || !computer.is_running()));
+        let is_mended = mended.take() == Some(true);
+        assert!(is_mended || changes_before_power_cut < u32::MAX);
+        assert!(computer.disk().used_bytes() <= CAPACITY);
+
+        computer.lose_power();
+        computer.restart();
+        let (_, store) = open(&computer);
+        computer.run(async move {
+            assert!(store.read(fragment, 2..fragment.blocks()).await.is_ok());
+            assert!(store.is_sound(fragment).await || !is_mended);
+        });
+    }
+}
