@@ -76,10 +76,10 @@ impl Seat {
             reports.retain(|node, _| {
                 map.members.get(node).is_some_and(|member| member.standing != Standing::Lost)
             });
-            let space = reports.values().map(|filed| filed.report.space).sum();
-            self.space.set((now, space));
-            // The shards of a node that is down are reported by their new managers.
+            // Nobody can use the room of a node that is down, and its last report still counts what has been deleted
+            // since. Its shards are reported by their new managers.
             let of_those_up = reports.iter().filter(|&(&node, _)| map.is_up(node));
+            self.space.set((now, of_those_up.clone().map(|(_, filed)| filed.report.space).sum()));
             let mut garbage: Garbage = of_those_up.map(|(_, filed)| filed.report.garbage).sum();
             // Until they have, writers must not take the cluster for full.
             if (garbage.shards as usize) < map.shards.len() {

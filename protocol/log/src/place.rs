@@ -164,12 +164,15 @@ impl Log {
                 fragment_bytes,
                 mean_fill,
                 may_narrow,
-                may_count_on_absent: false,
+                may_count_on_absent: rewrite.is_none() && self.is_nearly_full(),
                 urgency: wait.map_or(0.0, Wait::urgency),
                 full,
             };
             let mut placement = chooser.choose();
-            if matches!(placement, Err(Unplaced::Full)) && wait.is_some_and(Wait::is_long) {
+            if matches!(placement, Err(Unplaced::Full))
+                && !chooser.may_count_on_absent
+                && wait.is_some_and(Wait::is_long)
+            {
                 chooser.may_count_on_absent = true;
                 placement = chooser.choose();
             }

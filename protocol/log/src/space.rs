@@ -13,9 +13,12 @@ use crate::{Log, SaveError, disk_bytes_for, full_width};
 const PATIENCE_FOR_WIDTH: Duration = Duration::from_secs(1);
 /// Within this time, files that have just been deleted are free.
 const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
+/// Long enough for a save to become as urgent as it gets, and to try a few times more.
+const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(3500);
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
+const NEARLY_FULL_FREE_PERCENT: u64 = 8;
 /// By then a save that waits for the cleaner is as urgent as it gets.
 const SENIORITY_TIME: Duration = Duration::from_millis(2500);
 /// Any more, and those that have waited would all rush at the same room and be refused.
@@ -79,9 +82,14 @@ impl Log {
             || self.has_lately_failed()
     }
 
+    /// Whether live data leaves so little room on the nodes that are up that they should not take over the share
+    /// of a node that is down.
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        self.free_disk_bytes() < self.0.view.cluster_space().usable_bytes / 100 * NEARLY_FULL_FREE_PERCENT
+    }
+
     fn free_disk_bytes(&self) -> u64 {
-        let (disks, garbage) = (self.0.view.cluster_space(), self.0.view.cluster_garbage());
-        disks.usable_bytes.saturating_sub(disks.used_bytes.saturating_sub(garbage.bytes))
+        self.0.view.cluster_space().usable_bytes.saturating_sub(self.0.view.cluster_live_bytes())
     }
 
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
@@ -92,14 +100,17 @@ impl Log {
         if !may_get_room {
             wait.hopeless += pause;
         }
-        if may_get_room || self.free_disk_bytes() > 0 {
+        let is_churning = self.is_churning();
+        if may_get_room || is_churning || self.free_disk_bytes() > 0 {
             wait.seniority += pause;
         }
         host.meters().add("log_waits_for_space", 1);
-        if wait.hopeless >= PATIENCE_WITH_DELETES
+        if wait.hopeless >= if is_churning { PATIENCE_WITH_CHURN } else { PATIENCE_WITH_DELETES }
             || now - wait.began >= PATIENCE_WITH_CLEANER
             || !may_get_room && self.has_lately_failed()
         {
+            tracing::debug!(waited = ?(now - wait.began), space = ?self.0.view.cluster_space(),
+                garbage_bytes = self.0.view.cluster_garbage().bytes, "a save has found no room");
             self.0.failed_for_room.set(Some(now));
             return Err(SaveError::NoSpace);
         }
@@ -117,6 +128,13 @@ impl Log {
         garbage_bytes > borrowed_bytes.max(disks.capacity_bytes / 1000 * GARBAGE_WORTH_A_WAIT_PERMILLE)
             || self.has_room_elsewhere()
                 && slots.any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node))
+    }
+
+    /// Whether the live data would fit but for files that have probably been deleted already. Their room takes a
+    /// second or two to come free, and until then saves may borrow it from the reserve.
+    fn is_churning(&self) -> bool {
+        let disks = self.0.view.cluster_space();
+        disks.freed_bytes > self.0.view.cluster_live_bytes().saturating_sub(disks.usable_bytes)
     }
 
     fn has_room_elsewhere(&self) -> bool {

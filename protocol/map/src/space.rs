@@ -35,6 +35,8 @@ pub struct Space {
     pub metadata_bytes: u64,
     /// The part of `used_bytes` that is still empty, and kept for fragments that are yet to be restored.
     pub owed_bytes: u64,
+    /// What has been deleted in the last few seconds. Under steady churn, about as much is still on its way out.
+    pub freed_bytes: u64,
     /// The capacity of those nodes that have next to no room left for users.
     pub crowded_bytes: u64,
 }
@@ -55,6 +57,7 @@ impl std::iter::Sum for Space {
             used_bytes: all.used_bytes.saturating_add(part.used_bytes),
             metadata_bytes: all.metadata_bytes.saturating_add(part.metadata_bytes),
             owed_bytes: all.owed_bytes.saturating_add(part.owed_bytes),
+            freed_bytes: all.freed_bytes.saturating_add(part.freed_bytes),
             crowded_bytes: all.crowded_bytes.saturating_add(part.crowded_bytes),
         })
     }

@@ -153,6 +153,11 @@ impl View {
         self.0.cluster_space.get()
     }
 
+    /// What is used of all disks, without the garbage that the cleaner can win back.
+    pub fn cluster_live_bytes(&self) -> u64 {
+        self.cluster_space().used_bytes.saturating_sub(self.cluster_garbage().bytes)
+    }
+
     pub fn cluster_garbage(&self) -> Garbage {
         self.0.cluster_garbage.get()
     }

@@ -144,6 +144,7 @@ impl Store {
         }
         let claims: Vec<_> =
             fragments.iter().filter_map(|&it| self.0.index.borrow_mut().remove(it)).collect();
+        self.0.room.note_freed(claims.iter().map(|claim| claim.bytes).sum());
         if !claims.is_empty() {
             let _retried_by_the_next_batch = self.submit(Change::Erase(claims)).await;
         }

@@ -22,13 +22,16 @@ const METADATA_BYTES_MIN: u64 = 4 * MIB as u64;
 /// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
 const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;
 const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
-const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(5);
+/// Freed bytes count for one to two of these, which covers the time from a delete until its room is free.
+const DISK_WATCH_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct Room {
     configured_bytes: u64,
     /// What the file could grow to when the disk was last looked at.
     disk_allows_bytes: Cell<u64>,
     owed_bytes: Cell<u64>,
+    /// In the present period, and in the one before.
+    freed_bytes: Cell<[u64; 2]>,
     metadata_bytes: OnceCell<Box<dyn Fn() -> u64>>,
 }
 
@@ -66,6 +69,7 @@ impl Room {
             configured_bytes,
             disk_allows_bytes: Cell::new(u64::MAX),
             owed_bytes: Cell::new(0),
+            freed_bytes: Cell::default(),
             metadata_bytes: OnceCell::new(),
         }
     }
@@ -86,6 +90,7 @@ impl Room {
             used_bytes,
             metadata_bytes,
             owed_bytes,
+            freed_bytes: self.freed_bytes.get().iter().sum(),
             crowded_bytes: if is_crowded { capacity_bytes } else { 0 },
         }
     }
@@ -95,6 +100,10 @@ impl Room {
         let space = self.space(index);
         let unused = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.stored_bytes());
         unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
+    }
+
+    pub fn note_freed(&self, bytes: u64) {
+        self.freed_bytes.update(|[present, last]| [present + bytes, last]);
     }
 
     pub fn note_disk(&self, disk: DiskSpace, index: &Index) {
@@ -124,6 +133,7 @@ impl Store {
         let host = self.0.view.host();
         loop {
             host.sleep(host.jitter(DISK_WATCH_INTERVAL)).await;
+            self.0.room.freed_bytes.update(|[present, _]| [0, present]);
             self.measure_disk().await;
         }
     }
