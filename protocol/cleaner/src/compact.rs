@@ -48,6 +48,7 @@ impl Cleaner {
             }
             if is_stale && host.now() >= next_survey {
                 (survey, is_stale) = (Survey::take(host, &manager, full_width(&view.map())).await, false);
+                manager.note_segment_bytes(survey.disk_bytes - survey.garbage_bytes);
                 next_survey = host.now() + poll + SURVEY_PAUSE_PER_SEGMENT * survey.segments as u32;
             }
 

@@ -41,6 +41,8 @@ pub struct Survey {
     /// A job has more live bytes than this only if it cannot pay otherwise.
     pub job_bytes: usize,
     pub garbage_bytes: u64,
+    /// What all the shard's segments take of the disks, garbage included.
+    pub disk_bytes: u64,
     pub segments: usize,
 }
 
@@ -83,6 +85,7 @@ impl Survey {
             let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP)).await;
             survey.segments += usages.len();
             for &usage in &usages {
+                survey.disk_bytes += disk_bytes(usage.segment);
                 let need = f64::from(usage.live_bytes) * cost_per_byte / disk_bytes(usage.segment) as f64;
                 if need <= NEED_MAX {
                     let victim = Victim { usage, need };

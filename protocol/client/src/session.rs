@@ -84,6 +84,8 @@ impl Session {
         let (holder, opener) = (session.clone(), session.clone());
         view.rpc().serve(move |_, recall| holder.clone().answer_recall(recall));
         view.rpc().serve(move |_, which| opener.clone().answer_which_open(which));
+        let opener = session.clone();
+        view.rpc().serve(move |_, list| opener.clone().answer_list_open(list));
         view.host().spawn(session.clone().watch_lease());
         session
     }

@@ -2,9 +2,9 @@
 
 use std::rc::Rc;
 
-use larkfs_base::LeaseId;
+use larkfs_base::{Ino, LeaseId};
 use larkfs_host::Work;
-use larkfs_meta::{Answer, Ask, Fact, Found, Purpose, Query, Redirect, Refusal, Serial, Token};
+use larkfs_meta::{Answer, Ask, Attr, Fact, Found, Kind, Purpose, Query, Redirect, Refusal, Serial, Token};
 
 use crate::Manager;
 use crate::facts::{EXTENTS_ASKED_MAX, Facts};
@@ -16,6 +16,10 @@ pub(crate) struct Answering<'a> {
     serial: Serial,
     facts: Vec<Fact>,
     tokens: Vec<Token>,
+    /// The files that this answer has put on the node's open list.
+    listed: Vec<Ino>,
+    /// Whether the right to open the files that it offers is worth a replicated write, as it is for a page of them.
+    is_worth_a_write: bool,
 }
 
 impl Manager {
@@ -57,11 +61,12 @@ impl Manager {
             (found, facts.found, opened)
         });
         let (found, facts, opened) = read.await?;
+        let mut answer = self.answering(lease);
         if let Some(Ok(attr)) = &opened {
-            self.openers.note_told(attr, lease.node);
+            answer.list_as_open(attr);
             self.orphans.note_open(attr.ino);
         }
-        let mut answer = self.answering(lease);
+        answer.is_worth_a_write = matches!(query, Query::List { .. });
         answer.tell(facts);
         match query {
             _ if found.is_err() => {}
@@ -73,17 +78,46 @@ impl Manager {
             Query::List { dir, .. } => answer.grant(Token::Listing(dir)),
             Query::Inode { .. } | Query::TestLock { .. } => {}
         }
-        Ok(answer.finish(found))
+        answer.finish(found).await
     }
 
     pub(crate) fn answering(&self, lease: LeaseId) -> Answering<'_> {
-        Answering { manager: self, lease, serial: self.next_serial(), facts: Vec::new(), tokens: Vec::new() }
+        Answering {
+            manager: self,
+            lease,
+            serial: self.next_serial(),
+            facts: Vec::new(),
+            tokens: Vec::new(),
+            listed: Vec::new(),
+            is_worth_a_write: false,
+        }
     }
 }
 
 impl Answering<'_> {
-    pub fn finish<T>(self, outcome: Result<T, Refusal>) -> Answer<T> {
-        Answer { serial: self.serial, outcome, facts: self.facts, tokens: self.tokens }
+    /// The answer may be delayed here, as it may be by the network.
+    pub async fn finish<T>(self, outcome: Result<T, Refusal>) -> Result<Answer<T>, Redirect> {
+        self.manager.keep_saved_list_true(self.lease.node, &self.listed).await?;
+        Ok(Answer { serial: self.serial, outcome, facts: self.facts, tokens: self.tokens })
+    }
+
+    /// Returns whether the node may open the file without asking.
+    fn offer_right_to_open(&mut self, attr: &Attr) -> bool {
+        let (manager, node) = (self.manager, self.lease.node);
+        if attr.kind != Kind::File || self.listed.first() == Some(&attr.ino) {
+            return true;
+        }
+        let is_offered = manager.has_room_on_list(node, attr)
+            && (self.is_worth_a_write || manager.saved_openers.permits(node, attr.ino));
+        if is_offered {
+            self.list_as_open(attr);
+        }
+        is_offered
+    }
+
+    fn list_as_open(&mut self, attr: &Attr) {
+        self.manager.list_as_open(self.lease.node, attr);
+        self.listed.push(attr.ino);
     }
 
     /// Adds facts, with tokens on the inodes among them.
@@ -91,10 +125,7 @@ impl Answering<'_> {
         self.manager.host().charge(Work::RecordsWritten(facts.len()));
         for mut fact in facts {
             if let Fact::Inode(view) = &mut fact {
-                view.must_ask_to_open = self.manager.must_ask_to_open(&view.attr);
-                if !view.must_ask_to_open {
-                    self.manager.openers.note_told(&view.attr, self.lease.node);
-                }
+                view.must_ask_to_open = !self.offer_right_to_open(&view.attr);
                 self.grant(Token::Inode(view.attr.ino));
             }
             self.facts.push(fact);

@@ -111,7 +111,17 @@ impl Manager {
     /// Makes a change that no holder of a token could notice, and that so waits for none. `plan` may run
     /// several times.
     pub async fn record<T>(&self, plan: impl Fn(&mut Draft<'_>) -> T) -> Result<T, Redirect> {
+        self.record_then(plan, |_| ()).await
+    }
+
+    /// Calls `proposed` at the instant at which the change enters the log.
+    pub(crate) async fn record_then<T>(
+        &self,
+        plan: impl Fn(&mut Draft<'_>) -> T,
+        proposed: impl FnOnce(&T),
+    ) -> Result<T, Redirect> {
         let (planned, batch, effects) = self.draft(self.host().wall_clock(), plan).await;
+        proposed(&planned);
         self.propose(batch, &effects).await?;
         Ok(planned)
     }
@@ -134,9 +144,6 @@ impl Manager {
     }
 
     async fn propose(&self, batch: Batch, effects: &Effects) -> Result<(), Redirect> {
-        if let Some(ino) = effects.born {
-            self.openers.note_birth(ino);
-        }
         let number = self.proposals.borrow_mut().begin(&effects.falsified);
         self.leader.propose(batch).await.map_err(|_| Redirect::NotManager { hint: None })?;
         self.proposals.borrow_mut().end(number, &effects.falsified);

@@ -15,7 +15,7 @@
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
 //! | `orphans`, `pending` | clearing away, a little at a time, what a removal, a truncation or an overwrite has left |
 //! | `lock_waits` | waiting for locks, and detecting deadlocks |
-//! | `openers` | for whom a removed file must be kept |
+//! | `openers`, `saved_openers` | for whom a removed file must be kept |
 
 mod ask;
 mod commit;
@@ -32,6 +32,7 @@ mod participant;
 mod pending;
 mod recall;
 mod roll;
+mod saved_openers;
 mod submit;
 mod tokens;
 

@@ -17,6 +17,7 @@ use crate::doubt::Proposals;
 use crate::lock_waits::LockWaits;
 use crate::openers::Openers;
 use crate::orphans::Orphans;
+use crate::saved_openers::SavedOpeners;
 use crate::tokens::Tokens;
 
 pub struct Manager {
@@ -46,6 +47,7 @@ pub struct Manager {
     pub(crate) merged: Signal,
     pub(crate) orphans: Orphans,
     pub(crate) openers: Openers,
+    pub(crate) saved_openers: SavedOpeners,
     /// The old intents are known, the roll has been called, or an intent has been resolved.
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
@@ -76,6 +78,7 @@ impl Manager {
             merged: Signal::default(),
             orphans: Orphans::default(),
             openers: Openers::default(),
+            saved_openers: SavedOpeners::default(),
             unblocked: Signal::default(),
             unlocked: Signal::default(),
             lock_waits: LockWaits::default(),
@@ -88,13 +91,17 @@ impl Manager {
         manager.spawn(manager.clone().sweep_ended_holders());
         manager.spawn(manager.clone().recall_lagging_times());
         manager.spawn(manager.clone().reap_orphans());
-        manager.spawn(manager.clone().question_openers());
+        manager.spawn(manager.clone().keep_lists_short());
         manager.spawn(manager.clone().merge_inherited());
         manager
     }
 
-    /// Picks up the transactions of earlier terms, and calls the roll.
+    /// Picks up the open lists and transactions of earlier terms, and calls the roll.
     async fn take_over(self: Rc<Self>) {
+        let (enrolments, next_ino, saved_lists) =
+            self.applied(|state| (state.enrolments(), state.next_ino(), state.open_lists())).await;
+        self.openers.recover(&enrolments, next_ino, &saved_lists);
+        self.saved_openers.recover(saved_lists);
         let (intents, decisions, roll) =
             self.applied(|state| (state.intents(), state.decisions(), state.roll().collect())).await;
         intents.into_iter().for_each(|intent| self.watch_intent(intent));

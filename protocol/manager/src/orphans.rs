@@ -1,17 +1,17 @@
 //! Deleting inodes that have no name left, once nobody has them open.
 //!
-//! The manager asks, for a batch of orphans, each node that could have one open. That is every node that the shard
-//! has answered, unless `openers` knows better.
+//! The manager asks, for a batch of orphans, each node that may have one open by its list in `openers`. An orphan that
+//! a node has claimed is not put to the others again until that node lets go of it.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::Ino;
-use larkfs_host::Signal;
-use larkfs_meta::WhichOpen;
+use larkfs_base::{Ino, NodeId};
+use larkfs_host::{Signal, Work};
+use larkfs_meta::{Kind, WhichOpen};
 use larkfs_shard::{Enrolment, Obstacle, Presence};
 
 use crate::{Failure, Manager};
@@ -21,6 +21,8 @@ const GRACE: Duration = Duration::from_secs(1);
 /// A node that is away keeps what it may have open for this long.
 const ABSENCE_MAX: Duration = Duration::from_secs(600);
 const ORPHANS_PER_ROUND_MAX: usize = 16_384;
+/// An orphan beyond this many is put to all the nodes that may have it open, in every round.
+const CLAIMS_REMEMBERED_MAX: usize = 262_144;
 /// Inodes and extents together.
 const RECORDS_PER_COMMIT_MAX: usize = 512;
 
@@ -29,6 +31,8 @@ pub(crate) struct Orphans {
     pub added: Signal,
     /// Orphans of this round that nobody has claimed so far.
     unclaimed: RefCell<BTreeSet<Ino>>,
+    /// For each orphan that was kept in its last round, one node that claimed it.
+    claimants: RefCell<BTreeMap<Ino, NodeId>>,
 }
 
 impl Orphans {
@@ -39,15 +43,6 @@ impl Orphans {
 }
 
 impl Manager {
-    fn could_have_open(&self, Enrolment { lease, presence }: Enrolment, ino: Ino) -> bool {
-        let was_answered = match presence {
-            Presence::OnRoll => true,
-            Presence::Left => false,
-            Presence::StruckOff { next_ino } => ino < next_ino,
-        };
-        was_answered && self.openers.may_include(ino, lease.node)
-    }
-
     pub(crate) async fn reap_orphans(self: Rc<Self>) -> Result<(), Failure> {
         self.unblocked.wait_until(|| self.roll_called.get()).await;
         let mut from = Ino::default();
@@ -63,33 +58,77 @@ impl Manager {
 
             self.orphans.unclaimed.replace(round.iter().copied().collect());
             let enrolments = self.applied(|state| state.enrolments()).await;
-            for claimed in
-                join_all(enrolments.into_iter().map(|enrolment| self.claims(enrolment, &round))).await
-            {
-                claimed.into_iter().for_each(|ino| self.orphans.note_open(ino));
-            }
+            self.ask_last_claimants(&enrolments, &round).await;
+            self.ask_possible_openers(&enrolments).await;
             self.reap_unclaimed().await?;
         }
     }
 
-    /// Those of `orphans` that a node has open, or cannot say that it has not.
-    async fn claims(&self, enrolment: Enrolment, orphans: &[Ino]) -> Vec<Ino> {
-        let node = enrolment.lease.node;
-        let question =
-            WhichOpen(orphans.iter().copied().filter(|&ino| self.could_have_open(enrolment, ino)).collect());
-        let (is_up, is_forgotten) = {
+    async fn ask_last_claimants(&self, enrolments: &[Enrolment], round: &[Ino]) {
+        let mut claimed: BTreeMap<NodeId, Vec<Ino>> = BTreeMap::new();
+        for &ino in round {
+            if let Some(node) = self.orphans.claimants.borrow_mut().remove(&ino) {
+                claimed.entry(node).or_default().push(ino);
+            }
+        }
+        let questions = enrolments.iter().filter_map(|&it| Some((it, claimed.remove(&it.lease.node)?)));
+        join_all(questions.map(|(enrolment, orphans)| self.collect_claims(enrolment, orphans))).await;
+    }
+
+    async fn ask_possible_openers(&self, enrolments: &[Enrolment]) {
+        let orphans = self.orphans.unclaimed.borrow().clone();
+        // Directories are on no open list, because opening one needs no token. They take next to no space.
+        let attrs = self.read_attrs(&Vec::from_iter(orphans.iter().copied())).await;
+        let directories: Vec<Ino> =
+            attrs.iter().filter(|it| it.kind == Kind::Directory).map(|it| it.ino).collect();
+        let mut questions = Vec::new();
+        for &enrolment in enrolments.iter().filter(|it| it.presence != Presence::Left) {
+            self.host().give_way().await;
+            let mut possible = self.openers.among(enrolment.lease.node, &orphans);
+            possible.extend(&directories);
+            if let Presence::StruckOff { next_ino } = enrolment.presence {
+                possible.split_off(&next_ino);
+            }
+            self.host().charge(Work::Items(possible.len()));
+            questions.push(self.collect_claims(enrolment, possible.into_iter().collect()));
+        }
+        join_all(questions).await;
+    }
+
+    /// Keeps, for this round, those of `orphans` that a node has open or cannot say that it has not.
+    async fn collect_claims(&self, Enrolment { lease, .. }: Enrolment, orphans: Vec<Ino>) {
+        let (holds_lease, is_forgotten) = {
             let map = self.view.map();
-            (map.holds_lease(node), !map.members.contains_key(&node) && map.has_ended(enrolment.lease))
+            (map.holds_lease(lease.node), !map.members.contains_key(&lease.node) && map.has_ended(lease))
         };
-        if question.0.is_empty() || is_forgotten {
+        let claimed = if orphans.is_empty() || is_forgotten {
             Vec::new()
-        } else if is_up {
-            self.reach(node, &question).await.unwrap_or(question.0)
-        } else if self.view.absence(node) < ABSENCE_MAX {
-            question.0
+        } else if holds_lease {
+            self.ask_which_open(lease.node, WhichOpen(orphans)).await
+        } else if self.view.absence(lease.node) < ABSENCE_MAX {
+            orphans
         } else {
             Vec::new()
+        };
+        let mut claimants = self.orphans.claimants.borrow_mut();
+        for ino in claimed {
+            if self.orphans.unclaimed.borrow_mut().remove(&ino) && claimants.len() < CLAIMS_REMEMBERED_MAX {
+                claimants.insert(ino, lease.node);
+            }
         }
+    }
+
+    async fn ask_which_open(&self, node: NodeId, question: WhichOpen) -> Vec<Ino> {
+        self.host().give_way().await;
+        self.host().charge(Work::Items(question.0.len()));
+        let asked = self.openers.next_mark();
+        self.host().meters().add("manager_orphans_announced", question.0.len() as u64);
+        let Some(open) = self.reach(node, &question).await.map(BTreeSet::from_iter) else {
+            return question.0;
+        };
+        let (open, closed): (Vec<Ino>, Vec<Ino>) = question.0.into_iter().partition(|ino| open.contains(ino));
+        self.openers.note_closed(node, closed.into_iter(), asked);
+        open
     }
 
     async fn reap_unclaimed(&self) -> Result<(), Failure> {
@@ -110,7 +149,6 @@ impl Manager {
                     self.host().meters().add("manager_orphans_reaped", finished.len() as u64);
                     for ino in finished {
                         self.orphans.unclaimed.borrow_mut().remove(&ino);
-                        self.openers.forget(ino);
                     }
                 }
                 Err(Failure::Obstacle(Obstacle::Retry)) => {}

@@ -93,7 +93,8 @@ impl Manager {
         match prepared.await {
             Ok((_, subject)) => {
                 if let Some((attr, creator)) = subject.zip(prepare.creator) {
-                    self.openers.note_told(&attr, creator.node);
+                    self.list_as_open(creator.node, &attr);
+                    self.keep_saved_list_true(creator.node, &[attr.ino]).await?;
                 }
                 Ok(Ok((ticket, subject)))
             }

@@ -35,7 +35,7 @@ impl Manager {
 
     /// A shard that moved just after a death would wait for the dead node's lease, for nothing. So it moves only
     /// once its whole roll has answered.
-    pub(crate) async fn rehearse_before_moving(self: Rc<Self>) {
+    pub(crate) async fn rehearse_before_moving(self: Rc<Self>) -> Result<(), Redirect> {
         let (view, mut deadline) = (&self.view, Instant::default());
         loop {
             self.leader.consent_until(deadline).await;
@@ -48,6 +48,7 @@ impl Manager {
             });
             let all = answers.collect::<FuturesUnordered<_>>().count();
             let _or_move_anyway = self.host().timeout(REHEARSAL_TIME_MAX, all).await;
+            self.save_lists_before_moving().await?;
             deadline = self.host().now() + CONSENT_TIME;
         }
     }

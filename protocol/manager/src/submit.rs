@@ -1,12 +1,15 @@
 //! A client's change, from its arrival to its answer. Whatever the answer, refusals included, a
 //! receipt for it is committed first, so that no copy of the request can have a different fate.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Ino;
 use larkfs_host::Work;
-use larkfs_meta::{Answer, Attr, Change, Done, Redirect, Refusal, Submit, Token, WRITES_PER_COMMIT_MAX};
+use larkfs_meta::{
+    Answer, Attr, Change, Done, Kind, Redirect, Refusal, Submit, Token, WRITES_PER_COMMIT_MAX,
+};
 use larkfs_shard::{Draft, Obstacle, Presence, Receipt, State};
 
 use crate::facts::{EXTENTS_ASKED_MAX, Facts};
@@ -25,7 +28,7 @@ impl Manager {
         }
         self.host().charge(Work::RecordsRead(submit.surrendered.len() + submit.still_read.len()));
         submit.still_read.iter().for_each(|&ino| answer.grant(Token::Size(ino)));
-        let Some(change) = &submit.change else { return Ok(answer.finish(Ok(Done::Applied))) };
+        let Some(change) = &submit.change else { return answer.finish(Ok(Done::Applied)).await };
         self.host().meters().add("manager_changes", 1);
         let given = match given_away(change) {
             Some(ino) => Some(self.applied(|state| state.attr(ino)).await),
@@ -33,9 +36,18 @@ impl Manager {
         };
         let receipt = self.settle(&submit, change).await?;
 
-        // A creator has its file open, even if the name has gone by now and no fact of it is offered.
-        if let Ok(Done::Inode(attr)) = &receipt {
-            self.openers.note_told(attr, lease.node);
+        let written = receipt.as_ref().ok().and_then(|done| match done {
+            Done::Inode(attr) if attr.kind == Kind::File && attr.ino.shard() == self.shard => Some(attr),
+            _ => None,
+        });
+        match (written, change) {
+            // A creator has its file open, even if the name has gone by now and no fact of it is offered.
+            (Some(attr), Change::Create { .. }) => {
+                self.list_as_open(lease.node, attr);
+                self.keep_saved_list_true(lease.node, &[attr.ino]).await?;
+            }
+            (Some(attr), Change::Commit { .. }) => self.openers.note_size(attr),
+            _ => {}
         }
         // Also when the change was made by an earlier copy of the request, which may not be this far.
         if let Ok(Done::Inode(attr)) = &receipt
@@ -60,7 +72,7 @@ impl Manager {
         let facts = facts.await;
         let mut answer = self.answering(lease);
         answer.offer(facts);
-        Ok(answer.finish(receipt))
+        answer.finish(receipt).await
     }
 
     async fn settle(self: &Rc<Self>, submit: &Submit, change: &Change) -> Result<Receipt, Redirect> {
@@ -179,13 +191,16 @@ impl Manager {
         plan: impl Fn(&mut Draft<'_>) -> Result<Receipt, Obstacle>,
     ) -> Result<Receipt, Failure> {
         let Submit { lease, id, now, .. } = *submit;
+        let created = Cell::new(None);
         let plan = |draft: &mut Draft<'_>| {
             check_is_due(draft, submit)?;
             let receipt = plan(draft)?;
             draft.keep_receipt(lease.node, id, receipt.clone());
+            created.set(self.saved_openers.draft_creation(draft, lease.node));
             Ok(receipt)
         };
-        self.commit_then(now, Some(lease), plan, |_| ()).await
+        let proposed = |_: &Receipt| self.saved_openers.note_creation(lease.node, created.get());
+        self.commit_then(now, Some(lease), plan, proposed).await
     }
 }
 

@@ -125,12 +125,22 @@ impl Request for Complaint {
     type Reply = ();
 }
 
-/// The reply is those of the files that the node has open. It will open none of the rest without asking, unless an
-/// answer to a later call lets it.
+/// The reply is those of the files that the node has open. They have no name left, so it will open none of the rest
+/// without asking.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct WhichOpen(pub Vec<Ino>);
 
 impl Request for WhichOpen {
     const METHOD: Method = Method(Service::Client, 1);
     type Reply = Vec<Ino>;
+}
+
+/// The reply is all the inodes of the shard that the node has open. It will open no other file there without asking,
+/// unless the answer to a later call lets it. `None` promises nothing: a file that is being created has no number yet.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ListOpen(pub ShardId);
+
+impl Request for ListOpen {
+    const METHOD: Method = Method(Service::Client, 2);
+    type Reply = Option<Vec<Ino>>;
 }

@@ -61,6 +61,6 @@ pub struct InodeView {
     /// Ends at `u64::MAX` if no extent follows. Windows of one `attr.version` can be combined,
     /// though the cleaner may have cut their extents differently.
     pub mapped: std::ops::Range<u64>,
-    /// This view has not put the node down as one that could have the file open.
+    /// This view has not put the file on the node's open list.
     pub must_ask_to_open: bool,
 }

@@ -135,6 +135,10 @@ pub(crate) fn enrolment(node: NodeId) -> Key<Enrolment> {
     Key::new(b'r').node(node)
 }
 
+pub(crate) fn open_file(node: NodeId, ino: Ino) -> Key<(NodeId, Ino)> {
+    Key::new(b'w').node(node).number(ino.0)
+}
+
 pub(crate) fn receipt(node: NodeId, slot: u32) -> Key<(ChangeId, Receipt)> {
     Key::new(b'c').node(node).bytes(&slot.to_be_bytes())
 }

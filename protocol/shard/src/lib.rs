@@ -21,6 +21,7 @@ mod intents;
 mod keys;
 mod locks;
 mod names;
+mod open_lists;
 mod pending;
 mod roll;
 mod segments;

@@ -27,8 +27,8 @@ pub(crate) struct Held {
     pub since: Ticket,
     /// Whether the kernel may have something under it.
     pub lent: bool,
-    /// For an inode: its manager counts on hearing of the next open.
-    must_ask_to_open: bool,
+    /// For an inode: the last call that brought the right to open it without asking.
+    right_to_open: Ticket,
     used: Instant,
     bytes: usize,
     known: Known,
@@ -74,6 +74,8 @@ pub(crate) struct Tokens {
     let_go_order: VecDeque<(Ticket, Token)>,
     /// Names that this node is changing, of which no listing can speak.
     changing: BTreeMap<Ino, Vec<Name>>,
+    /// For each shard, the last call whose rights to open files have been given up.
+    rights_given_up: BTreeMap<ShardId, Ticket>,
 }
 
 impl Tokens {
@@ -98,23 +100,14 @@ impl Tokens {
         self.held.remove(token).inspect(|held| self.bytes -= held.bytes)
     }
 
-    /// An answer that is on its way might let it be opened too, so its token will not be taken.
-    pub fn promise_to_ask_before_opening(&mut self, ino: Ino) {
-        self.distrust_calls(&Token::Inode(ino));
-        if let Some(held) = self.held.get_mut(&Token::Inode(ino)) {
-            held.must_ask_to_open = true;
-        }
+    /// Also those rights that answers to calls in flight will bring.
+    pub fn give_up_rights_to_open(&mut self, shard: ShardId) {
+        self.rights_given_up.insert(shard, self.last_ticket);
     }
 
     pub fn must_ask_to_open(&self, ino: Ino) -> bool {
-        self.held.get(&Token::Inode(ino)).is_some_and(|held| held.must_ask_to_open)
-    }
-
-    /// The file must have counted as open since before it was asked.
-    pub fn note_asked_to_open(&mut self, ino: Ino) {
-        if let Some(held) = self.held.get_mut(&Token::Inode(ino)) {
-            held.must_ask_to_open = false;
-        }
+        let given_up = self.rights_given_up.get(&ino.shard()).copied().unwrap_or_default();
+        self.held.get(&Token::Inode(ino)).is_none_or(|held| held.right_to_open <= given_up)
     }
 
     fn distrust_calls(&mut self, token: &Token) {
@@ -180,6 +173,9 @@ impl Tokens {
                 Fact::Inode(view) => {
                     let token = Token::Inode(view.attr.ino);
                     self.learn_inode(&token, view, granted.binary_search(&token).is_ok());
+                    if let Some(held) = self.held.get_mut(&token).filter(|_| !view.must_ask_to_open) {
+                        held.right_to_open = held.right_to_open.max(call);
+                    }
                 }
                 Fact::Name { dir, name, entry } => {
                     let token = Token::Name(*dir, name.clone());
@@ -198,7 +194,7 @@ impl Tokens {
         let held = self.held.entry(token).or_insert_with(|| {
             self.bytes += TOKEN_BYTES;
             let (bytes, known) = (TOKEN_BYTES, Known::Nothing);
-            Held { serial, since, lent: false, must_ask_to_open: false, used: now, bytes, known }
+            Held { serial, since, lent: false, right_to_open: Ticket::default(), used: now, bytes, known }
         });
         held.serial = held.serial.max(serial);
     }
@@ -206,7 +202,6 @@ impl Tokens {
     /// A directory's times change under its token, so a later version counts even without a grant.
     fn learn_inode(&mut self, token: &Token, view: &InodeView, granted: bool) {
         let Some(held) = self.held.get_mut(token) else { return };
-        held.must_ask_to_open |= view.must_ask_to_open;
         let mut windows = match &mut held.known {
             Known::Inode(known) if known.latest.attr.version > view.attr.version => return,
             Known::Inode(known) if known.latest.attr.version == view.attr.version => {

@@ -23,7 +23,7 @@ pub fn used_bytes(studio: &Studio) -> usize {
     studio.running().map(|node| node.view().report().space.used_bytes as usize).sum()
 }
 
-fn on<T: 'static>(studio: &Studio, index: usize, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+pub fn on<T: 'static>(studio: &Studio, index: usize, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
     let client = studio.node(index).client();
     let outcome = studio.computers[index].spawn(async move { work(client).await });
     assert!(studio.run_until(seconds(600.0), || outcome.is_ready()));
