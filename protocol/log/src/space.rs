@@ -14,13 +14,13 @@ const PATIENCE_FOR_WIDTH: Duration = Duration::from_secs(1);
 /// Within this time, files that have just been deleted are free.
 const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
 /// Long enough for a save to become as urgent as it gets, and to try a few times more.
-const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(3500);
+const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(2500);
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
 const NEARLY_FULL_FREE_PERCENT: u64 = 8;
 /// By then a save that waits for the cleaner is as urgent as it gets.
-const SENIORITY_TIME: Duration = Duration::from_millis(2500);
+const SENIORITY_TIME: Duration = Duration::from_millis(1500);
 /// Any more, and those that have waited would all rush at the same room and be refused.
 const URGENCY_MAX: f64 = 0.9;
 /// After this long with no save to test it, the cluster is no longer taken to be full.
