@@ -274,8 +274,13 @@ impl Event {
         !matches!(self.fault(), None | Some(Fault::NotFound | Fault::Exists))
     }
 
+    /// Whether it is a save that a full cluster has refused. No other call is excused from the limit on stalls.
+    pub fn found_no_room(&self) -> bool {
+        self.needs_room() && self.fault() == Some(&Fault::NoSpace)
+    }
+
     /// Whether it stores data, or must first save what its node has written.
-    pub fn needs_room(&self) -> bool {
+    fn needs_room(&self) -> bool {
         use Call::*;
         match &self.call {
             Write { .. } | Save { .. } | Rewrite { .. } | Keep { .. } | Publish { .. } => true,

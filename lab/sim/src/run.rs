@@ -283,13 +283,11 @@ fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
 /// The last stage's blackout is a second fault. After it, a call's time counts from the end of the wait for the missing.
 fn check_stalls(history: &History, power_back_at: Option<Duration>, report: &mut Report) {
     let Some(fault) = history.outages.first() else { return };
-    let is_full = history.ran_out_of_space();
     let is_cold_start = |call: &Event| {
         let [began, ended] = [call.began, call.ended].map(Duration::from_nanos);
         power_back_at.is_some_and(|back| back <= began && ended <= back + MISSING_NODES_WAIT + STALL_MAX)
     };
-    let is_judged =
-        |call: &Event| call.node != fault.node && !(is_full && call.needs_room() || is_cold_start(call));
+    let is_judged = |call: &Event| call.node != fault.node && !(call.found_no_room() || is_cold_start(call));
     if let Some(worst) = history.longest_call(is_judged)
         && Duration::from_nanos(worst.ended - worst.began) > STALL_MAX
     {

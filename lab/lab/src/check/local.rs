@@ -131,7 +131,7 @@ impl Local {
 
     fn judge_stalls(&self, history: &History, struck: &[Struck]) -> Result<()> {
         println!("The longest call on a node that was spared:");
-        let (mut too_slow, is_full) = (Vec::new(), history.ran_out_of_space());
+        let mut too_slow = Vec::new();
         for &drill in &self.faults {
             let is_spared = |event: &Event| {
                 let mut runs = struck.iter().filter(|run| run.drill == drill);
@@ -140,7 +140,7 @@ impl Local {
             let Some(call) = history.longest_call(is_spared) else { continue };
             let seconds = |call: &Event| (call.ended - call.began) as f64 / 1e9;
             println!("  {:12} {:>8.2} s  {:.100}", format!("{drill:?}"), seconds(call), call.to_string());
-            let judged = history.longest_call(|call| is_spared(call) && !(is_full && call.needs_room()));
+            let judged = history.longest_call(|call| is_spared(call) && !call.found_no_room());
             let is_late = judged.zip(self.stall_seconds).is_some_and(|(call, max)| seconds(call) > max);
             if is_late && struck.iter().any(|run| run.drill == drill && run.victims.len() == 1) {
                 too_slow.push(drill);
