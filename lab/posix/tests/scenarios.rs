@@ -8,6 +8,11 @@ fn names_and_attributes_are_shared_between_nodes() {
 }
 
 #[test]
+fn directories_follow_their_moves() {
+    run("moves");
+}
+
+#[test]
 fn a_former_owner_has_no_rights() {
     run("owners");
 }
@@ -71,6 +76,12 @@ fn real_programs_work() {
 #[ignore = "takes many minutes"]
 fn long_runs_pass() {
     run("long");
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn directories_follow_their_moves_after_a_long_rest() {
+    run("idle");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use larkfs_map::View;
 use larkfs_runtime::Baton;
 
 use crate::calls::Server;
+use crate::tree::Location;
 use crate::wire::Device;
 
 #[derive(Clone)]
@@ -87,6 +88,12 @@ impl Kernel for Ends {
 
     fn renew_owner(&self, ino: Ino) -> Forgetting {
         self.if_mounted(async move |server| server.copies.renew_owner(ino).await)
+    }
+
+    fn relocate(&self, dir: Ino, moved_to: Option<(Ino, Name)>) -> Forgetting {
+        let moved_to =
+            moved_to.map(|(parent, name)| Location { parent, name: Bytes::copy_from_slice(name.as_bytes()) });
+        self.if_mounted(async move |server| server.tree.announce(dir, moved_to).await)
     }
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {

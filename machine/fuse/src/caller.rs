@@ -3,9 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
+use larkfs_host::Host;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
+const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
 const PF_SIGNALED: u64 = 0x400;
 
 #[cfg(target_arch = "x86_64")]
@@ -48,6 +50,32 @@ pub(crate) fn is_renaming(thread: u32) -> Option<bool> {
         number => {
             Some(number.and_then(|number| number.parse().ok()).is_some_and(|call| RENAMES.contains(&call)))
         }
+    }
+}
+
+/// Which part of its system call a thread has sent its request from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Following a path up to its last name, or entering a directory. Neither keeps a directory locked while it
+    /// asks for attributes.
+    Walking,
+    /// Looking up the name that `mkdir`, `mknod`, `symlink` or `link` is about to make.
+    Creating,
+    Other,
+    /// Only root can read a thread's kernel stack.
+    Hidden,
+}
+
+/// Reads the thread's kernel stack, once the thread has gone to sleep on its request.
+pub(crate) async fn phase(host: &Host, thread: u32) -> Phase {
+    while is_renaming(thread).is_none() {
+        host.sleep(FALLING_ASLEEP_TIME).await;
+    }
+    match read(thread, "stack").filter(|stack| stack.contains("fuse_")) {
+        None => Phase::Hidden,
+        Some(stack) if stack.contains("link_path_walk") || stack.contains("chdir") => Phase::Walking,
+        Some(stack) if stack.contains("filename_create") => Phase::Creating,
+        Some(_) => Phase::Other,
     }
 }
 

@@ -34,6 +34,7 @@ use crate::moves::Moves;
 use crate::pages::Pages;
 use crate::patience::{Patience, can_be_repeated};
 use crate::recent::Recent;
+use crate::tree::Tree;
 use crate::wire::abi::{InHeader, InterruptIn, ReadIn, feature, op};
 use crate::wire::{Device, Reply, Request, abi};
 
@@ -41,6 +42,7 @@ pub(crate) struct Server {
     pub grants: Rc<Grants>,
     pub pages: Pages,
     pub copies: Copies,
+    pub tree: Rc<Tree>,
     moves: RefCell<Moves>,
     host: Host,
     me: NodeId,
@@ -68,8 +70,10 @@ impl Server {
         let guard = Rc::new(Guard::new(host, device.clone(), dir, baton.clone()));
         let grants =
             Grants::new(view, device.clone(), guard.clone(), features & feature::HAS_EXPIRE_ONLY != 0);
+        let copies = Copies::new(host, device.clone(), guard.clone(), grants.clone());
         Rc::new(Server {
-            copies: Copies::new(host, device.clone(), guard.clone(), grants.clone()),
+            tree: Tree::new(view, client, device.clone(), guard.clone(), copies.can_renew),
+            copies,
             grants,
             pages: Pages::new(host, view, guard),
             moves: RefCell::default(),
@@ -90,7 +94,7 @@ impl Server {
         }
         let server = self.clone();
         match request.header.opcode {
-            op::FORGET | op::BATCH_FORGET => {}
+            op::FORGET | op::BATCH_FORGET => self.forget(request),
             op::INTERRUPT => self.interrupt(request),
             op::READ => self.host.spawn(async move { server.answer_read(request).await }),
             _ => {
@@ -103,7 +107,7 @@ impl Server {
 
     async fn answer(&self, request: Request, is_double: bool) {
         let header = request.header;
-        let mut call = pin!(self.call(request));
+        let mut call = pin!(self.call(request, is_double));
         let Some(mut result) = self.patiently(header, can_be_repeated(header.opcode), &mut call).await else {
             // What a killed process has written is still saved, and its locks are still released.
             if header.opcode == op::FLUSH {
@@ -132,9 +136,9 @@ impl Server {
         }
     }
 
-    async fn call(&self, request: Request) -> Result<Reply> {
+    async fn call(&self, request: Request, is_double: bool) -> Result<Reply> {
         match request.header.opcode {
-            op::LOOKUP => self.lookup(request).await,
+            op::LOOKUP => self.lookup(request, is_double).await,
             op::MKNOD | op::MKDIR | op::SYMLINK => self.make(request).await,
             op::CREATE => self.create(request).await,
             op::LINK => self.link(request).await,

@@ -55,7 +55,7 @@ pub(crate) struct Copies {
     guard: Rc<Guard>,
     grants: Rc<Grants>,
     /// Finding an inode by its number takes a privilege.
-    can_renew: bool,
+    pub can_renew: bool,
     ledger: RefCell<Ledger>,
     imposed: RefCell<Vec<Imposed>>,
     unlinks: RefCell<Vec<(Ino, Rc<Delivery>)>>,

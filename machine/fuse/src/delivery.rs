@@ -41,6 +41,10 @@ impl Delivery {
         }
     }
 
+    pub fn thread(&self) -> u32 {
+        self.thread
+    }
+
     /// A time by which the reply is known to have been taken in.
     pub fn taken_by(&self) -> Option<Instant> {
         self.taken_by.get()

@@ -4,6 +4,7 @@
 //! that can block, for a thread that is blocked in one cannot be killed, and would keep a crashed node's
 //! ports and data directory for as long as the request that it waits for stays unanswered.
 
+mod directories;
 mod lapse;
 mod link;
 mod process;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 const ORDER_BYTES_MAX: usize = 64 * KIB;
 
 /// From the node, one to a packet. The guard answers with the ticket of each that has one, when it is done.
+/// The order's result, if it has one, follows the ticket.
 #[derive(Serialize, Deserialize)]
 enum Order {
     /// Where the files that are open for reading are listed.
@@ -49,6 +51,18 @@ enum Order {
         mount: OsString,
         ino: Ino,
         size: u64,
+    },
+    /// The result is the error number, if the walk failed.
+    Walk {
+        ticket: u64,
+        mount: OsString,
+        start: Ino,
+        names: Vec<Bytes>,
+    },
+    /// The result is a set of inode numbers.
+    FindWorkingDirectories {
+        ticket: u64,
+        mount: OsString,
     },
     ExpireNames {
         ticket: u64,

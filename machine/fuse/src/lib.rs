@@ -3,7 +3,8 @@
 //! Files are opened for direct I/O, so every `read` and `write` comes here. The kernel keeps three
 //! things by itself, and each has a file that says how it is taken back: names and attributes for
 //! a moment (`grants`), and the pages behind `mmap`, `exec` and `sendfile` (`pages`). It also goes by
-//! its own copy of an inode's rights and size, even just after asking (`copies`). Whatever can block
+//! its own copy of an inode's rights and size, even just after asking (`copies`), and by its own tree
+//! of directories (`tree`). Whatever can block
 //! inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node.
 
 mod bridge;
@@ -21,6 +22,7 @@ mod pages;
 mod patience;
 mod readers;
 mod recent;
+mod tree;
 mod wire;
 
 pub use bridge::Bridge;

@@ -5,6 +5,8 @@
 //! won. So when a renaming thread finds an inode that the kernel may have under another name, it is
 //! given a *double*: the same attributes under a new number, which the kernel may not keep. Nor may it
 //! keep such a name for anybody else: before Linux 6.1 that would spare it the second lookup.
+//!
+//! This file remembers the names of files. For directories, `tree` knows exactly where the kernel has each one.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
@@ -64,21 +66,22 @@ impl Place {
 impl Moves {
     /// Returns whether the kernel may have the inode under another name too.
     pub fn given(&mut self, place: Place, attr: &Attr, now: Instant) -> bool {
-        // The kernel has one name for a directory, and moves it.
-        let earlier = self.given.get(&attr.ino).filter(|_| attr.kind != Kind::Directory);
+        self.inodes.insert(place, attr.ino);
+        if attr.kind == Kind::Directory {
+            return false;
+        }
+        let earlier = self.given.get(&attr.ino);
         let elsewhere_at = earlier.and_then(|given| given.away_from(place));
         self.given.insert(attr.ino, Given { place, at: now, elsewhere_at });
-        self.inodes.insert(place, attr.ino);
         elsewhere_at.is_some_and(|at| now < at + RECENT)
     }
 
     /// The kernel knows of its own moves.
     pub fn renamed(&mut self, from: Place, to: Place) {
-        if let Some(ino) = self.inodes.get(&from)
-            && let Some(given) = self.given.get(&ino).filter(|given| given.place == from)
-        {
+        let Some(ino) = self.inodes.get(&from) else { return };
+        self.inodes.insert(to, ino);
+        if let Some(given) = self.given.get(&ino).filter(|given| given.place == from) {
             self.given.insert(ino, Given { place: to, ..given });
-            self.inodes.insert(to, ino);
         }
     }
 
@@ -96,7 +99,7 @@ impl Moves {
     pub fn has_other_name(&self, place: Place, attr: &Attr, arrival: Arrival) -> bool {
         match self.given.get(&attr.ino) {
             Some(given) => given.away_from(place).is_some_and(|at| arrival.at < at + RECENT),
-            None => attr.kind != Kind::Directory && arrival.turnovers != self.given.turnovers(),
+            None => arrival.turnovers != self.given.turnovers(),
         }
     }
 

@@ -270,6 +270,6 @@ fn attr_after(done: Done) -> Result<Attr> {
     match done {
         Done::Inode(attr) => Ok(attr),
         Done::Withdrawn => Err(Error::LockLost),
-        Done::Applied => Err(Refusal::Invalid.into()),
+        Done::Applied | Done::Displaced { .. } => Err(Refusal::Invalid.into()),
     }
 }

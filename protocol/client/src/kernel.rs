@@ -28,9 +28,16 @@ pub trait Kernel {
         future::ready(()).boxed_local()
     }
 
-    /// Makes the kernel ask who owns an inode, if it has it. This alone waits for such a question to
+    /// Makes the kernel ask who owns an inode, if it has it. This waits for such a question to
     /// be answered, but not for long.
     fn renew_owner(&self, _ino: Ino) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
+
+    /// Another node has moved a directory to a new parent and name, or removed it. This is called for at least
+    /// [`MOVES_ANNOUNCED_FOR`](crate::MOVES_ANNOUNCED_FOR) after a lookup has found the directory, unless the lease
+    /// ends. It may wait for lookups to be answered, but not for long.
+    fn relocate(&self, _dir: Ino, _moved_to: Option<(Ino, Name)>) -> Forgetting {
         future::ready(()).boxed_local()
     }
 }

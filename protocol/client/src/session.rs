@@ -36,6 +36,7 @@ use larkfs_meta::{Router, Token};
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, inode_in};
 use self::invalidations::PendingInvalidations;
+pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
 use crate::files::{File, OpenFiles};

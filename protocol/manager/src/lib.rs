@@ -17,6 +17,7 @@
 //! | `lock_waits` | waiting for locks, and detecting deadlocks |
 //! | `openers`, `saved_openers` | for whom a removed file must be kept |
 
+mod announce;
 mod ask;
 mod commit;
 mod coordinator;

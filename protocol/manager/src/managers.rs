@@ -15,6 +15,7 @@ use larkfs_replica::{Leader, RaftGroup, Replicas};
 use larkfs_shard::founding_batch;
 
 use crate::Manager;
+use crate::announce::AnnounceReplaced;
 use crate::coordinator::Enquire;
 use crate::participant::{Peek, Prepare, Resolve};
 
@@ -48,6 +49,10 @@ impl Managers {
         managers.serve(
             |enquire: &Enquire| (enquire.transaction.coordinator, enquire.complaint),
             Manager::enquire,
+        );
+        managers.serve(
+            |replaced: &AnnounceReplaced| (replaced.parent.shard(), replaced.complaint),
+            Manager::announce_replaced,
         );
 
         let accuser = replicas.clone();

@@ -80,7 +80,7 @@ impl Manager {
         let entry = self.find(dir, name).await?.ok_or(Refusal::NotFound)?;
         check_replaceable(entry, directory)?;
         let unname = Step::Entry { dir, name: name.clone(), expect: Some(entry), set: None };
-        self.begin(submit).take_steps(vec![unname, Step::Unlink(entry.ino)], Ok(Done::Applied)).await
+        self.begin(submit).take_steps(vec![unname, Step::Unlink(entry.ino)], Ok(done(entry, None))).await
     }
 
     pub(crate) async fn rename(
@@ -118,7 +118,7 @@ impl Manager {
             transaction.prepare(Ino::ROOT.shard(), vec![Step::HoldTree]).await?;
             self.check_outside(new_dir, moved.ino).await?;
         }
-        transaction.take_steps(steps, Ok(Done::Applied)).await
+        transaction.take_steps(steps, Ok(done(moved, replaced))).await
     }
 
     /// Refuses to move a directory into itself. No ancestor can change while the tree is held.
@@ -164,6 +164,14 @@ impl Manager {
         };
         let wish = wish.map(|ShardId(index)| usize::from(index));
         wish.into_iter().chain(draws).find(is_served).map_or(self.shard, |index| ShardId(index as u16))
+    }
+}
+
+/// The outcome of taking a name from `entry`.
+fn done(entry: Entry, replaced: Option<Entry>) -> Done {
+    match entry.kind {
+        Kind::Directory => Done::Displaced { dir: entry.ino, replaced: replaced.map(|it| it.ino) },
+        _ => Done::Applied,
     }
 }
 

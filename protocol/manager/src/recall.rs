@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use larkfs_base::{Ino, LeaseId, NodeId, lease_times};
 use larkfs_host::rpc::Request;
 use larkfs_map::{Ailment, Petition};
-use larkfs_meta::{Recall, Token};
+use larkfs_meta::{Name, Recall, Token};
 use rand::seq::IndexedRandom;
 
 use crate::Manager;
@@ -34,12 +34,19 @@ const TIMES_LAG: Duration = Duration::from_millis(500);
 
 impl Manager {
     pub(crate) async fn recall(&self, holders: Holders) {
+        self.recall_with(holders, None).await;
+    }
+
+    /// See [`Recall::moved_to`].
+    pub(crate) async fn recall_with(&self, holders: Holders, moved_to: Option<(Ino, Name)>) {
+        let moved_to = &moved_to;
         let recalls = holders.into_iter().map(|(lease, tokens)| async move {
             let size = match tokens.iter().find(|token| matches!(token, Token::Size(_))) {
                 Some(token) => self.size(token.ino()).await,
                 None => 0,
             };
-            let recall = Recall { shard: self.shard, serial: self.next_serial(), tokens, size };
+            let (serial, moved_to) = (self.next_serial(), moved_to.clone());
+            let recall = Recall { shard: self.shard, serial, tokens, size, moved_to };
             self.host().meters().add("manager_recalls", 1);
             let ended = self.view.map_changed().wait_until(|| self.view.map().has_ended(lease));
             let evicted = async {
@@ -71,8 +78,13 @@ impl Manager {
 
     /// Just after a file has been given away. That is rare, so nobody keeps count of who has it open.
     pub(crate) async fn recall_owner(&self, ino: Ino, giver: LeaseId) {
-        let others = self.applied(|state| state.roll()).await.filter(|&lease| lease != giver);
-        self.recall(others.map(|lease| (lease, vec![Token::Owner(ino)])).collect()).await;
+        self.recall(self.roll_as_holders(Token::Owner(ino), giver).await).await;
+    }
+
+    /// For a token that is never granted, because everybody on the roll is taken to hold it.
+    pub(crate) async fn roll_as_holders(&self, token: Token, except: LeaseId) -> Holders {
+        let others = self.applied(|state| state.roll()).await.filter(|&lease| lease != except);
+        others.map(|lease| (lease, vec![token.clone()])).collect()
     }
 
     async fn size(&self, ino: Ino) -> u64 {

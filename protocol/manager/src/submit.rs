@@ -62,6 +62,9 @@ impl Manager {
         {
             self.recall_owner(attr.ino, lease).await;
         }
+        if let Ok(done) = &receipt {
+            self.announce_displaced(&submit, done).await?;
+        }
         let facts = self.applied_and_tip(|applied, tip| {
             let mut facts = Facts::new(&self, applied);
             if may_answer(applied, tip, lease) {

@@ -135,4 +135,9 @@ pub enum Done {
     Inode(Attr),
     Applied,
     Withdrawn,
+    /// After a `Rename` or `Remove` of the directory `dir`. A rename may have replaced another, empty directory.
+    Displaced {
+        dir: Ino,
+        replaced: Option<Ino>,
+    },
 }

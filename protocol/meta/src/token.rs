@@ -40,13 +40,16 @@ pub enum Token {
     /// The owner by which the kernel judges `chmod` and the like, without asking. Everybody on the roll
     /// is taken to hold it, and it is recalled just after a file has been given away.
     Owner(Ino),
+    /// The name under which the kernel has a directory, and by which it answers `getcwd`. Everybody on the roll of
+    /// the parent's shard is taken to hold it, and it is recalled just after the directory is moved or removed.
+    Location(Ino),
 }
 
 impl Token {
     pub fn ino(&self) -> Ino {
         match *self {
             Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) => ino,
-            Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) => ino,
+            Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) | Token::Location(ino) => ino,
         }
     }
 
@@ -65,6 +68,8 @@ pub struct Recall {
     pub tokens: Vec<Token>,
     /// With [`Token::Size`], how long that file is now.
     pub size: u64,
+    /// With [`Token::Location`], that directory's new parent and name, unless it was removed.
+    pub moved_to: Option<(Ino, Name)>,
 }
 
 impl Request for Recall {

@@ -28,6 +28,9 @@ impl Server {
         let need = if getattr_flags & abi::GETATTR_FH != 0 { Need::Size } else { Need::Rights };
         self.grants.pass_gate(request.ino()).await;
         let mut stat = self.stat(request.ino()).await?;
+        if self.tree.admit(request.header.pid, &stat.attr).await? {
+            stat = self.stat(request.ino()).await?;
+        }
         let need = if self.copies.could_mislead(request.header, &stat.attr, need) {
             Some(need)
         } else {

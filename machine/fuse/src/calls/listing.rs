@@ -5,6 +5,7 @@ use larkfs_client::{Handle, Lookup};
 use super::Server;
 use super::records::kind_bits;
 use crate::errno::Result;
+use crate::tree::Location;
 use crate::wire::abi::{Dirent, EntryOut, HandleIn, OpenOut, ReadIn, op};
 use crate::wire::{Reply, Request};
 
@@ -33,9 +34,13 @@ impl Server {
                 let is_dot = matches!(&*listed.name, b"." | b"..");
                 let known =
                     if is_dot { None } else { self.client.lookup_cached(request.ino(), &listed.name) };
-                match known.filter(|named| named.stat.attr.ino == listed.entry.ino) {
+                let location = Location { parent: request.ino(), name: listed.name.clone() };
+                // Moving a directory is left to a lookup, whose caller can be made to wait for it.
+                let is_usable = |ino| ino == listed.entry.ino && !self.tree.is_elsewhere(ino, &location);
+                match known.filter(|named| is_usable(named.stat.attr.ino)) {
                     Some(named) => {
-                        self.push_lookup(&mut reply, request.header, &listed.name, Lookup::Found(named))
+                        let question = self.tree.question(location);
+                        self.push_lookup(&mut reply, request.header.pid, &question, Lookup::Found(named))
                     }
                     None => reply.push(&EntryOut::default()),
                 }

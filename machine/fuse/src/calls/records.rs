@@ -6,14 +6,15 @@
 
 use std::mem::offset_of;
 
-use larkfs_base::{Bytes, Ino, MIB};
+use larkfs_base::MIB;
 use larkfs_client::{Attr, Kind, Lookup, Named, Stat};
 
 use super::Server;
 use crate::grants::Slot;
 use crate::moves::Place;
+use crate::tree::{Location, Question};
 use crate::wire::Reply;
-use crate::wire::abi::{self, AttrOut, EntryOut, InHeader};
+use crate::wire::abi::{self, AttrOut, EntryOut};
 
 /// Programs size their buffers by this, and each call costs a round trip to the node.
 const PREFERRED_IO_BYTES: usize = MIB / 8;
@@ -50,19 +51,37 @@ impl Server {
     }
 
     /// Adds the answer to a lookup to `reply`.
-    pub(super) fn push_lookup(&self, reply: &mut Reply, request: InHeader, name: &Bytes, found: Lookup) {
-        let (dir, thread) = (Ino(request.nodeid), request.pid);
+    pub(super) fn push_lookup(&self, reply: &mut Reply, thread: u32, question: &Question, found: Lookup) {
+        let Location { parent: dir, ref name } = question.location;
+        let attr = if let Lookup::Found(named) = &found { Some(&named.stat.attr) } else { None };
+        self.note_in_tree(reply, thread, question, attr);
+        let is_in_place = attr.is_none_or(|attr| !self.tree.is_elsewhere(attr.ino, &question.location));
         let (mut entry, keep_until) = match found {
             Lookup::Absent { keep_until } => (EntryOut::default(), keep_until),
             Lookup::Found(Named { stat, keep_until }) => {
                 let has_other_name =
                     self.moves.borrow_mut().given(Place::new(dir, name), &stat.attr, self.host.now());
-                (self.granted_entry(reply, thread, stat), keep_until.filter(|_| !has_other_name))
+                (
+                    self.granted_entry(reply, thread, stat),
+                    keep_until.filter(|_| is_in_place && !has_other_name),
+                )
             }
         };
         let slot = Slot { thread, reply, field: offset_of!(EntryOut, entry_valid_nsec) };
         entry.entry_valid_nsec = self.grants.grant_name(dir, name, keep_until, slot);
         reply.push(&entry);
+    }
+
+    /// Must be called for every answer that says what a name leads to, and that could give the kernel a directory.
+    pub(super) fn note_in_tree(
+        &self,
+        reply: &mut Reply,
+        thread: u32,
+        question: &Question,
+        found: Option<&Attr>,
+    ) {
+        let directory = found.filter(|attr| attr.kind == Kind::Directory);
+        self.tree.answer(question, directory, || self.grants.follow(thread, reply));
     }
 
     /// With its attributes granted, to be pushed next onto `reply`.
@@ -72,7 +91,9 @@ impl Server {
     }
 
     fn grant_attrs(&self, Stat { attr, keep_until }: Stat, slot: Slot) -> u32 {
-        let keep_until = keep_until.filter(|_| self.copies.may_grant(&attr, self.pages.is_open(attr.ino)));
+        let keep_until = keep_until.filter(|_| {
+            self.tree.may_grant(&attr) && self.copies.may_grant(&attr, self.pages.is_open(attr.ino))
+        });
         let (thread, timeout) = (slot.thread, self.grants.grant_attrs(attr.ino, keep_until, slot));
         if timeout == 0 {
             self.copies.void_if_unsafe(thread, &attr);

@@ -49,7 +49,7 @@ struct Process {
 struct Line {
     socket: OwnedFd,
     /// By ticket. `None` once the process has ended.
-    waiting: Mutex<Option<BTreeMap<u64, oneshot::Sender<()>>>>,
+    waiting: Mutex<Option<BTreeMap<u64, oneshot::Sender<Vec<u8>>>>>,
 }
 
 impl Guard {
@@ -134,8 +134,30 @@ impl Guard {
         self.process.borrow().as_ref().is_some_and(|process| caller::belongs_to(thread, process.id))
     }
 
-    async fn see_done(&self, order: impl Fn(u64) -> Order) {
-        while self.insist(|process| self.ask(process, &order)).await.await.is_err() {}
+    /// Looks up each name in turn through the mount, from the directory `start` on.
+    pub async fn walk(&self, start: Ino, names: Vec<Bytes>) -> Result<(), Errno> {
+        let order =
+            |ticket| Order::Walk { ticket, mount: self.mount.clone().into(), start, names: names.clone() };
+        if codec::encode(&order(u64::MAX)).len() > ORDER_BYTES_MAX {
+            return Err(Errno::NAMETOOLONG);
+        }
+        let failure = codec::decode::<Option<i32>>(&self.see_done(order).await).map_err(|_| Errno::IO)?;
+        failure.map_or(Ok(()), |errno| Err(Errno::from_raw_os_error(errno)))
+    }
+
+    /// The directories of the mount that are some process's working directory.
+    pub async fn working_directories(&self) -> BTreeSet<Ino> {
+        let order = |ticket| Order::FindWorkingDirectories { ticket, mount: self.mount.clone().into() };
+        codec::decode(&self.see_done(order).await).unwrap_or_default()
+    }
+
+    /// Returns the order's encoded result.
+    async fn see_done(&self, order: impl Fn(u64) -> Order) -> Vec<u8> {
+        loop {
+            if let Ok(result) = self.insist(|process| self.ask(process, &order)).await.await {
+                return result;
+            }
+        }
     }
 
     /// Returns false if it could not be done.
@@ -146,7 +168,11 @@ impl Guard {
         }
     }
 
-    fn ask(&self, process: &Process, order: impl FnOnce(u64) -> Order) -> io::Result<oneshot::Receiver<()>> {
+    fn ask(
+        &self,
+        process: &Process,
+        order: impl FnOnce(u64) -> Order,
+    ) -> io::Result<oneshot::Receiver<Vec<u8>>> {
         let ticket = self.next_ticket.replace(self.next_ticket.get() + 1);
         let (sender, done) = oneshot::channel();
         let mut waiting = process.line.waiting();
@@ -221,7 +247,7 @@ impl Process {
 }
 
 impl Line {
-    fn waiting(&self) -> MutexGuard<'_, Option<BTreeMap<u64, oneshot::Sender<()>>>> {
+    fn waiting(&self) -> MutexGuard<'_, Option<BTreeMap<u64, oneshot::Sender<Vec<u8>>>>> {
         self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -234,11 +260,12 @@ impl Line {
     }
 
     fn listen(&self, baton: &Baton<()>) {
-        let mut ticket = [0; 8];
-        while rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut ticket)) == Ok(ticket.len()) {
-            let waiter =
-                self.waiting().as_mut().and_then(|waiting| waiting.remove(&u64::from_le_bytes(ticket)));
-            if waiter.is_some_and(|waiter| waiter.send(()).is_ok()) {
+        let mut packet = vec![0; ORDER_BYTES_MAX];
+        while let Ok(len) = rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut packet))
+            && let Ok((ticket, result)) = codec::decode_prefix::<u64>(&packet[..len])
+        {
+            let waiter = self.waiting().as_mut().and_then(|waiting| waiting.remove(&ticket));
+            if waiter.is_some_and(|waiter| waiter.send(result.to_vec()).is_ok()) {
                 baton.enter(|_, _| ());
             }
         }

@@ -11,7 +11,9 @@ use rustix::event::{self, PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::net::SendFlags;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use serde::Serialize;
 
+use super::directories::{walk, working_directories};
 use super::lapse::{WHOLE_FILE, drop_around_fills};
 use super::renewal::{renew, shorten};
 use super::threads::Threads;
@@ -130,6 +132,12 @@ impl Shared {
                         let _inode_or_mount_is_gone = shorten(&shared.threads, mount.as_ref(), ino, size);
                     })
                 }
+                Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
+                    walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)
+                }),
+                Order::FindWorkingDirectories { ticket, mount } => {
+                    self.carry_out(ticket, move |_| working_directories(mount.as_ref()))
+                }
                 // The names run out by themselves.
                 Order::ExpireNames { .. } if self.threads.are_all_busy() => {}
                 Order::ExpireNames { ticket, dir, names } => self.carry_out(ticket, move |device| {
@@ -139,12 +147,15 @@ impl Shared {
         }
     }
 
-    fn carry_out(self: &Arc<Self>, ticket: u64, notices: impl FnOnce(&Device) + Send + 'static) {
+    fn carry_out<T: Serialize>(
+        self: &Arc<Self>,
+        ticket: u64,
+        work: impl FnOnce(&Device) -> T + Send + 'static,
+    ) {
         let shared = self.clone();
         self.threads.spawn(move || {
-            notices(&shared.device);
-            let _node_may_be_gone =
-                rustix::net::send(&shared.socket, &ticket.to_le_bytes(), SendFlags::NOSIGNAL);
+            let answer = codec::encode(&(ticket, work(&shared.device)));
+            let _node_may_be_gone = rustix::net::send(&shared.socket, &answer, SendFlags::NOSIGNAL);
         });
     }
 

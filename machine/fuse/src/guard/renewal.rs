@@ -72,7 +72,7 @@ fn look(inode: &OwnedFd, at: AtFlags) -> io::Result<Seen> {
 
 /// Finds an inode that the kernel has, with no name or lock.
 #[expect(unsafe_code)]
-fn open_by_number(mount: &Path, Ino(number): Ino) -> io::Result<OwnedFd> {
+pub(super) fn open_by_number(mount: &Path, Ino(number): Ino) -> io::Result<OwnedFd> {
     const FILEID_INO64_GEN: u32 = 0x81;
     // A `struct file_handle`: the length and type of what follows, the number and its generation.
     let mut handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];

@@ -119,6 +119,9 @@ records! {
         congestion_threshold: u16, max_write: u32, time_gran: u32, max_pages: u16, map_alignment: u16,
         flags2: u32, unused: [u32; 7],
     }
+    ForgetIn { nlookup: u64 }
+    BatchForgetIn { count: u32, dummy: u32 }
+    ForgetOne { nodeid: u64, nlookup: u64 }
     InterruptIn { unique: u64 }
     InvalInodeOut { ino: u64, off: i64, len: i64 }
     StoreOut { nodeid: u64, offset: u64, size: u32, padding: u32 }

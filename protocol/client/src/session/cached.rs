@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use larkfs_base::{Ino, Instant};
-use larkfs_meta::{Attr, Entry, InodeView, Name, Token};
+use larkfs_meta::{Attr, Entry, InodeView, Kind, Name, Token};
 
 use super::Session;
 use super::tokens::{Page, Ticket, Tokens};
@@ -18,7 +18,11 @@ impl Session {
     }
 
     pub fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
-        Some(self.cached(|tokens, now| tokens.name(dir, name, now))?.0)
+        let (entry, _) = self.cached(|tokens, now| tokens.name(dir, name, now))?;
+        if entry.is_some_and(|entry| entry.kind == Kind::Directory) {
+            self.stay_on_roll(dir.shard());
+        }
+        Some(entry)
     }
 
     pub fn cached_page(&self, dir: Ino, after: Option<&Name>, limit: usize) -> Option<Page> {

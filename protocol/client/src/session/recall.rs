@@ -30,15 +30,17 @@ impl Session {
     }
 
     pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Ino> {
-        let Recall { shard, serial, tokens, size } = recall;
+        let Recall { shard, serial, tokens, size, moved_to } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
         self.let_go(tokens.clone());
         if let Some(&Token::Size(ino)) = tokens.iter().find(|token| matches!(token, Token::Size(_))) {
             self.grow(ino, size);
         }
-        if let [Token::Owner(ino)] = tokens[..] {
-            self.0.kernel.renew_owner(ino).await;
+        match tokens[..] {
+            [Token::Owner(ino)] => self.0.kernel.renew_owner(ino).await,
+            [Token::Location(dir)] => self.0.kernel.relocate(dir, moved_to).await,
+            _ => {}
         }
         let has_changed = |ino| tokens.contains(&Token::Pages(ino)) || tokens.contains(&Token::Size(ino));
         self.0
@@ -66,7 +68,9 @@ impl Session {
                     Token::Name(dir, name) => (kernel.forget_names(*dir, Some(name)), None),
                     Token::Listing(dir) => (kernel.forget_names(*dir, None), None),
                     Token::Pages(ino) => (kernel.drop_pages(*ino), Some(*ino)),
-                    Token::Size(_) | Token::Owner(_) => unreachable!("nothing is lent under it"),
+                    Token::Size(_) | Token::Owner(_) | Token::Location(_) => {
+                        unreachable!("nothing is lent under it")
+                    }
                 };
                 self.0.invalidations.track(token.ino().shard(), held.serial.term, pages, forgetting);
             }

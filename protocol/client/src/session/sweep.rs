@@ -14,6 +14,8 @@ use super::{Order, Session};
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
 const TOKEN_IDLE_MAX: Duration = Duration::from_secs(300);
 const ROLL_IDLE_MAX: Duration = Duration::from_secs(60);
+/// How long after finding a directory by its name this node is sure to be told if the directory moves.
+pub const MOVES_ANNOUNCED_FOR: Duration = ROLL_IDLE_MAX;
 /// Leaving a roll is a commit on five nodes. Leaving them all at once would be felt by everybody.
 const ROLLS_LEFT_AT_ONCE: usize = 4;
 
@@ -29,6 +31,11 @@ impl Session {
                 session.0.sweeping.set(false);
             });
         }
+    }
+
+    /// Keeps this node on a roll, as a call to the shard would. A directory's moves are announced to the roll.
+    pub(super) fn stay_on_roll(&self, shard: ShardId) {
+        self.with_shard(shard, |state| state.last_call = state.last_call.map(|_| self.host().now()));
     }
 
     async fn sweep(&self) {

@@ -1,0 +1,201 @@
+"""A directory is moved on one node, while another node's kernel has it in its tree."""
+
+import os
+import random
+
+from scenario import *
+
+
+@contextlib.contextmanager
+def working_in(path):
+    os.chdir(path)
+    try:
+        yield
+    finally:
+        os.chdir("/")
+
+
+@contextlib.contextmanager
+def repeating(*steps):
+    """Runs each step over and over, in a process of its own."""
+    done = Event()
+
+    def repeat(step):
+        while not done.is_set():
+            step()
+
+    processes = [start(repeat, step) for step in steps]
+    try:
+        yield
+    finally:
+        done.set()
+        finish(*processes)
+
+
+def make_tree(top, *paths):
+    """Each directory gets a file that says where the directory was made."""
+    for path in paths:
+        (top / path).mkdir()
+        (top / path / "label").write_text(path)
+
+
+def label(path, dir_fd=None):
+    with open(os.open(f"{path}/label", os.O_RDONLY, dir_fd=dir_fd)) as file:
+        return file.read()
+
+
+def lock_noise(top, busy_dirs):
+    """Steps that keep the kernel's rename lock taken, and the locks of `busy_dirs`."""
+
+    def rename(name):
+        (top / "tmp" / name).touch()
+        (top / "tmp" / name).rename(top / "out" / name)
+
+    def create(path):
+        path.touch()
+        path.unlink()
+
+    make_tree(top, "tmp", "out")
+    renames = [lambda name=name: rename(name) for name in "xyz"]
+    return renames + [lambda path=top / dir / name: create(path) for dir in busy_dirs for name in "xyz"]
+
+
+@scenario
+def the_parent_of_a_working_directory_is_the_new_one(a, b, *_):
+    make_tree(a, "wip", "final", "wip/shot")
+    with working_in(b / "wip/shot"):
+        for old, new in [("wip", "final"), ("final", "wip")] * 20:
+            (a / old / "shot").rename(a / new / "shot")
+            equal(label(".."), new)
+        (a / "wip/shot").rename(a / "final/shot")
+        Path("../render").touch()
+        equal([path.parent.name for path in a.glob("*/render")], ["final"])
+        (a / "wip").rename(a / "final/shot/wip")
+        equal(label("wip"), "wip")
+
+
+@scenario
+def the_parent_of_a_held_directory_is_the_new_one(a, b, *_):
+    make_tree(a, "wip", "wip/shot", "wip/shot/take")
+    shot, take = os.open(b / "wip/shot", os.O_RDONLY), os.open(b / "wip/shot/take", os.O_PATH)
+    # The other node has seen none of these.
+    make_tree(a, "done", "done/year", "done/year/film")
+    (a / "wip/shot").rename(a / "done/year/film/renamed")
+    equal((label("../../..", take), label("..", shot)), ("done/year", "done/year/film"))
+    with working_in(take):
+        equal(os.getcwd(), str(b / "done/year/film/renamed/take"))
+
+
+@scenario
+def getcwd_follows_every_move_above_it(a, b, c, *_):
+    make_tree(a, "0", "1", "0/film", "0/film/shot", "0/film/shot/take")
+    with working_in(b / "0/film/shot/take"):
+        film, shot = "0/film", "shot"
+        for turn in range(30):
+            mover = (a, c, b)[turn % 3]
+            (mover / film).rename(mover / (film := f"{turn // 2 % 2}/film{turn}"))
+            equal(os.getcwd(), str(b / film / shot / "take"))
+            (mover / film / shot).rename(mover / film / (shot := f"shot{turn}"))
+            equal(os.getcwd(), str(b / film / shot / "take"))
+
+
+@scenario
+def getcwd_fails_once_the_directory_is_removed_or_replaced(a, b, *_):
+    make_tree(a, "other")
+    for turn in map(str, range(10)):
+        (a / turn).mkdir()
+        (a / "other/successor").mkdir()
+        with working_in(b / turn):
+            (a / "other/successor").rename(a / turn)
+            with fails("ENOENT"):
+                os.getcwd()
+        with working_in(b / turn):
+            (a / turn).rmdir()
+            with fails("ENOENT"):
+                os.getcwd()
+
+
+@scenario
+def a_moved_directory_is_found_while_the_kernels_locks_are_busy(a, b, *_):
+    make_tree(a, "todo", "doing", "todo/take", "todo/take/cache", "todo/take/cache/frames")
+    with repeating(*lock_noise(b, ["todo"])), working_in(b / "todo/take"):
+        for old, new in [("todo", "doing"), ("doing", "todo")] * 15:
+            (a / old / "take").rename(a / new / "take")
+            equal(os.getcwd(), str(b / new / "take"))
+            equal((label(b / new / "take/cache/frames"), label("..")), ("todo/take/cache/frames", new))
+
+
+@scenario
+def programs_work_on_in_a_directory_that_keeps_moving(a, b, *_):
+    """Their calls lock the directory, and the kernel's rename lock, while they ask for its attributes."""
+    make_tree(a, "0", "1", "0/shot", "0/shot/out")
+
+    def save(name):
+        Path(name).write_text(name)
+        os.rename(name, f"out/{name}")
+        assert label("..") in "01"
+
+    with working_in(b / "0/shot"), repeating(*[lambda name=name: save(name) for name in "xyz"]):
+        for turn in range(40):
+            (a / f"{turn % 2}/shot").rename(a / f"{1 - turn % 2}/shot")
+            equal(label(".."), str(1 - turn % 2))
+
+
+@scenario
+def two_nodes_move_directories_that_the_other_holds(a, b, *_):
+    """Each node's repair needs the locks that its own rename holds, while that rename waits for the other's repair."""
+    make_tree(a, "0", "1", "0/x", "0/y")
+
+    def move(dir, held, name):
+        for turn in range(30):
+            (dir / f"{turn % 2}/{name}").rename(dir / f"{1 - turn % 2}/{name}")
+            assert label("..", held) in "01"
+
+    together(move, (a, b), [os.open(path, os.O_PATH) for path in (a / "0/y", b / "0/x")], "xy")
+
+
+@scenario
+def moves_that_a_stopped_node_has_missed_are_found(a, b, *_):
+    uses = {
+        "read": lambda dir: equal(label(dir / "new/shot/take"), "old/shot/take"),
+        "rename": lambda dir: (dir / "new/shot").rename(dir / "old/back"),
+        "replace": lambda dir: (dir / "new/shot").rename(dir / "new/empty"),
+        "mkdir": lambda dir: (dir / "new/shot").mkdir(exist_ok=True),
+        "rmdir": lambda dir: (dir / "new/empty").rmdir(),
+    }
+    cases = [(f"{name}{turn}", use) for name, use in uses.items() for turn in range(4)]
+    for name, _ in [*cases, ("held", None), ("working", None)]:
+        (a / name).mkdir()
+        make_tree(a / name, "old", "new", "old/shot", "old/shot/take")
+        (a / name / "old/empty").mkdir()
+        (b / name / "old/shot/take").stat(), (b / name / "old/empty").stat()
+    held = os.open(b / "held/old/shot/take", os.O_PATH)
+    with working_in(b / "working/old/shot/take"):
+        with down(1, by="pause"):
+            for dir in a.iterdir():
+                (dir / "old/shot").rename(dir / "new/shot")
+                (dir / "old/empty").rename(dir / "new/empty")
+            (a / "held/old").rename(a / "held/new/shot/take/old")
+        eventually(lambda: os.getcwd() == str(b / "working/new/shot/take"))
+    with repeating(*lock_noise(b, [])):
+        equal((label("old", held), label("../..", held)), ("old", "new"))
+        for name, use in cases:
+            use(b / name)
+
+
+@scenario
+def a_tree_that_is_shuffled_on_all_nodes_looks_the_same_on_each(*dirs):
+    choose, parents = random.Random(1).choice, {str(number): None for number in range(8)}
+    make_tree(dirs[0], *parents)
+    held = [{name: os.open(dir / name, os.O_PATH) for name in parents} for dir in dirs]
+    path = lambda name: f"{path(parents[name])}/{name}" if name else "."
+    for _ in range(150):
+        name, mover, looker = choose(list(parents)), choose(dirs), choose(range(len(dirs)))
+        parent = choose([it for it in [None, *parents] if name not in path(it).split("/")])
+        (mover / path(name)).rename(mover / path(parent) / name)
+        parents[name] = parent
+        with working_in(held[looker][seen := choose(list(parents))]):
+            equal(os.getcwd(), str(dirs[looker] / path(seen)))
+
+
+main()

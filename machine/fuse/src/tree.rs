@@ -1,0 +1,255 @@
+//! Keeping the kernel's tree of directories in step with the moves that other nodes make.
+//!
+//! The kernel has one name for each directory, with no timeout. `..` and `getcwd` follow those names upwards, and
+//! send no lookup. The kernel moves a directory only when a lookup finds it under another name, and even then fails
+//! with `ESTALE` if a lock that it needs is taken.
+//!
+//! So the node records where the kernel has each directory (`table`). Whenever a directory may be elsewhere, a repair
+//! finds its true name and has the guard look that name up until the kernel has moved it (`repair`). Programs whose
+//! walk depends on a repair wait for it (`walks`). A repair begins on any of these signs:
+//!
+//! - A manager announces the move. It does so before the `rename` returns, which is what keeps `getcwd` right.
+//! - An answer to the kernel disagrees with the table. That covers announcements that the node has missed.
+//! - A name that is in use has not been confirmed lately. Confirming it keeps the announcements coming.
+
+mod repair;
+mod table;
+mod walks;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant};
+use larkfs_client::{Attr, Client, MOVES_ANNOUNCED_FOR};
+use larkfs_host::{Host, Signal};
+use larkfs_map::View;
+
+use self::repair::Repair;
+pub(crate) use self::table::{Asked, Location};
+use self::table::{Directory, State, Table};
+use crate::delivery::Delivery;
+use crate::guard::Guard;
+use crate::recent::Recent;
+use crate::wire::Device;
+
+/// A name that is in use is confirmed again at this age.
+const CONFIRMATION_AGE_MAX: Duration = Duration::from_secs(30);
+/// How often the names above each working directory are checked for their age.
+const SURVEY_PERIOD: Duration = Duration::from_secs(25);
+const _: () =
+    assert!(CONFIRMATION_AGE_MAX.as_secs() + SURVEY_PERIOD.as_secs() < MOVES_ANNOUNCED_FOR.as_secs());
+/// How long another node's `rename` is kept waiting for a repair. The repair goes on afterwards.
+const ANNOUNCEMENT_HOLD_MAX: Duration = Duration::from_secs(2);
+const ANNOUNCEMENT_LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The kernel's tree of directories, and the repairs to it that are under way.
+pub(crate) struct Tree {
+    host: Host,
+    view: View,
+    client: Client,
+    device: Arc<Device>,
+    guard: Rc<Guard>,
+    /// Whether the guard can open a directory by its number, which takes a privilege.
+    can_start_anywhere: bool,
+    table: RefCell<Table>,
+    repairs: RefCell<BTreeMap<Ino, Repair>>,
+    repair_ended: Signal,
+    /// When each directory was last announced. An answer that was on its way then is out of date.
+    announced: RefCell<Recent<Ino, Instant>>,
+    /// This node's renames and removals that are waiting for their managers.
+    own_changes: Cell<usize>,
+    is_surveying: Cell<bool>,
+}
+
+/// A question about a name, as things stood when the kernel asked it.
+pub(crate) struct Question {
+    pub location: Location,
+    asked: Asked,
+    occupant: Option<Ino>,
+}
+
+impl Tree {
+    pub fn new(
+        view: &View,
+        client: &Client,
+        device: Arc<Device>,
+        guard: Rc<Guard>,
+        can_start_anywhere: bool,
+    ) -> Rc<Tree> {
+        Rc::new(Tree {
+            host: view.host().clone(),
+            view: view.clone(),
+            client: client.clone(),
+            device,
+            guard,
+            can_start_anywhere,
+            table: RefCell::default(),
+            repairs: RefCell::default(),
+            repair_ended: Signal::default(),
+            announced: RefCell::default(),
+            own_changes: Cell::new(0),
+            is_surveying: Cell::new(false),
+        })
+    }
+
+    /// Must be called before the client is asked what a name leads to.
+    pub fn question(&self, location: Location) -> Question {
+        let occupant = self.table.borrow().occupant(&location);
+        Question { location, asked: self.asking_now(), occupant }
+    }
+
+    /// Whether the kernel would have to move the directory, if it were told that the directory is at `location`.
+    pub fn is_elsewhere(&self, ino: Ino, location: &Location) -> bool {
+        self.table.borrow().get(ino).is_some_and(|it| it.state != State::Placed || it.location != *location)
+    }
+
+    /// Notes an answer about a name. The answer gives the kernel `directory`, or else something that is no directory.
+    /// `delivery` is called only if the answer concerns the tree.
+    pub fn answer(
+        self: &Rc<Self>,
+        question: &Question,
+        directory: Option<&Attr>,
+        mut delivery: impl FnMut() -> Rc<Delivery>,
+    ) {
+        let occupants = [question.occupant, self.table.borrow().occupant(&question.location)];
+        // The kernel takes the name from the directory that it had there, wherever that directory is by then.
+        for displaced in occupants.into_iter().flatten().filter(|&it| Some(it) != directory.map(|it| it.ino))
+        {
+            self.table.borrow_mut().unname(displaced);
+            if let Some(directory) = self.table.borrow_mut().get_mut(displaced) {
+                directory.note_answer(&delivery());
+            }
+            self.suspect(displaced, None);
+        }
+        if let Some(attr) = directory {
+            self.give(question, attr, &delivery());
+        }
+    }
+
+    fn give(
+        self: &Rc<Self>,
+        Question { location, asked, .. }: &Question,
+        attr: &Attr,
+        delivery: &Rc<Delivery>,
+    ) {
+        let mut table = self.table.borrow_mut();
+        // The guard cannot move this directory, so the caller's own lookup is the best that there is.
+        if let Some(directory) = table.get_mut(attr.ino).filter(|it| it.state == State::Unreachable) {
+            directory.state = State::Placed;
+            table.relocate(attr.ino, location);
+        }
+        let directory = table.add_reference(attr.ino, location);
+        directory.note_answer(delivery);
+        let is_outdated = attr.parent != location.parent
+            || self.announced.borrow().get(&attr.ino).is_some_and(|at| at >= asked.at);
+        let is_in_place = directory.state == State::Placed && directory.location == *location;
+        if is_in_place && !is_outdated {
+            directory.confirmed = Some(*asked);
+        } else {
+            drop(table);
+            self.suspect(attr.ino, Some(location.clone()));
+            self.expect_retry(attr.ino, delivery.thread());
+        }
+        self.start_surveying();
+    }
+
+    pub fn forget(&self, ino: Ino, references: u64) {
+        self.table.borrow_mut().drop_references(ino, references);
+    }
+
+    /// Counts a rename or removal as waiting for its manager, until the result is dropped.
+    pub fn begin_own_change(&self) -> impl Drop {
+        self.own_changes.update(|changes| changes + 1);
+        scopeguard::guard((), |()| self.own_changes.update(|changes| changes - 1))
+    }
+
+    /// The kernel is about to carry out a rename that was made on this node.
+    pub fn renamed(self: &Rc<Self>, from: &Location, to: &Location) {
+        self.removed(to);
+        self.note_rename(from, to);
+        let moved = self.table.borrow().occupant(from);
+        if let Some(moved) = moved {
+            self.table.borrow_mut().relocate(moved, to);
+            // Another node may have replaced the directory since the kernel looked it up.
+            self.start_repair(moved, |repair| repair.start_over());
+        }
+    }
+
+    /// The kernel is about to remove a name that was removed on this node.
+    pub fn removed(&self, location: &Location) {
+        let mut table = self.table.borrow_mut();
+        let Some(ino) = table.occupant(location) else { return };
+        table.unname(ino);
+        if let Some(directory) = table.get_mut(ino).filter(|it| it.state == State::Placed) {
+            directory.state = State::Removed;
+        }
+    }
+
+    /// Another node has moved or removed a directory, and its call returns once this does.
+    pub async fn announce(self: &Rc<Self>, ino: Ino, moved_to: Option<Location>) {
+        self.announced.borrow_mut().insert(ino, self.host.now());
+        self.suspect(ino, moved_to);
+        let Some(began) = self.repairs.borrow().get(&ino).map(|repair| repair.began) else { return };
+        let needed_repair = async {
+            // A change of this node's holds locks that the repair needs, and may itself be waiting for the other
+            // node's repair. Only `getcwd` needs the repair to end now, so the wait is kept only for its sake.
+            while self.host.timeout(ANNOUNCEMENT_LOOK_INTERVAL, self.until_repaired(ino)).await.is_err() {
+                if self.own_changes.get() > 0 {
+                    if self.has_working_directory_in(ino).await {
+                        self.until_repaired(ino).await;
+                    }
+                    return;
+                }
+            }
+        };
+        if self.host.until(began + ANNOUNCEMENT_HOLD_MAX, needed_repair).await.is_err() {
+            self.host.meters().add("mount_moves_late", 1);
+        }
+    }
+
+    async fn has_working_directory_in(&self, ino: Ino) -> bool {
+        let working = self.guard.working_directories().await;
+        let table = self.table.borrow();
+        working.into_iter().any(|dir| table.lineage(dir).any(|(above, _)| above == ino))
+    }
+
+    /// Starts to confirm each name from the directory upwards that needs it.
+    fn confirm_lineage(self: &Rc<Self>, ino: Ino) {
+        let is_due = |(ino, it): (Ino, &Directory)| {
+            (it.state != State::Removed && !self.is_confirmed(it)).then_some(ino)
+        };
+        let due: Vec<Ino> = self.table.borrow().lineage(ino).filter_map(is_due).collect();
+        due.into_iter().for_each(|ino| self.start_repair(ino, |_| ()));
+    }
+
+    /// Whether a move of the directory would have been announced to this node, and will be for a while.
+    fn is_confirmed(&self, directory: &Directory) -> bool {
+        let now = self.asking_now();
+        directory.confirmed.is_some_and(|it| it.lease == now.lease && now.at < it.at + CONFIRMATION_AGE_MAX)
+    }
+
+    fn asking_now(&self) -> Asked {
+        Asked { at: self.host.now(), lease: self.view.lease().map(|lease| lease.id) }
+    }
+
+    /// A program that only calls `getcwd` sends no request, so the node must find the working directories itself.
+    fn start_surveying(self: &Rc<Self>) {
+        if self.is_surveying.replace(true) {
+            return;
+        }
+        let tree = self.clone();
+        self.host.spawn(async move {
+            let mut lease = tree.asking_now().lease;
+            while !tree.table.borrow().is_empty() {
+                let renewed = tree.view.lease_changed().wait_until(|| tree.asking_now().lease != lease);
+                let _either = tree.host.timeout(SURVEY_PERIOD, renewed).await;
+                lease = tree.asking_now().lease;
+                tree.guard.working_directories().await.into_iter().for_each(|dir| tree.confirm_lineage(dir));
+            }
+            tree.is_surveying.set(false);
+        });
+    }
+}

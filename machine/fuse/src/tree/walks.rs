@@ -1,0 +1,110 @@
+//! Holding the path walks that depend on a repair.
+//!
+//! Before each step of a walk, `..` included, the kernel checks the caller's right to the directory. It asks for the
+//! directory's attributes to do so, unless they have been granted. So a repair keeps them from being granted, and the
+//! answer is held. The kernel also asks while it has directories locked, and the repair may need those very locks.
+//! Only the caller's kernel stack tells the two apart.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant};
+use larkfs_client::{Attr, Kind};
+use rustix::io::Errno;
+
+use super::Tree;
+use super::table::State;
+use crate::caller::{self, Phase};
+use crate::errno::Result;
+
+/// For a walk that would be right without the repair, but is better off after it, or may be in its way.
+const COURTESY_MAX: Duration = Duration::from_millis(250);
+/// For a caller that may be holding a lock, because the node cannot see its stack.
+const BLIND_HOLD_MAX: Duration = Duration::from_secs(1);
+
+/// A repair that a walk should wait for.
+struct Hold {
+    repaired: Ino,
+    /// `None` if the walk could go wrong without the repair.
+    until: Option<Instant>,
+}
+
+impl Tree {
+    /// Whether the kernel may use these attributes without asking again.
+    pub fn may_grant(&self, attr: &Attr) -> bool {
+        attr.kind != Kind::Directory
+            || !self.has_wrong_parent(attr)
+                && self.repairs.borrow().iter().all(|(&ino, repair)| {
+                    ino != attr.ino
+                        && repair.destination.as_ref().is_none_or(|it| it.parent != attr.ino)
+                        && !repair.crowded.contains(&attr.ino)
+                })
+    }
+
+    /// Waits until the thread may be shown an inode. Returns whether it had to wait, which may have outdated `attr`.
+    pub async fn admit(self: &Rc<Self>, thread: u32, attr: &Attr) -> Result<bool> {
+        if attr.kind != Kind::Directory {
+            return Ok(false);
+        }
+        let state = || self.table.borrow().get(attr.ino).map(|directory| directory.state);
+        if self.has_wrong_parent(attr) && state() == Some(State::Placed) {
+            self.suspect(attr.ino, None);
+        }
+        self.confirm_lineage(attr.ino);
+        let holds = self.holds(thread, attr.ino);
+        if holds.is_empty() && !self.has_wrong_parent(attr) || self.guard.has_thread(thread) {
+            return Ok(false);
+        }
+        let phase = caller::phase(&self.host, thread).await;
+        let blind_limit = self.host.now() + BLIND_HOLD_MAX;
+        for Hold { repaired, until } in holds {
+            match (phase, until) {
+                (Phase::Walking, None) => self.until_repaired(repaired).await,
+                (Phase::Walking, Some(limit)) => {
+                    _ = self.host.until(limit, self.until_repaired(repaired)).await
+                }
+                (Phase::Hidden, None) => {
+                    _ = self.host.until(blind_limit, self.until_repaired(repaired)).await
+                }
+                _ => {}
+            }
+        }
+        // The kernel then lets go of its locks, and walks once more.
+        let is_unrepaired = match phase {
+            Phase::Walking => state() == Some(State::Unreachable),
+            Phase::Hidden => state() == Some(State::Unreachable) || self.host.now() >= blind_limit,
+            Phase::Creating | Phase::Other => false,
+        };
+        if is_unrepaired && self.has_wrong_parent(attr) { Err(Errno::STALE.into()) } else { Ok(true) }
+    }
+
+    fn has_wrong_parent(&self, attr: &Attr) -> bool {
+        attr.nlink > 0
+            && self.table.borrow().get(attr.ino).is_some_and(|it| it.location.parent != attr.parent)
+    }
+
+    fn holds(&self, thread: u32, dir: Ino) -> Vec<Hold> {
+        let (table, repairs, now) = (self.table.borrow(), self.repairs.borrow(), self.host.now());
+        let is_retrying = repairs.values().any(|repair| {
+            repair.retrying_threads.contains(&thread)
+                && repair.destination.as_ref().is_some_and(|it| it.parent == dir)
+        });
+        let holds = repairs.iter().filter_map(|(&repaired, repair)| {
+            let is_misplaced = table.get(repaired).is_some_and(|it| it.state == State::Misplaced);
+            // A second failure would reach the program, and the rest of its path may have moved too.
+            let until = if is_misplaced && (repaired == dir || is_retrying) {
+                None
+            } else if repair.crowded.contains(&dir) {
+                Some(now + COURTESY_MAX)
+            } else if repair.destination.as_ref().is_some_and(|it| it.parent == dir)
+                || table.lineage(dir).any(|(above, _)| above == repaired)
+            {
+                Some(repair.began + COURTESY_MAX)
+            } else {
+                return None;
+            };
+            until.is_none_or(|until| now < until).then_some(Hold { repaired, until })
+        });
+        holds.collect()
+    }
+}
