@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, Rope, Segment};
 use larkfs_cache::Cache;
-use larkfs_meta::{Data, INLINE_BYTES_MAX, Purpose, Query};
+use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal};
 use larkfs_store::census;
 
 use self::next_files::Sequences;
@@ -192,30 +192,48 @@ impl Reader {
                     .buffer
                     .borrow()
                     .paint(plan.file_size, &range, |range, bytes| plan.paint(range, bytes));
-                plan.file_size = size;
-                plan.range.end = range.end.min(size).max(range.start);
+                plan.set_file_size(&range, size);
                 return Ok(plan);
             }
         }
     }
 
+    /// One version of the range, from the windows of the extent map that cover it.
     async fn plan_committed(&self, ino: Ino, range: Range<u64>) -> Result<Plan> {
-        'version: loop {
-            let mut view = self.metadata.inode(ino, Some(range.start)).await?;
-            let (version, file_size) = (view.attr.version, view.attr.size);
-            let end = range.end.min(file_size).max(range.start);
-            let mut plan = Plan::new(range.start..end, file_size);
-            let mut at = range.start;
-            loop {
-                plan.add_extents(&view, at..end.min(view.mapped.end));
-                at = view.mapped.end;
-                if at >= end || plan.range.is_empty() {
-                    return Ok(plan);
-                }
-                view = self.metadata.inode(ino, Some(at)).await?;
-                if view.attr.version != version {
-                    continue 'version;
-                }
+        let mut view = self.metadata.inode(ino, Some(range.start)).await?;
+        let version = view.attr.version;
+        let (mut plan, mut at) = (Plan::new(range.clone(), view.attr.size), range.start);
+        loop {
+            plan.add_extents(&view.extents, at..plan.range.end.min(view.mapped.end));
+            at = view.mapped.end;
+            if at >= plan.range.end || plan.range.is_empty() {
+                return Ok(plan);
+            }
+            view = self.metadata.inode(ino, Some(at)).await?;
+            if view.attr.version != version {
+                return self.plan_by_scan(ino, range).await;
+            }
+        }
+    }
+
+    /// For a file that changes between one window and the next. Starting again might never end, so each answer of a
+    /// scan corrects what the earlier ones said.
+    async fn plan_by_scan(&self, ino: Ino, range: Range<u64>) -> Result<Plan> {
+        self.session.host().meters().add("client_scans", 1);
+        let (mut plan, mut known_to, mut since) = (Plan::new(range.clone(), u64::MAX), range.start, None);
+        loop {
+            let query = Query::Scan { ino, range: range.clone(), known_to, since };
+            let Found::Scan(scan) = self.session.ask(query).await.outcome? else {
+                return Err(Refusal::Invalid.into());
+            };
+            for (part, extents) in scan.parts {
+                plan.paint(part.clone(), None);
+                plan.add_extents(&extents, part);
+            }
+            (known_to, since) = (scan.known_to, Some(scan.mark));
+            if known_to >= range.end {
+                plan.set_file_size(&range, scan.file_size);
+                return Ok(plan);
             }
         }
     }

@@ -31,6 +31,10 @@ impl Manager {
         let mut is_deadlocked = false;
         match &query {
             Query::Inode { ino, .. } => self.await_certainty(Token::Inode(*ino)).await,
+            Query::Scan { ino, .. } => {
+                self.log_rewrites(*ino);
+                self.await_certainty(Token::Inode(*ino)).await
+            }
             Query::Lookup { dir, name } => self.await_certainty(Token::Name(*dir, name.clone())).await,
             Query::List { dir, .. } => self.await_certainty(Token::Listing(*dir)).await,
             Query::TestLock { ino, lock, wait } => {
@@ -52,6 +56,9 @@ impl Manager {
                 }
                 Query::Lookup { dir, name } => facts.name_and_inode(*dir, name).map(|()| Found::Facts),
                 Query::List { dir, after, inodes } => facts.page(*dir, after.as_ref(), *inodes),
+                Query::Scan { ino, range, known_to, since } => {
+                    self.scan(applied, *ino, range.clone(), *known_to, *since).map(Found::Scan)
+                }
                 Query::TestLock { .. } if is_deadlocked => Err(Refusal::Deadlock),
                 Query::TestLock { ino, lock, .. } => {
                     let conflict = applied.conflicting_lock(*ino, lease, lock);
@@ -76,7 +83,7 @@ impl Manager {
             }
             Query::Lookup { dir, name } => answer.grant(Token::Name(dir, name)),
             Query::List { dir, .. } => answer.grant(Token::Listing(dir)),
-            Query::Inode { .. } | Query::TestLock { .. } => {}
+            Query::Inode { .. } | Query::Scan { .. } | Query::TestLock { .. } => {}
         }
         answer.finish(found).await
     }

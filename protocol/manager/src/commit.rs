@@ -145,6 +145,7 @@ impl Manager {
 
     async fn propose(&self, batch: Batch, effects: &Effects) -> Result<(), Redirect> {
         let number = self.proposals.borrow_mut().begin(&effects.falsified);
+        self.rewrite_logs.borrow_mut().note(number, &effects.rewritten, self.host().now());
         self.leader.propose(batch).await.map_err(|_| Redirect::NotManager { hint: None })?;
         self.proposals.borrow_mut().end(number, &effects.falsified);
         self.proposal_applied.notify();

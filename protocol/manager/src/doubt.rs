@@ -28,6 +28,15 @@ impl Proposals {
         self.made
     }
 
+    pub fn last_made(&self) -> u64 {
+        self.made
+    }
+
+    /// The applied state has at least the proposals up to this one.
+    pub fn last_applied(&self) -> u64 {
+        self.applied
+    }
+
     pub fn end(&mut self, number: u64, falsified: &BTreeSet<Token>) {
         self.applied = self.applied.max(number);
         for token in falsified {

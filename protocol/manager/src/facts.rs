@@ -4,7 +4,7 @@
 
 use larkfs_base::{Ino, KIB};
 use larkfs_host::Work;
-use larkfs_meta::{Data, Entry, Fact, Found, InodeView, Name, Refusal, Token};
+use larkfs_meta::{Data, Entry, Extent, Fact, Found, InodeView, Name, Refusal, Token};
 use larkfs_shard::State;
 
 use crate::Manager;
@@ -87,10 +87,13 @@ impl<'a> Facts<'a> {
 }
 
 fn view_bytes(view: &InodeView) -> usize {
-    let extents = view.extents.iter().map(|extent| match &extent.data {
-        Data::Inline(bytes) => bytes.len(),
-        Data::Stored(_) => 0,
-    });
-    let xattrs = view.xattrs.iter().map(|(name, value)| name.len() + value.len());
-    ATTR_BYTES + extents.chain(xattrs).map(|bytes| ITEM_BYTES + bytes).sum::<usize>()
+    let xattrs = view.xattrs.iter().map(|(name, value)| ITEM_BYTES + name.len() + value.len());
+    ATTR_BYTES + view.extents.iter().map(extent_bytes).chain(xattrs).sum::<usize>()
+}
+
+pub(crate) fn extent_bytes(extent: &Extent) -> usize {
+    match &extent.data {
+        Data::Inline(bytes) => ITEM_BYTES + bytes.len(),
+        Data::Stored(_) => ITEM_BYTES,
+    }
 }

@@ -14,6 +14,7 @@
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
 //! | `orphans`, `pending` | clearing away, a little at a time, what a removal, a truncation or an overwrite has left |
+//! | `scans` | one version of a long extent map, while it keeps changing |
 //! | `lock_waits` | waiting for locks, and detecting deadlocks |
 //! | `openers`, `saved_openers` | for whom a removed file must be kept |
 
@@ -34,6 +35,7 @@ mod pending;
 mod recall;
 mod roll;
 mod saved_openers;
+mod scans;
 mod submit;
 mod tokens;
 

@@ -18,6 +18,7 @@ use crate::lock_waits::LockWaits;
 use crate::openers::Openers;
 use crate::orphans::Orphans;
 use crate::saved_openers::SavedOpeners;
+use crate::scans::RewriteLogs;
 use crate::tokens::Tokens;
 
 pub struct Manager {
@@ -52,6 +53,7 @@ pub struct Manager {
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
     pub(crate) lock_waits: LockWaits,
+    pub(crate) rewrite_logs: RefCell<RewriteLogs>,
     pub(crate) times_lag: Signal,
     pub(crate) segments_changed: Signal,
 }
@@ -82,6 +84,7 @@ impl Manager {
             unblocked: Signal::default(),
             unlocked: Signal::default(),
             lock_waits: LockWaits::default(),
+            rewrite_logs: RefCell::default(),
             times_lag: Signal::default(),
             segments_changed: Signal::default(),
         });

@@ -4,13 +4,14 @@
 //! no later term of that shard, and, where no token covers a fact, only for calls that began before
 //! it asked. A manager puts a lease on its roll by itself, the first time that it meets it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId, NodeId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, ChangeId, Done, Entry, InodeView, Lock, Name, Refusal, Serial, Token};
+use crate::{Change, ChangeId, Done, Entry, Extent, InodeView, Lock, Name, Refusal, Serial, Token};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Ask {
@@ -34,6 +35,9 @@ pub enum Query {
     /// Gives a page of names, and the directory as a fact. With `inodes`, so are those named, if they
     /// are in this shard.
     List { dir: Ino, after: Option<Name>, inodes: bool },
+    /// Continues the extent map of a range of a file that keeps changing. The client has the map of `range.start..known_to`
+    /// as it was at the mark `since`, which an earlier [`Found::Scan`] gave it.
+    Scan { ino: Ino, range: Range<u64>, known_to: u64, since: Option<Serial> },
     /// Finds a lock that conflicts with this one, waiting up to `wait` for there to be none. A wait that could
     /// never end is refused with [`Refusal::Deadlock`].
     TestLock { ino: Ino, lock: Lock, wait: Duration },
@@ -42,7 +46,7 @@ pub enum Query {
 impl Query {
     pub fn shard(&self) -> ShardId {
         match self {
-            Query::Inode { ino, .. } | Query::TestLock { ino, .. } => ino.shard(),
+            Query::Inode { ino, .. } | Query::Scan { ino, .. } | Query::TestLock { ino, .. } => ino.shard(),
             Query::Lookup { dir, .. } | Query::List { dir, .. } => dir.shard(),
         }
     }
@@ -68,6 +72,19 @@ pub enum Found {
         last: bool,
     },
     Conflict(Option<(NodeId, Lock)>),
+    Scan(Scan),
+}
+
+/// What a client lays over its map of a range, so that the map is that of one instant as far as `known_to`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    /// Parts of the range, each with all the extents in it.
+    pub parts: Vec<(Range<u64>, Vec<Extent>)>,
+    /// It may be less than the client had before, if too much has changed for one answer.
+    pub known_to: u64,
+    pub file_size: u64,
+    /// Names the instant, for the next question.
+    pub mark: Serial,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

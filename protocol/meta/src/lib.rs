@@ -13,7 +13,9 @@ mod refusal;
 mod route;
 mod token;
 
-pub use calls::{Answer, Ask, Complaint, Fact, Found, ListOpen, Purpose, Query, Redirect, Submit, WhichOpen};
+pub use calls::{
+    Answer, Ask, Complaint, Fact, Found, ListOpen, Purpose, Query, Redirect, Scan, Submit, WhichOpen,
+};
 pub use change::{Change, ChangeId, Done, NewInode, SetAttr, WRITES_PER_COMMIT_MAX, Write, XattrMode};
 pub use extent::{Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX};
 pub use inode::{Attr, Entry, InodeView, Kind, Xattrs};

@@ -1,6 +1,7 @@
 //! Reading a shard's records, and planning a change to them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use itertools::{EitherOrBoth, Itertools};
 use larkfs_base::{Bytes, Ino, SegmentId, ShardId, Timestamp, codec};
@@ -111,6 +112,9 @@ pub struct Effects {
     pub born: Option<Ino>,
     pub orphaned: bool,
     pub segments_changed: bool,
+    /// The ranges of files that it gives new contents. No intent has any.
+    #[serde(skip)]
+    pub rewritten: Vec<(Ino, Range<u64>)>,
 }
 
 impl Effects {

@@ -3,6 +3,7 @@
 //! A lock counts for as long as its lease is on the roll. So the one record that strikes a lease
 //! off both releases its locks and refuses its commits, with no moment in between.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use larkfs_base::{Ino, LeaseId};
@@ -43,7 +44,8 @@ impl State<'_> {
 
     fn locks(self, ino: Ino) -> Vec<HeldLock> {
         let mut locks = self.get(keys::locks(ino)).unwrap_or_default();
-        locks.retain(|held| self.is_on_roll(held.lease));
+        let mut on_roll = BTreeMap::new();
+        locks.retain(|held| *on_roll.entry(held.lease).or_insert_with(|| self.is_on_roll(held.lease)));
         locks
     }
 }

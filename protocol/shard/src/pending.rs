@@ -64,7 +64,7 @@ impl State<'_> {
 
     /// Up to `limit` extents as readers should see them, starting with the one at `from`. Also returns where the
     /// window ends: at `u64::MAX` if no extent follows.
-    pub(crate) fn window(self, ino: Ino, from: u64, limit: usize) -> (Vec<Extent>, u64) {
+    pub fn window(self, ino: Ino, from: u64, limit: usize) -> (Vec<Extent>, u64) {
         let pending = self.scan(keys::pending(ino, from).successor(), limit + 1);
         let (mut extents, end) = match &pending[..] {
             [] => (self.scan(keys::extent(ino, from).successor(), limit + 1), u64::MAX),
@@ -118,6 +118,7 @@ impl Draft<'_> {
         debug_assert!(!self.state().has_pending(attr.ino), "the manager merges what is pending first");
         let mut merge = Merge::new(attr.ino, attr.size);
         for mut replacement in replacements {
+            self.effects.rewritten.push((attr.ino, replacement.range.clone()));
             attr.stored_bytes += replacement.data.as_ref().map_or(0, Data::len);
             if !self.try_merge(attr, &mut replacement, &mut merge) {
                 replacement.span().inspect(|&span| self.count_live(span));

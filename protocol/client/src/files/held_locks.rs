@@ -26,6 +26,7 @@ pub(crate) struct HeldLocks {
 struct Holding {
     /// The last handle that the owner locked through.
     handle: Handle,
+    /// In order, and with a gap after each.
     ranges: Vec<Range<u64>>,
 }
 
@@ -44,10 +45,17 @@ impl HeldLocks {
     ) -> Vec<Range<u64>> {
         self.lease = lease;
         let holding = self.owners.entry(owner).or_insert(Holding { handle, ranges: Vec::new() });
-        let new = holding.ranges.iter().fold(vec![range.clone()], |new, held| without(&new, held));
         holding.handle = handle;
-        holding.ranges = without(&holding.ranges, range);
-        holding.ranges.push(range.clone());
+        // Ranges that touch become one, as they do at the manager, whose limit on locks then bounds this list too.
+        let (mut joined, mut new, mut at) = (range.clone(), Vec::new(), range.start);
+        for held in holding.ranges.extract_if(.., |held| held.start <= range.end && range.start <= held.end) {
+            joined = joined.start.min(held.start)..joined.end.max(held.end);
+            new.push(at..held.start);
+            at = held.end;
+        }
+        new.push(at..range.end);
+        new.retain(|gap| !gap.is_empty());
+        holding.ranges.insert(holding.ranges.partition_point(|held| held.start < joined.start), joined);
         new
     }
 

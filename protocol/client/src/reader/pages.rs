@@ -21,6 +21,7 @@ impl Reader {
         let in_the_way = pin!(self.session.until_dropping_pages(ino).map(Ok));
         let placed = pin!(self.place_appends(opened.file(), offset.saturating_add(len as u64)));
         select(placed, in_the_way).await.factor_first().0?;
+        let mut was_overtaken = false;
         loop {
             self.session.wait_for_lease().await;
             let Some(since) = self.session.pages_held_since(ino) else {
@@ -30,6 +31,11 @@ impl Reader {
                     .outcome?;
                 continue;
             };
+            // Writers that never pause could overtake every try. Once the token counts as lent, its recall waits for
+            // the kernel to drop the pages, and so for this fill. Each writer can then overtake it only once more.
+            if std::mem::replace(&mut was_overtaken, true) {
+                self.session.lend_pages(ino, since);
+            }
             let bytes = self.read_as(Destination::PageCache, &opened, offset, len).await?;
             if self.session.lend_pages(ino, since) {
                 if bytes.len() < len {

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use larkfs_base::{Bytes, KIB, Rope, Span};
 use larkfs_cache::Cache;
 use larkfs_host::Class;
-use larkfs_meta::{Data, InodeView};
+use larkfs_meta::{Data, Extent};
 
 static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
 
@@ -45,12 +45,19 @@ impl Part {
 impl Plan {
     /// A plan that is all holes so far.
     pub fn new(range: Range<u64>, file_size: u64) -> Plan {
-        Plan { range, file_size, parts: BTreeMap::new() }
+        let mut plan = Plan { range: range.clone(), file_size, parts: BTreeMap::new() };
+        plan.set_file_size(&range, file_size);
+        plan
     }
 
-    pub fn add_extents(&mut self, view: &InodeView, range: Range<u64>) {
-        let first = view.extents.partition_point(|extent| extent.end() <= range.start);
-        for extent in view.extents[first..].iter().map_while(|extent| extent.clip(range.clone())) {
+    /// Makes the plan cover as much of the `wanted` range as a file of this size has.
+    pub fn set_file_size(&mut self, wanted: &Range<u64>, file_size: u64) {
+        (self.range.end, self.file_size) = (wanted.end.min(file_size).max(wanted.start), file_size);
+    }
+
+    pub fn add_extents(&mut self, extents: &[Extent], range: Range<u64>) {
+        let first = extents.partition_point(|extent| extent.end() <= range.start);
+        for extent in extents[first..].iter().map_while(|extent| extent.clip(range.clone())) {
             let part = match extent.data {
                 Data::Inline(bytes) => Part::Here(bytes.into()),
                 Data::Stored(span) => Part::Stored(span),

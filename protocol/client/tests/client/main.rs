@@ -1,5 +1,6 @@
 //! Clients on whole simulated nodes.
 
+mod busy_files;
 mod cluster;
 mod kernel;
 mod locks;

@@ -1,0 +1,107 @@
+//! Large reads of files that are in many pieces, and that other nodes change without a pause.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_client::{Access, Allocate, Client, Handle, Place, SetAttr};
+
+use crate::cluster::{cluster, noise};
+
+const PIECE_BYTES: usize = 60;
+const PIECES: usize = 12_000;
+const FILE_BYTES: usize = PIECES * PIECE_BYTES;
+
+/// Chooses the next edit, given the file's size.
+type Change = fn(&mut fastrand::Rng, usize) -> Edit;
+
+enum Edit {
+    Append,
+    Overwrite(usize),
+    Punch(usize),
+    Resize(usize),
+}
+
+/// Makes one edit, to the file and to a copy of its contents.
+async fn apply(fs: &Client, handle: Handle, edit: Edit, piece: Bytes, contents: &mut Vec<u8>) {
+    match edit {
+        Edit::Append => {
+            contents.extend(&piece);
+            fs.write(handle, Place::End, piece).await.unwrap();
+        }
+        Edit::Overwrite(at) => {
+            contents[at..at + PIECE_BYTES].copy_from_slice(&piece);
+            fs.write(handle, Place::At(at as u64), piece).await.unwrap();
+        }
+        Edit::Punch(at) => {
+            contents[at..at + PIECE_BYTES].fill(0);
+            let hole = at as u64..(at + PIECE_BYTES) as u64;
+            fs.fallocate(handle, hole, Allocate { zero: true, grow: false }).await.unwrap();
+        }
+        Edit::Resize(size) => {
+            contents.resize(size, 0);
+            fs.setattr_through(handle, SetAttr { size: Some(size as u64), ..SetAttr::default() })
+                .await
+                .unwrap();
+        }
+    }
+    fs.fsync(handle).await.unwrap();
+}
+
+/// Each read must end, and return a version that the file had while the read lasted.
+fn read_while(seed: u64, change: Change) {
+    let (world, ws) = cluster(seed, 7);
+    let ino = ws[0].save(Ino::ROOT, "log", Bytes::new());
+    let (writing, first) = (ws[1].open(ino, Access::Write), noise(seed, FILE_BYTES));
+    let versions = Rc::new(RefCell::new(vec![first.to_vec()]));
+    ws[1].run(async move |fs| {
+        // Backwards, so that no two pieces become one extent.
+        for at in (0..FILE_BYTES).step_by(PIECE_BYTES).rev() {
+            fs.write(writing, Place::At(at as u64), first.slice(at..at + PIECE_BYTES)).await.unwrap();
+        }
+        fs.fsync(writing).await.unwrap();
+    });
+    let (fs, written) = (ws[1].node.client(), versions.clone());
+    let _writer = ws[1].computer.spawn(async move {
+        let (mut contents, mut random) = (written.borrow()[0].clone(), fastrand::Rng::with_seed(seed));
+        for turn in 1000.. {
+            let edit = change(&mut random, contents.len());
+            apply(&fs, writing, edit, noise(turn, PIECE_BYTES), &mut contents).await;
+            written.borrow_mut().push(contents.clone());
+        }
+    });
+    // The reader is further from the manager than the writer is, so the file changes during each of its calls.
+    ws[6].computer.set_link_delay(Duration::from_millis(3));
+    let reading = ws[6].open(ino, Access::Read);
+    for _ in 0..20 {
+        let confirmed = versions.borrow().len() - 1;
+        versions.borrow_mut().drain(..confirmed);
+        let fs = ws[6].node.client();
+        let read =
+            ws[6].computer.spawn(async move { fs.read(reading, 0, 1 << 20).await.unwrap().to_bytes() });
+        assert!(world.run_until(Duration::from_secs(1), || read.is_ready()), "the read has not ended");
+        // The read may have seen a change that its writer has not yet heard of.
+        let (read, noted) = (read.take().unwrap(), versions.borrow().len());
+        assert!(world.run_until(Duration::from_secs(1), || versions.borrow().len() > noted));
+        assert!(versions.borrow().iter().any(|version| *version == read), "the file never looked like that");
+    }
+    assert!(ws[6].count("client_scans") > 0);
+}
+
+#[test]
+fn a_read_of_a_log_ends_while_it_is_appended_to() {
+    read_while(1, |_, _| Edit::Append);
+}
+
+#[test]
+fn a_read_sees_one_version_while_its_range_is_overwritten_punched_and_resized() {
+    for seed in 2..5 {
+        read_while(seed, |random, size| match random.u8(..8) {
+            0 => Edit::Append,
+            1 => Edit::Punch(random.usize(..size - PIECE_BYTES)),
+            2 => Edit::Resize(random.usize(size - 2000..size + 2000)),
+            _ => Edit::Overwrite(random.usize(..size - PIECE_BYTES)),
+        });
+    }
+}
