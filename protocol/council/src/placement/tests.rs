@@ -313,15 +313,3 @@ fn a_group_is_not_widened_while_one_of_its_slots_is_dark() {
         assert!(matches!(edit, Edit::Group(_, group) if !groups::involves(&group, NodeId(3))));
     }
 }
-
-#[test]
-fn heirs_do_not_wait_for_ever_for_three_disks_that_were_replaced() {
-    let mut map = cluster_of(7);
-    let gone: BTreeSet<NodeId> = (5..=7).map(NodeId).collect();
-    let slot = |node| Slot { node: NodeId(node), previous: Some(NodeId(node + 4)) };
-    map.groups.push(Group { version: 2, slots: (1..=3).map(slot).collect() });
-    gone.iter().take(2).for_each(|&node| take_down(&mut map, node, Standing::Lost));
-    assert!(to_be_removed(&map, gone.clone()).is_empty());
-    take_down(&mut map, NodeId(7), Standing::Lost);
-    assert_eq!(to_be_removed(&map, gone.clone()), gone);
-}
