@@ -127,6 +127,7 @@ impl State {
             standing: Standing::Serving,
             lease_epoch: LEASE.epoch,
             condition: Default::default(),
+            is_forgotten: false,
             lease_state: match lease {
                 Phase::Live => LeaseState::Live,
                 Phase::Ending => LeaseState::Ending,

@@ -2,6 +2,7 @@
 
 mod check;
 mod files;
+mod loss;
 mod members;
 mod status;
 mod top;
@@ -84,6 +85,21 @@ pub enum Command {
     /// Exits with 0 if all is safe, 1 if some files have reduced redundancy, 2 if some cannot be
     /// read, and 3 if the check could not be made.
     Fsck(Via),
+    /// Name the files that have lost data. With --yes, accept the loss, so that the cluster carries on.
+    ///
+    /// No file is deleted or changed: a read of a lost part goes on failing. Exits with 0 if nothing
+    /// is lost or the loss is accepted, with 2 if a loss has yet to be accepted, and with 3 on an error.
+    AcceptLoss {
+        /// A node that is down and will never return: its name, id or address. Machines that are
+        /// up with an empty disk need not be named.
+        #[arg(long, value_name = "NODE", value_delimiter = ',')]
+        gone: Vec<String>,
+        /// Accept the loss. Without this, nothing is changed.
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        via: Via,
+    },
     /// Print all that a node has counted, as JSON.
     #[command(hide = true)]
     Meters(Via),
@@ -114,6 +130,7 @@ impl Command {
         match self {
             Command::Status { survey, via } => return status::print(&via, survey),
             Command::Fsck(via) => return check::run(&via),
+            Command::AcceptLoss { gone, yes, via } => return loss::run(&via, &gone, yes),
             Command::Nodes(via) => members::list(&via)?,
             Command::Top { count, via } => top::run(&via, count)?,
             Command::Where { json, path } => files::locate(path, json)?,

@@ -35,6 +35,7 @@ pub enum Request {
     Locate(Ino),
     Warm { ino: Ino, offset: u64, everywhere: bool },
     Check(Place),
+    AcceptLosses,
     Petition(Petition),
 }
 

@@ -16,6 +16,13 @@ pub struct SegmentId {
     pub counter: u64,
 }
 
+impl SegmentId {
+    /// The least id above this one.
+    pub fn successor(self) -> SegmentId {
+        SegmentId { counter: self.counter.saturating_add(1), ..self }
+    }
+}
+
 impl fmt::Display for SegmentId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.writer, self.counter)

@@ -43,7 +43,11 @@ impl Cleaner {
         );
     }
 
-    async fn fates(self, manager: Rc<Manager>, segments: Vec<SegmentId>) -> Result<Vec<Fate>, Redirect> {
+    pub(crate) async fn fates(
+        self,
+        manager: Rc<Manager>,
+        segments: Vec<SegmentId>,
+    ) -> Result<Vec<Fate>, Redirect> {
         let fates = || manager.applied(|state| segments.iter().map(|&id| state.fate(id)).collect::<Vec<_>>());
         let mut earliest_open: BTreeMap<NodeId, SegmentId> = BTreeMap::new();
         for (&id, _) in segments.iter().zip(fates().await).filter(|&(_, fate)| fate == Fate::Open) {

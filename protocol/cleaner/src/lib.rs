@@ -6,28 +6,36 @@
 //! A repair that has no room, or no disk, has segments rewritten (`relieve`). Stores find what nobody
 //! ever committed by asking the managers about what they hold (`sweep`, `fence`).
 //!
+//! Because a manager knows what is live, it is also the one that can tell a lost segment from a deleted one. It
+//! verifies segments and records losses (`verify`) when repair gives up on one (`unrestorable`) or the council suspects
+//! a group (`losses`).
+//!
 //! A fragment is deleted only on a shard's committed word that nothing points to its segment and nothing
 //! ever will. All else here is a hint, and any step may be repeated or abandoned.
 
 mod compact;
 mod copy;
 mod fence;
+mod losses;
 mod pressure;
 mod quota;
 mod reap;
 mod relieve;
 mod survey;
 mod sweep;
+mod unrestorable;
+mod verify;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::ShardId;
 use larkfs_host::Budget;
 use larkfs_log::Log;
 use larkfs_manager::Managers;
-use larkfs_map::{Garbage, View};
+use larkfs_map::{Garbage, Verification, View};
 use larkfs_repair::Repair;
 use larkfs_store::Store;
 
@@ -43,10 +51,20 @@ struct Shared {
     /// Copy jobs that this node is doing.
     copying: Budget,
     garbage: RefCell<BTreeMap<ShardId, Garbage>>,
+    verifications: RefCell<BTreeMap<ShardId, Verification>>,
+    /// About how often each manager verifies all its segments, with no cause for doubt.
+    scrub_period: Duration,
 }
 
 impl Cleaner {
-    pub fn start(view: &View, store: &Store, repair: &Repair, log: &Log, managers: &Managers) {
+    pub fn start(
+        view: &View,
+        store: &Store,
+        repair: &Repair,
+        log: &Log,
+        managers: &Managers,
+        scrub_period: Duration,
+    ) {
         let cleaner = Cleaner(Rc::new(Shared {
             view: view.clone(),
             store: store.clone(),
@@ -55,10 +73,14 @@ impl Cleaner {
             managers: managers.clone(),
             copying: Budget::new(copy::JOBS_PER_NODE_MAX),
             garbage: RefCell::default(),
+            verifications: RefCell::default(),
+            scrub_period,
         }));
         cleaner.serve_copies();
         cleaner.serve_fates();
         cleaner.serve_live_spans();
+        cleaner.serve_verifications();
+        view.host().spawn(cleaner.clone().pass_on_unrestorable());
         view.host().spawn(cleaner.clone().relieve());
         view.host().spawn(cleaner.clone().sweep());
         view.host().spawn(cleaner.follow_managers());
@@ -74,9 +96,11 @@ impl Cleaner {
                 if known.get(&manager.shard()) != Some(&manager.term()) {
                     manager.spawn(self.clone().reap(manager.clone()));
                     manager.spawn(self.clone().compact(manager.clone()));
+                    manager.spawn(self.clone().watch_for_losses(manager.clone()));
                 }
             }
             self.report_garbage(|garbage| garbage.retain(|shard, _| terms.contains_key(shard)));
+            self.report_verifications(|all| all.retain(|shard, _| terms.contains_key(shard)));
             changed.await;
         }
     }

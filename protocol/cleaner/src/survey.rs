@@ -96,7 +96,7 @@ impl Survey {
             survey.victims.sort_by(|a, b| b.score(now).total_cmp(&a.score(now)));
             survey.victims.truncate(VICTIMS_KEPT_MAX);
             let Some(last) = usages.get(USAGES_PER_STEP - 1) else { break };
-            from = SegmentId { counter: last.segment.id.counter.saturating_add(1), ..last.segment.id };
+            from = last.segment.id.successor();
             host.sleep(PAUSE_BETWEEN_STEPS).await;
         }
         if survey.job(&BTreeSet::new(), |_| true).is_none() {

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, Rope, Segment};
 use larkfs_cache::Cache;
-use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal};
-use larkfs_store::census;
+use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal, SegmentState};
+use larkfs_store::{Depth, census};
 
 use self::next_files::Sequences;
 use self::plan::Plan;
@@ -28,7 +28,9 @@ use crate::{Error, Handle, Result, Seek};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(2);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
-/// Whether a segment is lost is asked of every node, so only after this many failures, which take some ten seconds.
+/// The manager is asked whether a segment is lost after this many failures, which take a quarter of a second.
+const FAILURES_BEFORE_VERIFYING: u32 = 8;
+/// Every node is asked where a segment is, so only after this many failures, which take some ten seconds.
 const FAILURES_PER_CENSUS: u32 = 48;
 const SEEK_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -157,7 +159,12 @@ impl Reader {
             };
             // Most often the cleaner was quicker, and a fresh map points elsewhere.
             failures += 1;
-            if failures == FAILURES_PER_CENSUS && self.is_lost(file.ino, at, span.segment).await? {
+            let is_lost = match failures {
+                FAILURES_BEFORE_VERIFYING => self.session.verify(span.segment).await == SegmentState::Lost,
+                FAILURES_PER_CENSUS => self.is_nowhere(span.segment).await,
+                _ => false,
+            };
+            if is_lost && self.still_points_to(file.ino, at, span.segment).await? {
                 tracing::error!(ino = %file.ino, segment = %span.segment.id, "part of a file is lost");
                 return Err(Error::DataLost);
             }
@@ -169,14 +176,17 @@ impl Reader {
         }
     }
 
-    /// Whether nobody has `segment`, and the manager then says that the file still has it at offset `at`.
-    /// If others than its slots' nodes have it, the next try goes to them.
-    async fn is_lost(&self, ino: Ino, at: u64, segment: Segment) -> Result<bool> {
-        let census = census(self.session.view(), &[segment]).await;
-        if !census.shows_lost(segment) {
-            self.cache.note_holders(census.holders);
-            return Ok(false);
-        }
+    /// Whether nobody who is worth waiting for has `segment`. If others than its slots' nodes have it, the next try
+    /// goes to them.
+    async fn is_nowhere(&self, segment: Segment) -> bool {
+        let census = census(self.session.view(), &[segment], Depth::Index).await;
+        self.cache.note_holders(census.holders());
+        // Status must not say better than this read is about to.
+        census.shows_lost(segment) && self.session.verify(segment).await != SegmentState::Readable
+    }
+
+    /// Whether the manager says that the file has `segment` at offset `at`.
+    async fn still_points_to(&self, ino: Ino, at: u64, segment: Segment) -> Result<bool> {
         let view =
             inode_in(self.session.ask(Query::Inode { ino, from: at, purpose: Purpose::Look }).await, ino)?;
         Ok(view.extents.iter().any(|it| matches!(it.data, Data::Stored(span) if span.segment == segment)))

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use larkfs_base::NodeId;
-use larkfs_map::{ClusterMap, Member, Space, Standing};
+use larkfs_map::{ClusterMap, Member, Readability, Space, Standing, Verification};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
-use crate::placement::{NODES_MIN, groups, missed};
+use crate::chair::reported_verification;
+use crate::placement::{NODES_MIN, missed};
 
 const NODES_NAMED_MAX: usize = 10;
 
@@ -27,6 +28,8 @@ pub enum Verdict {
     Forming,
     /// So many nodes are down that some files must wait for them.
     Unavailable,
+    /// Some saved data is gone, unless a disk that nobody waits for comes back. It takes an operator to accept that.
+    Lost,
     /// This node cannot reach the council.
     Isolated,
 }
@@ -38,6 +41,8 @@ pub struct Health {
     pub concerns: Vec<String>,
     /// False if a node or a fragment is missing, also where something worse decides the verdict.
     pub is_redundant: bool,
+    /// False while the managers are finding out whether data was lost.
+    pub is_verified: bool,
 }
 
 /// What the nodes' reports say of the work that the map has given them.
@@ -49,11 +54,16 @@ pub struct Progress {
     live_bytes: u64,
     /// Those whose disks are full short of their capacity.
     nodes_squeezed: Vec<NodeId>,
+    /// By the latest reports, however old their maps.
+    pub shards_unmanaged: usize,
     pub are_shards_managed: bool,
     /// Every shard has a manager, and the voters that the map names.
     pub are_shards_settled: bool,
     are_managers_in_place: bool,
     is_planned: bool,
+    pub verification: Verification,
+    /// New nodes that are given no duties yet, because their machines may go back to their old disks.
+    held_back: Vec<NodeId>,
 }
 
 impl Progress {
@@ -63,6 +73,7 @@ impl Progress {
         reports: &BTreeMap<NodeId, Filed>,
         shards_edited: u64,
         is_planned: bool,
+        held_back: Vec<NodeId>,
     ) -> Progress {
         let mut due: BTreeMap<NodeId, u32> = BTreeMap::new();
         for shard in &map.shards {
@@ -76,10 +87,13 @@ impl Progress {
             usable_bytes: 0,
             live_bytes: 0,
             nodes_squeezed: Vec::new(),
+            shards_unmanaged: shards_unmanaged(map, reports),
             are_shards_managed: true,
             are_shards_settled: true,
             are_managers_in_place: true,
             is_planned,
+            verification: reported_verification(map, reports),
+            held_back,
         };
         let (mut managed, mut settled, mut garbage_bytes) = (0, 0, 0u64);
         // A node that has not yet seen a lease end or begin may have fragments to check on.
@@ -114,6 +128,14 @@ impl Progress {
 impl Health {
     pub(crate) fn of(map: &ClusterMap, progress: &Progress) -> Health {
         let mut health = Health::of_map(map);
+        health.note_readability(
+            map,
+            progress.verification.readability(map.last_suspicion()).max(map.readability),
+        );
+        let joining = map.members.values().filter(|member| member.standing == Standing::Joining).count();
+        if let count @ 1.. = joining.saturating_sub(progress.held_back.len()) {
+            health.raise(Verdict::Settling, format!("{count} nodes are joining"));
+        }
         if progress.fragments_missing > 0 {
             let missing = progress.fragments_missing;
             health.raise(Verdict::Degraded, format!("{missing} fragments are being rebuilt from parity"));
@@ -138,12 +160,44 @@ impl Health {
             let nodes = names(map, &progress.nodes_squeezed);
             health.concerns.push(format!("something else has filled the disk of: {nodes}"));
         }
+        if !progress.held_back.is_empty() {
+            let nodes = names(map, &progress.held_back);
+            let reason = "get no duties yet, in case their old disks were only not mounted";
+            health.concerns.push(format!("machines that have come up with empty disks {reason}: {nodes}"));
+        }
+        if progress.verification.accepted > 0 {
+            let advice = "`larkfs fsck` names them, to be deleted or restored from a backup";
+            health.concerns.push(format!("files whose loss was accepted are still there: {advice}"));
+        }
         health
+    }
+
+    pub(crate) fn note_readability(&mut self, map: &ClusterMap, readability: Readability) {
+        let absent = |is_expected| {
+            let nodes = map.members.keys().copied();
+            nodes.filter(|&node| !map.is_up(node) && map.is_expected(node) == is_expected).collect::<Vec<_>>()
+        };
+        let (verdict, concern, hopes) = match readability {
+            Readability::Readable => return,
+            Readability::Unverified => (Verdict::Degraded, "checking whether any data was lost", Vec::new()),
+            Readability::Unavailable => (Verdict::Unavailable, "some files cannot be read", absent(true)),
+            Readability::Lost => (
+                Verdict::Lost,
+                "saved data has been lost: `larkfs accept-loss` names the files",
+                absent(false),
+            ),
+        };
+        self.is_verified &= readability != Readability::Unverified;
+        self.raise(verdict, concern);
+        if !hopes.is_empty() {
+            self.concerns.push(format!("what is missing may be on the disks of: {}", names(map, &hopes)));
+        }
     }
 
     /// As much as the map alone shows.
     pub(crate) fn of_map(map: &ClusterMap) -> Health {
-        let mut health = Health { verdict: Verdict::Ok, concerns: Vec::new(), is_redundant: true };
+        let mut health =
+            Health { verdict: Verdict::Ok, concerns: Vec::new(), is_redundant: true, is_verified: true };
         if map.shards.is_empty() || map.groups.is_empty() {
             let joined = map.members.len();
             health
@@ -176,24 +230,24 @@ impl Health {
             shard.replicas.iter().any(|replica| is_lost(replica.node)) && map.has_quorum(shard)
         });
         count(
+            Verdict::Lost,
+            map.shards.iter().filter(|shard| !map.may_have_quorum(shard)).count(),
+            "shards have lost most of their disks: their files wait for those, or for `larkfs accept-loss`",
+        );
+        count(
             Verdict::Unavailable,
-            map.shards.iter().filter(|shard| !map.has_quorum(shard)).count(),
+            map.shards.iter().filter(|shard| !map.has_quorum(shard) && map.may_have_quorum(shard)).count(),
             "shards have lost their majority: their files wait for those nodes",
         );
         count(
             Verdict::Unavailable,
-            map.groups.iter().filter(|group| !groups::is_readable(map, group)).count(),
+            map.groups.iter().filter(|group| map.waits_for_nodes(group)).count(),
             "stripe groups have lost more nodes than they have parity: some files wait for those nodes",
         );
         count(
             Verdict::Degraded,
             slots().filter(|slot| !slot.is_vacant() && is_lost(slot.node)).count() + orphaned_shards.count(),
             "duties of lost nodes have found no other node: add one",
-        );
-        count(
-            Verdict::Settling,
-            map.members.values().filter(|member| member.standing == Standing::Joining).count(),
-            "nodes are joining",
         );
         count(Verdict::Degraded, moving(false), "slots of stripe groups are being rebuilt from parity");
         count(Verdict::Settling, moving(true), "slots of stripe groups are being copied to other nodes");
@@ -205,8 +259,13 @@ impl Health {
         let place = if verdict > self.verdict { 0 } else { self.concerns.len() };
         self.concerns.insert(place, concern.into());
         self.verdict = self.verdict.max(verdict);
-        self.is_redundant &= !matches!(verdict, Verdict::Degraded | Verdict::Unavailable);
+        self.is_redundant &= !matches!(verdict, Verdict::Degraded | Verdict::Unavailable | Verdict::Lost);
     }
+}
+
+pub(crate) fn shards_unmanaged(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>) -> usize {
+    let of_those_up = reports.iter().filter(|&(&node, _)| map.is_up(node));
+    map.shards.len().saturating_sub(of_those_up.map(|(_, filed)| filed.report.shards_managed as usize).sum())
 }
 
 /// The first few of `nodes`, as an operator would find them.

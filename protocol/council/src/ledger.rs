@@ -19,6 +19,8 @@ const DOSSIER: u8 = b'd';
 const GROUP: u8 = b'g';
 const HEAD: u8 = b'h';
 const MEMBER: u8 = b'm';
+const READABILITY: u8 = b'r';
+const RECOVERING: u8 = b'R';
 const SHARD: u8 = b's';
 const SCAN_PAIRS_MAX: usize = 4096;
 
@@ -48,8 +50,8 @@ pub struct Dossier {
     /// False once that process has given its lease back.
     pub is_running: bool,
     pub history: History,
-    /// It is not expected back, and leaves the map once it has no duties.
-    pub forgotten: bool,
+    /// An operator has accepted the loss of the node's disk.
+    pub is_written_off: bool,
 }
 
 /// The state with the changes that have not been committed yet, and the batch that will commit them.
@@ -127,6 +129,8 @@ impl Draft {
             }
             Edit::Shard(id, shard) => self.batch.put(key(SHARD, id.0.into()), codec::encode(shard)),
             Edit::Group(id, group) => self.batch.put(key(GROUP, id.0), codec::encode(group)),
+            Edit::Readability(readability) => self.batch.put(vec![READABILITY], codec::encode(readability)),
+            Edit::Recovering(is_recovering) => self.batch.put(vec![RECOVERING], codec::encode(is_recovering)),
         }
         self.map.apply(edit);
         self.changed = true;
@@ -212,6 +216,8 @@ fn edit_of(key: &[u8], value: Option<&[u8]>) -> Result<Option<Edit>, Malformed> 
         (Some(&MEMBER), _) => Edit::Member(NodeId(number_in(key)?), value.map(codec::decode).transpose()?),
         (Some(&SHARD), Some(value)) => Edit::Shard(ShardId(number_in(key)? as u16), codec::decode(value)?),
         (Some(&GROUP), Some(value)) => Edit::Group(GroupId(number_in(key)?), codec::decode(value)?),
+        (Some(&READABILITY), Some(value)) => Edit::Readability(codec::decode(value)?),
+        (Some(&RECOVERING), Some(value)) => Edit::Recovering(codec::decode(value)?),
         _ => return Ok(None),
     }))
 }

@@ -208,6 +208,7 @@ impl Membership {
                 let map = local.view.map();
                 let seats: Vec<NodeId> = map.council.seats.iter().map(|seat| seat.node).collect();
                 let mut health = Health::of_map(&map);
+                health.note_readability(&map, map.readability);
                 let concern = "this node cannot reach the council, so the rest may be out of date";
                 health.raise(Verdict::Isolated, concern);
                 health.concerns.insert(1, format!("most of these must be up: {}", names(&map, &seats)));

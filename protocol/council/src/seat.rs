@@ -3,7 +3,7 @@
 //! A seat acts by its own map and asks nobody, so leases are renewed while the council has no chair.
 
 use std::cell::{Cell, Ref, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub struct Seat {
     /// What nodes have found wrong with themselves, and when each last said so.
     symptoms: RefCell<BTreeMap<NodeId, (Ailment, Instant)>>,
     symptom_reported: Signal,
+    /// Nodes whose stores have opened with less than they had, until the chair has taken note.
+    pub stores_behind: RefCell<BTreeSet<NodeId>>,
     space: Cell<(Instant, Space)>,
     /// Summed when `space` is.
     garbage: Cell<Garbage>,
@@ -105,10 +107,13 @@ impl Seat {
 
     fn file(&self, node: NodeId, mut filed: Filed) {
         let mut reports = self.reports.borrow_mut();
+        let last = reports.get(&node).map(|last| last.report).unwrap_or_default();
         // A node that has restarted knows its space only once its store is open.
         if !filed.report.is_store_open {
-            filed.report.space = reports.get(&node).map(|last| last.report.space).unwrap_or_default();
+            (filed.report.space, filed.report.store_history) = (last.space, last.store_history);
             filed.map_version = 0;
+        } else if filed.report.store_history.is_behind(last.store_history) {
+            self.stores_behind.borrow_mut().insert(node);
         }
         reports.insert(node, filed);
     }

@@ -159,6 +159,9 @@ impl Manager {
         if effects.segments_changed {
             self.segments_changed.notify();
         }
+        if effects.losses_changed {
+            self.losses_changed.notify();
+        }
         Ok(())
     }
 }

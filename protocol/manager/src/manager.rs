@@ -56,6 +56,7 @@ pub struct Manager {
     pub(crate) rewrite_logs: RefCell<RewriteLogs>,
     pub(crate) times_lag: Signal,
     pub(crate) segments_changed: Signal,
+    pub(crate) losses_changed: Signal,
 }
 
 impl Manager {
@@ -87,6 +88,7 @@ impl Manager {
             rewrite_logs: RefCell::default(),
             times_lag: Signal::default(),
             segments_changed: Signal::default(),
+            losses_changed: Signal::default(),
         });
         manager.spawn(manager.clone().take_over());
         manager.spawn(manager.clone().rehearse_before_moving());
@@ -130,6 +132,11 @@ impl Manager {
     /// Notified when a segment was admitted, or has lost bytes or died.
     pub fn segments_changed(&self) -> &Signal {
         &self.segments_changed
+    }
+
+    /// Notified when the shard's record of unreadable segments has changed.
+    pub fn losses_changed(&self) -> &Signal {
+        &self.losses_changed
     }
 
     /// Reads committed state, which is stale if this manager has been deposed without knowing it.

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
-use larkfs_map::View;
+use larkfs_map::{ClusterMap, View};
 use larkfs_meta::{Ask, Complaint, Redirect, Router, Submit};
 use larkfs_replica::{Leader, RaftGroup, Replicas};
 use larkfs_shard::founding_batch;
@@ -155,6 +155,8 @@ impl Managers {
                     replicas.steer(group, &shard.replicas);
                 }
             }
+            let is_outdated = |map: Rc<ClusterMap>| Rc::new(move |voter| map.is_outdated(voter)) as Rc<_>;
+            replicas.write_off(Some(view.map()).filter(|map| map.is_recovering).map(is_outdated));
             changed.notify();
             map_changed.await;
         }
@@ -170,15 +172,24 @@ impl Managers {
         let Shared { view, replicas, managed, changed, .. } = &*self.0;
         loop {
             let changed = changed.notified();
-            let moving = managed.borrow().values().filter(|manager| !manager.leader.is_settled()).count();
+            // The leader of an idle shard does not notice that its majority has gone.
+            let has_majority = |manager: &&Rc<Manager>| {
+                let voters = manager.leader.voters();
+                2 * voters.iter().filter(|&&voter| view.map().is_replica_up(voter)).count() > voters.len()
+            };
+            let working: Vec<_> = managed.borrow().values().filter(has_majority).cloned().collect();
+            let moving = working.iter().filter(|manager| !manager.leader.is_settled()).count();
             view.update_report(|report| {
-                report.shards_managed = managed.borrow().len() as u32;
+                report.shards_managed = working.len() as u32;
                 report.shards_moving = moving as u32;
                 report.shards_declined = replicas.declined().len() as u32;
             });
-            match moving {
-                0 => changed.await,
-                _ => view.host().sleep(MOVING_SHARDS_POLL).await,
+            // Voters change without notice, but only while the shard is not settled.
+            let are_settled = managed.borrow().values().all(|manager| manager.leader.is_settled());
+            drop(working);
+            match are_settled {
+                true => changed.await,
+                false => view.host().sleep(MOVING_SHARDS_POLL).await,
             }
         }
     }

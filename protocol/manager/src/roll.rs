@@ -25,7 +25,17 @@ const REHEARSAL_PAUSE: Duration = Duration::from_millis(50);
 const CONSENT_TIME: Duration = Duration::from_millis(500);
 
 impl Manager {
-    pub(crate) async fn call_roll(self: Rc<Self>, roll: Vec<LeaseId>) {
+    pub(crate) async fn call_roll(self: Rc<Self>, mut roll: Vec<LeaseId>) {
+        // A shard that has gone on with a minority may have forgotten leases that joined, and inodes that it numbered.
+        if self.view.map().is_recovering {
+            let map = self.view.map();
+            roll.extend(
+                map.members.keys().filter_map(|&node| map.lease_of(node)).filter(|&it| !map.has_ended(it)),
+            );
+            if self.record(|draft| draft.skip_inode_numbers()).await.is_err() {
+                return;
+            }
+        }
         tracing::debug!(group = %self.leader.group(), leases = roll.len(), "calling the roll");
         self.recall(roll.into_iter().map(|lease| (lease, Vec::new())).collect()).await;
         tracing::debug!(group = %self.leader.group(), "called the roll");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use larkfs_base::{ClusterId, GroupId, Incarnation, LeaseId, NodeId, ReplicaId, ShardId};
+use larkfs_base::{ClusterId, GroupId, Incarnation, LeaseId, NodeId, PARITY_FRAGMENTS, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ailment, Condition};
@@ -20,6 +20,25 @@ pub struct ClusterMap {
     /// Empty until the cluster has three nodes. Shards and groups are added, and never removed.
     pub shards: Vec<Shard>,
     pub groups: Vec<Group>,
+    pub readability: Readability,
+    /// An operator has accepted a loss, and not all shards are whole again yet. Until they are, a shard whose majority
+    /// is gone for good goes on with the replicas that it has left.
+    pub is_recovering: bool,
+}
+
+/// What the managers have found out about the worst placed of all saved data, from best to worst.
+///
+/// The map keeps this, so that bad news is not forgotten while a manager or the council's leader changes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Readability {
+    #[default]
+    Readable,
+    /// Some group may have lost data, and not all managers have verified their segments in that group yet.
+    Unverified,
+    /// Some segment cannot be read, but a node that is down may have the missing fragments.
+    Unavailable,
+    /// Some segment is lost, and no operator has accepted that.
+    Lost,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +59,9 @@ pub struct Member {
     pub lease_epoch: u64,
     pub lease_state: LeaseState,
     pub condition: Condition,
+    /// Nobody waits for the node, because an operator has said so or its machine is up with another disk.
+    /// It stays in the map while it may hold the last copy of anything, and serves again if it returns.
+    pub is_forgotten: bool,
 }
 
 impl Member {
@@ -99,6 +121,9 @@ pub struct Group {
     pub version: u64,
     /// Slots are only ever added. No node has two, even counting `previous`.
     pub slots: Vec<Slot>,
+    /// The version of the map in which the group last lost so much that a segment may have vanished from all its
+    /// slots, or zero. No store can notice that, so the managers then verify their segments in the group.
+    pub suspected_at: u64,
 }
 
 /// A place in a group, with the fragments that stripes have put there.
@@ -118,6 +143,8 @@ pub enum Edit {
     Shard(ShardId, Shard),
     /// Replaces a group, or adds the next.
     Group(GroupId, Group),
+    Readability(Readability),
+    Recovering(bool),
 }
 
 impl ClusterMap {
@@ -156,10 +183,51 @@ impl ClusterMap {
         self.is_up(replica.node) && self.members[&replica.node].incarnation == replica.incarnation
     }
 
+    /// Whether the replica's node has begun a later incarnation, so that the replica will never vote again.
+    pub fn is_outdated(&self, replica: ReplicaId) -> bool {
+        self.members.get(&replica.node).is_some_and(|member| member.incarnation > replica.incarnation)
+    }
+
     /// Whether a majority of the shard's replicas are up.
     pub fn has_quorum(&self, shard: &Shard) -> bool {
         2 * shard.replicas.iter().filter(|&&replica| self.is_replica_up(replica)).count()
             > shard.replicas.len()
+    }
+
+    /// Whether a majority of the shard's replicas are up, or are expected back.
+    pub fn may_have_quorum(&self, shard: &Shard) -> bool {
+        2 * shard.replicas.iter().filter(|replica| self.is_expected(replica.node)).count()
+            > shard.replicas.len()
+    }
+
+    /// Whether the node is up, or is expected to come back with its disk.
+    pub fn is_expected(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|member| !member.is_forgotten)
+    }
+
+    /// Whether the node is down, but is expected to come back with its disk.
+    pub fn is_away(&self, node: NodeId) -> bool {
+        self.is_expected(node) && !self.is_up(node)
+    }
+
+    /// How many of the group's slots cannot be counted on to have their fragments.
+    pub fn missing_slots(&self, group: &Group) -> usize {
+        let is_missing = |slot: &&Slot| match slot.previous {
+            None => !slot.is_vacant() && !self.is_up(slot.node),
+            Some(from) => !self.is_up(slot.node) || !self.is_up(from),
+        };
+        group.slots.iter().filter(is_missing).count()
+    }
+
+    /// Whether the group lacks more slots than it has parity, and a node that is away may bring one of them back.
+    pub fn waits_for_nodes(&self, group: &Group) -> bool {
+        self.missing_slots(group) > PARITY_FRAGMENTS
+            && group.slots.iter().flat_map(|slot| slot.holders()).any(|node| self.is_away(node))
+    }
+
+    /// The latest [`Group::suspected_at`].
+    pub fn last_suspicion(&self) -> u64 {
+        self.groups.iter().map(|group| group.suspected_at).max().unwrap_or(0)
     }
 
     /// The node's latest lease, which may have ended.
@@ -189,6 +257,8 @@ impl ClusterMap {
             Edit::Member(node, None) => drop(self.members.remove(&node)),
             Edit::Shard(id, shard) => replace_or_add(&mut self.shards, usize::from(id.0), shard),
             Edit::Group(id, group) => replace_or_add(&mut self.groups, id.0 as usize, group),
+            Edit::Readability(readability) => self.readability = readability,
+            Edit::Recovering(is_recovering) => self.is_recovering = is_recovering,
         }
     }
 }

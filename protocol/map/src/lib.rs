@@ -9,9 +9,9 @@ mod petition;
 mod space;
 mod view;
 
-pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Shard, Slot, Standing};
+pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Readability, Shard, Slot, Standing};
 pub use condition::{Ailment, Condition};
 pub use missing::Missing;
 pub use petition::{Petition, PetitionError, Ruling};
-pub use space::{Garbage, Report, Space};
+pub use space::{Garbage, Report, Space, StoreHistory, Verification};
 pub use view::{HeldLease, View};

@@ -22,6 +22,8 @@ pub enum Petition {
     Drain { node: NodeId, draining: bool },
     /// Gives up on a node that is down, without waiting for it any longer.
     Forget(NodeId),
+    /// Gives up on these nodes, and on all that are forgotten, even though data or metadata may be lost with them.
+    WriteOff(Vec<NodeId>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

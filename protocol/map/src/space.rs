@@ -2,24 +2,48 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Readability;
+
 /// What a node tells the council of itself.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// Until it is, `space` says nothing. An open store on a disk that others have filled has no capacity either.
     pub is_store_open: bool,
     pub space: Space,
+    pub store_history: StoreHistory,
     /// In the shards that this node manages.
     pub garbage: Garbage,
+    /// Likewise.
+    pub verification: Verification,
     /// Fragments that this node knows or fears to be missing or damaged: see [`Missing`](crate::Missing).
     pub fragments_missing: u64,
     /// Set while some of them wait for room that it has not been able to make.
     pub repair_lacks_room: bool,
-    /// Shards that this node manages.
+    /// Shards that this node manages, and most of whose voters are up.
     pub shards_managed: u32,
     /// Those of them whose voters are not yet the ones that the map names.
     pub shards_moving: u32,
     /// Shards that it is meant to manage, and has left to others for a while because it was slow.
     pub shards_declined: u32,
+}
+
+/// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it
+/// last reported may have lost fragments: its file was emptied, or put back from a backup.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreHistory {
+    /// Drawn each time that the store is opened.
+    pub opening: u32,
+    /// The last batch of which the store found a fragment then.
+    pub found_batch: u64,
+    /// The last batch in which it has stored a fragment.
+    pub latest_batch: u64,
+}
+
+impl StoreHistory {
+    /// Also true of a store whose latest fragments were deleted, which costs only a needless verification.
+    pub fn is_behind(self, earlier: StoreHistory) -> bool {
+        self.opening != earlier.opening && self.found_batch < earlier.latest_batch
+    }
 }
 
 /// Disk space for fragments, parity included: of one node, or of all.
@@ -83,5 +107,45 @@ impl std::iter::Sum for Garbage {
             contenders: all.contenders.saturating_add(part.contenders),
             shards: all.shards.saturating_add(part.shards),
         })
+    }
+}
+
+/// What managers know of whether their segments can be read: in one shard, in one node's shards, or in all.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// How many shards the other fields cover.
+    pub shards: u32,
+    /// Each of them has dealt with every [`Group::suspected_at`](crate::Group::suspected_at) up to this map version.
+    pub through: u64,
+    /// Segments that wait for a node that is down.
+    pub unavailable: u64,
+    /// Segments that are lost, and that no operator has accepted as lost.
+    pub lost: u64,
+    /// Segments whose loss an operator has accepted, and that files still point to.
+    pub accepted: u64,
+}
+
+impl Verification {
+    /// What this shows of the shards that it covers.
+    pub fn readability(self, last_suspicion: u64) -> Readability {
+        match self {
+            Verification { lost: 1.., .. } => Readability::Lost,
+            Verification { unavailable: 1.., .. } => Readability::Unavailable,
+            Verification { shards: 1.., through, .. } if through < last_suspicion => Readability::Unverified,
+            _ => Readability::Readable,
+        }
+    }
+}
+
+impl std::iter::Sum for Verification {
+    fn sum<I: Iterator<Item = Verification>>(parts: I) -> Verification {
+        let both = |all: Verification, part: Verification| Verification {
+            shards: all.shards.saturating_add(part.shards),
+            through: all.through.min(part.through),
+            unavailable: all.unavailable.saturating_add(part.unavailable),
+            lost: all.lost.saturating_add(part.lost),
+            accepted: all.accepted.saturating_add(part.accepted),
+        };
+        parts.filter(|part| part.shards > 0).reduce(both).unwrap_or_default()
     }
 }

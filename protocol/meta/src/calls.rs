@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use larkfs_base::{Ino, LeaseId, NodeId, ShardId, Timestamp};
+use larkfs_base::{Ino, LeaseId, NodeId, SegmentId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -160,4 +160,38 @@ pub struct ListOpen(pub ShardId);
 impl Request for ListOpen {
     const METHOD: Method = Method(Service::Client, 2);
     type Reply = Option<Vec<Ino>>;
+}
+
+/// Has a manager find out whether these segments can be read, and record those that cannot. The reply has the
+/// state of each, in order.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Verify {
+    pub shard: ShardId,
+    pub segments: Vec<SegmentId>,
+    pub complaint: bool,
+}
+
+impl Verify {
+    /// Each may cost every node a few reads, so the manager leaves any further segments out of its reply.
+    pub const SEGMENTS_MAX: usize = 64;
+}
+
+impl Request for Verify {
+    const METHOD: Method = Method(Service::Cleaner, 8);
+    type Reply = Result<Vec<SegmentState>, Redirect>;
+}
+
+/// What a manager has found out about a segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SegmentState {
+    Readable,
+    /// No file points to it, and none ever will.
+    Dead,
+    /// No file points to it, but its writer may yet commit it.
+    Uncommitted,
+    /// Too few nodes have answered to tell.
+    Undecided,
+    /// The nodes that are up have too little of it, but one that is down may have more.
+    Unavailable,
+    Lost,
 }

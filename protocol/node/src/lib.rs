@@ -79,7 +79,7 @@ impl Node {
         store.limit_upkeep(config.background_rate);
         let repair = Repair::start(&view, &store, config.scrub_period);
         let log = Log::start(&view);
-        Cleaner::start(&view, &store, &repair, &log, &managers);
+        Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period);
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
         let operator = Operator::start(&view, &client, &cache, &log, &managers);

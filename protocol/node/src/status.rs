@@ -37,7 +37,8 @@ pub enum DataState {
     Safe,
     ReducedRedundancy,
     Unavailable,
-    /// This node cannot tell.
+    Lost,
+    /// This node cannot reach the council, or the managers are still finding out.
     Unknown,
 }
 
@@ -47,6 +48,8 @@ impl Status {
         let data = match health.verdict {
             Verdict::Isolated => DataState::Unknown,
             Verdict::Unavailable => DataState::Unavailable,
+            Verdict::Lost => DataState::Lost,
+            _ if !health.is_verified => DataState::Unknown,
             _ if health.is_redundant => DataState::Safe,
             _ => DataState::ReducedRedundancy,
         };

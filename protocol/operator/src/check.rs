@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use larkfs_base::{Ino, NodeId, PARITY_FRAGMENTS, Segment};
-use larkfs_meta::{Entry, Kind, Name, Refusal};
-use larkfs_store::{Holds, census};
+use larkfs_base::{Ino, NodeId, Segment, ShardId};
+use larkfs_meta::{Entry, Kind, Name, Refusal, SegmentState, Verify};
+use larkfs_store::ask_holders;
 use larkfs_stripe::Fragment;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ use crate::{CALL_TIME_MAX, Operator, OperatorError};
 
 /// Long enough for a save's last fragment to have landed.
 const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
+const VERIFY_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// From best to worst.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -122,6 +123,9 @@ impl Operator {
                 Ok(_) | Err(OperatorError::Refused(_)) => return Err(Condition::Dangling),
                 Err(_) => return Err(Condition::Unavailable),
             };
+            if inspected.has_lost_bytes {
+                return Err(Condition::Lost);
+            }
             segments.extend(inspected.spans().map(|(_, span)| span.segment));
             (bytes, next) = (inspected.view.attr.stored_bytes, inspected.next());
         }
@@ -129,27 +133,39 @@ impl Operator {
     }
 
     pub(crate) async fn conditions(&self, segments: BTreeSet<Segment>) -> BTreeMap<Segment, Condition> {
-        let mut asked: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
-        for fragment in segments.iter().flat_map(|&segment| Fragment::all_of(segment)) {
-            self.homes(fragment).into_iter().for_each(|node| asked.entry(node).or_default().push(fragment));
-        }
-        let questions = asked.into_iter().map(|(node, fragments)| (node, Holds(fragments))).collect();
-        let mut present = BTreeSet::new();
-        for (_, holdings) in self.ask_each(questions, CALL_TIME_MAX).await {
-            present.extend(holdings.fragments);
-        }
-        let judge = |segment| match Fragment::all_of(segment).filter(|it| !present.contains(it)).count() {
-            0 => Condition::Safe,
-            1..=PARITY_FRAGMENTS => Condition::ReducedRedundancy,
-            _ => Condition::Unavailable,
+        let segments = Vec::from_iter(segments);
+        let at_holders = ask_holders(&self.view, &segments).await;
+        let judge = |&segment: &Segment| match at_holders.shows_readable(segment) {
+            true if Fragment::all_of(segment).all(|it| at_holders.is_sound(it)) => (segment, Condition::Safe),
+            true => (segment, Condition::ReducedRedundancy),
+            false => (segment, Condition::Unavailable),
         };
-        let mut conditions: BTreeMap<_, _> = segments.into_iter().map(|it| (it, judge(it))).collect();
-        let unreadable = conditions.iter().filter(|(_, condition)| **condition == Condition::Unavailable);
-        let unreadable: Vec<Segment> = unreadable.map(|(&segment, _)| segment).collect();
-        let census = census(&self.view, &unreadable).await;
-        let lost = unreadable.into_iter().filter(|&segment| census.shows_lost(segment));
-        conditions.extend(lost.map(|segment| (segment, Condition::Lost)));
+        let mut conditions: BTreeMap<_, _> = segments.iter().map(judge).collect();
+
+        let mut unreadable: BTreeMap<ShardId, Vec<Segment>> = BTreeMap::new();
+        for segment in segments.into_iter().filter(|segment| conditions[segment] == Condition::Unavailable) {
+            unreadable.entry(segment.shard).or_default().push(segment);
+        }
+        let lost =
+            join_all(unreadable.iter().map(|(&shard, segments)| self.find_lost(shard, segments))).await;
+        conditions.extend(lost.into_iter().flatten().map(|segment| (segment, Condition::Lost)));
         conditions
+    }
+
+    /// Has the manager verify `all`, which also makes it remember any loss that only this check has met.
+    async fn find_lost(&self, shard: ShardId, all: &[Segment]) -> Vec<Segment> {
+        let mut lost = Vec::new();
+        for segments in all.chunks(Verify::SEGMENTS_MAX) {
+            let ids = || segments.iter().map(|segment| segment.id).collect();
+            let ask =
+                self.managers.router().call(shard, |complaint| Verify { shard, segments: ids(), complaint });
+            let Ok(Ok(states)) = self.view.host().timeout(VERIFY_TIME_MAX, ask).await else { break };
+            let states = segments.iter().zip(states);
+            lost.extend(
+                states.filter(|&(_, state)| state == SegmentState::Lost).map(|(&segment, _)| segment),
+            );
+        }
+        lost
     }
 
     /// Its slot's node, and then the one that the slot is moving from.

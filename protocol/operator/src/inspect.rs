@@ -40,6 +40,8 @@ pub(crate) struct Inspected {
     pub view: InodeView,
     pub manager: NodeId,
     pub token_holders: Vec<NodeId>,
+    /// Whether an extent in `view` points to a segment that the shard has recorded as lost.
+    pub has_lost_bytes: bool,
 }
 
 impl Request for InspectInode {
@@ -78,7 +80,10 @@ impl Operator {
                 // A name may point to an inode whose shard has yet to hear the decision.
                 manager.await_intents(&[Token::Inode(ino)]).await;
                 let view = manager.applied(|state| state.view(ino, from, EXTENTS_PER_VIEW_MAX)).await;
+                let extents = view.as_ref().map_or(&[][..], |view| &view.extents);
+                let has_lost_bytes = manager.applied(|state| state.has_lost_bytes(extents)).await;
                 Ok(view.map(|view| Inspected {
+                    has_lost_bytes,
                     view,
                     manager: me,
                     token_holders: manager.holders(&Token::Inode(ino)),

@@ -8,8 +8,10 @@
 //! | `survey`, `activity` | `nodes`, `top` and the dashboard |
 //! | `inspect` | reading a shard without tokens |
 //! | `check` | `fsck` |
+//! | `accept` | `accept-loss` |
 //! | `locate`, `warm` | `where` and `warm` |
 
+mod accept;
 mod activity;
 mod check;
 mod inspect;
@@ -29,6 +31,7 @@ use larkfs_manager::Managers;
 use larkfs_map::{Petition, PetitionError, View};
 use larkfs_meta::Refusal;
 
+pub use accept::Acceptance;
 pub use activity::{Activity, BusyNode};
 pub use check::{Checked, Condition, Finding, Place};
 pub use locate::{Cached, Location, Stripe};
@@ -69,6 +72,7 @@ impl Operator {
             managers: managers.clone(),
         };
         operator.serve_inspections();
+        operator.serve_acceptance();
         operator.serve_vitals();
         operator.serve_residence();
         operator.serve_warming();

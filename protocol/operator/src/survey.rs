@@ -32,6 +32,8 @@ pub struct NodeSummary {
     pub address: SocketAddr,
     pub zone: Option<String>,
     pub state: NodeState,
+    /// Nobody waits for it: an operator has said so, or its machine is up with another disk.
+    pub forgotten: bool,
     pub in_council: bool,
     pub shard_replicas: u32,
     /// Places in stripe groups, those that it is handing over included.
@@ -132,6 +134,7 @@ impl Operator {
                 address: member.address,
                 zone: member.zone.clone(),
                 state,
+                forgotten: member.is_forgotten,
                 in_council: map.council.seats.iter().any(|seat| seat.node == id),
                 shard_replicas: replicas.get(&id).copied().unwrap_or(0),
                 slots: slots.get(&id).copied().unwrap_or(0),

@@ -57,10 +57,13 @@ impl Repair {
         }
 
         let is_dark = |slot: &&Slot| {
-            unheard.contains(&slot.node) || slot.previous.is_some_and(|node| unheard.contains(&node))
+            let is_unlisted = |node| unheard.contains(&node) || !view.map().is_expected(node);
+            slot.holders().filter(|&node| node != Slot::NOBODY).any(is_unlisted)
         };
         // With more slots dark than there are parities, whole segments may have gone unseen.
-        if !left.is_empty() || group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS {
+        let may_see_more =
+            !unheard.is_empty() && group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS;
+        if !left.is_empty() || may_see_more {
             Finding::Unfinished
         } else if unheard.iter().any(|&node| view.map().is_up(node)) {
             Finding::LikelyWhole
@@ -82,8 +85,11 @@ impl Repair {
         let fragment = Fragment::in_slot(segment, slot).filter(|&it| is_vacant || !self.0.store.has(it))?;
         let (count, needed) = (seen.count_ones() as usize, segment.layout.data_fragments());
         let need = match seen >> fragment.index & 1 == 1 {
-            // It is on its way in or out.
-            false if count + unheard < needed => return None,
+            // Most likely it is on its way in or out.
+            false if count + unheard < needed => {
+                self.report_unrestorable(segment);
+                return None;
+            }
             _ if is_vacant => Need::Rewrite,
             true => Need::Copy,
             false if count > needed => Need::Rebuild,
@@ -128,7 +134,7 @@ impl Repair {
         // Whoever audits a vacant slot has another in the group.
         let unasked = Some(view.me()).filter(|&me| group.slots[slot].node == me);
         let holders = group.slots.iter().flat_map(|slot| slot.holders());
-        let asked = holders.filter(|&node| Some(node) != unasked && view.map().members.contains_key(&node));
+        let asked = holders.filter(|&node| Some(node) != unasked && view.map().is_expected(node));
         let list = List { group: id, group_version: group.version, after };
         let pages = join_all(asked.filter(|node| !unheard.contains(node)).map(async |node| {
             let reply = match view.is_responsive(node) {

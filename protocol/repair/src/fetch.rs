@@ -18,7 +18,7 @@ const READ_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum FetchError {
-    /// Most likely it was deleted, or never whole. Only its shard can say.
+    /// Most likely it was deleted, or never whole, but it may be lost or rotten. Only its shard can say.
     #[error("the owners of its slots have too little of the segment")]
     TooLittle,
     #[error("too many of the segment's nodes are down")]
@@ -98,7 +98,7 @@ pub async fn fetch_at(
             data.append(Box::pin(fetch_at(view, fragment, half, class, pace)).await?.data().clone());
         }
         Ok(Blocks::seal(fragment, blocks.start, data))
-    } else if could_be_had(&[Miss::Damaged, Miss::Unheard]) >= needed {
+    } else if could_be_had(&[Miss::Damaged, Miss::Unheard]) >= needed && misses.contains(&Miss::Unheard) {
         Err(FetchError::Unavailable)
     } else {
         Err(FetchError::TooLittle)
@@ -118,7 +118,7 @@ async fn copy(
     for node in slot.holders() {
         if !view.is_responsive(node) {
             // A lost node's slot is not waited for. If it does return, it hands in what its successor lacks.
-            if node == slot.node || view.map().is_up(node) {
+            if node == slot.node && view.map().is_expected(node) || view.map().is_up(node) {
                 miss = Miss::Unheard;
             }
             continue;

@@ -30,9 +30,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkfs_base::Segment;
 use larkfs_host::{Budget, Signal};
 use larkfs_map::View;
-use larkfs_store::{Reminders, Store};
+use larkfs_store::{Doubt, Reminders, Store};
 use larkfs_stripe::Fragment;
 
 pub use crate::fetch::{FetchError, Pace, fetch, fetch_at, slices};
@@ -59,6 +60,7 @@ struct Shared {
     shortage: room::Shortage,
     turns: turns::Turns,
     unclaimed: RefCell<Box<dyn Fn(Fragment)>>,
+    unrestorable: RefCell<Box<dyn Fn(Segment)>>,
 }
 
 impl Repair {
@@ -75,6 +77,7 @@ impl Repair {
             shortage: room::Shortage::default(),
             turns: turns::Turns::default(),
             unclaimed: RefCell::new(Box::new(|_| ())),
+            unrestorable: RefCell::new(Box::new(|_| ())),
         }));
         let host = view.host();
         host.spawn(repair.clone().keep_slots());
@@ -94,5 +97,24 @@ impl Repair {
     /// only owners of a segment's death.
     pub fn on_unclaimed(&self, subscriber: impl Fn(Fragment) + 'static) {
         *self.0.unclaimed.borrow_mut() = Box::new(subscriber);
+    }
+
+    /// Calls `subscriber` for each segment of which too little was found to restore a fragment. Most of those have
+    /// just been deleted, but only a segment's manager can tell that from a loss.
+    pub fn on_unrestorable(&self, subscriber: impl Fn(Segment) + 'static) {
+        *self.0.unrestorable.borrow_mut() = Box::new(subscriber);
+    }
+
+    /// Has the owner of the fragment's slot try again to restore it.
+    pub fn remind_owner(&self, fragment: Fragment) {
+        self.0.reminders.add(fragment, Doubt::Real);
+    }
+
+    /// While a group waits for nodes, the map already says that its data may be unreadable.
+    fn report_unrestorable(&self, segment: Segment) {
+        let map = self.0.view.map();
+        if !map.group(segment.group).is_some_and(|group| map.waits_for_nodes(group)) {
+            self.0.unrestorable.borrow()(segment);
+        }
     }
 }

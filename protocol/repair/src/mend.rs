@@ -56,7 +56,10 @@ impl Repair {
             drop(memory);
             match self.ask_for_room(fragment).await {
                 Answer::LookAgain => {}
-                Answer::SegmentIsGone => return true,
+                Answer::SegmentIsGone => {
+                    self.report_unrestorable(fragment.segment);
+                    return true;
+                }
                 Answer::NoRoom => return false,
             }
         };
@@ -65,8 +68,10 @@ impl Repair {
         }
         let blocks = match self.gather(want).await {
             Ok(blocks) => blocks,
-            Err(FetchError::TooLittle) => return true,
-            Err(FetchError::Unavailable) => return false,
+            Err(error) => {
+                self.report_unrestorable(fragment.segment);
+                return error == FetchError::TooLittle;
+            }
         };
         let is_restored = store.restore(blocks).await.is_ok();
         if is_restored {

@@ -97,6 +97,8 @@ pub struct Node {
     /// Set while the machine is sick, and should lead only where no other voter can.
     pub is_sick: Cell<bool>,
     pub liveness: RefCell<Option<Rc<Liveness>>>,
+    /// Set while groups may go on without their majority. It tells the voters that are gone for good.
+    pub written_off: RefCell<Option<Rc<Liveness>>>,
     pub on_apply: RefCell<Vec<(RaftGroup, Rc<OnApply>)>>,
     pub on_leadership: RefCell<Vec<Rc<OnLeadership>>>,
     /// Notified after each pass.
@@ -112,6 +114,7 @@ impl Drop for UntilCrash {
     fn drop(&mut self) {
         let node = &self.0;
         drop((node.replicas.take(), node.liveness.take(), node.on_apply.take(), node.on_leadership.take()));
+        node.written_off.take();
     }
 }
 
@@ -130,6 +133,7 @@ impl Node {
             handing_over: Cell::new(false),
             is_sick: Cell::new(false),
             liveness: RefCell::default(),
+            written_off: RefCell::default(),
             on_apply: RefCell::default(),
             on_leadership: RefCell::default(),
             passed: Signal::default(),

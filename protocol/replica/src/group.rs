@@ -7,6 +7,7 @@
 
 mod election;
 mod leading;
+mod minority;
 pub mod probation;
 mod raft_log;
 pub mod sounding;
@@ -59,6 +60,8 @@ pub struct Replica {
     /// Every member has the entries up to here.
     horizon: u64,
     counted_bytes: usize,
+    /// Voters that this replica has dropped by itself. As the leader it logs their removal, to make that durable.
+    unlogged_removals: Vec<ReplicaId>,
 }
 
 pub enum Progress {
@@ -100,6 +103,7 @@ impl Replica {
             untold_snapshot: installed,
             horizon: 0,
             counted_bytes: 0,
+            unlogged_removals: Vec::new(),
         }
     }
 
@@ -355,6 +359,7 @@ impl Replica {
 
     /// Does what is due, and returns when more will be.
     pub fn act(&mut self) -> Option<Instant> {
+        self.drop_written_off_majority();
         self.review_probation();
         let applicable = self.raft.raft_log.committed;
         let alarm = if self.leading.is_some() { self.lead() } else { self.follow() };

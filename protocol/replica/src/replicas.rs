@@ -115,6 +115,15 @@ impl Replicas {
         self.0.liveness.replace(Some(Rc::new(is_live)));
     }
 
+    /// Lets each group in which the written-off voters leave no majority go on with its other voters, or with `None`
+    /// stops that. A voter that is written off must never vote again. What only such voters had is lost.
+    pub fn write_off(&self, is_written_off: Option<Rc<dyn Fn(ReplicaId) -> bool>>) {
+        if is_written_off.is_some() {
+            self.liveness_changed();
+        }
+        self.0.written_off.replace(is_written_off);
+    }
+
     /// Wakes elections where a leader is down, and catching up where a follower is back.
     pub fn liveness_changed(&self) {
         self.held().into_iter().for_each(|group| self.0.agenda.push(group, Input::LivenessChanged));

@@ -115,6 +115,7 @@ pub struct Effects {
     /// The ranges of files that it gives new contents. No intent has any.
     #[serde(skip)]
     pub rewritten: Vec<(Ino, Range<u64>)>,
+    pub losses_changed: bool,
 }
 
 impl Effects {

@@ -14,6 +14,7 @@ use crate::{Draft, State, keys};
 
 /// Names and values together, for one inode. They travel with every view of it.
 const XATTR_BYTES_MAX: usize = 128 * KIB;
+const INODE_NUMBERS_SKIPPED: u64 = 1 << 28;
 const MODE_BITS: u16 = 0o7777;
 const SETGID: u16 = 0o2000;
 
@@ -127,6 +128,11 @@ impl State<'_> {
 }
 
 impl Draft<'_> {
+    /// Leaves out more numbers than a replica that was behind can have missed.
+    pub fn skip_inode_numbers(&mut self) {
+        self.put(keys::next_ino(), &Ino(self.state().next_ino().0 + INODE_NUMBERS_SKIPPED));
+    }
+
     pub(crate) fn take_ino(&mut self) -> Ino {
         let ino = self.state().next_ino();
         self.put(keys::next_ino(), &Ino(ino.0 + 1));

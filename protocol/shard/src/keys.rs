@@ -9,7 +9,7 @@ use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Xattrs};
 
 use crate::locks::HeldLock;
 use crate::pending::Replacement;
-use crate::{Decision, Enrolment, Intent, Piece, Receipt, Ticket, Usage};
+use crate::{Decision, Enrolment, Intent, Loss, LossSummary, Piece, Receipt, Ticket, Usage};
 
 pub(crate) struct Key<V> {
     pub bytes: larkfs_replica::Key,
@@ -124,6 +124,14 @@ pub(crate) fn piece(segment: SegmentId, end: u32) -> Key<Piece> {
 
 pub(crate) fn dead(segment: SegmentId) -> Key<Segment> {
     Key::new(b'd').segment(segment)
+}
+
+pub(crate) fn loss(segment: SegmentId) -> Key<Loss> {
+    Key::new(b'u').segment(segment)
+}
+
+pub(crate) fn loss_summary() -> Key<LossSummary> {
+    Key::new(b'U')
 }
 
 /// The least segment id that the shard still accepts from a writer.

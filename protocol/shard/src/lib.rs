@@ -10,6 +10,7 @@
 //! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
 //! | `pending` | overwriting or truncating any number of extents atomically, in a bounded change |
 //! | `segments` | which stored bytes are live, and the fence that makes "dead" final |
+//! | `losses` | which of the live segments cannot be read |
 //! | `roll` | whom the shard may answer, and what it has answered |
 //! | `intents` | its part in a change that spans shards |
 
@@ -20,6 +21,7 @@ mod inodes;
 mod intents;
 mod keys;
 mod locks;
+mod losses;
 mod names;
 mod open_lists;
 mod pending;
@@ -31,6 +33,7 @@ mod tests;
 pub use draft::{Draft, Effects, Obstacle, State};
 pub use inodes::{Newborn, founding_batch};
 pub use intents::{Decision, Intent, Ticket, TransactionId};
+pub use losses::{Loss, LossKind, LossSummary};
 pub use names::Step;
 pub use roll::{Enrolment, Presence, Receipt};
 pub use segments::{Fate, Move, PIECES_PER_RELOCATION_MAX, Piece, Usage};

@@ -9,7 +9,7 @@ use larkfs_base::{Ino, Segment, SegmentId, Span, Timestamp};
 use larkfs_meta::{Data, Extent, Refusal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Draft, State, keys};
+use crate::{Draft, Loss, State, keys};
 
 /// Bounds the work of one [`Draft::relocate`].
 pub const PIECES_PER_RELOCATION_MAX: usize = 2048;
@@ -98,6 +98,7 @@ impl Draft<'_> {
     /// Takes a segment whose fragments have been deleted off the dead list.
     pub fn forget_dead(&mut self, segment: SegmentId) {
         self.delete(keys::dead(segment));
+        self.set_loss(segment, self.state().loss(segment).filter(Loss::outlives_segment));
     }
 
     /// Points whatever still points into each `from` at its copy instead. Bytes overwritten since
@@ -120,6 +121,12 @@ impl Draft<'_> {
             found.extend(pieces.into_iter().map(|piece| (each, piece)));
         }
         found.into_iter().for_each(|(each, piece)| self.move_piece(each, piece));
+        // If the last live bytes have been copied, then no file has lost anything with the segment.
+        for Move { from, .. } in moves {
+            if self.usages.get(&from.segment.id).is_some_and(|usage| usage.live_bytes == 0) {
+                self.set_loss(from.segment.id, None);
+            }
+        }
         Ok(())
     }
 

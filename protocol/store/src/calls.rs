@@ -110,7 +110,7 @@ impl Request for Suspect {
 }
 
 /// The reply is those of `fragments` that the store does not keep as their slot's owner, by a map that is
-/// at least as new as `map_version`.
+/// at least as new as `map_version`, or that it knows to be damaged.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Lacking {
     pub map_version: u64,
@@ -135,11 +135,24 @@ impl Request for Measure {
 
 /// Asks which of these the store has, whether their slots are its own or not.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Holds(pub Vec<Fragment>);
+pub struct Holds {
+    pub fragments: Vec<Fragment>,
+    pub depth: Depth,
+}
+
+/// How closely a store looks at a fragment before it says that it has it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Depth {
+    /// It reads only the fragments in which it has met damage since it started.
+    Index,
+    /// It reads them all.
+    Contents,
+}
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Holdings {
-    pub fragments: Vec<Fragment>,
+    /// Each with the numbers of its blocks that are unreadable or fail their checksums.
+    pub fragments: Vec<(Fragment, Vec<u32>)>,
     /// By another map than the caller's, fragments may be moving elsewhere.
     pub map_version: u64,
 }

@@ -7,66 +7,156 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use larkfs_base::{NodeId, PARITY_FRAGMENTS, Segment};
-use larkfs_map::View;
-use larkfs_stripe::Fragment;
+use larkfs_base::{NodeId, PARITY_FRAGMENTS, Segment, Span};
+use larkfs_map::{ClusterMap, View};
+use larkfs_stripe::{Fragment, locate};
 
-use crate::{Holdings, Holds};
+use crate::{Depth, Holdings, Holds, slot_of};
 
 const CALLS_AT_ONCE_MAX: usize = 16;
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// Machines that died long ago stay in the map, and must not turn every real loss into an endless wait.
 const ABSENCE_AWAITED_MAX: Duration = Duration::from_secs(3600);
 
+/// What the stores that were asked have of some segments.
 #[derive(Default)]
 pub struct Census {
-    /// A node that has each fragment that was found.
-    pub holders: BTreeMap<Fragment, NodeId>,
-    has_heard_all: bool,
+    /// For each fragment that was found, the node with the best copy, and that copy's bad blocks.
+    copies: BTreeMap<Fragment, (NodeId, BTreeSet<u32>)>,
+    /// The segments about which every node that is up has answered, by the same map as this node's.
+    counted: BTreeSet<Segment>,
+    /// Whether a node that went down lately may still bring more.
+    awaits_absentees: bool,
 }
 
 impl Census {
-    /// A segment that was cleaned away counts as lost, so ask its manager afterwards.
+    /// A node that has each fragment that was found.
+    pub fn holders(&self) -> BTreeMap<Fragment, NodeId> {
+        self.copies.iter().map(|(&fragment, &(node, _))| (fragment, node)).collect()
+    }
+
+    /// Whether the fragment was found with no bad block.
+    pub fn is_sound(&self, fragment: Fragment) -> bool {
+        self.copies.get(&fragment).is_some_and(|(_, bad)| bad.is_empty())
+    }
+
+    pub fn shows_damage(&self, segment: Segment) -> bool {
+        self.bad_blocks(segment).next().is_some()
+    }
+
+    /// Whether all of the segment can be read or rebuilt from what was found.
+    pub fn shows_readable(&self, segment: Segment) -> bool {
+        let found = Fragment::all_of(segment).filter(|fragment| self.copies.contains_key(fragment));
+        found.count() >= segment.layout.data_fragments()
+            && self.bad_blocks(segment).all(|block| self.can_rebuild(segment, block))
+    }
+
+    /// The same for a part of a segment.
+    pub fn shows_span_readable(&self, span: Span) -> bool {
+        locate(span).all(|piece| {
+            piece
+                .blocks()
+                .all(|block| self.has_block(piece.fragment, block) || self.can_rebuild(span.segment, block))
+        })
+    }
+
+    /// Whether the nodes that are up have too little of the segment. That is also so for a segment that was
+    /// cleaned away, so ask its manager afterwards.
+    pub fn shows_unreadable(&self, segment: Segment) -> bool {
+        self.counted.contains(&segment) && !self.shows_readable(segment)
+    }
+
+    /// The same, with no node left that is worth waiting for.
     pub fn shows_lost(&self, segment: Segment) -> bool {
-        let found = Fragment::all_of(segment).filter(|it| self.holders.contains_key(it));
-        self.has_heard_all && found.count() < segment.layout.data_fragments()
+        self.shows_unreadable(segment) && !self.awaits_absentees
     }
-}
 
-/// This costs a call to each member.
-pub async fn census(view: &View, segments: &[Segment]) -> Census {
-    let fragments: Vec<Fragment> = segments.iter().flat_map(|&segment| Fragment::all_of(segment)).collect();
-    let map = view.map();
-    let is_awaited = |&node: &NodeId| map.is_up(node) || view.absence(node) < ABSENCE_AWAITED_MAX;
-    let (asked, silent): (Vec<NodeId>, Vec<NodeId>) =
-        map.members.keys().copied().filter(is_awaited).partition(|&node| view.is_responsive(node));
-    let groups: BTreeSet<_> = fragments.iter().map(|fragment| fragment.segment.group).collect();
-    let owners: BTreeSet<NodeId> =
-        groups.iter().filter_map(|&group| map.group(group)).flat_map(|group| group.nodes()).collect();
-    // So many silent owners are reason enough, and all who wait for them would be asking.
-    if fragments.is_empty() || silent.iter().filter(|node| owners.contains(node)).count() > PARITY_FRAGMENTS {
-        return Census::default();
+    fn bad_blocks(&self, segment: Segment) -> impl Iterator<Item = u32> {
+        let copies = Fragment::all_of(segment).filter_map(|fragment| self.copies.get(&fragment));
+        copies.flat_map(|(_, bad)| bad.iter().copied())
     }
-    let owners = owners.into_iter().filter(|node| asked.contains(node)).collect();
 
-    // By one map, a fragment moves only to its owner. So one that slips past is met at the second call.
-    let (request, mut census) =
-        (Holds(fragments), Census { has_heard_all: silent.is_empty(), ..Census::default() });
-    for nodes in [asked, owners] {
-        let calls = stream::iter(nodes)
-            .map(async |node| (node, view.rpc().call(node, &request, CALL_TIME_MAX).await));
-        let mut replies = calls.buffer_unordered(CALLS_AT_ONCE_MAX);
-        while let Some((node, reply)) = replies.next().await {
-            let Ok(Holdings { fragments, map_version }) = reply else {
-                census.has_heard_all = false;
+    fn has_block(&self, fragment: Fragment, block: u32) -> bool {
+        self.copies.get(&fragment).is_some_and(|(_, bad)| !bad.contains(&block))
+    }
+
+    fn can_rebuild(&self, segment: Segment, block: u32) -> bool {
+        let sources = Fragment::all_of(segment).filter(|&fragment| self.has_block(fragment, block));
+        sources.count() >= segment.layout.data_fragments()
+    }
+
+    /// Returns whether all the nodes have answered, and by `map`.
+    async fn ask(
+        &mut self,
+        view: &View,
+        map: &ClusterMap,
+        questions: impl Iterator<Item = (NodeId, Holds)>,
+    ) -> bool {
+        let calls = stream::iter(questions).map(async |(node, request)| match view.is_responsive(node) {
+            true => Some((node, view.rpc().call(node, &request, CALL_TIME_MAX).await.ok()?)),
+            false => None,
+        });
+        let (mut replies, mut has_heard_all) = (calls.buffer_unordered(CALLS_AT_ONCE_MAX), true);
+        while let Some(reply) = replies.next().await {
+            let Some((node, Holdings { fragments, map_version })) = reply else {
+                has_heard_all = false;
                 continue;
             };
             if map_version != map.version {
                 view.map_wanted().notify();
-                census.has_heard_all = false;
+                has_heard_all = false;
             }
-            census.holders.extend(fragments.into_iter().map(|fragment| (fragment, node)));
+            for (fragment, bad) in fragments {
+                if self.copies.get(&fragment).is_none_or(|(_, worse)| bad.len() <= worse.len()) {
+                    self.copies.insert(fragment, (node, bad.into_iter().collect()));
+                }
+            }
         }
+        has_heard_all
+    }
+}
+
+/// Asks only the nodes of the segments' slots. That can show a segment to be readable, but never to be lost.
+pub async fn ask_holders(view: &View, segments: &[Segment]) -> Census {
+    let (map, mut census) = (view.map(), Census::default());
+    census.ask(view, &map, questions_for_holders(&map, segments)).await;
+    census
+}
+
+/// This costs a call to each member.
+pub async fn census(view: &View, segments: &[Segment], depth: Depth) -> Census {
+    let map = view.map();
+    let is_awaited = |node| map.is_up(node) || map.is_away(node) && view.absence(node) < ABSENCE_AWAITED_MAX;
+    // So many silent owners are reason enough, and all who wait for them would be asking.
+    let is_worth_asking = |segment: &Segment| {
+        let owners = map.group(segment.group).into_iter().flat_map(|group| group.nodes());
+        owners.filter(|&node| is_awaited(node) && !view.is_responsive(node)).count() <= PARITY_FRAGMENTS
+    };
+    let segments: Vec<Segment> = segments.iter().copied().filter(is_worth_asking).collect();
+    if segments.is_empty() {
+        return Census::default();
+    }
+    let (up, down): (Vec<NodeId>, Vec<NodeId>) = map.members.keys().partition(|&&node| map.is_up(node));
+    let mut census = Census { awaits_absentees: down.into_iter().any(is_awaited), ..Census::default() };
+
+    // By one map, a fragment moves only to its owner. So one that slips past is met at the second call.
+    let fragments = segments.iter().flat_map(|&segment| Fragment::all_of(segment)).collect();
+    let request = Holds { fragments, depth };
+    let has_heard_all = census.ask(view, &map, up.into_iter().map(|node| (node, request.clone()))).await;
+    if census.ask(view, &map, questions_for_holders(&map, &segments)).await && has_heard_all {
+        census.counted.extend(segments);
     }
     census
+}
+
+/// Asks each node that is up about the fragments of its slots.
+fn questions_for_holders(map: &ClusterMap, segments: &[Segment]) -> impl Iterator<Item = (NodeId, Holds)> {
+    let mut asked: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
+    for fragment in segments.iter().flat_map(|&segment| Fragment::all_of(segment)) {
+        let holders = slot_of(map, fragment).into_iter().flat_map(|slot| slot.holders());
+        holders
+            .filter(|&node| map.is_up(node))
+            .for_each(|node| asked.entry(node).or_default().push(fragment));
+    }
+    asked.into_iter().map(|(node, fragments)| (node, Holds { fragments, depth: Depth::Index }))
 }

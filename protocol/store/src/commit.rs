@@ -126,6 +126,7 @@ impl Store {
         }
         self.0.queue.bytes.set(queued);
         self.submit(Change::Put(fragment, body)).await?;
+        self.0.damage.forget(fragment);
         tracing::trace!(segment = %fragment.segment.id, fragment.index, ?fragment.segment.group, "stored");
         self.0.subscribers.borrow().iter().for_each(|subscriber| subscriber(fragment));
         Ok(())
@@ -213,13 +214,16 @@ impl Store {
 
     /// Returns what the next batch must erase.
     fn settle(&self, writes: Writes, is_durable: bool) -> Vec<Claim> {
-        let Writes { mut erasures, puts, .. } = writes;
+        let Writes { mut erasures, puts, batch, .. } = writes;
         if !is_durable {
             erasures.extend(puts.iter().map(|(_, claim, _)| claim));
             return erasures;
         }
         let (meters, mut index) = (self.0.view.host().meters(), self.0.index.borrow_mut());
         erasures.into_iter().for_each(|claim| index.release(claim));
+        if !puts.is_empty() {
+            self.0.view.update_report(|report| report.store_history.latest_batch = batch);
+        }
         meters.add("store_batches", 1);
         meters.add("store_written_bytes", puts.iter().map(|(_, claim, _)| claim.bytes).sum());
         puts.iter().filter_map(|&(fragment, claim, _)| index.insert(fragment, claim.place)).collect()

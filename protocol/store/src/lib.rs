@@ -12,11 +12,13 @@
 //! | `sample` | finding out whether a failing disk still fails |
 //! | `pace` | the limit on the rate of upkeep |
 //! | `remind` | telling a slot's owner of a fragment that it may lack |
+//! | `damage` | which blocks of a fragment are bad |
 //! | `census` | asking every store before a segment is called lost |
 
 mod calls;
 mod census;
 mod commit;
+mod damage;
 mod format;
 mod free;
 mod index;
@@ -37,14 +39,15 @@ use std::sync::Arc;
 use larkfs_base::{GroupId, SegmentId};
 use larkfs_host::disk::{self, File};
 use larkfs_host::{Lane, Signal};
-use larkfs_map::{Missing, View};
+use larkfs_map::{Missing, StoreHistory, View};
 use larkfs_stripe::{Blocks, Fragment};
+use rand::RngCore;
 
 pub use crate::calls::{
-    Delete, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply,
-    Read, ReadError, StaleGroup, Suspect,
+    Delete, Depth, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError,
+    PutReply, Read, ReadError, StaleGroup, Suspect,
 };
-pub use crate::census::{Census, census};
+pub use crate::census::{Census, ask_holders, census};
 use crate::commit::{Change, Queue};
 pub use crate::format::footprint;
 use crate::index::Index;
@@ -69,6 +72,7 @@ struct Shared {
     room: room::Room,
     suspects: RefCell<BTreeSet<Fragment>>,
     suspected: Signal,
+    damage: damage::Damage,
     suspects_counted: Missing,
     subscribers: RefCell<Vec<Subscriber>>,
     pace: pace::Pace,
@@ -89,10 +93,16 @@ impl Store {
             room: room::Room::new(capacity_bytes),
             suspects: RefCell::default(),
             suspected: Signal::default(),
+            damage: damage::Damage::default(),
             suspects_counted: Missing::new(view, 0),
             subscribers: RefCell::default(),
             pace: pace::Pace::default(),
         }));
+        let (opening, found_batch) =
+            (view.host().random(|random| random.next_u32()), recovered.next_batch - 1);
+        view.update_report(|it| {
+            it.store_history = StoreHistory { opening, found_batch, latest_batch: found_batch }
+        });
         store.measure_disk().await;
         store.serve();
         view.host().spawn(store.clone().commit_for_ever(recovered.next_batch));
@@ -101,19 +111,27 @@ impl Store {
         Ok(store)
     }
 
-    /// Reads and checks blocks of a fragment. Damage is noted for mending.
+    /// Reads and checks blocks of a fragment. Damage is noted for mending when it is first met. Otherwise the
+    /// owners of a stripe that is beyond repair would keep each other trying for ever.
     pub async fn read(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
         let read = self.read_quietly(fragment, blocks).await;
         if matches!(read, Err(ReadError::Damaged)) {
             self.0.view.host().meters().add("store_damaged_reads", 1);
-            self.suspect(fragment);
+            if self.0.damage.note(fragment) {
+                self.suspect(fragment);
+            }
         }
         read
     }
 
     /// Whether all of the fragment is here and passes its checksums.
     pub async fn is_sound(&self, fragment: Fragment) -> bool {
-        self.read_quietly(fragment, 0..fragment.blocks()).await.is_ok()
+        let read = self.read_quietly(fragment, 0..fragment.blocks()).await;
+        match read {
+            Err(ReadError::Damaged) => _ = self.0.damage.note(fragment),
+            _ => self.0.damage.forget(fragment),
+        }
+        read.is_ok()
     }
 
     async fn read_quietly(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {

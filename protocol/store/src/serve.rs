@@ -12,8 +12,8 @@ use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
 use crate::{
-    Delete, Holdings, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply,
-    Read, StaleGroup, Store, Suspect,
+    Delete, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read,
+    StaleGroup, Store, Suspect,
 };
 
 const MAP_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -42,10 +42,7 @@ impl Store {
         let store = self.clone();
         rpc.serve(move |_, lacking: Lacking| store.clone().lacking(lacking));
         let store = self.clone();
-        rpc.serve(move |_, Holds(mut fragments)| {
-            fragments.retain(|&fragment| store.has(fragment));
-            std::future::ready(Holdings { fragments, map_version: store.0.view.map().version })
-        });
+        rpc.serve(move |_, holds: Holds| store.clone().holdings(holds));
         let store = self.clone();
         rpc.serve(move |_, Measure| std::future::ready(store.space()));
         let store = self.clone();
@@ -94,7 +91,9 @@ impl Store {
         Lacking { map_version, mut fragments, mend }: Lacking,
     ) -> Result<Vec<Fragment>, StaleGroup> {
         self.catch_up(|map| map.version >= map_version).await?;
-        fragments.retain(|&fragment| !(self.has(fragment) && self.owns(fragment)));
+        fragments.retain(|&fragment| {
+            !self.has(fragment) || !self.owns(fragment) || self.0.damage.includes(fragment)
+        });
         if mend {
             fragments.iter().for_each(|&fragment| self.suspect(fragment));
         }

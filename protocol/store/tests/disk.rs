@@ -17,7 +17,11 @@ const ME: NodeId = NodeId(1);
 const CAPACITY: u64 = 16 * MIB as u64;
 
 fn group(version: u64) -> Group {
-    Group { version, slots: (1..=3).map(|node| Slot { node: NodeId(node), previous: None }).collect() }
+    Group {
+        version,
+        slots: (1..=3).map(|node| Slot { node: NodeId(node), previous: None }).collect(),
+        suspected_at: 0,
+    }
 }
 
 fn view(computer: &Computer) -> View {

@@ -18,21 +18,38 @@ const PAGES_AT_ONCE_MAX: usize = 8;
 const REDUCED_NAMED_MAX: u64 = 100;
 
 #[derive(Default, Serialize)]
-struct Report {
+pub struct Report {
     names: u64,
     bytes: u64,
     reduced_redundancy: u64,
     unreadable: u64,
-    findings: Vec<Finding>,
+    pub findings: Vec<Finding>,
 }
 
 #[derive(Serialize)]
-struct Finding {
+pub struct Finding {
     path: String,
-    condition: Condition,
+    pub condition: Condition,
+}
+
+impl Finding {
+    /// One line of a listing.
+    pub fn line(&self) -> String {
+        format!("{:18}  {}\n", word(self.condition), self.path)
+    }
 }
 
 pub fn run(via: &Via) -> Result<Exit> {
+    let report = walk(via)?;
+    via.print(&report, describe)?;
+    Ok(match (report.unreadable, report.reduced_redundancy) {
+        (0, 0) => Exit::Ok,
+        (0, _) => Exit::Warning,
+        _ => Exit::Critical,
+    })
+}
+
+pub fn walk(via: &Via) -> Result<Report> {
     let mut report = Report::default();
     let mut pending = vec![(PathBuf::from("/"), Place { dir: Ino::ROOT, after: None })];
     let bar = progress_bar(1, "{pos} of {len} pages of names found so far");
@@ -47,12 +64,7 @@ pub fn run(via: &Via) -> Result<Exit> {
     }
     bar.finish_and_clear();
     report.findings.sort_by(|a, b| (a.condition, &a.path).cmp(&(b.condition, &b.path)));
-    via.print(&report, describe)?;
-    Ok(match (report.unreadable, report.reduced_redundancy) {
-        (0, 0) => Exit::Ok,
-        (0, _) => Exit::Warning,
-        _ => Exit::Critical,
-    })
+    Ok(report)
 }
 
 fn check_at_once(via: &Via, places: &[(PathBuf, Place)]) -> Vec<Result<Checked>> {
@@ -95,8 +107,7 @@ impl Report {
 }
 
 fn describe(report: &Report) -> String {
-    let findings =
-        report.findings.iter().map(|finding| format!("{:18}  {}\n", word(finding.condition), finding.path));
+    let findings = report.findings.iter().map(Finding::line);
     let verdict = match (report.unreadable, report.reduced_redundancy) {
         (0, 0) => "all safe".into(),
         (unreadable, reduced) => format!("{unreadable} cannot be read, {reduced} have reduced redundancy"),

@@ -78,11 +78,11 @@ pub fn forget(via: &Via, wanted: &str) -> Result<()> {
     })
 }
 
-fn survey(via: &Via) -> Result<Vec<NodeSummary>> {
+pub fn survey(via: &Via) -> Result<Vec<NodeSummary>> {
     Ok(via.ask::<Survey>(Request::Survey { with_files: false })?.nodes)
 }
 
-fn find(via: &Via, wanted: &str) -> Result<NodeSummary> {
+pub fn find(via: &Via, wanted: &str) -> Result<NodeSummary> {
     let mut nodes = survey(via)?;
     let spellings = |node: &NodeSummary| {
         [node.id.to_string(), node.name.clone(), node.address.to_string(), node.address.ip().to_string()]

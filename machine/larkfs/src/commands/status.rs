@@ -38,7 +38,7 @@ pub fn print(via: &Via, survey: bool) -> Result<Exit> {
     Ok(match report.status.health {
         Verdict::Ok | Verdict::Settling => Exit::Ok,
         Verdict::Degraded | Verdict::Full => Exit::Warning,
-        Verdict::Forming | Verdict::Unavailable | Verdict::Isolated => Exit::Critical,
+        Verdict::Forming | Verdict::Unavailable | Verdict::Lost | Verdict::Isolated => Exit::Critical,
     })
 }
 
@@ -58,7 +58,9 @@ fn describe(Report { status, surveyed }: &Report) -> String {
         DataState::Safe => "safe",
         DataState::ReducedRedundancy => "all readable, some at reduced redundancy",
         DataState::Unavailable => "some is unavailable: `larkfs fsck` names the files",
-        DataState::Unknown => "unknown from here",
+        DataState::Lost => "some is lost: `larkfs accept-loss` names the files",
+        DataState::Unknown if status.health == Verdict::Isolated => "unknown from here",
+        DataState::Unknown => "being checked",
     };
     let council: Vec<_> = status.council.iter().map(ToString::to_string).collect();
     let leader = status.council_leader.map_or("nobody".into(), |leader| leader.to_string());

@@ -9,6 +9,7 @@ pub fn render(readings: &Readings, status: Option<&Status>) -> String {
         [
             ("cluster_healthy", u64::from(status.health <= Verdict::Settling)),
             ("cluster_data_safe", u64::from(status.data == DataState::Safe)),
+            ("cluster_data_lost", u64::from(status.data == DataState::Lost)),
             ("cluster_nodes", status.nodes as u64),
             ("cluster_nodes_up", status.nodes_up as u64),
             ("cluster_capacity_bytes", status.capacity_bytes),

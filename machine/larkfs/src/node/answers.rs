@@ -34,6 +34,7 @@ async fn carry_out(node: Option<Node>, host: &Host, request: Request) -> Result<
         Request::Locate(ino) => json!(operator()?.locate(ino).await?),
         Request::Warm { ino, offset, everywhere } => json!(operator()?.warm(ino, offset, everywhere).await),
         Request::Check(place) => json!(operator()?.check(place).await?),
+        Request::AcceptLosses => json!(operator()?.accept_losses().await),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })
 }

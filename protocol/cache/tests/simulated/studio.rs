@@ -60,9 +60,14 @@ impl Studio {
             lease_epoch: 1,
             lease_state: LeaseState::Live,
             condition: Default::default(),
+            is_forgotten: false,
         };
         let slot = |index| Slot { node: id_of(index % holders), previous: None };
-        let group = |first| Group { version: 1, slots: (first..first + STRIPE_WIDTH).map(slot).collect() };
+        let group = |first| Group {
+            version: 1,
+            slots: (first..first + STRIPE_WIDTH).map(slot).collect(),
+            suspected_at: 0,
+        };
         let map = ClusterMap {
             cluster: ClusterId(1),
             version: 1,

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, LeaseId, ShardId};
+use larkfs_base::{Ino, Instant, LeaseId, Segment, ShardId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
 use larkfs_meta::{
-    Answer, Ask, Change, ChangeId, Done, Fact, Found, InodeView, Query, Redirect, Refusal, Serial, Submit,
-    Term, Token,
+    Answer, Ask, Change, ChangeId, Done, Fact, Found, InodeView, Query, Redirect, Refusal, SegmentState,
+    Serial, Submit, Term, Token, Verify,
 };
 
 use super::Session;
@@ -21,6 +21,8 @@ use crate::{Error, Result};
 
 /// How long a change waits for news of the first shards before it says that there are none.
 const FIRST_SHARDS_WAIT: Duration = Duration::from_secs(1);
+/// A read that has asked goes on trying after this, in case its bytes have come within reach meanwhile.
+const VERIFY_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// What this process remembers about its calls to one shard.
 #[derive(Default)]
@@ -179,6 +181,13 @@ impl Session {
             });
             self.start_sweeping();
         })
+    }
+
+    /// Has the segment's manager find out whether the segment can be read, and remember it if not.
+    pub async fn verify(&self, Segment { id, shard, .. }: Segment) -> SegmentState {
+        let ask = self.0.router.call(shard, |complaint| Verify { shard, segments: vec![id], complaint });
+        let states = self.host().timeout(VERIFY_TIME_MAX, ask).await.ok().and_then(|reply| reply.ok());
+        states.and_then(|mut states| states.pop()).unwrap_or(SegmentState::Undecided)
     }
 
     /// Returns an answer that may be used at this instant, and the tokens that were taken from it.

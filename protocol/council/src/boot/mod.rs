@@ -197,6 +197,7 @@ fn found(local: &Local, cluster: ClusterId) {
         lease_epoch: 0,
         lease_state: LeaseState::Ended,
         condition: Default::default(),
+        is_forgotten: false,
     };
     let first_state = Draft::found(cluster, data_fragments_max, FOUNDER, founder);
     local.replicas.found(RaftGroup::Council, &[FOUNDER], first_state);

@@ -13,9 +13,11 @@ use larkfs_host::rpc::Caller;
 use larkfs_map::{Edit, LeaseState, Member, Standing};
 
 use super::Chair;
+use super::losses::suspect_groups;
 use super::quarantine::note_crash;
 use crate::calls::{Admission, Admitted, Applicant, Enrol};
 use crate::ledger::{Dossier, Draft};
+use crate::placement::groups;
 
 const LABEL_CHARS_MAX: usize = 64;
 
@@ -110,7 +112,12 @@ fn decide(draft: &mut Draft, address: SocketAddr, request: &Enrol) -> Admission 
     if member.lease_state != LeaseState::Ended && member.address != address {
         return Admission::Wait;
     }
-    let incarnation = incarnation.unwrap_or(Incarnation(member.incarnation.0 + 1));
+    let next = Incarnation(member.incarnation.0 + 1);
+    if incarnation.is_none() {
+        // A disk that is old or damaged may lack fragments too.
+        suspect_groups(draft, |_, _, group| groups::involves(group, node));
+    }
+    let incarnation = incarnation.unwrap_or(next);
     begin_lease(draft, node, incarnation, address, request)
 }
 
@@ -157,13 +164,14 @@ fn begin_lease(
         lease_epoch: draft.next_version(),
         lease_state: LeaseState::Live,
         condition: known.map(|member| member.condition).unwrap_or_default(),
+        is_forgotten: false,
     };
     let event = if draft.map().members.contains_key(&node) { "is up" } else { "has joined" };
     tracing::info!(%node, name = member.name, %address, "a node {event}");
     draft.edit(Edit::Member(node, Some(member)));
     draft.set_dossier(
         node,
-        Dossier { process: request.process, is_running: true, forgotten: false, ..draft.dossier(node) },
+        Dossier { process: request.process, is_running: true, is_written_off: false, ..draft.dossier(node) },
     );
     admitted(draft, node)
 }

@@ -5,9 +5,11 @@
 
 mod admission;
 mod endings;
+mod losses;
 mod petitions;
 mod planning;
 mod quarantine;
+mod stand_ins;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -19,6 +21,7 @@ use larkfs_host::rpc::{Caller, Request};
 use larkfs_map::Ruling;
 use larkfs_replica::{Leader, RaftGroup};
 
+pub use self::losses::reported_verification;
 use self::planning::Plans;
 pub use self::quarantine::History;
 use crate::Health;

@@ -3,10 +3,11 @@
 use std::rc::Rc;
 
 use larkfs_base::{GroupId, NodeId};
-use larkfs_map::{Ailment, Edit, LeaseState, Petition, Ruling, Standing};
+use larkfs_map::{Ailment, Edit, LeaseState, Petition, Readability, Ruling, Standing};
 
 use super::Chair;
-use crate::ledger::{Dossier, Draft};
+use super::losses::{may_have_lost_data, stop_waiting_for, suspect_groups, write_off};
+use crate::ledger::Draft;
 use crate::placement::{NODES_MIN, groups, shards};
 
 impl Chair {
@@ -15,7 +16,11 @@ impl Chair {
         if matches!(petition, Petition::EndLease(_)) && symptom.is_some_and(Ailment::is_of_link) {
             return Some(Ruling::Denied("to a node whose link is sick, healthy nodes look deaf".into()));
         }
+        let edits_shards = matches!(petition, Petition::WriteOff(_));
         let outcome = decide(&mut self.draft.borrow_mut(), petition);
+        if edits_shards && outcome.is_ok() {
+            self.plans.borrow_mut().shards_edited = self.draft.borrow().next_version();
+        }
         self.commit().await?;
         Some(outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted))
     }
@@ -33,14 +38,18 @@ fn decide(draft: &mut Draft, petition: Petition) -> Result<(), String> {
         Petition::SlotFilled { group, version, slot } => fill(draft, group, version, slot),
         Petition::Drain { node, draining } => drain(draft, node, draining),
         Petition::Forget(node) => forget(draft, node),
+        Petition::WriteOff(nodes) => write_off(draft, nodes),
     }
 }
 
 fn fill(draft: &mut Draft, id: GroupId, version: u64, slot: usize) -> Result<(), String> {
     let group = draft.map().group(id).filter(|group| group.version == version);
     let mut group = group.ok_or_else(|| format!("{id} has changed since version {version}"))?.clone();
-    if group.slots.get_mut(slot).and_then(|slot| slot.previous.take()).is_some() {
+    let was_at_risk = may_have_lost_data(draft.map(), &group);
+    if let Some(previous) = group.slots.get_mut(slot).and_then(|slot| slot.previous.take()) {
         draft.edit(Edit::Group(id, group));
+        // From now on the group looks whole, though the slot's node may have failed to rebuild some fragments.
+        suspect_groups(draft, |map, other, _| other == id && was_at_risk && !map.is_up(previous));
     }
     Ok(())
 }
@@ -75,18 +84,13 @@ fn forget(draft: &mut Draft, node: NodeId) -> Result<(), String> {
     if member.lease_state != LeaseState::Ended {
         return Err(format!("{node} is up: drain it and stop it first"));
     }
-    let needs_it =
-        map.groups.iter().any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
-            || map.shards.iter().any(|shard| shards::involves(shard, node) && !map.has_quorum(shard));
+    let needs_it = map.readability > Readability::Unverified && member.standing != Standing::Draining
+        || map.groups.iter().any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
+        || map.shards.iter().any(|shard| shards::involves(shard, node) && !map.has_quorum(shard));
     if needs_it {
         return Err(format!("some data can be rebuilt only if {node} or another node that is down returns"));
     }
     tracing::info!(%node, name = member.name, "an operator has given up on a node");
-    give_up_on(draft, node);
+    stop_waiting_for(draft, node);
     Ok(())
-}
-
-pub(super) fn give_up_on(draft: &mut Draft, node: NodeId) {
-    draft.edit_member(node, |member| member.standing = Standing::Lost);
-    draft.set_dossier(node, Dossier { forgotten: true, ..draft.dossier(node) });
 }

@@ -8,15 +8,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Instant, NodeId, lease_times};
-use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Report, Space, Standing};
+use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Readability, Report, Space, Standing};
 
 use super::Chair;
-use super::petitions::give_up_on;
+use super::losses::{ReadabilityWatch, reported_verification, stop_waiting_for, suspect_groups};
+use super::stand_ins::{StandIns, displaced};
 use crate::calls::Filed;
-use crate::health::{Progress, names};
+use crate::health::{Progress, names, shards_unmanaged};
 use crate::lease::TERM;
 use crate::ledger::{Draft, Succession};
-use crate::placement::{Absences, Scope, groups, missed, seats, shards, to_be_removed};
+use crate::placement::{Absences, Scope, groups, missed, seats, shards, without_duties};
 use crate::{Health, Verdict};
 
 const ROUND_PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -32,20 +33,28 @@ const URGENT_AFTER: Duration = Duration::from_secs(5);
 const UNSEATED_AFTER: Duration = Duration::from_secs(30);
 /// Above this share of any disk, it matters which nodes hold the old groups.
 const HOLDS_DATA_FROM_PERCENT: u64 = 2;
-const ROOM_WATCH_INTERVAL: Duration = Duration::from_secs(2);
+const REPORT_WATCH_INTERVAL: Duration = Duration::from_secs(2);
 const SILENCE_REPORTED_AFTER: Duration = lease_times::SILENCE_REPORTED_AFTER;
+/// A shard that has had no manager for longer than this is not merely electing one.
+const ELECTION_TIME_MAX: Duration = Duration::from_secs(5);
 const HEALTH_KEPT_TIME: Duration = Duration::from_millis(100);
 
 pub struct Plans {
     away_since: BTreeMap<NodeId, Instant>,
     /// When the first and the last of the nodes that have not been placed yet joined.
     crowd: Option<(Instant, Instant)>,
-    /// The version of the map that last changed a shard, or may have.
-    shards_edited: u64,
+    /// The members that were down in the last round.
+    down: BTreeSet<NodeId>,
+    /// Since when the reports have shown fewer managers than there are shards.
+    unmanaged_since: Option<Instant>,
+    /// The version of the map that last changed a shard or took one of its replicas down, or may have.
+    pub shards_edited: u64,
     /// The version at which a full round found nothing to do.
     finished_at: Option<u64>,
     /// The last case, if placement had nothing to change in it.
     settled: Option<Case>,
+    readability: ReadabilityWatch,
+    stand_ins: StandIns,
 }
 
 /// All that placement goes by.
@@ -63,9 +72,13 @@ impl Plans {
         Plans {
             away_since: BTreeMap::new(),
             crowd: Some((now, now)),
+            down: BTreeSet::new(),
+            unmanaged_since: None,
             shards_edited: map.version,
             finished_at: None,
             settled: None,
+            readability: ReadabilityWatch::default(),
+            stand_ins: StandIns::default(),
         }
     }
 
@@ -96,6 +109,11 @@ impl Plans {
     }
 
     fn note_absences(&mut self, map: &ClusterMap, now: Instant) {
+        let down: BTreeSet<NodeId> = map.members.keys().copied().filter(|&node| !map.is_up(node)).collect();
+        if !down.is_subset(&self.down) {
+            self.shards_edited = self.shards_edited.max(map.version);
+        }
+        self.down = down;
         let away = awaited(map);
         self.away_since.retain(|node, _| away.contains(node));
         for node in away {
@@ -116,13 +134,16 @@ impl Chair {
             host.sleep(ROUND_PAUSE_MIN + ROUND_PAUSE_PER_MEMBER * members).await;
             let is_idle = || {
                 let plans = self.plans.borrow();
-                plans.finished_at == Some(self.local.atlas.version()) && plans.away_since.is_empty()
+                plans.finished_at == Some(self.local.atlas.version())
+                    && plans.away_since.is_empty()
+                    && plans.stand_ins.kept.is_empty()
+                    && self.local.view.map().readability == Readability::Readable
             };
-            // Reports change without a commit.
-            let lacks_room =
-                || self.local.seat.reports().values().any(|filed| filed.report.repair_lacks_room);
-            while host.timeout(ROOM_WATCH_INTERVAL, self.commit_done.wait_until(|| !is_idle())).await.is_err()
-                && !lacks_room()
+            while host
+                .timeout(REPORT_WATCH_INTERVAL, self.commit_done.wait_until(|| !is_idle()))
+                .await
+                .is_err()
+                && !self.has_troubling_reports()
             {}
             self.round(host.now());
             if self.draft.borrow().is_changed() {
@@ -131,16 +152,30 @@ impl Chair {
         }
     }
 
+    /// Reports change without a commit.
+    fn has_troubling_reports(&self) -> bool {
+        let (map, reports) = (self.local.view.map(), self.local.seat.reports());
+        reports.values().any(|filed| filed.report.repair_lacks_room)
+            || !self.local.seat.stores_behind.borrow().is_empty()
+            || shards_unmanaged(&map, &reports) > 0
+            || reported_verification(&map, &reports).readability(map.last_suspicion()) > map.readability
+    }
+
     fn round(&self, now: Instant) {
+        self.plans.borrow_mut().note_absences(self.draft.borrow().map(), now);
         let progress = self.progress();
         let (draft, plans) = (&mut *self.draft.borrow_mut(), &mut *self.plans.borrow_mut());
-        plans.note_absences(draft.map(), now);
-        let is_anyone_joining = welcome(draft, &self.local.seat.reports());
+        plans.unmanaged_since = (progress.shards_unmanaged > 0).then(|| plans.unmanaged_since.unwrap_or(now));
+        let lost_after = self.local.settings.lost_after;
+        let behind = self.local.seat.stores_behind.take();
+        suspect_groups(draft, |_, _, group| behind.iter().any(|&node| groups::involves(group, node)));
+        plans.readability.follow(draft, progress.verification, now);
+        plans.stand_ins.review(draft, lost_after, now);
+        let is_anyone_joining = welcome(draft, &self.local.seat.reports(), &plans.stand_ins.held_back);
         if is_anyone_joining {
             plans.note_join(now);
         }
         // Just after a power cut, a node that is away is most likely still booting.
-        let lost_after = self.local.settings.lost_after;
         let is_cold = self.local.restarted_at.is_some_and(|started| now - started < lost_after);
         let (full, overfull) = short_of_room(draft.map(), &self.local.seat.reports());
         let absences = Absences {
@@ -175,7 +210,10 @@ impl Chair {
         let is_full_round =
             is_calm && seats_may_change && progress.are_shards_settled && self.leader.is_settled();
         if is_full_round && !draft.is_changed() {
-            remove_forgotten(draft);
+            if draft.map().is_recovering {
+                draft.edit(Edit::Recovering(false));
+            }
+            remove_forgotten(draft, &plans.stand_ins.kept);
         }
         // A store that opens is no change of the map, and would not start another round.
         let is_finished = is_full_round && !draft.is_changed() && !is_anyone_joining;
@@ -185,7 +223,8 @@ impl Chair {
     fn progress(&self) -> Progress {
         let (map, plans) = (self.local.view.map(), self.plans.borrow());
         let is_planned = plans.finished_at == Some(map.version);
-        Progress::of(&map, &self.local.seat.reports(), plans.shards_edited, is_planned)
+        let held_back = plans.stand_ins.held_back.iter().copied().collect();
+        Progress::of(&map, &self.local.seat.reports(), plans.shards_edited, is_planned, held_back)
     }
 
     /// With the version of the map that was judged.
@@ -194,7 +233,19 @@ impl Chair {
         let mut kept = self.health.borrow_mut();
         kept.take_if(|(at, version, _)| now - *at >= HEALTH_KEPT_TIME || *version != map.version);
         let (_, version, health) = kept.get_or_insert_with(|| {
-            let mut health = Health::of(&map, &self.progress());
+            let progress = self.progress();
+            let mut health = Health::of(&map, &progress);
+            if health.is_verified && !self.local.seat.stores_behind.borrow().is_empty() {
+                health.note_readability(&map, Readability::Unverified);
+            }
+            // The map may show a majority that Raft lacks, as when most replicas have come back from backups.
+            let is_overdue =
+                self.plans.borrow().unmanaged_since.is_some_and(|since| now - since >= ELECTION_TIME_MAX);
+            if is_overdue && progress.shards_unmanaged > 0 && health.verdict < Verdict::Unavailable {
+                let count = progress.shards_unmanaged;
+                health
+                    .raise(Verdict::Unavailable, format!("{count} shards have no manager: their files wait"));
+            }
             let leases =
                 map.members.keys().filter_map(|&node| map.lease_of(node)).filter(|&lease| map.is_live(lease));
             let silent =
@@ -246,11 +297,12 @@ fn is_outage(map: &ClusterMap) -> bool {
 }
 
 /// Puts to work the new nodes that have opened their stores. Returns whether any were joining.
-fn welcome(draft: &mut Draft, reports: &BTreeMap<NodeId, Filed>) -> bool {
+fn welcome(draft: &mut Draft, reports: &BTreeMap<NodeId, Filed>, held_back: &BTreeSet<NodeId>) -> bool {
     let map = draft.map();
     let joining =
         map.members.iter().filter(|&(&node, member)| member.standing == Standing::Joining && map.is_up(node));
-    let joining: Vec<NodeId> = joining.map(|(&node, _)| node).collect();
+    let joining: Vec<NodeId> =
+        joining.map(|(&node, _)| node).filter(|node| !held_back.contains(node)).collect();
     for &node in &joining {
         if reports.get(&node).is_some_and(|filed| filed.report.space.capacity_bytes > 0) {
             draft.edit_member(node, |member| member.standing = Standing::Serving);
@@ -273,25 +325,15 @@ fn short_of_room(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>) -> (Vec<No
     (those(&is_full), those(&|report| report.repair_lacks_room).into_iter().collect())
 }
 
-/// The nodes whose machine is up with another disk. The address alone may have been handed to another machine.
-fn displaced(map: &ClusterMap) -> Vec<NodeId> {
-    let machines = |state| {
-        let members = map.members.iter().filter(move |(_, member)| member.lease_state == state);
-        members.map(|(&node, member)| (node, (member.address, &member.name)))
-    };
-    let up: BTreeSet<_> = machines(LeaseState::Live).map(|(_, machine)| machine).collect();
-    machines(LeaseState::Ended).filter(|(_, machine)| up.contains(machine)).map(|(node, _)| node).collect()
-}
-
 fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {
     let mut displaced = displaced(draft.map());
-    displaced.retain(|&node| !draft.dossier(node).forgotten);
+    displaced.retain(|&node, _| draft.map().is_expected(node));
     let overdue = if is_outage(draft.map()) { BTreeSet::new() } else { overdue };
 
-    for node in displaced {
+    for node in displaced.into_keys() {
         let name = &draft.map().members[&node].name;
-        tracing::warn!(%node, name, "a node has been replaced by an empty disk; rebuilding what it held");
-        give_up_on(draft, node);
+        tracing::warn!(%node, name, "a machine is up with another disk; rebuilding what the old disk held");
+        stop_waiting_for(draft, node);
     }
     for node in overdue {
         let name = &draft.map().members[&node].name;
@@ -310,10 +352,15 @@ fn reseat(draft: &mut Draft, absences: &Absences) {
     }
 }
 
-fn remove_forgotten(draft: &mut Draft) {
-    let forgotten = draft.map().members.keys().copied().filter(|&node| draft.dossier(node).forgotten);
-    let gone = to_be_removed(draft.map(), forgotten.collect());
-    gone.into_iter().for_each(|node| draft.edit(Edit::Member(node, None)));
+/// Only a round that finds every shard settled may call this, so no shard depends on a node that is removed.
+fn remove_forgotten(draft: &mut Draft, kept: &BTreeSet<NodeId>) {
+    let map = draft.map();
+    if map.readability == Readability::Readable {
+        let forgotten =
+            map.members.keys().copied().filter(|node| !map.is_expected(*node) && !kept.contains(node));
+        let gone = without_duties(map, forgotten.collect());
+        gone.into_iter().for_each(|node| draft.edit(Edit::Member(node, None)));
+    }
 }
 
 #[cfg(test)]
@@ -326,8 +373,8 @@ mod tests {
         let (mut map, off, other) = (cluster_of(5), NodeId(2), NodeId(4));
         map.members.get_mut(&off).unwrap().lease_state = LeaseState::Ended;
         map.members.get_mut(&other).unwrap().address = map.members[&off].address;
-        assert_eq!(displaced(&map), []);
+        assert_eq!(displaced(&map), [].into());
         map.members.get_mut(&other).unwrap().name = map.members[&off].name.clone();
-        assert_eq!(displaced(&map), [off]);
+        assert_eq!(displaced(&map), [(off, other)].into());
     }
 }

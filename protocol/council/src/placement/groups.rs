@@ -23,15 +23,7 @@ pub fn involves(group: &Group, node: NodeId) -> bool {
 }
 
 pub fn is_readable(map: &ClusterMap, group: &Group) -> bool {
-    missing_count(map, group) <= PARITY_FRAGMENTS
-}
-
-fn missing_count(map: &ClusterMap, group: &Group) -> usize {
-    let is_missing = |slot: &&Slot| match slot.previous {
-        None => !slot.is_vacant() && !map.is_up(slot.node),
-        Some(from) => !map.is_up(slot.node) || !map.is_up(from),
-    };
-    group.slots.iter().filter(is_missing).count()
+    map.missing_slots(group) <= PARITY_FRAGMENTS
 }
 
 /// One node stays out of each group where there are more than three, or a lost slot would have no heir.
@@ -63,10 +55,10 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     }
     let is_moving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous.is_some());
     if scope >= Scope::Grow && spread.open_count() >= NODES_MIN && !(holds_data && is_moving) {
-        let whole = groups.iter_mut().filter(|group| missing_count(map, group) == 0);
+        let whole = groups.iter_mut().filter(|group| map.missing_slots(group) == 0);
         whole.for_each(|group| widen(&mut spread, group, width));
         for _ in groups.len()..count.min(groups.len() + ADDED_GROUPS_MAX) {
-            let mut group = Group { version: 0, slots: Vec::new() };
+            let mut group = Group { version: 0, slots: Vec::new(), suspected_at: 0 };
             widen(&mut spread, &mut group, width);
             groups.push(group);
         }
@@ -78,7 +70,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
 
 /// Replaces lost members, and one that is merely away if the group has no parity to spare.
 fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
-    let missing = missing_count(map, group);
+    let missing = map.missing_slots(group);
     for place in 0..group.slots.len() {
         if standing(map, group.slots[place].node) == Standing::Lost {
             hand_on(map, absences, spread, group, place);

@@ -13,7 +13,7 @@ pub(crate) mod tests;
 use std::collections::BTreeSet;
 
 use larkfs_base::{NodeId, PARITY_FRAGMENTS, ReplicaId};
-use larkfs_map::{ClusterMap, Group, Standing};
+use larkfs_map::{ClusterMap, Standing};
 
 /// The narrowest stripe, and the smallest Raft group that survives a loss.
 pub const NODES_MIN: usize = PARITY_FRAGMENTS + 1;
@@ -55,20 +55,6 @@ pub fn without_duties(map: &ClusterMap, mut nodes: BTreeSet<NodeId>) -> BTreeSet
         }
     }
     nodes
-}
-
-/// Those of the `forgotten` that the map need no longer name. Heirs wait for a node that might bring back what
-/// they cannot rebuild, but only while it is a member, and these never will.
-pub fn to_be_removed(map: &ClusterMap, forgotten: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let is_waited_for = |group: &Group| !groups::is_readable(map, group);
-    if forgotten.is_empty() || !map.groups.iter().any(is_waited_for) {
-        return without_duties(map, forgotten);
-    }
-    let mut without_waits = map.clone();
-    let slots =
-        without_waits.groups.iter_mut().filter(|group| is_waited_for(group)).flat_map(|it| &mut it.slots);
-    slots.for_each(|slot| slot.previous = None);
-    without_duties(&without_waits, forgotten)
 }
 
 /// The nodes that are down and are missed. One that was drained or has been replaced may stay away.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use larkfs_base::Incarnation;
-use larkfs_map::{Council, Edit, LeaseState, Member, Slot};
+use larkfs_map::{Council, Edit, Group, LeaseState, Member, Slot};
 
 use super::*;
 
@@ -27,6 +27,7 @@ fn add(map: &mut ClusterMap, zone: Option<usize>, capacity_bytes: u64) {
         lease_epoch: map.version,
         lease_state: LeaseState::Live,
         condition: Default::default(),
+        is_forgotten: false,
     };
     map.members.insert(node, member);
 }

@@ -6,6 +6,7 @@ mod failover;
 mod joining;
 mod leases;
 mod losses;
+mod lost_data;
 mod old_disks;
 mod room;
 mod scale;

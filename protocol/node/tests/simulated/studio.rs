@@ -214,6 +214,6 @@ impl Studio {
     }
 }
 
-fn contents(name: &str, len: usize) -> Bytes {
+pub fn contents(name: &str, len: usize) -> Bytes {
     name.bytes().cycle().zip(0..len).map(|(byte, at)| byte ^ (at / 251) as u8).collect()
 }

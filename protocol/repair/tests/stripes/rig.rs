@@ -57,6 +57,7 @@ impl Rig {
             lease_epoch: 1,
             lease_state: LeaseState::Live,
             condition: Default::default(),
+            is_forgotten: false,
         };
         let slots = (1..=slots).map(|index| Slot { node: id(index), previous: None }).collect();
         let map = ClusterMap {
@@ -67,7 +68,7 @@ impl Rig {
                 seats: vec![ReplicaId { node: id(0), incarnation: Incarnation(0) }],
             },
             members: computers.iter().map(|computer| (id(computer.index()), member(computer))).collect(),
-            groups: vec![Group { version: 1, slots }],
+            groups: vec![Group { version: 1, slots, suspected_at: 0 }],
             ..ClusterMap::default()
         };
         let nodes: Vec<Node> = computers.into_iter().map(|computer| boot(computer, &map)).collect();

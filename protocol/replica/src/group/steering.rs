@@ -127,6 +127,10 @@ impl Replica {
         if let Some(removed) = self.leading.as_mut().and_then(|leading| leading.steering.removed.take()) {
             self.dismiss(removed);
         }
+        if let Some(voter) = self.unlogged_removals.pop() {
+            self.append([Payload::Change(Change::Remove(voter))]);
+            return true;
+        }
         let (members, wanted) = (self.log.borrow().head.members.clone(), self.wanted());
         match (self.plan_successor(&members, &wanted, now), self.plan_change(&members, &wanted, now)) {
             (Plan::Do(to), change) if !self.is_willing() || !matches!(change, Plan::Do(_)) => {

@@ -1,0 +1,136 @@
+//! `larkfs accept-loss`: names what is lost, and has the cluster carry on without it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use larkfs_map::Petition;
+use larkfs_node::{Status, Verdict};
+use larkfs_operator::{Acceptance, Condition, NodeState, NodeSummary};
+use serde::Serialize;
+
+use super::check::{Finding, walk};
+use super::{Exit, Via, members, word};
+use crate::control::Request;
+use crate::units::counted;
+
+const POLL: Duration = Duration::from_millis(500);
+/// The command gives up on shards that do not answer once nothing else has happened for this long.
+const SHARDS_WAIT_MAX: Duration = Duration::from_secs(60);
+/// The council leaves `lost` only once every manager has reported the acceptance.
+const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// The fields' names are what `--json` prints.
+#[derive(Serialize)]
+struct Report {
+    accepted: bool,
+    /// The nodes whose disks are given up, or would be.
+    nodes: Vec<String>,
+    /// A directory stands for all that is below it.
+    files: Vec<Finding>,
+    /// Why the list of files could not be made.
+    error: Option<String>,
+    health: Verdict,
+    concerns: Vec<String>,
+}
+
+pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
+    let before: Status = via.ask(Request::Status)?;
+    ensure!(before.health != Verdict::Isolated, "this node cannot reach the council: see `larkfs status`");
+    let nodes = nodes_to_write_off(via, gone)?;
+    let mut files = unreadable_files(via);
+    // The check itself may have met a loss that nobody knew of.
+    let mut status: Status = via.ask(Request::Status)?;
+    let is_harmed = |status: &Status| matches!(status.health, Verdict::Lost | Verdict::Unavailable);
+    let accepted = is_confirmed && is_harmed(&status);
+    if accepted {
+        via.ask::<()>(Request::Petition(Petition::WriteOff(nodes.iter().map(|node| node.id).collect())))?;
+        files = accept_and_name_files(via);
+        status = await_verdict(via)?;
+    }
+    let exit = if is_harmed(&status) { Exit::Critical } else { Exit::Ok };
+    let report = Report {
+        accepted,
+        nodes: nodes.iter().map(|node| format!("{} ({})", node.name, node.id)).collect(),
+        error: files.as_ref().err().map(|error| format!("{error:#}")),
+        files: files.unwrap_or_default(),
+        health: status.health,
+        concerns: status.concerns,
+    };
+    via.print(&report, describe)?;
+    Ok(exit)
+}
+
+fn nodes_to_write_off(via: &Via, gone: &[String]) -> Result<Vec<NodeSummary>> {
+    let mut named = Vec::new();
+    for wanted in gone {
+        let node = members::find(via, wanted)?;
+        ensure!(matches!(node.state, NodeState::Down | NodeState::Lost), "{wanted} is up, so it is not gone");
+        named.push(node.id);
+    }
+    let mut nodes = members::survey(via)?;
+    nodes.retain(|node| node.forgotten || named.contains(&node.id));
+    Ok(nodes)
+}
+
+fn unreadable_files(via: &Via) -> Result<Vec<Finding>> {
+    let mut findings = walk(via).context("cannot name the files")?.findings;
+    findings.retain(|finding| finding.condition > Condition::ReducedRedundancy);
+    Ok(findings)
+}
+
+/// The files are named after the last acceptance that found anything, so no loss is accepted without being named.
+fn accept_and_name_files(via: &Via) -> Result<Vec<Finding>> {
+    let (mut fewest_pending, mut progressed_at) = (u64::MAX, Instant::now());
+    while fewest_pending > 0 && progressed_at.elapsed() < SHARDS_WAIT_MAX {
+        std::thread::sleep(POLL);
+        let Acceptance { segments, shards_pending } = via.ask(Request::AcceptLosses)?;
+        if segments > 0 || shards_pending < fewest_pending {
+            (fewest_pending, progressed_at) = (shards_pending, Instant::now());
+        }
+    }
+    loop {
+        let files = unreadable_files(via)?;
+        if via.ask::<Acceptance>(Request::AcceptLosses)?.segments == 0 {
+            return Ok(files);
+        }
+    }
+}
+
+fn await_verdict(via: &Via) -> Result<Status> {
+    let began = Instant::now();
+    loop {
+        let status: Status = via.ask(Request::Status)?;
+        if status.health < Verdict::Unavailable || began.elapsed() >= VERDICT_WAIT_MAX {
+            return Ok(status);
+        }
+        std::thread::sleep(POLL);
+    }
+}
+
+fn describe(report: &Report) -> String {
+    let mut text: String = report.files.iter().map(Finding::line).collect();
+    text += &match &report.error {
+        Some(error) => format!("{error}\n"),
+        None => format!("{} cannot be read\n", counted(report.files.len() as u64, "name")),
+    };
+    let is_harmed = report.health >= Verdict::Unavailable;
+    if !report.nodes.is_empty() && (is_harmed || report.accepted) {
+        let verb = if report.accepted { "gave up" } else { "accepting would give up" };
+        text += &format!("{verb} the disks of: {}\n", report.nodes.join(", "));
+    }
+    if is_harmed {
+        text += &format!("the cluster's health is {}\n", word(report.health));
+        text.extend(report.concerns.iter().map(|concern| format!("  {concern}\n")));
+    }
+    text + match (report.accepted, is_harmed) {
+        (false, false) => "there is no loss to accept",
+        (false, true) => {
+            "nothing was changed. If a missing disk still exists, start its node, and its data comes back.\n\
+             Otherwise run this again with --yes, and name with --gone any node that is down for good"
+        }
+        (true, false) => "the loss is accepted. Delete those files, or restore them from a backup",
+        (true, true) => {
+            "the loss so far is accepted, but some files still wait. Start the nodes that are down, or name them with --gone"
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! When a manager verifies its segments without being asked, and what it reports to the council.
+//!
+//! Repair notices a loss only if some fragment of the segment is left. So the manager goes through all its segments in
+//! a group whenever the council suspects that group, and through all groups about once in each scrub period. It also
+//! reviews its records of losses, because a node may have come back with the missing fragments.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{select, select_all};
+use larkfs_base::{Segment, SegmentId, ShardId};
+use larkfs_manager::Manager;
+use larkfs_map::Verification;
+use larkfs_meta::{Redirect, SegmentState, Verify};
+use larkfs_shard::LossSummary;
+use rand::Rng;
+
+use crate::Cleaner;
+
+const USAGES_PER_STEP: usize = 512;
+const PAUSE_BETWEEN_STEPS: Duration = Duration::from_millis(2);
+/// A node that returns hands its fragments in within moments. After that, little is likely to change.
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(300);
+
+impl Cleaner {
+    /// Runs for the manager's term.
+    pub(crate) async fn watch_for_losses(self, manager: Rc<Manager>) {
+        select_all([
+            self.report_summary(&manager).boxed_local(),
+            self.follow_suspicions(&manager).boxed_local(),
+            self.verify_routinely(&manager).boxed_local(),
+            self.review_records(&manager).boxed_local(),
+        ])
+        .map(drop)
+        .await;
+    }
+
+    pub(crate) fn report_verifications(&self, update: impl FnOnce(&mut BTreeMap<ShardId, Verification>)) {
+        update(&mut self.0.verifications.borrow_mut());
+        let verification = self.0.verifications.borrow().values().copied().sum();
+        self.0.view.update_report(|report| report.verification = verification);
+    }
+
+    async fn report_summary(&self, manager: &Manager) -> Result<(), Redirect> {
+        loop {
+            let changed = manager.losses_changed().notified();
+            let LossSummary { verified_through: through, unavailable, lost, accepted } =
+                summary(manager).await;
+            let verification = Verification { shards: 1, through, unavailable, lost, accepted };
+            self.report_verifications(|all| _ = all.insert(manager.shard(), verification));
+            changed.await;
+        }
+    }
+
+    async fn follow_suspicions(&self, manager: &Manager) -> Result<(), Redirect> {
+        let view = &self.0.view;
+        let mut pause = RETRY_PAUSE_MIN;
+        loop {
+            let through = summary(manager).await.verified_through;
+            view.map_changed().wait_until(|| view.map().last_suspicion() > through).await;
+            let latest = view.map().last_suspicion();
+            let is_suspected =
+                |it: Segment| view.map().group(it.group).is_some_and(|group| group.suspected_at > through);
+            if self.verify_all(manager, is_suspected).await? {
+                manager.record(|draft| draft.set_verified_through(latest)).await?;
+                pause = RETRY_PAUSE_MIN;
+            } else {
+                self.back_off(&mut pause).await;
+            }
+        }
+    }
+
+    /// The pauses are drawn from zero up, because a term may be much shorter than the period.
+    async fn verify_routinely(&self, manager: &Manager) -> Result<(), Redirect> {
+        let host = self.0.view.host();
+        loop {
+            host.sleep(self.0.scrub_period.mul_f64(host.random(|random| random.random_range(0.0..2.0))))
+                .await;
+            self.verify_all(manager, |_| true).await?;
+        }
+    }
+
+    /// Returns whether the state of every `chosen` segment was decided.
+    async fn verify_all(
+        &self,
+        manager: &Manager,
+        chosen: impl Fn(Segment) -> bool,
+    ) -> Result<bool, Redirect> {
+        let (mut from, mut is_decided) = (SegmentId::default(), true);
+        loop {
+            let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP)).await;
+            let segments: Vec<Segment> =
+                usages.iter().map(|it| it.segment).filter(|&it| chosen(it)).collect();
+            for some in segments.chunks(Verify::SEGMENTS_MAX) {
+                let states = self.verify(manager, some).await?;
+                is_decided &= states.values().all(|&state| state != SegmentState::Undecided);
+            }
+            let Some(last) = usages.get(USAGES_PER_STEP - 1) else { return Ok(is_decided) };
+            from = last.segment.id.successor();
+            self.0.view.host().sleep(PAUSE_BETWEEN_STEPS).await;
+        }
+    }
+
+    async fn review_records(&self, manager: &Manager) -> Result<(), Redirect> {
+        let mut pause = RETRY_PAUSE_MIN;
+        loop {
+            let changed = manager.losses_changed().notified();
+            if !summary(manager).await.has_records() {
+                changed.await;
+                pause = RETRY_PAUSE_MIN;
+                continue;
+            }
+            let mut from = SegmentId::default();
+            while let page @ [.., last] =
+                &manager.applied(|state| state.losses(from, Verify::SEGMENTS_MAX)).await[..]
+            {
+                from = last.segment.id.successor();
+                let segments: Vec<Segment> = page.iter().map(|loss| loss.segment).collect();
+                let states = self.verify(manager, &segments).await?;
+                let lost: Vec<Segment> =
+                    segments.into_iter().filter(|it| states[&it.id] == SegmentState::Lost).collect();
+                self.salvage(manager, &lost).await;
+            }
+            self.0.view.host().sleep(RETRY_PAUSE_MIN).await;
+            select(changed, pin!(self.back_off(&mut pause))).await;
+        }
+    }
+
+    /// Waits for `pause` and doubles it. A node that comes, goes or is forgotten ends the wait, and the doubling.
+    async fn back_off(&self, pause: &mut Duration) {
+        let (view, host) = (&self.0.view, self.0.view.host());
+        let members = || {
+            let map = view.map();
+            map.members.keys().map(|&node| (map.is_up(node), map.is_expected(node))).collect::<Vec<_>>()
+        };
+        let before = members();
+        match host.timeout(host.jitter(*pause), view.map_changed().wait_until(|| members() != before)).await {
+            Ok(()) => *pause = RETRY_PAUSE_MIN,
+            Err(_) => *pause = RETRY_PAUSE_MAX.min(*pause * 2),
+        }
+    }
+}
+
+async fn summary(manager: &Manager) -> LossSummary {
+    manager.applied(|state| state.loss_summary()).await
+}

@@ -1,0 +1,213 @@
+//! A manager's verdict on whether some of its segments can be read.
+//!
+//! The manager asks the stores, and records in its shard each segment that they have too little of. It removes the
+//! record once the segment can be read again. Whatever is still readable in a lost segment is copied to a new one,
+//! so that only files that have really lost bytes point to the lost segment, and the others have parity again.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Segment, SegmentId};
+use larkfs_host::Class;
+use larkfs_log::Rewrite;
+use larkfs_manager::Manager;
+use larkfs_map::Readability;
+use larkfs_meta::{Redirect, SegmentState, Verify};
+use larkfs_shard::{Fate, Loss, LossKind, State};
+use larkfs_store::{Census, Depth, ask_holders, census, slot_of};
+use larkfs_stripe::Fragment;
+
+use crate::Cleaner;
+use crate::compact::live_spans;
+use crate::copy::{Activity, COPY_TIME_MAX, Copy};
+
+/// The council hears of a loss with the manager's next report, and writes it into the map in its next round.
+const ANNOUNCEMENT_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// What the stores' answers show of one segment.
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    Readable,
+    Unreadable(Loss),
+    Undecided,
+}
+
+impl Cleaner {
+    pub(crate) fn serve_verifications(&self) {
+        let cleaner = self.clone();
+        self.0.managers.serve(
+            |ask: &Verify| (ask.shard, ask.complaint),
+            move |manager, ask| cleaner.clone().answer_doubts(manager, ask.segments),
+        );
+    }
+
+    async fn answer_doubts(
+        self,
+        manager: Rc<Manager>,
+        mut ids: Vec<SegmentId>,
+    ) -> Result<Vec<SegmentState>, Redirect> {
+        ids.truncate(Verify::SEGMENTS_MAX);
+        let fates = self.clone().fates(manager.clone(), ids.clone()).await?;
+        let live: Vec<Segment> = manager
+            .applied(|state| ids.iter().filter_map(|&id| Some(state.usage(id)?.segment)).collect())
+            .await;
+        let verified = self.verify(&manager, &live).await?;
+        let state_of = |(id, fate)| match fate {
+            Fate::Open => SegmentState::Uncommitted,
+            Fate::Live | Fate::Dead => verified.get(id).copied().unwrap_or(SegmentState::Dead),
+        };
+        let states: Vec<SegmentState> = ids.iter().zip(fates).map(state_of).collect();
+
+        // The caller is about to fail a read, or to stop counting a fragment as missing. Status must say why by then.
+        let (view, summary) = (&self.0.view, manager.applied(|state| state.loss_summary()).await);
+        let news = match (summary.lost, summary.unavailable) {
+            (0, 0) => Readability::Readable,
+            (0, _) => Readability::Unavailable,
+            _ => Readability::Lost,
+        };
+        let announced = view.map_changed().wait_until(|| view.map().readability >= news);
+        let _or_the_next_report_tells = view.host().timeout(ANNOUNCEMENT_TIME_MAX, announced).await;
+        Ok(states)
+    }
+
+    /// Brings the shard's records of `segments` in line with what the stores have, and returns the state of each.
+    pub(crate) async fn verify(
+        &self,
+        manager: &Manager,
+        segments: &[Segment],
+    ) -> Result<BTreeMap<SegmentId, SegmentState>, Redirect> {
+        let known: BTreeMap<Segment, Loss> = manager
+            .applied(|state| segments.iter().filter_map(|&it| Some((it, state.loss(it.id)?))).collect())
+            .await;
+        let findings = self.examine(segments, &known).await;
+        let is_news = |state: State<'_>, (segment, &finding): (&Segment, &Finding)| {
+            record_after(state, segment.id, finding) != state.loss(segment.id)
+        };
+        // The stores were asked first, so a segment that is still live at this point was not simply deleted.
+        if manager.applied(|state| findings.iter().any(|finding| is_news(state, finding))).await {
+            manager
+                .record(|draft| {
+                    for (segment, &finding) in &findings {
+                        draft.set_loss(segment.id, record_after(draft.state(), segment.id, finding));
+                    }
+                })
+                .await?;
+        }
+        Ok(manager
+            .applied(|state| {
+                findings
+                    .iter()
+                    .map(|(segment, &finding)| (segment.id, state_of(state, segment.id, finding)))
+                    .collect()
+            })
+            .await)
+    }
+
+    /// Asks as few nodes as can settle each case. `known` has the records so far.
+    async fn examine(
+        &self,
+        segments: &[Segment],
+        known: &BTreeMap<Segment, Loss>,
+    ) -> BTreeMap<Segment, Finding> {
+        let view = &self.0.view;
+        let mut findings = BTreeMap::new();
+        let mut note = |census: &Census, segments: &[Segment]| {
+            for &segment in segments {
+                findings.insert(segment, self.finding(census, segment));
+            }
+        };
+        let at_holders = ask_holders(view, segments).await;
+        note(&at_holders, segments);
+
+        // The map already says that a group which waits for nodes is unavailable, so only old records are reviewed.
+        let needs_census = |segment: &Segment| {
+            let map = view.map();
+            let is_waiting = map.group(segment.group).is_none_or(|group| map.waits_for_nodes(group));
+            !at_holders.shows_readable(*segment) && (known.contains_key(segment) || !is_waiting)
+        };
+        let short: Vec<Segment> = segments.iter().copied().filter(needs_census).collect();
+        note(&census(view, &short, Depth::Index).await, &short);
+
+        let seems_mended = |loss: &&Loss| loss.has_damage && findings[&loss.segment] == Finding::Readable;
+        let rotten: Vec<Segment> = known.values().filter(seems_mended).map(|loss| loss.segment).collect();
+        for segment in rotten {
+            findings.insert(segment, self.finding(&census(view, &[segment], Depth::Contents).await, segment));
+        }
+
+        // The owners of the missing fragments may have given up, when less could be found than now.
+        let readable = segments.iter().filter(|segment| findings[segment] == Finding::Readable);
+        let fragments = readable.flat_map(|&segment| Fragment::all_of(segment));
+        fragments.filter(|&it| !at_holders.is_sound(it)).for_each(|it| self.remind_idle_owner(it));
+        findings
+    }
+
+    fn finding(&self, census: &Census, segment: Segment) -> Finding {
+        let map = self.0.view.map();
+        let slots = Fragment::all_of(segment).filter_map(|fragment| slot_of(&map, fragment));
+        // Machines may be off for a night or a weekend. Reads do not wait that long, but the data is not lost.
+        let has_absent_holder = slots.flat_map(|slot| slot.holders()).any(|node| map.is_away(node));
+        let is_lost = census.shows_lost(segment) && !has_absent_holder;
+        let kind = if is_lost { LossKind::Lost } else { LossKind::Unavailable };
+        if census.shows_readable(segment) {
+            Finding::Readable
+        } else if census.shows_unreadable(segment) {
+            Finding::Unreadable(Loss { segment, kind, has_damage: census.shows_damage(segment) })
+        } else {
+            Finding::Undecided
+        }
+    }
+
+    /// An owner that is still filling its slot will come to the fragment by itself.
+    fn remind_idle_owner(&self, fragment: Fragment) {
+        let view = &self.0.view;
+        if slot_of(&view.map(), fragment)
+            .is_some_and(|it| it.previous.is_none() && view.is_responsive(it.node))
+        {
+            self.0.repair.remind_owner(fragment);
+        }
+    }
+
+    /// Moves the pieces of files that can still be read out of those of `segments` that cannot be read whole.
+    pub(crate) async fn salvage(&self, manager: &Manager, segments: &[Segment]) {
+        let view = &self.0.view;
+        let census = census(view, segments, Depth::Index).await;
+        for &segment in segments.iter().filter(|&&segment| census.shows_lost(segment)) {
+            let mut spans = live_spans(manager, [segment]).await;
+            spans.retain(|&span| census.shows_span_readable(span));
+            if !spans.is_empty() {
+                // The lost segment stays, so its room is not promised back.
+                let rewrite = Rewrite { victims: Vec::new(), disk_bytes_max: u64::MAX, avoid: None };
+                let (shard, class, busiest) = (segment.shard, Class::Background, Activity::Saving);
+                let _place = self.0.copying.take(1).await;
+                let copy = self.copy(Copy { shard, spans, rewrite, class, busiest });
+                let _or_at_the_next_review = view.host().timeout(COPY_TIME_MAX, copy).await;
+            }
+        }
+    }
+}
+
+/// The record that the segment should have after `finding`.
+fn record_after(state: State<'_>, segment: SegmentId, finding: Finding) -> Option<Loss> {
+    let old = state.loss(segment);
+    match finding {
+        _ if state.fate(segment) != Fate::Live => old.filter(Loss::outlives_segment),
+        Finding::Readable => None,
+        Finding::Undecided => old,
+        Finding::Unreadable(new) => Some(old.map_or(new, |old| Loss {
+            kind: old.kind.max(new.kind),
+            has_damage: old.has_damage || new.has_damage,
+            ..new
+        })),
+    }
+}
+
+fn state_of(state: State<'_>, segment: SegmentId, finding: Finding) -> SegmentState {
+    match state.loss(segment).map(|loss| loss.kind) {
+        _ if state.fate(segment) != Fate::Live => SegmentState::Dead,
+        Some(LossKind::Lost | LossKind::Accepted) => SegmentState::Lost,
+        Some(LossKind::Unavailable) => SegmentState::Unavailable,
+        None if finding == Finding::Readable => SegmentState::Readable,
+        None => SegmentState::Undecided,
+    }
+}

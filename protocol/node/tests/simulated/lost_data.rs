@@ -1,0 +1,359 @@
+//! More is lost than parity covers: the cluster must say so, remember it, and get back whatever returns.
+
+use std::collections::BTreeSet;
+
+use larkfs_base::{Ino, KIB, MIB};
+use larkfs_client::{Access, Error, Kind, Lookup, NewInode, Place as WritePlace};
+use larkfs_council::placement::shards;
+use larkfs_map::{Petition, Readability, Standing};
+use larkfs_node::{DataState, Verdict};
+use larkfs_operator::{Condition, Place};
+use larkfs_world::DiskImage;
+
+use crate::studio::{LOST_AFTER, Studio, contents, empty_file, seconds};
+
+/// A cluster with saved files, each in a directory of its own so that they are spread over the shards.
+struct Project {
+    studio: Studio,
+    files: Vec<(String, usize)>,
+}
+
+impl Project {
+    fn save(seed: u64, nodes: usize, sizes: &[usize]) -> Project {
+        let studio = Studio::up(seed, nodes);
+        let files = sizes.iter().enumerate().map(|(number, &len)| (format!("shot {number}"), len)).collect();
+        let project = Project { studio, files };
+        for (number, (name, len)) in project.files.iter().enumerate() {
+            project.write(number % nodes, name, *len);
+        }
+        project.studio.run_for(seconds(6.0));
+        project
+    }
+
+    fn write(&self, index: usize, name: &str, len: usize) {
+        let (client, name) = (self.studio.node(index).client(), name.to_owned());
+        self.studio.finish(self.studio.computers[index].spawn(async move {
+            let directory = NewInode { kind: Kind::Directory, ..empty_file() };
+            let dir = client.make(Ino::ROOT, name.as_bytes(), directory).await.unwrap().stat.attr.ino;
+            let (_, file) = client.create(dir, b"scene", empty_file()).await.unwrap();
+            client.write(file, WritePlace::At(0), contents(&name, len)).await.unwrap();
+            client.fsync(file).await.unwrap();
+            client.release(file);
+        }));
+    }
+
+    /// Nodes without a seat, so that the council survives them.
+    fn bystanders(&self, count: usize) -> Vec<usize> {
+        let seats = self.studio.seats(0);
+        (1..self.studio.computers.len()).filter(|index| !seats.contains(index)).take(count).collect()
+    }
+
+    /// Boots each machine with an empty disk, and returns the real disks.
+    fn swap_disks(&self, machines: &[usize]) -> Vec<DiskImage> {
+        machines.iter().for_each(|&index| self.studio.stop(index));
+        let swap = |&index: &usize| {
+            let image = self.studio.computers[index].disk().copy();
+            self.studio.computers[index].disk().wipe();
+            self.studio.restart(index);
+            image
+        };
+        machines.iter().map(swap).collect()
+    }
+
+    fn put_disks_back(&self, machines: &[usize], images: &[DiskImage]) {
+        for (&index, image) in machines.iter().zip(images) {
+            self.studio.kill(index);
+            self.studio.computers[index].disk().restore(image);
+            self.studio.restart(index);
+        }
+    }
+
+    /// The files that fail with `EIO` on a node with an empty cache. All the others must read right.
+    fn failing_reads(&self) -> BTreeSet<String> {
+        self.studio.kill(0);
+        self.studio.restart(0);
+        let (client, files) = (self.studio.node(0).client(), self.files.clone());
+        self.studio.finish(self.studio.computers[0].spawn(async move {
+            let read = async |(name, len): &(String, usize)| {
+                let Ok(Lookup::Found(dir)) = client.lookup(Ino::ROOT, name.as_bytes()).await else {
+                    panic!()
+                };
+                let Ok(Lookup::Found(file)) = client.lookup(dir.stat.attr.ino, b"scene").await else {
+                    panic!()
+                };
+                let handle = client.open(file.stat.attr.ino, Access::Read).await.unwrap();
+                let read = client.read(handle, 0, len + 1).await;
+                client.release(handle);
+                match read {
+                    Ok(bytes) if bytes.to_bytes() == contents(name, *len) => None,
+                    Ok(_) => panic!("{name} reads wrong"),
+                    Err(Error::DataLost) => Some(name.clone()),
+                    Err(error) => panic!("{name}: {error}"),
+                }
+            };
+            futures::future::join_all(files.iter().map(read)).await.into_iter().flatten().collect()
+        }))
+    }
+
+    /// The files that `larkfs fsck` calls lost.
+    fn named_as_lost(&self) -> BTreeSet<String> {
+        let operator = self.studio.node(0).operator().clone();
+        self.studio.finish(self.studio.computers[0].spawn(async move {
+            let root = operator.check(Place { dir: Ino::ROOT, after: None }).await.unwrap();
+            assert_eq!(root.findings, []);
+            let mut lost = BTreeSet::new();
+            for (name, dir) in root.subdirectories {
+                let findings = operator.check(Place { dir, after: None }).await.unwrap().findings;
+                if findings.iter().any(|finding| finding.condition == Condition::Lost) {
+                    lost.insert(String::from_utf8(name.as_bytes().into()).unwrap());
+                }
+            }
+            lost
+        }))
+    }
+
+    /// What `larkfs accept-loss --yes` does.
+    fn accept_loss(&self, gone: Vec<larkfs_base::NodeId>) {
+        let (node, host) = (self.studio.node(0), self.studio.computers[0].host());
+        self.studio.finish(self.studio.computers[0].spawn(async move {
+            node.operator().petition(&Petition::WriteOff(gone)).await.unwrap();
+            host.sleep(seconds(0.5)).await;
+            while node.operator().accept_losses().await.shards_pending > 0 {
+                host.sleep(seconds(0.5)).await;
+            }
+        }));
+    }
+
+    /// Asks node `index` ten times a second, and fails if its verdict is ever better than `best`.
+    #[track_caller]
+    fn assert_no_better_than(&self, best: Verdict, index: usize, span: f64) {
+        let took = self.studio.stopwatch();
+        while took() < seconds(span) {
+            let status = self.studio.status(index);
+            assert!(
+                status.health >= best && status.data != DataState::Safe,
+                "after {:?}: {status:#?}",
+                took()
+            );
+            self.studio.run_for(seconds(0.1));
+        }
+    }
+
+    #[track_caller]
+    fn await_lost(&self) {
+        let took = self.studio.stopwatch();
+        while self.studio.status(0).data != DataState::Lost {
+            assert!(took() < seconds(30.0), "{:#?}", self.studio.status(0));
+            self.assert_no_better_than(Verdict::Degraded, 0, 0.05);
+        }
+    }
+
+    fn remove(&self, names: &BTreeSet<String>) {
+        let (client, names) = (self.studio.node(0).client(), names.clone());
+        self.studio.finish(self.studio.computers[0].spawn(async move {
+            for name in names {
+                let Ok(Lookup::Found(dir)) = client.lookup(Ino::ROOT, name.as_bytes()).await else {
+                    panic!()
+                };
+                client.unlink(dir.stat.attr.ino, b"scene").await.unwrap();
+            }
+        }));
+    }
+
+    /// The nodes whose stores hold anything.
+    fn holders(&self) -> Vec<usize> {
+        let holds_any = |&index: &usize| self.studio.node(index).view().report().space.used_bytes > 0;
+        (0..self.studio.computers.len()).filter(holds_any).collect()
+    }
+
+    /// Changes a byte in a block of the first fragment that the node has stored.
+    fn rot(&self, index: usize, block: usize) {
+        let file = self.studio.computers[index].disk().mount().open("fragments").unwrap();
+        let (at, mut byte) = ((128 * KIB + block * 4 * KIB) as u64, [0]);
+        file.read_at(at, &mut byte).unwrap();
+        file.write_at(at, &[&[byte[0] ^ 1]]).unwrap();
+        file.sync().unwrap();
+    }
+}
+
+fn mixed_sizes() -> Vec<usize> {
+    [20 * KIB, 600 * KIB, MIB].repeat(12)
+}
+
+#[test]
+fn three_new_images_at_once_are_a_loss_until_an_operator_accepts_it() {
+    let mut shards_recovered = 0;
+    for (seed, nodes, wiped) in [(1, 8, 3), (2, 14, 3), (3, 20, 4)] {
+        let project = Project::save(seed, nodes, &mixed_sizes());
+        let (studio, machines) = (&project.studio, project.bystanders(wiped));
+        project.swap_disks(&machines);
+        project.await_lost();
+        project.assert_no_better_than(Verdict::Lost, 0, LOST_AFTER.as_secs_f64() + 10.0);
+
+        project.accept_loss(Vec::new());
+        studio.wait_until_ok(0, seconds(60.0));
+        assert!(studio.status(0).concerns.iter().any(|it| it.contains("loss was accepted")));
+        shards_recovered += studio.count("replica_minority_recoveries");
+        let lost = project.named_as_lost();
+        assert!(!lost.is_empty() && lost.len() < project.files.len());
+        assert_eq!(project.failing_reads(), lost);
+
+        // It is as good as new: the stand-ins serve, and it survives a power cut with two machines missing.
+        studio.wait_until_ok(0, seconds(60.0));
+        assert_eq!(studio.map(0).members.len(), nodes);
+        assert!(studio.map(0).members.values().all(|member| member.standing == Standing::Serving));
+        (0..nodes).for_each(|index| project.write(index, &format!("later {index}"), MIB));
+        studio.run_for(seconds(1.0));
+        (0..nodes).for_each(|index| studio.lose_power(index));
+        (0..nodes - 2).for_each(|index| studio.restart(index));
+        studio.run_for(seconds(20.0));
+        assert_eq!(project.failing_reads(), lost);
+    }
+    assert!(shards_recovered > 0, "no shard had lost its majority");
+}
+
+#[test]
+fn machines_that_boot_once_without_their_data_disks_lose_nothing() {
+    for (seed, nodes, swapped, pause) in [(4, 9, 3, 20.0), (5, 16, 3, 200.0), (6, 24, 7, 40.0)] {
+        let project = Project::save(seed, nodes, &mixed_sizes());
+        let (studio, machines) = (&project.studio, project.bystanders(swapped));
+        let disks = project.swap_disks(&machines);
+        project.await_lost();
+        project.assert_no_better_than(Verdict::Lost, 0, pause);
+        project.put_disks_back(&machines, &disks);
+        studio.wait_until_ok(0, seconds(90.0));
+        assert_eq!(project.failing_reads(), [].into());
+    }
+}
+
+/// No store is left with a fragment of the file, so no repair can notice that it is gone.
+#[test]
+fn the_loss_of_all_copies_of_a_small_file_is_noticed_before_anybody_reads_it() {
+    for uses_backups in [false, true] {
+        let project = Project::save(7, 24, &[]);
+        let studio = &project.studio;
+        let backups: Vec<DiskImage> = studio.computers.iter().map(|it| it.disk().copy()).collect();
+        // The victims must be no founder, no seat and no majority of a shard, or that would be what is noticed.
+        let seats = studio.seats(0);
+        let try_from = |writer: usize| {
+            studio.save(writer, "layer", 20 * KIB);
+            studio.run_for(seconds(6.0));
+            let holders = project.holders();
+            let map = studio.map(0);
+            let is_doomed = |shard| holders.iter().all(|&index| shards::involves(shard, studio.id(index)));
+            if holders.iter().all(|index| *index != 0 && !seats.contains(index))
+                && !map.shards.iter().any(is_doomed)
+            {
+                return Some(holders);
+            }
+            let client = studio.node(0).client();
+            let removal = studio.computers[0].spawn(async move { client.unlink(Ino::ROOT, b"layer").await });
+            studio.finish(removal).unwrap();
+            studio.run_for(seconds(10.0));
+            None
+        };
+        let holders = project.bystanders(12).into_iter().find_map(try_from).unwrap();
+        match uses_backups {
+            true => project
+                .put_disks_back(&holders, &Vec::from_iter(holders.iter().map(|&it| backups[it].clone()))),
+            false => drop(project.swap_disks(&holders)),
+        }
+        project.studio.run_for(seconds(3.0));
+        project.await_lost();
+        let is_recorded = studio.run_until(seconds(5.0), || studio.map(0).readability == Readability::Lost);
+        assert!(is_recorded, "{:#?}", studio.status(0));
+    }
+}
+
+#[test]
+fn rot_beyond_parity_is_a_loss_that_no_restart_and_no_deletion_hides() {
+    let project = Project::save(8, 12, &[2 * MIB]);
+    let (studio, holders) = (&project.studio, project.holders());
+    holders[..3].iter().for_each(|&index| project.rot(index, 5));
+    let took = studio.stopwatch();
+    let lost = project.failing_reads();
+    assert!(lost.len() == 1 && took() < seconds(20.0), "{lost:?} after {:?}", took());
+    project.assert_no_better_than(Verdict::Lost, 1, 5.0);
+    assert_eq!(project.named_as_lost(), lost);
+
+    // Every manager and every chair changes, first one at a time and then all at once.
+    for index in 0..12 {
+        studio.lose_power(index);
+        project.assert_no_better_than(Verdict::Lost, (index + 6) % 12, 3.0);
+        studio.restart(index);
+        project.assert_no_better_than(Verdict::Lost, index, 2.0);
+    }
+    (0..12).for_each(|index| studio.lose_power(index));
+    (0..12).for_each(|index| studio.restart(index));
+    project.assert_no_better_than(Verdict::Lost, 0, 20.0);
+    assert_eq!(project.named_as_lost(), lost);
+
+    project.remove(&lost);
+    project.assert_no_better_than(Verdict::Lost, 0, 30.0);
+    project.accept_loss(Vec::new());
+    studio.wait_until_ok(0, seconds(20.0));
+    assert_eq!(studio.status(0).concerns, Vec::<String>::new());
+}
+
+#[test]
+fn the_scrub_finds_rot_beyond_parity_and_mends_rot_that_is_spread_over_different_blocks() {
+    for (blocks, verdict) in [([5, 5, 5], Verdict::Lost), ([5, 6, 7], Verdict::Ok)] {
+        let project = Project::save(8, 12, &[2 * MIB]);
+        project.holders().into_iter().zip(blocks).for_each(|(index, block)| project.rot(index, block));
+        project.studio.run_for(seconds(120.0));
+        assert_eq!(project.studio.status(0).health, verdict);
+        // Nobody goes on reading the stripe in the hope that it will get better.
+        let before = project.studio.count("store_damaged_reads");
+        project.studio.run_for(seconds(60.0));
+        let reads = project.studio.count("store_damaged_reads") - before;
+        assert!(reads < 60, "{reads}");
+    }
+}
+
+#[test]
+fn machines_that_are_only_off_are_no_loss_until_an_operator_says_that_they_are_gone() {
+    let project = Project::save(9, 14, &mixed_sizes());
+    let (studio, machines) = (&project.studio, project.bystanders(3));
+    let gone = machines.iter().map(|&index| studio.id(index)).collect();
+    machines.iter().for_each(|&index| studio.lose_power(index));
+    studio.run_for(2 * LOST_AFTER);
+    assert_eq!(studio.status(0).health, Verdict::Unavailable);
+
+    project.accept_loss(gone);
+    studio.wait_until_ok(0, seconds(90.0));
+    let lost = project.named_as_lost();
+    assert!(!lost.is_empty());
+    assert_eq!(project.failing_reads(), lost);
+
+    // The operator was wrong, which costs nothing.
+    machines.iter().for_each(|&index| studio.restart(index));
+    studio.run_for(seconds(30.0));
+    studio.wait_until_ok(0, seconds(90.0));
+    assert_eq!((project.named_as_lost(), project.failing_reads()), ([].into(), [].into()));
+    studio.wait_until_ok(0, seconds(30.0));
+    assert_eq!(studio.status(0).concerns, Vec::<String>::new());
+}
+
+/// The cleaner packs small files into shared segments, so one lost segment would otherwise cost many files.
+#[test]
+fn the_files_that_are_still_readable_in_a_lost_segment_are_moved_to_safety() {
+    let studio = Studio::up(11, 14);
+    let names: Vec<String> = (0..40).map(|number| format!("layer {number}")).collect();
+    names.iter().for_each(|name| studio.save(0, name, 60 * KIB));
+    studio.run_for(seconds(60.0));
+    let project = Project { studio, files: Vec::new() };
+    let seats = project.studio.seats(0);
+    let holders: Vec<usize> = project.holders().into_iter().filter(|index| !seats.contains(index)).collect();
+    project.swap_disks(&holders[..3]);
+    project.await_lost();
+    project.accept_loss(Vec::new());
+    project.studio.wait_until_ok(0, seconds(60.0));
+
+    let operator = project.studio.node(0).operator().clone();
+    let check = async move { operator.check(Place { dir: Ino::ROOT, after: None }).await.unwrap().findings };
+    let findings = project.studio.finish(project.studio.computers[0].spawn(check));
+    assert!((1..=names.len() / 2).contains(&findings.len()), "{findings:?}");
+    holders[3..5].iter().for_each(|&index| project.studio.lose_power(index));
+    let is_intact = |name: &&String| findings.iter().all(|it| it.name.as_bytes() != name.as_bytes());
+    names.iter().filter(is_intact).for_each(|name| project.studio.assert_holds(seats[1], name, 60 * KIB));
+}

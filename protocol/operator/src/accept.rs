@@ -1,0 +1,78 @@
+//! Accepting the losses that the shards have recorded.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use larkfs_base::{SegmentId, ShardId};
+use larkfs_host::rpc::{Method, Request, Service};
+use larkfs_manager::Manager;
+use larkfs_meta::Redirect;
+use larkfs_shard::LossKind;
+use serde::{Deserialize, Serialize};
+
+use crate::{CALLS_AT_ONCE_MAX, Operator};
+
+const RECORDS_PER_STEP: usize = 256;
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(4);
+
+/// What came of one round of acceptance, in one shard or in all.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// Segments whose loss had not been accepted before.
+    pub segments: u64,
+    /// Shards that did not answer, or are still finding out what they have lost.
+    pub shards_pending: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AcceptLosses {
+    shard: ShardId,
+    /// The shard counts as pending until it has looked into the suspicions up to this version of the map.
+    last_suspicion: u64,
+    complaint: bool,
+}
+
+impl Request for AcceptLosses {
+    const METHOD: Method = Method(Service::Operator, 8);
+    type Reply = Result<Acceptance, Redirect>;
+}
+
+impl Operator {
+    /// Accepts every loss that is on record now. The files stay, and reads of their lost parts go on failing.
+    pub async fn accept_losses(&self) -> Acceptance {
+        let (shards, last_suspicion) = (self.view.map().shards.len(), self.view.map().last_suspicion());
+        let ask = async |shard| {
+            let request = |complaint| AcceptLosses { shard, last_suspicion, complaint };
+            let reply =
+                self.view.host().timeout(ANSWER_TIME_MAX, self.managers.router().call(shard, request));
+            reply.await.ok().and_then(Result::ok).unwrap_or(Acceptance { segments: 0, shards_pending: 1 })
+        };
+        let replies = stream::iter((0..=u16::MAX).map(ShardId).take(shards)).map(ask);
+        let add = async |all: Acceptance, one: Acceptance| Acceptance {
+            segments: all.segments.saturating_add(one.segments),
+            shards_pending: all.shards_pending.saturating_add(one.shards_pending),
+        };
+        replies.buffer_unordered(CALLS_AT_ONCE_MAX).fold(Acceptance::default(), add).await
+    }
+
+    pub(crate) fn serve_acceptance(&self) {
+        self.managers.serve(|ask: &AcceptLosses| (ask.shard, ask.complaint), accept);
+    }
+}
+
+async fn accept(manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, Redirect> {
+    let is_pending =
+        manager.applied(|state| state.loss_summary()).await.verified_through < ask.last_suspicion;
+    let (mut from, mut segments) = (SegmentId::default(), 0);
+    while let page @ [.., last] = &manager.applied(|state| state.losses(from, RECORDS_PER_STEP)).await[..] {
+        from = last.segment.id.successor();
+        let unaccepted = || page.iter().filter(|loss| loss.kind != LossKind::Accepted);
+        manager.record(|draft| unaccepted().for_each(|loss| draft.accept_loss(loss.segment.id))).await?;
+        segments += unaccepted().count() as u64;
+    }
+    if segments > 0 {
+        tracing::warn!(shard = %ask.shard, segments, "an operator has accepted the loss of data");
+    }
+    Ok(Acceptance { segments, shards_pending: is_pending.into() })
+}
