@@ -36,7 +36,7 @@ impl From<Error> for Failure {
                 Refusal::Locked => Errno::AGAIN,
                 Refusal::Deadlock => Errno::DEADLK,
                 Refusal::LocksFull => Errno::NOLCK,
-                Refusal::Fenced => Errno::IO,
+                Refusal::Fenced | Refusal::Unanswerable => Errno::IO,
             },
             Error::NoSpace => Errno::NOSPC,
             Error::TooFewNodes => Errno::ROFS,

@@ -10,7 +10,7 @@ use larkfs_base::ShardId;
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
 use larkfs_map::{ClusterMap, View};
-use larkfs_meta::{Ask, Complaint, Redirect, Router, Submit};
+use larkfs_meta::{Ask, Complaint, Ping, Redirect, Router, Submit};
 use larkfs_replica::{Leader, RaftGroup, Replicas};
 use larkfs_shard::founding_batch;
 
@@ -43,6 +43,7 @@ impl Managers {
         }));
         managers.serve(|ask: &Ask| (ask.query.shard(), ask.complaint), Manager::ask);
         managers.serve(|submit: &Submit| (submit.shard, submit.complaint), Manager::submit);
+        managers.serve(|ping: &Ping| (ping.shard, ping.complaint), async |manager, _| Ok(manager.term()));
         managers.serve(|peek: &Peek| (peek.dir.shard(), peek.complaint), Manager::peek);
         managers.serve(|prepare: &Prepare| (prepare.shard, prepare.complaint), Manager::prepare);
         managers.serve(|resolve: &Resolve| (resolve.shard, resolve.complaint), Manager::resolve);

@@ -124,7 +124,7 @@ impl Manager {
                     return Ok(());
                 }
                 let enquiry = |complaint| Enquire { transaction, intent: (shard, ticket), complaint };
-                if let Some(commit) = manager.router.call(transaction.coordinator, enquiry).await? {
+                if let Ok(Some(commit)) = manager.router.call(transaction.coordinator, enquiry).await {
                     return manager.resolve(Resolve { shard, ticket, commit, complaint: false }).await;
                 }
             }

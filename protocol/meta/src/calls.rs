@@ -11,7 +11,7 @@ use larkfs_base::{Ino, LeaseId, NodeId, SegmentId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, ChangeId, Done, Entry, Extent, InodeView, Lock, Name, Refusal, Serial, Token};
+use crate::{Change, ChangeId, Done, Entry, Extent, InodeView, Lock, Name, Refusal, Serial, Term, Token};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Ask {
@@ -131,6 +131,21 @@ pub enum Redirect {
     NotManager { hint: Option<NodeId> },
     #[error("the lease has ended")]
     LeaseEnded,
+    /// The request brings down its managers, or it or its reply is too long to send. It must not be sent again.
+    #[error("no manager can answer the request")]
+    Unanswerable,
+}
+
+/// Asks for nothing but the manager's term.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Ping {
+    pub shard: ShardId,
+    pub complaint: bool,
+}
+
+impl Request for Ping {
+    const METHOD: Method = Method(Service::Manager, 12);
+    type Reply = Result<Term, Redirect>;
 }
 
 /// A datagram to a replica: the shard's manager has begun to miss probes.

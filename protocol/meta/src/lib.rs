@@ -9,13 +9,14 @@ mod extent;
 mod inode;
 mod lock;
 mod name;
+mod poison;
 mod refusal;
 mod route;
 mod token;
 
 pub use calls::{
-    Answer, Ask, Complaint, Fact, Found, ListOpen, Purpose, Query, Redirect, Scan, SegmentState, Submit,
-    Verify, WhichOpen,
+    Answer, Ask, Complaint, Fact, Found, ListOpen, Ping, Purpose, Query, Redirect, Scan, SegmentState,
+    Submit, Verify, WhichOpen,
 };
 pub use change::{Change, ChangeId, Done, NewInode, SetAttr, WRITES_PER_COMMIT_MAX, Write, XattrMode};
 pub use extent::{Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX};

@@ -39,4 +39,8 @@ pub enum Refusal {
     /// The bytes must be saved again, in new segments.
     #[error("a segment was given up for an orphan before it was committed")]
     Fenced,
+    /// The client says this itself, after [`Redirect::Unanswerable`](crate::Redirect::Unanswerable). If not even the
+    /// change's withdrawal could be answered, the change may have happened after all.
+    #[error("no manager can answer the request")]
+    Unanswerable,
 }

@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use larkfs_base::{NodeId, ShardId, lease_times};
-use larkfs_host::rpc::Request;
+use larkfs_host::rpc::{self, CallError, Request};
 use larkfs_map::View;
 
-use crate::{Complaint, Redirect};
+use crate::poison::{Advice, Evidence};
+use crate::{Complaint, Ping, Redirect};
 
 const ANSWER_TIME_MAX: Duration = lease_times::MANAGER_ANSWER_MAX;
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(150);
+const NOBODY: Redirect = Redirect::NotManager { hint: None };
 
 /// Remembers who managed each shard last, which is only a hint.
 pub struct Router {
@@ -30,6 +32,7 @@ pub struct Search<'a> {
     /// The last replica that answered, and whom it took for the manager.
     referral: Option<(NodeId, NodeId)>,
     complaint: bool,
+    evidence: Evidence,
 }
 
 impl Router {
@@ -38,11 +41,18 @@ impl Router {
     }
 
     pub fn search(&self, shard: ShardId) -> Search<'_> {
-        Search { router: self, shard, attempts: 0, referral: None, complaint: false }
+        Search {
+            router: self,
+            shard,
+            attempts: 0,
+            referral: None,
+            complaint: false,
+            evidence: Evidence::default(),
+        }
     }
 
     /// Sends a request that is safe to repeat until the manager answers. It waits for as long as
-    /// that takes, and fails only with [`Redirect::LeaseEnded`].
+    /// that takes, and fails only with [`Redirect::LeaseEnded`] or [`Redirect::Unanswerable`].
     pub async fn call<R, T>(&self, shard: ShardId, request: impl Fn(bool) -> R) -> Result<T, Redirect>
     where
         R: Request<Reply = Result<T, Redirect>>,
@@ -64,7 +74,6 @@ impl Search<'_> {
     where
         R: Request<Reply = Result<T, Redirect>>,
     {
-        const NOBODY: Redirect = Redirect::NotManager { hint: None };
         let view = &self.router.view;
         if self.attempts >= 2 {
             let pause = PAUSE_MIN.saturating_mul(1 << (self.attempts - 2).min(8)).min(PAUSE_MAX);
@@ -75,23 +84,67 @@ impl Search<'_> {
         self.attempts += 1;
         let target = target.ok_or(NOBODY)?;
 
-        let request = request(self.complaint);
+        if self.evidence.needs_ping() {
+            let reply =
+                self.send(target, referral, &Ping { shard: self.shard, complaint: self.complaint }).await;
+            let term = self.take_reply(target, reply)?;
+            match self.evidence.note_ping(term) {
+                Advice::Send => {}
+                Advice::Pause(pause) => {
+                    view.host().sleep(pause).await;
+                    return Err(NOBODY);
+                }
+                Advice::GiveUp => return Err(self.give_up::<R>("each manager that got it has gone down")),
+            }
+        }
+        let began = view.host().now();
+        let reply = self.send(target, referral, &request(self.complaint)).await;
+        self.evidence.note_attempt(target, view.host().now() - began, reply.as_ref().err().copied());
+        match reply {
+            Err(CallError::Refused(rpc::Refusal::TooLong)) => {
+                Err(self.give_up::<R>("it or its reply is too long"))
+            }
+            reply => self.take_reply(target, reply),
+        }
+    }
+
+    fn give_up<R: Request>(&self, why: &str) -> Redirect {
+        tracing::error!(shard = %self.shard, method = ?R::METHOD, "giving up a request, because {why}");
+        self.router.view.host().meters().add("router_requests_given_up", 1);
+        Redirect::Unanswerable
+    }
+
+    async fn send<R: Request>(
+        &self,
+        target: NodeId,
+        referral: Option<(NodeId, NodeId)>,
+        request: &R,
+    ) -> Result<R::Reply, CallError> {
+        let view = &self.router.view;
         let call = pin!(async {
             match referral {
                 // A manager that its replicas can reach and we cannot is called through one of them.
                 Some((replica, manager)) if view.rpc().is_silent(manager) => {
-                    view.rpc().call_via(replica, manager, &request, ANSWER_TIME_MAX).await
+                    view.rpc().call_via(replica, manager, request, ANSWER_TIME_MAX).await
                 }
-                _ => view.rpc().call(target, &request, ANSWER_TIME_MAX).await,
+                _ => view.rpc().call(target, request, ANSWER_TIME_MAX).await,
             }
         });
-        let reply = match select(call, pin!(view.rpc().until_probe_missed(target))).await {
+        match select(call, pin!(view.rpc().until_probe_missed(target))).await {
             Either::Left((reply, _)) => reply,
             Either::Right(((), call)) => {
                 self.complain_of(target);
                 call.await
             }
-        };
+        }
+    }
+
+    /// Learns from a reply where the next attempt should go.
+    fn take_reply<T>(
+        &mut self,
+        target: NodeId,
+        reply: Result<Result<T, Redirect>, CallError>,
+    ) -> Result<T, Redirect> {
         match reply {
             Ok(Err(Redirect::NotManager { hint })) => {
                 self.referral = hint.filter(|&hint| hint != target).map(|hint| (target, hint))

@@ -89,7 +89,7 @@ impl Session {
         let _call = self.begin_call(shard, false).await;
         self.host().meters().add("client_asks", 1);
         let request = |lease, complaint| Ask { lease, query: query.clone(), complaint };
-        let (answer, granted) = self.call(shard, request).await;
+        let Some((answer, granted)) = self.call(shard, request).await else { return unanswerable() };
         if let (Query::List { dir, after, .. }, Ok(Found::Page { entries, last })) = (&query, &answer.outcome)
             && granted.contains(&Token::Listing(*dir))
         {
@@ -165,7 +165,17 @@ impl Session {
             complaint,
         };
         self.host().meters().add("client_submits", 1);
-        let (answer, _) = self.call(shard, request).await;
+        let answer = match self.call(shard, request).await {
+            Some((answer, _)) => answer,
+            None => {
+                let withdrawal =
+                    |lease, complaint| Submit { change: Some(Change::Withdraw), ..request(lease, complaint) };
+                match self.call(shard, withdrawal).await {
+                    Some((answer, _)) if answer.outcome != Ok(Done::Withdrawn) => answer,
+                    _ => unanswerable(),
+                }
+            }
+        };
         self.with_shard(shard, |state| state.free_slots.insert(id.slot));
         answer
     }
@@ -190,12 +200,13 @@ impl Session {
         states.and_then(|mut states| states.pop()).unwrap_or(SegmentState::Undecided)
     }
 
-    /// Returns an answer that may be used at this instant, and the tokens that were taken from it.
+    /// Returns an answer that may be used at this instant, and the tokens that were taken from it. `None` if the
+    /// request is [unanswerable](Redirect::Unanswerable).
     async fn call<R, T>(
         &self,
         shard: ShardId,
         request: impl Fn(LeaseId, bool) -> R,
-    ) -> (Answer<T>, Vec<Token>)
+    ) -> Option<(Answer<T>, Vec<Token>)>
     where
         R: Request<Reply = std::result::Result<Answer<T>, Redirect>>,
     {
@@ -207,6 +218,7 @@ impl Session {
             let answer = match search.attempt(|complaint| request(lease, complaint)).await {
                 Ok(answer) => answer,
                 Err(Redirect::NotManager { .. }) => continue,
+                Err(Redirect::Unanswerable) => return None,
                 // The search pauses before it tries again, by when the council may have told us too.
                 Err(Redirect::LeaseEnded) => {
                     self.0.view.map_wanted().notify();
@@ -221,8 +233,17 @@ impl Session {
                 continue;
             }
             let granted = self.learn(ticket, &answer);
-            return (answer, granted);
+            return Some((answer, granted));
         }
+    }
+}
+
+fn unanswerable<T>() -> Answer<T> {
+    Answer {
+        serial: Serial::default(),
+        outcome: Err(Refusal::Unanswerable),
+        facts: Vec::new(),
+        tokens: Vec::new(),
     }
 }
 

@@ -21,7 +21,7 @@ struct Relay {
 impl Request for Relay {
     const METHOD: Method = Method(Service::Rpc, 0);
     /// `None` if the relay could not reach the node either.
-    type Reply = Option<Bytes>;
+    type Reply = Option<Result<Bytes, Refusal>>;
 }
 
 impl Rpc {
@@ -47,7 +47,7 @@ impl Rpc {
     ) -> Result<(R::Reply, Rope), CallError> {
         let request = Relay { to, method: R::METHOD, class, request: codec::encode(request).into() };
         let (reply, body) = self.call_with_body(relay, class, &request, body, limit).await?;
-        let reply = codec::decode(&reply.ok_or(CallError::Unreachable)?).map_err(|_| Refusal::Malformed)?;
+        let reply = codec::decode(&reply.ok_or(CallError::Unreachable)??).map_err(|_| Refusal::Malformed)?;
         Ok((reply, body))
     }
 
@@ -57,7 +57,8 @@ impl Rpc {
             let rpc = rpc.clone();
             async move {
                 match rpc.call_encoded(Peer::Node(to), class, method, &request, body, RELAY_TIME_MAX).await {
-                    Ok(reply) => (Some(reply.head), reply.body),
+                    Ok(reply) => (Some(Ok(reply.head)), reply.body),
+                    Err(CallError::Refused(Refusal::TooLong)) => (Some(Err(Refusal::TooLong)), Rope::new()),
                     Err(_) => (None, Rope::new()),
                 }
             }
