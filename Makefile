@@ -29,6 +29,7 @@ test-long: test-package
 	@scripts/setup long-tests
 	cargo build --release --workspace
 	cargo test --release -p larkfs-posix -- --ignored --nocapture
+	cargo test --release -p larkfs-client --test client -- --ignored
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs-lab --test check -- --ignored
 

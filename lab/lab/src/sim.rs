@@ -44,6 +44,9 @@ pub struct Sim {
     /// Hold up one message in 500 for up to this long, and all behind it on its connection
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "lone_fault")]
     stragglers: Option<u64>,
+    /// Add a user who overwrites files of very many pieces, and lists files with very many attributes
+    #[arg(long, conflicts_with_all = ["cramped", "fuzz"])]
+    heavy: bool,
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
@@ -62,7 +65,8 @@ impl Sim {
     pub fn run(&self) -> Result<()> {
         let seeds = (self.seed..=u64::MAX).filter(|&seed| !self.cramped || Scenario::draw(seed).cramped);
         let scenarios = seeds.take(self.runs).map(|seed| {
-            let drawn = Scenario { fuzzed: self.fuzz, zones: self.zones, ..Scenario::draw(seed) };
+            let drawn =
+                Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
             let late = self.stragglers.map(Duration::from_millis);
             let drawn = late.into_iter().fold(drawn, Scenario::with_stragglers);
             let struck = match self.lone_fault {

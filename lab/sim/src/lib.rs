@@ -6,6 +6,7 @@
 
 mod batch;
 mod fuzz;
+mod heavy;
 mod kernel;
 mod mount;
 mod nemesis;

@@ -69,7 +69,7 @@ fn fault(error: Error) -> Fault {
     }
 }
 
-fn new_inode(kind: Kind) -> NewInode {
+pub(crate) fn new_inode(kind: Kind) -> NewInode {
     NewInode { kind, mode: 0o755, umask: 0, uid: 0, gid: 0, rdev: 0, contents: Bytes::new() }
 }
 

@@ -8,11 +8,12 @@ use larkfs_node::{Status, Verdict as Health};
 use larkfs_world::TURN_MAX;
 
 use crate::Scenario;
+use crate::heavy::HeavyRun;
 use crate::nemesis::{Nemesis, lose_power};
 use crate::studio::{SCRUB_PERIOD, State, Studio};
 
 /// In simulated time, for each stage that waits on the cluster.
-const STAGE_LIMIT: Duration = Duration::from_secs(120);
+pub(crate) const STAGE_LIMIT: Duration = Duration::from_secs(120);
 /// What a lone fault may cost a call on another node.
 const STALL_MAX: Duration = Duration::from_secs(5);
 /// After a power cut, replicas wait this long for missing nodes before they go on without them.
@@ -105,6 +106,7 @@ pub(crate) fn form(studio: &mut Studio) -> Result<(), String> {
 fn stages(studio: &mut Studio) -> Result<(), String> {
     form(studio)?;
     let mut nemesis = Nemesis::default();
+    let heavy = studio.scenario.heavy.then(|| HeavyRun::start(studio));
     strike_under_load(studio, &mut nemesis);
     tracing::info!("HEALED");
     wait_for_rest(studio, "healing")?;
@@ -112,6 +114,7 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     let released = studio.world.now() + if is_one_gone { OPEN_FILES_KEPT } else { Duration::ZERO };
     nemesis.end_drain(studio);
     audit(studio, true)?;
+    heavy.map_or(Ok(()), |heavy| heavy.finish(studio))?;
     if let Err(unhealthy) = wait_for_health(studio, "healing") {
         // Full disks have no room for the share of a node that is gone for good.
         if !is_one_gone || studio.fullness() < FULL {

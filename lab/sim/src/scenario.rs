@@ -119,9 +119,11 @@ pub struct Scenario {
     pub zones: usize,
     /// Set to mangle messages. Then nothing is promised, except that no node panics.
     pub fuzzed: bool,
+    /// Set to add a user whose calls are very costly for a manager.
+    pub heavy: bool,
 }
 
-fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
+pub(crate) fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
     options[random.usize(..options.len())]
 }
 
@@ -240,6 +242,7 @@ impl Scenario {
             cache_bytes: one_of(random, &[1, 16]) * MIB,
             data_fragments_max: one_of(random, &[2, 8, 8]),
             fuzzed: false,
+            heavy: false,
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,
             drains: false,

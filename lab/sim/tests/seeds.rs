@@ -48,6 +48,13 @@ fn a_sick_machine_among_other_faults_breaks_no_promise() {
 }
 
 #[test]
+fn a_heavy_user_breaks_no_promise() {
+    let roomy = (200..).map(Scenario::draw).filter(|scenario| !scenario.cramped);
+    let tally = hold_every_promise(roomy.take(8).map(|scenario| Scenario { heavy: true, ..scenario }));
+    assert!(tally.counts.contains_key("manager_merge_steps"), "no overwrite covered many extents");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let digest = |seed| run(&Scenario::draw(seed).with_harms(&Harm::ALL)).digest;
     let first = digest(0);

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, Rope, Segment};
 use larkfs_cache::Cache;
+use larkfs_host::Work;
 use larkfs_meta::{Data, Found, INLINE_BYTES_MAX, Purpose, Query, Refusal, SegmentState};
 use larkfs_store::{Depth, census};
 
@@ -32,6 +33,8 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
 const FAILURES_BEFORE_VERIFYING: u32 = 8;
 /// Every node is asked where a segment is, so only after this many failures, which take some ten seconds.
 const FAILURES_PER_CENSUS: u32 = 48;
+/// A prefetch looks at this many windows of the extent map, and leaves the rest of a very fragmented range alone.
+const PREFETCH_WINDOWS_MAX: usize = 16;
 const SEEK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Who a read is for. That decides how it keeps its version of the file in step with the buffer.
@@ -150,7 +153,7 @@ impl Reader {
             if pause.is_zero() {
                 self.read_ahead(opened, &plan);
             }
-            let (at, span) = match plan.fetch(&self.cache).await {
+            let (at, span) = match plan.fetch(self.session.host(), &self.cache).await {
                 Ok(bytes) => {
                     self.traffic.count("client_read_bytes", opened.file().ino, bytes.len());
                     return Ok(bytes);
@@ -198,10 +201,10 @@ impl Reader {
             let mut plan = self.plan_committed(file.ino, range.clone()).await?;
             // Otherwise writes may have left the buffer for a version that is later than the plan's.
             if file.commits.get() == commits {
-                let size = file
-                    .buffer
-                    .borrow()
-                    .paint(plan.file_size, &range, |range, bytes| plan.paint(range, bytes));
+                let size = file.buffer.borrow().paint(plan.file_size, &range, |range, bytes| {
+                    self.session.host().charge(Work::RecordsWritten(1));
+                    plan.paint(range, bytes)
+                });
                 plan.set_file_size(&range, size);
                 return Ok(plan);
             }
@@ -219,6 +222,8 @@ impl Reader {
             if at >= plan.range.end || plan.range.is_empty() {
                 return Ok(plan);
             }
+            self.session.host().charge(Work::RecordsRead(view.extents.len()));
+            self.session.host().give_way().await;
             view = self.metadata.inode(ino, Some(at)).await?;
             if view.attr.version != version {
                 return self.plan_by_scan(ino, range).await;
@@ -271,8 +276,16 @@ impl Reader {
     }
 
     async fn prefetch(&self, ino: Ino, range: Range<u64>) {
-        if let Ok(plan) = self.plan_committed(ino, range).await {
-            self.cache.prefetch(&plan.spans());
+        let (mut plan, mut at) = (Plan::new(range.clone(), range.end), range.start);
+        for _ in 0..PREFETCH_WINDOWS_MAX {
+            let Ok(view) = self.metadata.inode(ino, Some(at)).await else { return };
+            self.session.host().charge(Work::RecordsWritten(view.extents.len()));
+            plan.add_extents(&view.extents, at..range.end.min(view.mapped.end));
+            at = view.mapped.end;
+            if at >= range.end.min(view.attr.size) {
+                break;
+            }
         }
+        self.cache.prefetch(&plan.spans());
     }
 }

@@ -6,7 +6,7 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `calls` | Asking managers, and deciding which answers may be believed. |
-//! | `tokens` | The table of tokens, with the facts that each covers. |
+//! | `tokens`, `token_map` | The table of tokens, with the facts that each covers. |
 //! | `cached` | Reading that table under a valid lease, and lending its facts to the kernel. |
 //! | `recall` | Letting go of tokens. |
 //! | `invalidations` | Tracking what the kernel has been told to drop, until it has done so. |
@@ -21,6 +21,7 @@ mod openers;
 mod recall;
 mod size_notices;
 mod sweep;
+mod token_map;
 mod tokens;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -114,8 +115,7 @@ impl Session {
     pub fn sync_lease(&self) -> Option<HeldLease> {
         let latest = self.0.view.lease().map(|lease| lease.id);
         if self.0.lease.replace(latest) != latest {
-            let all = self.0.tokens.borrow().all();
-            self.let_go(all);
+            self.let_go_of_all();
             self.0.shards.borrow_mut().values_mut().for_each(|state| state.last_call = None);
             self.lose_locks();
             if latest.is_some() {

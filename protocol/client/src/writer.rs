@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use larkfs_base::{Bytes, Ino, MIB, SEGMENT_BYTES_MAX};
+use larkfs_base::{Bytes, Ino, KIB, MIB, SEGMENT_BYTES_MAX};
 use larkfs_cache::Cache;
 use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
@@ -29,6 +29,9 @@ use crate::{Allocate, Error, Handle, Place, Result, Usage};
 const DIRTY_BYTES_MAX: usize = 128 * MIB;
 /// The least that a write counts for, so that tiny ones are bounded too.
 const WRITE_CHARGE_BYTES_MIN: usize = 256;
+/// The least that a write counts for if it starts an edit of its own. Every read of the file goes through all of its
+/// edits in one step, and this keeps their number to 16,384.
+const EDIT_CHARGE_BYTES_MIN: usize = 8 * KIB;
 const STUCK_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Buffers writes, and saves them.
@@ -149,7 +152,9 @@ impl Writer {
         }
         let file = self.writable(handle)?;
         if !data.is_empty() {
-            let room = self.wait_for_room(&file, data.len().max(WRITE_CHARGE_BYTES_MIN)).await?;
+            let continues = file.buffer.borrow().continues_last_edit(place);
+            let charge_min = if continues { WRITE_CHARGE_BYTES_MIN } else { EDIT_CHARGE_BYTES_MIN };
+            let room = self.wait_for_room(&file, data.len().max(charge_min)).await?;
             self.writable(handle)?;
             self.traffic.count("client_written_bytes", file.ino, data.len());
             let edit = Edit::Put(place, data.into());
@@ -187,7 +192,8 @@ impl Writer {
     fn hurry(&self) {
         let files: Vec<_> =
             self.dirty.files.borrow().iter().filter_map(|&ino| self.files.file(ino)).collect();
-        let unsealed = |file: &Rc<File>| file.buffer.borrow_mut().open_batch().map_or(0, |batch| batch.bytes);
+        let charge = |batch: &mut Batch| batch.bytes.max(batch.write_count() * EDIT_CHARGE_BYTES_MIN);
+        let unsealed = |file: &Rc<File>| file.buffer.borrow_mut().open_batch().map_or(0, charge);
         let crowded = files.iter().map(unsealed).sum::<usize>() > DIRTY_BYTES_MAX / 2;
         for file in &files {
             if crowded {

@@ -116,7 +116,7 @@ impl Executor {
             }
             true
         };
-        shared.account.end_run();
+        shared.account.end_run(!is_unfinished);
         is_unfinished
     }
 

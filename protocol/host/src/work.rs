@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::{Budget, Host};
 
-/// Once a run of the executor has done this much work, tasks that give way wait for a later run.
+/// Once this much work has been done since the executor was last idle, tasks that give way must queue.
 const SLICE: Duration = Duration::from_millis(2);
 /// The lock is left free for a quarter as long as such tasks have held it, so that other threads can take it.
 const WORK_PER_REST: u32 = 4;
@@ -24,6 +24,8 @@ pub enum Work {
     RecordsRead(usize),
     /// Metadata records that are encoded and stored, or deleted.
     RecordsWritten(usize),
+    /// Operations that each start a task or a request, such as giving up a token or reading an extent.
+    Operations(usize),
     /// Bytes that are encoded or decoded.
     Bytes(usize),
 }
@@ -35,6 +37,7 @@ impl Work {
             Work::Items(count) => (count, 50),
             Work::RecordsRead(count) => (count, 400),
             Work::RecordsWritten(count) => (count, 800),
+            Work::Operations(count) => (count, 4000),
             Work::Bytes(count) => (count, 2),
         };
         Duration::from_nanos(count as u64 * nanos_each)
@@ -46,6 +49,8 @@ pub(crate) struct Account {
     total: Cell<Duration>,
     /// The total when the last run of the executor ended.
     before_this_run: Cell<Duration>,
+    /// The total when no task was last ready.
+    before_last_idle: Cell<Duration>,
     /// The total when the queue last rested.
     before_last_rest: Cell<Duration>,
     queue: Budget,
@@ -53,8 +58,8 @@ pub(crate) struct Account {
 
 impl Default for Account {
     fn default() -> Account {
-        let (total, before_this_run, before_last_rest) = Default::default();
-        Account { total, before_this_run, before_last_rest, queue: Budget::new(1) }
+        let (total, before_this_run, before_last_idle, before_last_rest) = Default::default();
+        Account { total, before_this_run, before_last_idle, before_last_rest, queue: Budget::new(1) }
     }
 }
 
@@ -63,8 +68,11 @@ impl Account {
         self.total.get() - self.before_this_run.get()
     }
 
-    pub fn end_run(&self) {
+    pub fn end_run(&self, is_idle: bool) {
         self.before_this_run.set(self.total.get());
+        if is_idle {
+            self.before_last_idle.set(self.total.get());
+        }
     }
 }
 
@@ -82,11 +90,12 @@ impl Host {
     /// the caller queues, while leases, probes and Raft, which never give way, go ahead of it.
     pub async fn give_way(&self) {
         let account = self.account();
-        if account.in_this_run() < SLICE {
+        if account.total.get() - account.before_last_idle.get() < SLICE {
             return;
         }
         let _first_in_the_queue = account.queue.take(1).await;
-        let unrested = account.total.get() - account.before_last_rest.get();
+        let unrested =
+            account.total.get() - account.before_last_rest.get().max(account.before_last_idle.get());
         if unrested >= SLICE {
             self.sleep(REST_MAX.min(unrested / WORK_PER_REST)).await;
             account.before_last_rest.set(account.total.get());

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use larkfs_base::{ClusterId, NodeId};
-use larkfs_host::Budget;
+use larkfs_base::{Bytes, ClusterId, NodeId};
 use larkfs_host::rpc::{CallError, Method, Refusal, Request, Service};
-use larkfs_world::{Computer, World};
+use larkfs_host::{Budget, Message, Work};
+use larkfs_world::{Computer, TURN_MAX, World};
 use serde::{Deserialize, Serialize};
 
 const LIMIT: Duration = Duration::from_secs(10);
@@ -19,6 +19,15 @@ impl Request for Dawdle {
     type Reply = ();
 }
 
+/// Answered at once, with this many bytes.
+#[derive(Serialize, Deserialize)]
+struct Pad(usize);
+
+impl Request for Pad {
+    const METHOD: Method = Method(Service::Node, 254);
+    type Reply = Bytes;
+}
+
 /// Computer `i` is node `i + 1`.
 fn three_nodes() -> (World, Vec<Computer>) {
     let world = World::new(1);
@@ -28,6 +37,7 @@ fn three_nodes() -> (World, Vec<Computer>) {
         rpc.set_identity(ClusterId(7), NodeId(node));
         computers.iter().zip(1..).for_each(|(peer, node)| rpc.set_address(NodeId(node), peer.address()));
         rpc.serve(move |_, Dawdle(span)| host.sleep(span));
+        rpc.serve(|_, Pad(len)| std::future::ready(vec![0; len].into()));
     }
     (world, computers)
 }
@@ -126,4 +136,50 @@ fn a_hail_needs_no_connection_and_gives_up_on_a_silent_peer() {
     assert_eq!((hail(2), hail(3)), (Some(()), None));
     let has_sent = |node: &Computer| node.host().meters().read().counters.contains_key("rpc_messages_sent");
     assert!(!nodes.iter().any(has_sent));
+}
+
+#[test]
+fn a_flood_of_one_request_shuts_out_no_other() {
+    let (world, nodes) = three_nodes();
+    for _ in 0..17_000 {
+        let rpc = nodes[0].rpc();
+        nodes[0].spawn(async move { rpc.call(NodeId(2), &Dawdle(LIMIT), LIMIT).await });
+    }
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(call(&nodes[2], 2, Duration::ZERO), Err(Refusal::Overloaded.into()));
+    let rpc = nodes[2].rpc();
+    assert!(nodes[2].run(async move { rpc.call(NodeId(2), &Pad(1), LIMIT).await }).is_ok());
+}
+
+#[test]
+fn a_reply_that_is_too_long_to_send_is_an_error_also_through_a_relay() {
+    let (_world, nodes) = three_nodes();
+    let (rpc, request) = (nodes[0].rpc(), Pad(Message::HEAD_BYTES_MAX));
+    let errors = nodes[0].run(async move {
+        let direct = rpc.call(NodeId(2), &request, LIMIT).await;
+        [direct.err(), rpc.call_via(NodeId(3), NodeId(2), &request, LIMIT).await.err()]
+    });
+    assert_eq!(errors, [Some(Refusal::TooLong.into()); 2]);
+}
+
+#[test]
+fn work_makes_a_node_silent_unless_it_gives_way() {
+    for gives_way in [false, true] {
+        let (world, nodes) = three_nodes();
+        for _ in 0..400 {
+            let host = nodes[1].host();
+            nodes[1].spawn(async move {
+                for _ in 0..10 {
+                    if gives_way {
+                        host.give_way().await;
+                    }
+                    host.charge(Work::Operations(1500));
+                }
+            });
+        }
+        world.run_for(Duration::from_millis(1));
+        let began = world.now();
+        let is_prompt = call(&nodes[0], 2, Duration::ZERO).is_ok() && world.now() - began < TURN_MAX;
+        assert_eq!((is_prompt, nodes[1].longest_turn() < TURN_MAX), (gives_way, gives_way));
+    }
 }

@@ -199,6 +199,71 @@ fn a_hole_over_many_extents_shows_at_once_and_is_cleared_in_bounded_changes() {
 }
 
 #[test]
+fn a_commit_over_many_extents_shows_at_once_and_is_merged_in_bounded_changes() {
+    const FILE_BYTES: u32 = 6 * pending::EXTENTS_PER_CHANGE_MAX as u32;
+    for seed in 0..12 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut shard = Shard::new();
+        let file = shard.add(Kind::File, Ino::ROOT);
+        let old = segment(0, FILE_BYTES);
+        let mut writes = Vec::new();
+        while let at @ ..FILE_BYTES = writes.last().map_or(0, |span: &Span| span.offset + span.len) {
+            writes.push(old.slice(at, random.random_range(1..=2).min(FILE_BYTES - at)));
+        }
+        let writes: Vec<_> = writes.into_iter().map(|span| write(span.offset.into(), span)).collect();
+        shard.try_change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+
+        // One long write, and then short writes and holes that fall in it, around it and past the end.
+        let (mut model, mut writes) = (shard.addresses(file), Vec::new());
+        for counter in 1..random.random_range(2..900) {
+            let at = random.random_range(0..if counter == 1 { 999 } else { FILE_BYTES + 20 });
+            let len = if counter == 1 { FILE_BYTES / 2 } else { random.random_range(1..9) };
+            if random.random_bool(0.8) {
+                writes.push(write(at.into(), segment(counter, len)));
+                model.resize(model.len().max((at + len) as usize), None);
+                (0..len).for_each(|i| model[(at + i) as usize] = Some((counter, i)));
+            } else {
+                writes.push(Write::Punch(at.into()..(at + len).into()));
+                model.iter_mut().skip(at as usize).take(len as usize).for_each(|byte| *byte = None);
+            }
+        }
+        shard.try_change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+        assert!(State(&shard).has_pending(file));
+        for counter in 1000.. {
+            assert_eq!(shard.addresses(file), model, "seed {seed}");
+            if !State(&shard).has_pending(file) {
+                break;
+            }
+            // The cleaner moves old bytes, whether they are hidden or not.
+            let from = old.slice(random.random_range(0..FILE_BYTES - 300), 300);
+            shard.try_change(|draft| draft.relocate(&[Move { from, to: segment(counter, 300) }])).unwrap();
+            let is_moved =
+                |at: &&mut (u64, u32)| at.0 == 0 && (from.offset..from.offset + 300).contains(&at.1);
+            model.iter_mut().flatten().filter(is_moved).for_each(|at| *at = (counter, at.1 - from.offset));
+            shard.change(|draft| draft.merge_some(file));
+        }
+        let live = State(&shard).usages(SegmentId::default(), usize::MAX);
+        let stored = model.iter().flatten().count() as u64;
+        assert_eq!(live.iter().map(|usage| u64::from(usage.live_bytes)).sum::<u64>(), stored);
+        assert_eq!(State(&shard).attr(file).unwrap().stored_bytes, stored);
+    }
+}
+
+#[test]
+fn a_file_that_is_deleted_with_writes_pending_leaves_no_live_bytes() {
+    let mut shard = Shard::new();
+    let file = shard.add(Kind::File, Ino::ROOT);
+    let writes: Vec<_> = (0..2000).map(|at| write(at.into(), segment(0, 2000).slice(at, 1))).collect();
+    shard.try_change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+    shard.try_change(|draft| draft.commit_writes(file, &[write(0, segment(1, 2000))], NOW)).unwrap();
+    shard.try_change(|draft| draft.take_steps(&[Step::Unlink(file)])).unwrap();
+    shard.change(|draft| draft.reap(file, 100));
+    shard.change(|draft| draft.merge_some(file));
+    shard.change(|draft| draft.reap(file, 2000));
+    assert!(!State(&shard).has_pending(file) && State(&shard).usages(SegmentId::default(), 9).is_empty());
+}
+
+#[test]
 fn a_fenced_segment_is_dead_and_cannot_be_committed() {
     let mut shard = Shard::new();
     let file = shard.add(Kind::File, Ino::ROOT);

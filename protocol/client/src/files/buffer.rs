@@ -88,6 +88,16 @@ impl Edit {
         }
     }
 
+    fn is_continued_at(&self, place: Place) -> bool {
+        match (self, place) {
+            (Edit::Put(Place::End, _), Place::End) => true,
+            (Edit::Put(Place::At(start), data), Place::At(next)) => {
+                (*start..=*start + data.len).contains(&next)
+            }
+            _ => false,
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         if let Edit::Put(_, data) = self { data.len as usize } else { 0 }
     }
@@ -188,6 +198,12 @@ impl Buffer {
             .is_some_and(|last| last.bytes + bytes > bytes_max || last.edits.len() >= EDITS_PER_BATCH_MAX)
     }
 
+    /// Whether a write at `place` would become part of the last edit.
+    pub fn continues_last_edit(&self, place: Place) -> bool {
+        let open = self.batches.back().filter(|last| matches!(last.stage, Stage::Open));
+        open.and_then(|batch| batch.edits.last()).is_some_and(|last| last.is_continued_at(place))
+    }
+
     pub fn open_batch(&mut self) -> Option<&mut Batch> {
         self.batches.back_mut().filter(|last| matches!(last.stage, Stage::Open))
     }
@@ -214,6 +230,7 @@ impl Buffer {
                 room: Vec::new(),
             });
         }
+        let continues = matches!(edit, Edit::Put(place, _) if self.continues_last_edit(place));
         let batch = self.open_batch().expect("one was just opened");
         batch.bytes += edit.bytes();
         batch.mtime = mtime;
@@ -221,12 +238,10 @@ impl Buffer {
         batch.room.extend(room);
         // A batch is published whole, so a header that is filled in afterwards need not be an extent of its own.
         match (batch.edits.last_mut(), edit) {
-            (Some(Edit::Put(Place::End, data)), Edit::Put(Place::End, more)) => data.append(more.pieces),
-            (Some(Edit::Put(Place::At(start), data)), Edit::Put(Place::At(next), more))
-                if (*start..=*start + data.len).contains(&next) =>
-            {
-                data.write(next - *start, more)
-            }
+            (Some(Edit::Put(start, data)), Edit::Put(next, more)) if continues => match (*start, next) {
+                (Place::At(start), Place::At(next)) => data.write(next - start, more),
+                _ => data.append(more.pieces),
+            },
             (_, edit) => batch.edits.push(edit),
         }
     }

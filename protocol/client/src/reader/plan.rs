@@ -6,8 +6,11 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use larkfs_base::{Bytes, KIB, Rope, Span};
 use larkfs_cache::Cache;
-use larkfs_host::Class;
+use larkfs_host::{Class, Host, Work};
 use larkfs_meta::{Data, Extent};
+
+/// A read of more parts than this fetches them in steps. The largest read has 256 if each is a page.
+const PARTS_AT_ONCE_MAX: usize = 512;
 
 static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
 
@@ -88,19 +91,30 @@ impl Plan {
     }
 
     /// Fetches all the parts. On failure, returns a span that could not be read and its offset in the file.
-    pub async fn fetch(&self, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
-        let fetch = async |(&at, part): (&u64, &Part)| match part {
-            Part::Here(bytes) => Ok(bytes.clone()),
-            Part::Stored(span) => cache.read(*span, Class::Read).await.or(Err((at, *span))),
+    pub async fn fetch(self, host: &Host, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
+        let fetch = async |(at, part)| match part {
+            Part::Here(bytes) => Ok((at, bytes)),
+            Part::Stored(span) => {
+                cache.read(span, Class::Read).await.map(|bytes| (at, bytes)).or(Err((at, span)))
+            }
         };
-        let fetched = try_join_all(self.parts.iter().map(fetch)).await?;
-        let mut bytes = Rope::new();
-        for (&start, part) in self.parts.keys().zip(fetched) {
-            pad(&mut bytes, start - self.range.start);
-            bytes.append(part);
+        let (mut parts, mut bytes) = (self.parts.into_iter(), Rope::new());
+        loop {
+            host.charge(Work::Operations(parts.len().min(PARTS_AT_ONCE_MAX)));
+            let (step_start, mut step) = (self.range.start + bytes.len() as u64, Rope::new());
+            for (start, part) in try_join_all(parts.by_ref().take(PARTS_AT_ONCE_MAX).map(fetch)).await? {
+                pad(&mut step, start - step_start);
+                step.append(part);
+            }
+            if parts.len() == 0 {
+                bytes.append(step);
+                pad(&mut bytes, self.range.end - self.range.start);
+                return Ok(bytes);
+            }
+            // A copy, so that the answer does not come to a million pieces.
+            bytes.push(step.to_bytes());
+            host.give_way().await;
         }
-        pad(&mut bytes, self.range.end - self.range.start);
-        Ok(bytes)
     }
 }
 

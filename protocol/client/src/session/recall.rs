@@ -4,11 +4,19 @@
 
 use std::collections::BTreeMap;
 
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::join_all;
 use larkfs_base::{Ino, ShardId};
+use larkfs_host::Work;
 use larkfs_meta::{Answer, Name, Recall, Serial, Term, Token};
 
 use super::Session;
-use super::tokens::Ticket;
+use super::tokens::{Held, Ticket};
+use crate::Forgetting;
+
+/// A node may hold a hundred thousand tokens. Letting go of them all in one step would hold its lock for too long.
+pub(super) const TOKENS_PER_STEP_MAX: usize = 512;
 
 impl Session {
     pub(super) fn learn<T>(&self, call: Ticket, answer: &Answer<T>) -> Vec<Token> {
@@ -23,8 +31,7 @@ impl Session {
         let known = self.with_shard(shard, |state| state.term);
         if term > known {
             self.with_shard(shard, |state| state.term = term);
-            let old = self.0.tokens.borrow().of_shard(shard).cloned().collect();
-            self.let_go(old);
+            self.let_go_of_shard(shard);
         }
         term >= known
     }
@@ -58,25 +65,75 @@ impl Session {
 
     /// Returns those that were held, with the serials of their grants.
     pub fn let_go(&self, tokens: Vec<Token>) -> Vec<(Token, Serial)> {
-        let kernel = &self.0.kernel;
+        self.host().charge(Work::Operations(tokens.len()));
         let mut were_held = Vec::new();
         for token in tokens {
             let Some(held) = self.0.tokens.borrow_mut().let_go(&token) else { continue };
-            if held.lent {
-                let (forgetting, pages) = match &token {
-                    Token::Inode(ino) => (kernel.forget_attrs(*ino), None),
-                    Token::Name(dir, name) => (kernel.forget_names(*dir, Some(name)), None),
-                    Token::Listing(dir) => (kernel.forget_names(*dir, None), None),
-                    Token::Pages(ino) => (kernel.drop_pages(*ino), Some(*ino)),
-                    Token::Size(_) | Token::Owner(_) | Token::Location(_) => {
-                        unreachable!("nothing is lent under it")
-                    }
-                };
-                self.0.invalidations.track(token.ino().shard(), held.serial.term, pages, forgetting);
-            }
+            self.take_back_loan(&token, &held);
             were_held.push((token, held.serial));
         }
         were_held
+    }
+
+    pub(super) fn let_go_of_all(&self) {
+        let shards = self.0.tokens.borrow().shards();
+        shards.into_iter().for_each(|shard| self.let_go_of_shard(shard));
+    }
+
+    /// The tokens leave the table at once. The kernel is told in steps, which all count as one invalidation.
+    fn let_go_of_shard(&self, shard: ShardId) {
+        let mut tokens = self.0.tokens.borrow_mut().take_shard(shard);
+        self.host().charge(Work::Items(tokens.len()));
+        // Reads and writes of a file wait for its own pages to be dropped, so those are tracked one by one.
+        for (token, held) in
+            tokens.extract_if(Token::Pages(Ino(0))..=Token::Pages(Ino(u64::MAX)), |_, _| true)
+        {
+            self.host().charge(Work::Operations(1));
+            self.take_back_loan(&token, &held);
+        }
+        let Some(term) = tokens.first_key_value().map(|(_, held)| held.serial.term) else { return };
+        let session = self.clone();
+        self.0.invalidations.track(shard, term, None, Box::pin(session.invalidate_in_steps(tokens)));
+    }
+
+    async fn invalidate_in_steps(self, tokens: BTreeMap<Token, Held>) {
+        // No step waits for the kernel to finish the one before. The channel closes when it has finished them all.
+        let (unfinished, mut all_finished) = mpsc::channel::<()>(0);
+        let mut tokens = tokens.into_iter();
+        while tokens.len() > 0 {
+            self.host().give_way().await;
+            let work = Work::Operations(tokens.len().min(TOKENS_PER_STEP_MAX));
+            let lent = tokens.by_ref().take(TOKENS_PER_STEP_MAX).filter(|(_, held)| held.lent);
+            let step = join_all(lent.map(|(token, _)| self.invalidate(&token)));
+            let (host, unfinished) = (self.host().clone(), unfinished.clone());
+            host.charge(work);
+            self.host().spawn(async move {
+                step.await;
+                host.charge(work);
+                drop(unfinished);
+            });
+        }
+        drop(unfinished);
+        all_finished.next().await;
+    }
+
+    fn take_back_loan(&self, token: &Token, held: &Held) {
+        if held.lent {
+            let pages = if let Token::Pages(ino) = token { Some(*ino) } else { None };
+            self.0.invalidations.track(token.ino().shard(), held.serial.term, pages, self.invalidate(token));
+        }
+    }
+
+    /// Tells the kernel to drop what it was lent under a token.
+    fn invalidate(&self, token: &Token) -> Forgetting {
+        let kernel = &self.0.kernel;
+        match token {
+            Token::Inode(ino) => kernel.forget_attrs(*ino),
+            Token::Name(dir, name) => kernel.forget_names(*dir, Some(name)),
+            Token::Listing(dir) => kernel.forget_names(*dir, None),
+            Token::Pages(ino) => kernel.drop_pages(*ino),
+            Token::Size(_) | Token::Owner(_) | Token::Location(_) => unreachable!("nothing is lent under it"),
+        }
     }
 
     /// Lets go of tokens, and tells their managers in the background.

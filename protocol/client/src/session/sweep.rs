@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_meta::{Change, Token};
 
+use super::recall::TOKENS_PER_STEP_MAX;
 use super::{Order, Session};
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
@@ -39,19 +40,18 @@ impl Session {
     }
 
     async fn sweep(&self) {
-        let now = self.host().now();
-        let mut idle = self.0.tokens.borrow().unused_for(TOKEN_IDLE_MAX, now);
-        idle.retain(
-            |token| !matches!(token, Token::Pages(ino) | Token::Size(ino) if self.0.files.is_open(*ino)),
-        );
-        self.give_back(idle);
+        let idle = self.0.tokens.borrow().unused_for(TOKEN_IDLE_MAX, self.host().now());
+        let is_needed = |token: &Token| matches!(token, Token::Pages(ino) | Token::Size(ino) if self.0.files.is_open(*ino));
+        for step in idle.chunks(TOKENS_PER_STEP_MAX) {
+            self.host().give_way().await;
+            self.give_back(step.iter().filter(|token| !is_needed(token)).cloned().collect());
+        }
         self.host().meters().set("client_tokens", self.0.tokens.borrow().len() as u64);
         self.leave_rolls(ROLL_IDLE_MAX).await;
     }
 
     pub async fn leave(&self) {
-        let all = self.0.tokens.borrow().all();
-        self.let_go(all);
+        self.let_go_of_all();
         self.0.invalidations.wait_until_empty().await;
         let session = self.clone();
         self.run_detached(async move { session.leave_rolls(Duration::ZERO).await }).await;
@@ -73,7 +73,7 @@ impl Session {
             state.calls == 0 && !state.leaving && state.last_call.is_some_and(|last| now - last >= idle)
         });
         if is_quiet
-            && self.0.tokens.borrow().of_shard(shard).next().is_none()
+            && !self.0.tokens.borrow().has_any_in(shard)
             && self.0.files.in_shard(shard).is_empty()
             && !self.0.invalidations.has_any_in(shard)
         {

@@ -11,6 +11,8 @@ use std::rc::Rc;
 use larkfs_base::{Ino, Instant, MIB, ShardId};
 use larkfs_meta::{Answer, Data, Entry, Extent, Fact, InodeView, Name, Serial, Token};
 
+use super::token_map::TokenMap;
+
 const CACHE_BYTES_MAX: usize = 48 * MIB;
 const TOKEN_BYTES: usize = 256;
 const WINDOWS_PER_INODE_MAX: usize = 256;
@@ -65,7 +67,7 @@ pub(crate) type Page = (Vec<(Name, Entry)>, bool);
 
 #[derive(Default)]
 pub(crate) struct Tokens {
-    held: BTreeMap<Token, Held>,
+    held: TokenMap<Held>,
     bytes: usize,
     last_ticket: Ticket,
     calls: BTreeSet<Ticket>,
@@ -302,28 +304,20 @@ impl Tokens {
         })
     }
 
-    pub fn all(&self) -> Vec<Token> {
-        self.held.keys().cloned().collect()
+    pub fn shards(&self) -> Vec<ShardId> {
+        self.held.shards().collect()
     }
 
-    pub fn of_shard(&self, shard: ShardId) -> impl Iterator<Item = &Token> {
-        let first = Ino::new(shard, 0);
-        let name = Name::new(&[1]).expect("the least of all names");
-        [
-            Token::Inode(first),
-            Token::Name(first, name),
-            Token::Listing(first),
-            Token::Pages(first),
-            Token::Size(first),
-        ]
-        .into_iter()
-        .flat_map(move |from| {
-            let kind = std::mem::discriminant(&from);
-            let tokens = self.held.range(from..).map(|(token, _)| token);
-            tokens.take_while(move |token| {
-                std::mem::discriminant(*token) == kind && token.ino().shard() == shard
-            })
-        })
+    pub fn has_any_in(&self, shard: ShardId) -> bool {
+        self.held.has_any_in(shard)
+    }
+
+    /// Unlike [`Tokens::let_go`], this does not stop calls in flight from bringing the tokens back. So their manager
+    /// must not be told that they are gone.
+    pub fn take_shard(&mut self, shard: ShardId) -> BTreeMap<Token, Held> {
+        let taken = self.held.take_shard(shard);
+        self.bytes -= taken.values().map(|held| held.bytes).sum::<usize>();
+        taken
     }
 
     pub fn unused_for(&self, idle: std::time::Duration, now: Instant) -> Vec<Token> {

@@ -1,5 +1,6 @@
 //! Clients on whole simulated nodes.
 
+mod bounded;
 mod busy_files;
 mod cluster;
 mod kernel;

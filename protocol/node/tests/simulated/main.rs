@@ -8,6 +8,7 @@ mod leases;
 mod losses;
 mod lost_data;
 mod old_disks;
+mod requests;
 mod room;
 mod scale;
 mod sickness;

@@ -7,3 +7,4 @@ mod elections;
 mod lies;
 mod moves;
 mod probation;
+mod reading;

@@ -69,6 +69,8 @@ struct Miss {
     from: Key,
     below: Key,
     limit: usize,
+    /// How many rows to take even if fewer are wanted, as long as they are small.
+    read_ahead: usize,
 }
 
 /// The table as one run of a reader sees it.
@@ -94,6 +96,7 @@ impl Source for CachedRows<'_> {
                 from: key.into(),
                 below: [key, &[0]].concat().into(),
                 limit: 1,
+                read_ahead: 0,
             });
         }
         let value = block.and_then(|block| block.rows.get(key));
@@ -113,8 +116,10 @@ impl Source for CachedRows<'_> {
             let at = next.take().filter(|at| at[..] < *below)?;
             self.charge(None);
             let Some(block) = self.rows.block_of(&at, self.now) else {
+                // A scan that has run off the end of a block is likely to be followed by more.
+                let read_ahead = if taken.get() > 0 { READ_AHEAD_ROWS_MAX } else { 0 };
                 let limit = limit.saturating_sub(taken.get()).max(1);
-                self.misses.borrow_mut().push(Miss { from: at, below: below.into(), limit });
+                self.misses.borrow_mut().push(Miss { from: at, below: below.into(), limit, read_ahead });
                 return None;
             };
             next = block.end.clone();
@@ -212,18 +217,17 @@ impl State {
 
     fn plan_job(&self, mut misses: Vec<Miss>, read_ahead: usize) -> Job {
         let rows = self.0.cache.rows.borrow();
-        let mut read_ahead = read_ahead / misses.len();
+        let share = read_ahead / misses.len();
+        misses.iter_mut().for_each(|miss| miss.read_ahead = miss.read_ahead.max(share));
         // Most tables are small, and a new leader then needs only this one job.
         if rows.is_empty() {
-            misses.insert(0, Miss { from: Key::new(), below: Key::new(), limit: 0 });
-            read_ahead = READ_AHEAD_ROWS_MAX;
+            misses.insert(
+                0,
+                Miss { from: Key::new(), below: Key::new(), limit: 0, read_ahead: READ_AHEAD_ROWS_MAX },
+            );
         }
         let with_next_block = |miss: Miss| (rows.next_start(&miss.from).cloned(), miss);
-        Job {
-            misses: misses.into_iter().map(with_next_block).collect(),
-            read_ahead,
-            now: self.0.tables.tick(),
-        }
+        Job { misses: misses.into_iter().map(with_next_block).collect(), now: self.0.tables.tick() }
     }
 }
 
@@ -231,8 +235,6 @@ impl State {
 struct Job {
     /// In the order in which the reader met them, each with the start of the next block that is cached already.
     misses: Vec<(Option<Key>, Miss)>,
-    /// How many rows to take for each miss, even if it wants fewer.
-    read_ahead: usize,
     now: Tick,
 }
 
@@ -249,7 +251,7 @@ impl Job {
             let first_left_out = with_pairs([unsaved, &Index::new()], saved, range, |pairs| {
                 for (key, value) in pairs {
                     let is_wanted = key[..] < miss.below[..] && rows.len() < miss.limit;
-                    let is_cheap = rows.len() < self.read_ahead && bytes + value.len() < READ_AHEAD_BYTES_MAX;
+                    let is_cheap = rows.len() < miss.read_ahead && bytes + value.len() < READ_AHEAD_BYTES_MAX;
                     if !is_wanted && !is_cheap {
                         return Some(Key::from(&key[..]));
                     }

@@ -1,0 +1,110 @@
+//! Requests that could stop the nodes that serve them.
+
+use std::time::Duration;
+
+use larkfs_base::{Ino, KIB};
+use larkfs_client::{Error, Lookup, Refusal, XattrMode};
+use larkfs_world::TURN_MAX;
+
+use crate::studio::{Studio, empty_file, seconds};
+
+/// The nodes that keep the root directory's shard, its manager first, and then a node that does not.
+fn keepers_and_outsider(studio: &Studio) -> (Vec<usize>, usize) {
+    let map = studio.map(0);
+    let replicas = &map.shard(Ino::ROOT.shard()).unwrap().replicas;
+    let keepers: Vec<usize> = replicas.iter().map(|replica| studio.index_of(replica.node)).collect();
+    let outsider = (0..studio.computers.len()).find(|index| !keepers.contains(index)).unwrap();
+    (keepers, outsider)
+}
+
+/// Stands in for a bug: a manager crashes as soon as it has a change of this size, and restarts a second later.
+#[test]
+fn a_change_that_crashes_each_of_its_managers_is_given_up_and_never_made() {
+    const POISON_BYTES: usize = 60 * KIB;
+    let studio = Studio::up(1, 8);
+    let (keepers, caller) = keepers_and_outsider(&studio);
+    studio.save(caller, "before", 10);
+    // So that the crash comes before the change has left for the other replicas.
+    studio.computers.iter().for_each(|computer| computer.set_link_rate(Some(100_000_000)));
+    let client = studio.node(caller).client();
+    let call = async move {
+        client.setxattr(Ino::ROOT, b"user.poison", &[1; POISON_BYTES], XattrMode::Either).await
+    };
+    let (outcome, taken) = (studio.computers[caller].spawn(call), studio.stopwatch());
+
+    let readings = |index: usize| {
+        let rpc = studio.computers[index].is_running().then(|| studio.computers[index].rpc())?;
+        Some((rpc.host().meters().count("manager_changes"), rpc.received_bytes()))
+    };
+    let (mut crashes, mut restarts) = (0, Vec::<(Duration, usize)>::new());
+    while !outcome.is_ready() {
+        assert!(
+            taken() < seconds(60.0),
+            "the change has crashed {crashes} managers, and is still being sent"
+        );
+        let (mut last, mut victim): (Vec<_>, _) =
+            (keepers.iter().map(|&index| readings(index)).collect(), None);
+        studio.run_until(seconds(0.1), || {
+            for (&index, last) in keepers.iter().zip(&mut last) {
+                if let (Some(before), Some(now)) = (std::mem::replace(last, readings(index)), *last)
+                    && now.0 > before.0
+                    && now.1 >= before.1 + POISON_BYTES as u64
+                {
+                    victim = Some(index);
+                }
+            }
+            victim.is_some()
+        });
+        if let Some(index) = victim {
+            studio.kill(index);
+            restarts.push((taken() + seconds(1.0), index));
+            crashes += 1;
+        }
+        for (_, index) in restarts.extract_if(.., |(time, _)| *time <= taken()) {
+            drop(studio.start(index, studio.through(caller)));
+        }
+    }
+    assert_eq!(outcome.take(), Some(Err(Error::Refused(Refusal::Unanswerable))));
+    assert!(crashes <= 7, "{crashes} crashes");
+    let client = studio.node(caller).client();
+    let names =
+        studio.finish(studio.computers[caller].spawn(async move { client.listxattr(Ino::ROOT).await }));
+    assert_eq!(names, Ok(Vec::new()));
+    studio.save(caller, "after", 10);
+}
+
+#[test]
+fn a_manager_that_waits_for_cold_metadata_keeps_its_lease_and_its_shard() {
+    let studio = Studio::up(2, 8);
+    let (keepers, caller) = keepers_and_outsider(&studio);
+    let client = studio.node(keepers[0]).client();
+    studio.finish(studio.computers[keepers[0]].spawn(async move {
+        for number in 0..3000 {
+            client.make(Ino::ROOT, format!("{number:0200}").as_bytes(), empty_file()).await.unwrap();
+        }
+    }));
+    // After a checkpoint and a restart, the names are only on the disks.
+    studio.run_for(seconds(25.0));
+    for &index in &keepers {
+        studio.kill(index);
+        drop(studio.start(index, studio.through(caller)));
+    }
+    studio.wait_until_ok(caller, seconds(60.0));
+    studio.run_for(seconds(20.0));
+
+    studio.computers.iter().for_each(|computer| computer.set_metadata_read_latency(seconds(3.0)));
+    let leases =
+        || studio.running().map(|node| node.view().valid_lease().map(|lease| lease.id)).collect::<Vec<_>>();
+    let (leases_before, terms, taken) = (leases(), studio.count("manager_terms"), studio.stopwatch());
+    let client = studio.node(caller).client();
+    let lookup = async move { client.lookup(Ino::ROOT, format!("{:0200}", 2900).as_bytes()).await };
+    let found = studio.computers[caller].spawn(lookup);
+    assert!(studio.run_until(seconds(60.0), || {
+        assert_eq!(leases(), leases_before);
+        found.is_ready()
+    }));
+    assert!(matches!(found.take(), Some(Ok(Lookup::Found(_)))));
+    assert!(taken() > seconds(1.0), "the name should have been cold");
+    assert_eq!(studio.count("manager_terms"), terms);
+    assert!(studio.computers.iter().all(|computer| computer.longest_turn() < TURN_MAX));
+}
