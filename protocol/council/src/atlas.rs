@@ -59,8 +59,9 @@ impl Atlas {
             std::future::ready(server.deltas_after(after, usize::MAX).map_or_else(whole, MapUpdate::Deltas))
         });
         let listener = atlas.clone();
-        view.rpc().serve(move |_, News(deltas)| {
+        view.rpc().serve(move |_, News { deltas, expired }| {
             listener.absorb(&deltas);
+            listener.view.note_expired(expired);
             std::future::ready(())
         });
         view.host().spawn(atlas.clone().follow_rumours());

@@ -174,9 +174,14 @@ pub enum MapUpdate {
     Whole(Box<ClusterMap>),
 }
 
-/// The latest deltas, in a datagram to every node, when a lease has ended.
+/// A datagram to every node, when a lease has expired and again when its end is committed.
 #[derive(Serialize, Deserialize)]
-pub struct News(pub Vec<Bytes>);
+pub struct News {
+    /// The latest ones.
+    pub deltas: Vec<Bytes>,
+    /// Leases that nobody relies on any more, and whose end is being committed.
+    pub expired: Vec<LeaseId>,
+}
 
 /// Answered by the chair, with the version of its map.
 #[derive(Serialize, Deserialize)]

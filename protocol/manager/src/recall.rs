@@ -1,4 +1,4 @@
-//! Getting tokens back. A recall ends in one of two ways: the holder answers, or its lease ends.
+//! Getting tokens back. A recall ends in one of two ways: the holder answers, or its lease expires.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -48,7 +48,7 @@ impl Manager {
             let (serial, moved_to) = (self.next_serial(), moved_to.clone());
             let recall = Recall { shard: self.shard, serial, tokens, size, moved_to };
             self.host().meters().add("manager_recalls", 1);
-            let ended = self.view.map_changed().wait_until(|| self.view.map().has_ended(lease));
+            let ended = self.view.map_changed().wait_until(|| self.view.has_expired(lease));
             let evicted = async {
                 self.host().sleep(SICK_HOLDER_TIME_MAX).await;
                 self.evict_when_link_is_sick(lease).await

@@ -16,8 +16,6 @@ use larkfs_shard::{Presence, State};
 
 use crate::Manager;
 
-/// Changes that have waited for a lease to end go into the log first, and so do not wait for one more sync.
-const STRIKE_DELAY: Duration = Duration::from_millis(1);
 /// A dead node's lease has ended by then.
 const REHEARSAL_TIME_MAX: Duration = lease_times::ENDED_AFTER_DEATH;
 const REHEARSAL_PAUSE: Duration = Duration::from_millis(50);
@@ -108,7 +106,6 @@ impl Manager {
                 self.forget_leases(ended);
             }
             map_changed.await;
-            self.host().sleep(STRIKE_DELAY).await;
         }
     }
 

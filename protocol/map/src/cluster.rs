@@ -240,6 +240,12 @@ impl ClusterMap {
         self.lease_of(lease.node) == Some(lease) && self.holds_lease(lease.node)
     }
 
+    /// Whether `lease` is no longer being renewed, and has not ended yet.
+    pub fn is_ending(&self, lease: LeaseId) -> bool {
+        let member = self.members.get(&lease.node).filter(|member| member.lease_epoch == lease.epoch);
+        member.is_some_and(|member| member.lease_state == LeaseState::Ending)
+    }
+
     /// Once true, true for ever. False for a lease that is newer than this map.
     pub fn has_ended(&self, lease: LeaseId) -> bool {
         match self.members.get(&lease.node) {

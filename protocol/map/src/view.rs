@@ -1,7 +1,7 @@
 //! One node's window on the cluster, shared by all its parts.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ struct Shared {
     fragments_missed: Signal,
     /// For each member that is down, the epoch of its last lease, and when this node learned of its end.
     absences: RefCell<BTreeMap<NodeId, (u64, Instant)>>,
+    /// Leases that are known to have expired, although the map may not show their end yet.
+    expired: RefCell<BTreeSet<LeaseId>>,
     lease: Cell<Option<HeldLease>>,
     lease_changed: Signal,
     report: Cell<Report>,
@@ -48,6 +50,7 @@ impl View {
             map_wanted: Signal::default(),
             fragments_missed: Signal::default(),
             absences: RefCell::default(),
+            expired: RefCell::default(),
             lease: Cell::new(None),
             lease_changed: Signal::default(),
             report: Cell::default(),
@@ -109,6 +112,12 @@ impl View {
     /// For how long `node` has been down without a break, as far as this process has seen.
     pub fn absence(&self, node: NodeId) -> Duration {
         self.0.absences.borrow().get(&node).map_or(Duration::ZERO, |&(_, since)| self.host().now() - since)
+    }
+
+    /// Whether the holder of `lease` has stopped relying on it for good. That is known one commit of the council
+    /// before the map says that the lease has ended. [`View::map_changed`] is notified of both.
+    pub fn has_expired(&self, lease: LeaseId) -> bool {
+        self.map().has_ended(lease) || self.0.expired.borrow().contains(&lease)
     }
 
     /// The node's latest lease, which may have lapsed. `None` once it is known to have ended.
@@ -199,6 +208,21 @@ impl View {
         } else if absences.get(&node).is_none_or(|&(epoch, _)| epoch != member.lease_epoch) {
             absences.insert(node, (member.lease_epoch, self.host().now()));
         }
+    }
+
+    /// Takes the chair's word that no grant of these leases is in force, and that none will be made.
+    pub fn note_expired(&self, leases: impl IntoIterator<Item = LeaseId>) {
+        let (map, mut expired) = (self.map(), self.0.expired.borrow_mut());
+        expired.extend(leases);
+        expired.retain(|&lease| map.is_ending(lease));
+        if !expired.is_empty() {
+            self.0.map_changed.notify();
+        }
+    }
+
+    /// The expired leases whose end the map does not show yet.
+    pub fn expired_leases(&self) -> Vec<LeaseId> {
+        self.0.expired.borrow().iter().copied().filter(|&lease| self.map().is_ending(lease)).collect()
     }
 
     pub fn set_lease(&self, lease: Option<HeldLease>) {

@@ -4,6 +4,9 @@
 //! a lease run out though the council was steady, it is committed as *ending*, which stops all grants.
 //! Second, if they know of that and their grants have run out, it is committed as *ended*. For a dead node
 //! the second step follows at once. It is there for the node that was renewed in between.
+//!
+//! Once the first step is committed and the grants have run out, nothing can bring the lease back: it has *expired*.
+//! That needs no commit to be true, so the chair announces it at once, and recalls stop waiting for the holder.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -26,6 +29,8 @@ const WATCH_PAUSE_MIN: Duration = Duration::from_millis(10);
 const WATCH_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// Bounds the datagrams that the chair sends when many nodes stop together.
 const NEWS_PAUSE_PER_MEMBER: Duration = Duration::from_micros(100);
+/// What a datagram has room for beside the deltas. Recalls wait for the commit of any further leases.
+const NEWS_LEASES_MAX: usize = 12;
 
 impl Chair {
     pub(super) async fn watch_leases(self: Rc<Self>) {
@@ -124,6 +129,8 @@ impl Chair {
         if next == LeaseState::Ended {
             tracing::warn!(node = %lease.node, name = member.name, address = %member.address, "a node is down");
             self.local.host().meters().add("council_leases_ended", 1);
+            self.local.view.note_expired([lease]);
+            self.news.notify();
         }
         draft.edit_member(lease.node, |member| member.lease_state = next);
         true
@@ -189,7 +196,8 @@ impl Chair {
                     .filter(|&node| map.holds_lease(node) && node != view.me())
                     .collect()
             };
-            let latest = News(self.local.atlas.datagram_of_latest());
+            let expired = view.expired_leases().into_iter().take(NEWS_LEASES_MAX).collect();
+            let latest = News { deltas: self.local.atlas.datagram_of_latest(), expired };
             nodes.iter().for_each(|&node| view.rpc().cast_datagram(node, &latest));
             view.host().sleep(NEWS_PAUSE_PER_MEMBER * nodes.len() as u32).await;
         }

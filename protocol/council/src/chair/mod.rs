@@ -38,7 +38,7 @@ pub struct Chair {
     commits_done: Cell<u64>,
     commit_wanted: Signal,
     commit_done: Signal,
-    /// A lease has ended or a node is quarantined, which every node should hear of now.
+    /// A lease has expired or ended, or a node is quarantined, which every node should hear of now.
     news: Signal,
     /// The epochs of leases whose nodes have asked for another from a new address.
     contested: RefCell<BTreeMap<NodeId, u64>>,
