@@ -63,7 +63,8 @@ pub struct NodeOptions {
     /// [default: no cap; it yields to users]
     #[arg(long, env = "LARKFS_BACKGROUND_RATE", value_name = "SIZE", value_parser = units::parse_size)]
     pub background_rate: Option<u64>,
-    /// How long the scrub takes to read all that this node stores [default: a week]
+    /// How much running time the scrub takes to read all that this node stores. It resumes after a restart
+    /// [default: a week]
     #[arg(long, env = "LARKFS_SCRUB_PERIOD", value_name = "SECONDS", value_parser = units::parse_seconds)]
     pub scrub_period: Option<Duration>,
     /// Under systemd, how long the boot waits for the mount. After that the boot goes on, and the node mounts

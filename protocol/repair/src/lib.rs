@@ -1,7 +1,7 @@
 //! Keeping a node's slots whole.
 //!
 //! Each node answers for its own slots, so repair needs no coordinator and spreads over all the nodes that
-//! take a lost one's places. It keeps nothing on disk, and can always start over. It never decides that a
+//! take a lost one's places. It needs nothing on disk, and can always start over. It never decides that a
 //! segment is dead: the only fragments that it deletes are those that their new owner has.
 //!
 //! | File | Mechanism |

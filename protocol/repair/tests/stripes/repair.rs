@@ -159,6 +159,26 @@ fn the_scrub_mends_a_bit_flipped_in_every_fragment_of_a_stripe() {
 }
 
 #[test]
+fn the_scrub_reaches_every_fragment_on_a_machine_that_is_never_on_for_a_whole_period() {
+    let mut rig = Rig::roomy(3, 0);
+    let segments: Vec<Segment> = (0..40).map(|_| rig.save(32 * KIB)).collect();
+    rig.run_for(seconds(1));
+    let file = rig.nodes[1].computer.disk().mount().open("fragments").unwrap();
+    for at in (128 * KIB as u64..file.size().unwrap()).step_by(16 * KIB) {
+        file.write_at(at, &[b"rotten"]).unwrap();
+    }
+    file.sync().unwrap();
+    assert!(segments.iter().all(|&segment| rig.sound_fragments(segment) == 2));
+    // The scrub's period is 600 s.
+    for _day in 0..10 {
+        rig.switch_off(1);
+        rig.switch_on(1);
+        rig.run_for(seconds(150));
+    }
+    assert_eq!(segments.iter().filter(|&&segment| rig.sound_fragments(segment) < 3).count(), 0);
+}
+
+#[test]
 fn writers_do_not_take_the_room_that_a_rebuild_needs() {
     let mut rig = Rig::new(3, 1, |index| if index == 4 { 12 * MIB } else { 64 * MIB });
     let mut segments: Vec<Segment> = (0..32).map(|_| rig.save(256 * KIB)).collect();
