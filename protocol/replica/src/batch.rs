@@ -97,6 +97,15 @@ impl Packed {
         })
     }
 
+    /// The last write of `batches` to each key, in the order of the keys.
+    pub fn last_writes(batches: &[Packed]) -> Vec<Write<'_>> {
+        let mut writes: Vec<_> = batches.iter().flat_map(Packed::writes).collect();
+        writes.reverse();
+        writes.sort_by_key(|&(key, _)| key);
+        writes.dedup_by_key(|&mut (key, _)| key);
+        writes
+    }
+
     /// For keeping in a map. The values share this buffer.
     pub fn owned_writes(&self) -> impl Iterator<Item = (Key, Option<Bytes>)> {
         self.writes().map(|(key, value)| (Key::from_slice(key), value.map(|value| self.0.slice_ref(value))))

@@ -3,24 +3,35 @@
 //! The leader streams a picture of its table, a chunk at a time. The receiver fills a table that
 //! nothing refers to, has a checkpoint save it, and only then logs one record that switches to it.
 //! A crash at any point leaves the old state or the new, and at worst a table to delete.
+//!
+//! A busy group can write more during the copy than any bounded log could keep for the receiver. So the leader
+//! renews its picture as it goes, and sends the changes to the keys that it has already sent. After each renewal
+//! the receiver's table equals the new picture up to the last key sent, and the log needs only the entries since.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkfs_base::codec::Malformed;
 use larkfs_base::{Bytes, KIB, ReplicaId, Rope};
 use larkfs_host::{Budget, Class, Lane, Task};
 use rand::Rng;
 
 use crate::batch::Packed;
 use crate::driver::Node;
-use crate::storage::{Ballot, Picture, Step};
+use crate::members::Members;
+use crate::storage::{Ballot, Entry, Payload, Picture, Position, Step};
 use crate::wire::{Chunk, ChunkReply};
 use crate::{RaftGroup, State};
 
 const CHUNK_BYTES: usize = 256 * KIB;
+/// The picture is renewed when the entries applied since weigh this much.
+const OVERTAKEN_BYTES: usize = 4 * CHUNK_BYTES;
+/// Chunks go one at a time, so those with changes are large, in order to keep up over a long round trip.
+const CHANGES_CHUNK_BYTES: usize = 16 * CHUNK_BYTES;
 const CHUNK_TIME_MAX: Duration = Duration::from_secs(30);
 const SENDING_MAX: usize = 4;
 
@@ -42,33 +53,102 @@ struct Receiving {
     _expiry: Task,
 }
 
+/// The leader's side of one snapshot.
+struct Sending<'a> {
+    node: &'a Node,
+    /// The header of the next chunk. Its position and members are those of `picture`.
+    chunk: Chunk,
+    picture: Arc<Picture>,
+    /// Whether the group's writes have ever overtaken the picture.
+    is_busy: bool,
+}
+
+/// The end of a snapshot, with its index if it arrived.
+struct Finished(Option<u64>);
+
 /// Returns the index of the snapshot, if it arrived.
 pub async fn send(node: &Node, group: RaftGroup, term: u64, to: ReplicaId) -> Option<u64> {
     let _turn = node.snapshots.sending.take(1).await;
-    let (picture, at, members) = {
-        let log = node.store.log(group)?;
-        let log = log.borrow();
-        (Arc::new(log.state.as_ref()?.picture()), log.applied(), log.head.members.clone())
-    };
+    let (picture, at, members) = take_picture(node, group)?;
     let transfer = node.host().random(|random| random.random());
-    let mut chunk = Chunk { group, from: node.me, to, term, at, members, transfer, number: 0, last: false };
-    let mut after = None;
-    loop {
-        let picture = picture.clone();
-        let read = node.host().blocking(Lane::Upkeep, move || read_chunk(&picture, after)).await;
-        let body;
-        (body, after) =
-            read.map_err(|error| node.store.tables.fail_database("reading metadata", &error)).ok()?;
-        chunk.last = after.is_none();
-        node.host().meters().add("replica_snapshot_sent_bytes", body.len() as u64);
-        // A group is a replica short until this is done, and the first chunk is usually all of it.
-        let class = if chunk.number == 0 { Class::Read } else { Class::Background };
-        match node.rpc.call_with_body(to.node, class, &chunk, body.into(), CHUNK_TIME_MAX).await.ok()?.0 {
-            ChunkReply::More if !chunk.last => chunk.number += 1,
-            ChunkReply::Done => return Some(at.index),
-            _ => return None,
+    let chunk = Chunk { group, from: node.me, to, term, at, members, transfer, number: 0, last: false };
+    let Err(Finished(index)) = Sending { node, chunk, picture, is_busy: false }.run().await;
+    index
+}
+
+fn take_picture(node: &Node, group: RaftGroup) -> Option<(Arc<Picture>, Position, Members)> {
+    let log = node.store.log(group)?;
+    let log = log.borrow();
+    Some((Arc::new(log.state.as_ref()?.picture()), log.applied(), log.head.members.clone()))
+}
+
+impl Sending<'_> {
+    async fn run(mut self) -> Result<Infallible, Finished> {
+        let (node, mut last_key) = (self.node, None);
+        loop {
+            let picture = self.picture.clone();
+            let read = node.host().blocking(Lane::Upkeep, move || read_chunk(&picture, last_key)).await;
+            let read = read.map_err(|error| node.store.tables.fail_database("reading metadata", &error));
+            let (body, read_up_to) = read.or(Err(Finished(None)))?;
+            self.chunk.last = read_up_to.is_none();
+            // A group is a replica short until this is done, and the first chunk is usually all of it. A busy
+            // group's own entries would leave the background class next to nothing of the link.
+            let class = if self.chunk.number == 0 || self.is_busy { Class::Read } else { Class::Background };
+            self.send_chunk(class, body).await?;
+            let sent_up_to = read_up_to.ok_or(Finished(None))?;
+            self.renew_picture_if_overtaken(sent_up_to.clone()).await?;
+            last_key = Some(sent_up_to);
         }
     }
+
+    async fn send_chunk(&mut self, class: Class, body: Bytes) -> Result<(), Finished> {
+        let Sending { node, chunk, .. } = self;
+        node.host().meters().add("replica_snapshot_sent_bytes", body.len() as u64);
+        match node.rpc.call_with_body(chunk.to.node, class, &*chunk, body.into(), CHUNK_TIME_MAX).await {
+            Ok((ChunkReply::More, _)) => chunk.number += 1,
+            Ok((ChunkReply::Done, _)) => return Err(Finished(Some(chunk.at.index))),
+            _ => return Err(Finished(None)),
+        }
+        Ok(())
+    }
+
+    /// Takes a new picture, and brings the keys that the receiver already has up to it.
+    async fn renew_picture_if_overtaken(&mut self, sent_up_to: Bytes) -> Result<(), Finished> {
+        let (node, group) = (self.node, self.chunk.group);
+        // If the log no longer reaches back to the picture, the receiver could not follow on from it either.
+        let log = node.store.log(group).ok_or(Finished(None))?;
+        let entries = log.borrow().applied_since(self.chunk.at.index).ok_or(Finished(None))?;
+        if entries.iter().map(Entry::weight).sum::<usize>() < OVERTAKEN_BYTES {
+            return Ok(());
+        }
+        (self.picture, self.chunk.at, self.chunk.members) =
+            take_picture(node, group).ok_or(Finished(None))?;
+        self.is_busy = true;
+        node.host().meters().add("replica_snapshot_renewals", 1);
+        let bodies = node.host().blocking(Lane::Upkeep, move || changes_up_to(entries, &sent_up_to)).await;
+        for body in bodies.or(Err(Finished(None)))? {
+            // These stand in for entries, and must get as much of the link as those do, or they would fall behind.
+            self.send_chunk(Class::Save, body).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The last write of `entries` to each key up to `last_key`, as the bodies of chunks.
+fn changes_up_to(entries: Vec<Entry>, last_key: &[u8]) -> Result<Vec<Bytes>, Malformed> {
+    let batches = entries.into_iter().filter_map(|entry| match entry.payload {
+        Payload::Batch(bytes) => Some(Packed::try_from(bytes)),
+        Payload::Change(_) => None,
+    });
+    let batches = batches.collect::<Result<Vec<_>, _>>()?;
+    let mut bodies: Vec<Vec<u8>> = Vec::new();
+    for write in Packed::last_writes(&batches).into_iter().take_while(|&(key, _)| key <= last_key) {
+        if bodies.last().is_none_or(|body| body.len() >= CHANGES_CHUNK_BYTES) {
+            bodies.push(Vec::new());
+        }
+        bodies.last_mut().into_iter().for_each(|body| Packed::push(body, write));
+    }
+    Ok(bodies.into_iter().map(Bytes::from).collect())
 }
 
 /// Returns the encoded pairs, and their last key if more may follow.

@@ -27,8 +27,6 @@ const DOUBTED_BEATS: u32 = 5;
 const SLOW_BEATS: u32 = 30;
 const IN_USE_AFTER_PROPOSAL: Duration = Duration::from_secs(5);
 const SNAPSHOT_GAP: Duration = Duration::from_millis(200);
-/// After a snapshot, the entries since are kept for this long more.
-const SNAPSHOT_CATCH_UP: Duration = Duration::from_secs(10);
 
 pub struct Leading {
     pub term: u64,
@@ -41,7 +39,6 @@ pub struct Leading {
     next_beat: Option<Instant>,
     /// The commit index at the last beat.
     beat_commit: u64,
-    keep_entries_until: Instant,
 }
 
 #[derive(Default)]
@@ -52,6 +49,8 @@ pub struct Follower {
     pub willing: bool,
     snapshot: Option<Task>,
     next_snapshot: Instant,
+    /// It has installed a snapshot, and has not yet had all the entries since.
+    is_catching_up: bool,
 }
 
 impl Follower {
@@ -87,7 +86,6 @@ impl Replica {
             in_use_until: now,
             next_beat: None,
             beat_commit: 0,
-            keep_entries_until: now,
         });
         self.election.win(now);
         self.node.agenda.wake(self.group);
@@ -208,6 +206,7 @@ impl Replica {
         for to in self.raft.store().need_snapshot.take() {
             self.send_snapshot(replica_id(to));
         }
+        self.review_catching_up();
         self.horizon = self
             .raft
             .prs()
@@ -334,25 +333,32 @@ impl Replica {
         let now = self.now();
         let Some(follower) = self.follower(to) else { return };
         (follower.snapshot, follower.next_snapshot) = (None, now + SNAPSHOT_GAP);
+        follower.is_catching_up = index.is_some();
         let progress = self.raft.mut_prs().get_mut(raft_id(to));
         let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Snapshot) else {
             return;
         };
         progress.pending_snapshot = index.unwrap_or(0);
         progress.become_probe();
-        match (index, &mut self.leading) {
-            (Some(_), Some(leading)) => {
-                leading.keep_entries_until = now + SNAPSHOT_CATCH_UP;
-                self.raft.send_append(raft_id(to));
-            }
-            _ => progress.pause(),
+        match index {
+            Some(_) => self.raft.send_append(raft_id(to)),
+            None => progress.pause(),
+        }
+    }
+
+    /// Entries are kept for a follower that has had a snapshot for as long as it takes to catch up, if it answers.
+    fn review_catching_up(&mut self) {
+        let Some(leading) = &mut self.leading else { return };
+        for (&id, follower) in leading.followers.iter_mut().filter(|(_, it)| it.is_catching_up) {
+            let progress = self.raft.prs().get(raft_id(id));
+            let is_behind = progress.is_some_and(|it| it.matched < self.raft.raft_log.committed);
+            follower.is_catching_up =
+                is_behind && self.node.is_live(id) && follower.unanswered < Some(SLOW_BEATS);
         }
     }
 
     pub(super) fn is_catching_up_by_snapshot(&self) -> bool {
-        self.leading.as_ref().is_some_and(|leading| {
-            self.now() < leading.keep_entries_until
-                || leading.followers.values().any(|it| it.snapshot.is_some())
-        })
+        let mut followers = self.leading.iter().flat_map(|leading| leading.followers.values());
+        followers.any(|follower| follower.snapshot.is_some() || follower.is_catching_up)
     }
 }

@@ -16,7 +16,7 @@ use super::log::{Entry, Head, LogChanges};
 use super::pages::Pages;
 use super::table::TableId;
 use super::wal::Cut;
-use crate::batch::{Packed, Write};
+use crate::batch::Packed;
 use crate::{RaftGroup, Stamp};
 
 const CACHE_BYTES: usize = 8 * MIB;
@@ -82,15 +82,6 @@ fn row_bytes(key: &[u8], value: &[u8]) -> u64 {
     (key.len() + value.len() + 2 * size_of::<u32>()) as u64 * 4 / 3
 }
 
-/// Of each key, in the order of the keys.
-fn last_writes(batches: &[Packed]) -> Vec<Write<'_>> {
-    let mut writes: Vec<_> = batches.iter().flat_map(Packed::writes).collect();
-    writes.reverse();
-    writes.sort_by_key(|&(key, _)| key);
-    writes.dedup_by_key(|&mut (key, _)| key);
-    writes
-}
-
 impl Database {
     /// Makes a new database in an empty file. `thorough` reads and verifies every page in use.
     pub fn open(file: Arc<dyn File>, thorough: bool) -> Result<Database, redb::Error> {
@@ -149,7 +140,7 @@ impl Database {
         for (id, batches) in &checkpoint.writes {
             let mut table = transaction.open_table(definition(&id.0.to_string()))?;
             let mut bytes = sizes.get(id.0)?.map_or(0, |size| size.value());
-            for (key, value) in last_writes(batches) {
+            for (key, value) in Packed::last_writes(batches) {
                 let old = match value {
                     Some(value) => table.insert(key, value)?,
                     None => table.remove(key)?,

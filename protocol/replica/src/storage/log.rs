@@ -135,6 +135,11 @@ impl Log {
         self.position(self.head.applied).expect("entries are kept until they are applied")
     }
 
+    /// The applied entries after `index`, or `None` if some of them are no longer kept.
+    pub fn applied_since(&self, index: u64) -> Option<Vec<Entry>> {
+        (index + 1..=self.head.applied).map(|index| self.entry(index).cloned()).collect()
+    }
+
     /// The members once every entry here is applied.
     pub fn latest_members(&self) -> Members {
         let unapplied = (self.head.applied + 1..).map_while(|index| self.entry(index));

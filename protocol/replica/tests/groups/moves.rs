@@ -1,6 +1,10 @@
 //! Changing a group's members.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use larkfs_replica::Batch;
+use rand::Rng;
 
 use crate::cluster::{Cluster, SHARD, batch, ms};
 
@@ -147,4 +151,49 @@ fn a_voter_that_answers_is_not_let_go_while_it_is_the_only_one_to_spare() {
     assert_eq!(cluster.leader(SHARD).unwrap().1.voters().len(), 5);
     cluster.restart(2);
     cluster.settle(SHARD, ms(5000));
+}
+
+/// Writes 10 MB a second: new keys, overwrites and deletes, all over the keys that [`fill`] makes.
+fn keep_writing(cluster: &Cluster, is_over: &Rc<Cell<bool>>) {
+    let (node, leader) = cluster.leader(SHARD).unwrap();
+    for writer in 0..4 {
+        let (leader, host, is_over) = (leader.clone(), cluster.computers[node].host(), is_over.clone());
+        cluster.computers[node].spawn(async move {
+            while !is_over.get() {
+                let mut batch = Batch::default();
+                for _ in 0..8 {
+                    let (key, tag): (u16, u8) = host.random(|random| (random.random(), random.random()));
+                    let key = format!("{}/{}", key % 64, key / 64 % 120);
+                    if tag % 8 == writer { batch.delete(key) } else { batch.put(key, vec![tag; 10_000]) }
+                }
+                futures::join!(leader.propose(batch), host.sleep(ms(28))).0.unwrap();
+            }
+        });
+    }
+}
+
+/// More is written during the copy than the log keeps.
+#[test]
+fn a_replica_of_a_large_and_busy_group_catches_up_with_one_snapshot() {
+    let mut cluster = Cluster::with_shard(3, 3);
+    cluster.computers[2].kill();
+    fill(&cluster, 60, 1);
+    cluster.computers[0].set_link_rate(Some(200_000_000));
+    let (is_over, written_before) = (Rc::default(), cluster.count(1, "replica_log_bytes"));
+    keep_writing(&cluster, &is_over);
+    cluster.restart(2);
+    cluster.wait(ms(60_000), || cluster.count(2, "replica_snapshots_installed") > 0);
+    let written_meanwhile = cluster.count(1, "replica_log_bytes") - written_before;
+    assert!(written_meanwhile > 40_000_000, "the group was not busy");
+
+    // Commits go on without the other follower only if this one has caught up, and keeps up.
+    cluster.world.run_for(ms(15_000));
+    cluster.computers[1].kill();
+    let (node, leader) = cluster.leader(SHARD).unwrap();
+    let commit = async move { leader.propose(batch("last", "2")).await };
+    assert!(matches!(cluster.computers[node].run_within(ms(2000), commit), Some(Ok(()))));
+    is_over.set(true);
+    cluster.world.run_for(ms(1000));
+    assert!(cluster.state(2, SHARD) == cluster.state(0, SHARD));
+    assert_eq!(cluster.count(2, "replica_snapshots_installed"), 1);
 }
