@@ -11,7 +11,7 @@ use larkfs_base::{SEGMENT_BYTES_MAX, Segment, SegmentId, Timestamp};
 use larkfs_host::Host;
 use larkfs_log::disk_bytes_for;
 use larkfs_manager::Manager;
-use larkfs_shard::Usage;
+use larkfs_shard::{PIECES_PER_RELOCATION_MAX, Usage};
 use larkfs_store::footprint;
 use larkfs_stripe::Fragment;
 
@@ -50,6 +50,14 @@ pub fn disk_bytes(segment: Segment) -> u64 {
     segment.layout.fragments() as u64 * footprint(Fragment { segment, index: 0 }.blocks())
 }
 
+/// What a segment's live bytes would take of the largest segment that one job can make of such pieces.
+fn least_disk_bytes(usage: Usage, full_width: usize) -> f64 {
+    let live_bytes = usage.live_bytes as usize;
+    let movable_bytes = live_bytes * PIECES_PER_RELOCATION_MAX / (usage.live_pieces as usize).max(1);
+    let segment_bytes = movable_bytes.clamp(1, SEGMENT_BYTES_MAX);
+    live_bytes as f64 * disk_bytes_for(segment_bytes, full_width) as f64 / segment_bytes as f64
+}
+
 impl Victim {
     /// Wall clocks differ and jump, which at worst makes a poor choice.
     fn age_seconds(&self, now: Timestamp) -> f64 {
@@ -78,7 +86,6 @@ impl Victim {
 impl Survey {
     /// Reads the whole segment table, in steps that keep no client waiting.
     pub async fn take(host: &Host, manager: &Manager, full_width: usize) -> Survey {
-        let cost_per_byte = disk_bytes_for(SEGMENT_BYTES_MAX, full_width) as f64 / SEGMENT_BYTES_MAX as f64;
         let mut survey = Survey { full_width, job_bytes: SEGMENT_BYTES_MAX, ..Survey::default() };
         let (mut from, now) = (SegmentId::default(), host.wall_clock());
         loop {
@@ -86,7 +93,7 @@ impl Survey {
             survey.segments += usages.len();
             for &usage in &usages {
                 survey.disk_bytes += disk_bytes(usage.segment);
-                let need = f64::from(usage.live_bytes) * cost_per_byte / disk_bytes(usage.segment) as f64;
+                let need = least_disk_bytes(usage, full_width) / disk_bytes(usage.segment) as f64;
                 if need <= NEED_MAX {
                     let victim = Victim { usage, need };
                     survey.garbage_bytes += victim.garbage_bytes();
@@ -110,18 +117,24 @@ impl Survey {
     }
 
     /// The best victims that are `eligible`, are not `busy`, and whose live bytes fit in one segment that
-    /// takes less room than they do.
+    /// takes less room than they do. A victim with more pieces than one job can move goes alone, and takes several.
     pub fn job(&self, busy: &BTreeSet<SegmentId>, eligible: impl Fn(&Victim) -> bool) -> Option<Vec<Victim>> {
         let free = |victim: &&Victim| eligible(victim) && !busy.contains(&victim.usage.segment.id);
         let (mut job, mut live_bytes, mut taken, mut pays) = (Vec::new(), 0, 0, false);
+        let mut pieces = 0;
         for victim in self.victims.iter().filter(free) {
+            let pieces_with_it = pieces + victim.usage.live_pieces as usize;
             let with_it = live_bytes + victim.usage.live_bytes as usize;
             if with_it <= if pays { self.job_bytes } else { SEGMENT_BYTES_MAX }
                 && job.len() < VICTIMS_PER_JOB_MAX
+                && (pieces_with_it <= PIECES_PER_RELOCATION_MAX || job.is_empty())
             {
-                (live_bytes, taken) = (with_it, taken + disk_bytes(victim.usage.segment));
+                (live_bytes, pieces, taken) =
+                    (with_it, pieces_with_it, taken + disk_bytes(victim.usage.segment));
                 job.push(*victim);
-                pays = (disk_bytes_for(live_bytes, self.full_width) as f64) < taken as f64 * 0.97;
+                let copies = pieces.div_ceil(PIECES_PER_RELOCATION_MAX).max(1);
+                let needed = copies as u64 * disk_bytes_for(live_bytes.div_ceil(copies), self.full_width);
+                pays = (needed as f64) < taken as f64 * 0.97;
             }
         }
         pays.then_some(job)
@@ -162,7 +175,7 @@ mod tests {
             let (id, layout) =
                 (SegmentId { counter, ..Default::default() }, Layout::new((1 << fragments) - 1, 0));
             let segment = Segment { id, shard, group, layout: layout.unwrap(), len: len as u32 };
-            Victim { usage: Usage { segment, live_bytes: live as u32, admitted }, need: 0.5 }
+            Victim { usage: Usage { segment, live_bytes: live as u32, live_pieces: 1, admitted }, need: 0.5 }
         };
         Survey {
             victims: (0..).zip(segments).map(victim).collect(),

@@ -5,6 +5,7 @@
 //! stays there until its fragments are deleted. A segment that was never admitted is dead once the
 //! fence for its writer has passed it.
 
+use itertools::Itertools;
 use larkfs_base::{Ino, Segment, SegmentId, Span, Timestamp};
 use larkfs_meta::{Data, Extent, Refusal};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub const PIECES_PER_RELOCATION_MAX: usize = 2048;
 pub struct Usage {
     pub segment: Segment,
     pub live_bytes: u32,
+    /// How many [`Piece`]s hold the live bytes. One relocation moves only so many.
+    pub live_pieces: u32,
     /// By the wall clock of whoever committed it: good for choosing victims, and for nothing else.
     pub admitted: Timestamp,
 }
@@ -64,6 +67,27 @@ impl State<'_> {
             count += 1;
             count <= limit && piece.offset < span.offset + span.len
         })
+    }
+
+    /// Each move with each piece that it overlaps, up to [`PIECES_PER_RELOCATION_MAX`]. A victim is scanned once
+    /// for all its moves, because every scan has to step over the pieces that unapplied changes have deleted.
+    fn pieces_to_move(self, moves: &[Move]) -> Vec<(&Move, Piece)> {
+        let end = |each: &Move| each.from.offset + each.from.len;
+        let sorted: Vec<&Move> = moves.iter().sorted_by_key(|each| each.from).collect();
+        let (mut found, mut unscanned) = (Vec::new(), PIECES_PER_RELOCATION_MAX);
+        for of_victim in sorted.chunk_by(|a, b| a.from.segment == b.from.segment) {
+            let first = of_victim[0].from;
+            let len = of_victim.iter().map(|each| end(each) - first.offset).max().unwrap_or_default();
+            let pieces = self.pieces(Span { len, ..first }, unscanned);
+            unscanned -= pieces.len();
+            let overlaps = of_victim.iter().flat_map(|&each| {
+                let skipped = pieces.partition_point(|piece| piece.offset + piece.len <= each.from.offset);
+                let overlapping = pieces[skipped..].iter().take_while(move |piece| piece.offset < end(each));
+                overlapping.map(move |&piece| (each, piece))
+            });
+            found.extend(overlaps.take(PIECES_PER_RELOCATION_MAX - found.len()));
+        }
+        found
     }
 
     /// The dead list, from `from` on.
@@ -114,13 +138,9 @@ impl Draft<'_> {
             }
             self.admit(*to)?;
         }
-        // All are found before any moves, so that no scan has to step over the pieces that have.
-        let mut found = Vec::new();
-        for each in moves {
-            let pieces = self.state().pieces(each.from, PIECES_PER_RELOCATION_MAX - found.len());
-            found.extend(pieces.into_iter().map(|piece| (each, piece)));
+        for (each, piece) in self.state().pieces_to_move(moves) {
+            self.move_piece(each, piece);
         }
-        found.into_iter().for_each(|(each, piece)| self.move_piece(each, piece));
         // If the last live bytes have been copied, then no file has lost anything with the segment.
         for Move { from, .. } in moves {
             if self.usages.get(&from.segment.id).is_some_and(|usage| usage.live_bytes == 0) {
@@ -155,7 +175,12 @@ impl Draft<'_> {
             Fate::Dead => return Err(Refusal::Fenced),
             Fate::Open => {}
         }
-        self.usages.entry(segment.id).or_insert(Usage { segment, live_bytes: 0, admitted: self.now });
+        self.usages.entry(segment.id).or_insert(Usage {
+            segment,
+            live_bytes: 0,
+            live_pieces: 0,
+            admitted: self.now,
+        });
         Ok(())
     }
 
@@ -163,11 +188,17 @@ impl Draft<'_> {
         let piece = Piece { offset: span.offset, len: span.len, ino, file_offset };
         self.put(keys::piece(span.segment.id, span.offset + span.len), &piece);
         self.count_live(span);
+        if let Some(usage) = self.usage_of(span.segment.id) {
+            usage.live_pieces += 1;
+        }
     }
 
     pub(crate) fn stop_pointing_to(&mut self, span: Span) {
         self.delete(keys::piece(span.segment.id, span.offset + span.len));
         self.count_dead(span);
+        if let Some(usage) = self.usage_of(span.segment.id) {
+            usage.live_pieces -= 1;
+        }
     }
 
     pub(crate) fn count_live(&mut self, span: Span) {

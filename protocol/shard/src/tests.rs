@@ -1,5 +1,6 @@
 //! A shard's records, changed directly, with no cluster.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use larkfs_base::{
@@ -393,4 +394,39 @@ fn a_default_acl_replaces_the_umask_and_follows_chmod() {
         .try_change(|draft| draft.set_attr(file, &SetAttr { mode: Some(0o740), ..SetAttr::default() }))
         .unwrap();
     assert_eq!(State(&shard).view(file, 0, 0).unwrap().xattrs[acl::ACCESS_ACL], acl(4, 7, 0));
+}
+
+/// Counts the records that scans take from a shard.
+struct Counted<'a>(&'a Shard, Cell<usize>);
+
+impl Read for Counted<'_> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key)
+    }
+
+    fn scan(&self, from: &[u8], below: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        let page = self.0.scan(from, below, limit);
+        self.1.update(|count| count + page.len());
+        page
+    }
+}
+
+/// Found by the simulator: each move stepped over all the pieces that an unapplied change had deleted.
+#[test]
+fn a_second_copy_of_a_victim_that_has_just_moved_costs_one_pass_over_its_pieces() {
+    const PIECES: u32 = 500;
+    let mut shard = Shard::new();
+    let (file, victim) = (shard.add(Kind::File, Ino::ROOT), segment(1, PIECES));
+    let writes: Vec<_> = (0..PIECES).map(|at| write(2 * u64::from(at), victim.slice(at, 1))).collect();
+    shard.try_change(|draft| draft.commit_writes(file, &writes, NOW)).unwrap();
+    let moves_to = |copy: Span| -> Vec<Move> {
+        (0..PIECES).map(|at| Move { from: victim.slice(at, 1), to: copy.slice(at, 1) }).collect()
+    };
+
+    let counted = Counted(&shard, Cell::new(0));
+    let mut draft = Draft::new(&counted, SHARD, NOW);
+    draft.relocate(&moves_to(segment(2, PIECES))).unwrap();
+    counted.1.set(0);
+    draft.relocate(&moves_to(segment(3, PIECES))).unwrap();
+    assert!(counted.1.get() <= 2 * PIECES as usize, "{} records were read", counted.1.get());
 }

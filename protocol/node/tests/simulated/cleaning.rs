@@ -391,3 +391,28 @@ fn on_crowded_disks_a_deleted_file_is_kept_for_an_absent_node_only_if_it_had_it_
         assert_eq!(read.unwrap().len(), MIB);
     }
 }
+
+/// Found with tiny bounds. A job was chosen for what all its victims would win, was then cut short because one
+/// change moves only so many pieces, won nothing, and was chosen again.
+#[test]
+fn the_cleaner_comes_to_rest_on_a_file_of_very_many_small_pieces() {
+    const PIECE_BYTES: usize = 150;
+    let studio = Studio::up(1, 12);
+    studio.save(0, "speckled", 0);
+    on(&studio, 0, async |client| {
+        let file = open(&client, "speckled", Access::Write).await;
+        for piece in 0..6000 {
+            let place = Place::At((2 * piece * PIECE_BYTES) as u64);
+            client.write(file, place, vec![1; PIECE_BYTES].into()).await.unwrap();
+            if piece % 500 == 499 {
+                client.fsync(file).await.unwrap();
+            }
+        }
+        client.release(file);
+    });
+    studio.run_for(seconds(120.0));
+    let compacted = studio.count("cleaner_segments_compacted");
+    assert!(compacted > 0);
+    studio.run_for(seconds(60.0));
+    assert_eq!(studio.count("cleaner_segments_compacted"), compacted);
+}
