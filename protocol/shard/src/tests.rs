@@ -154,6 +154,10 @@ fn extents_and_live_bytes_follow_a_plain_model_through_writes_truncates_and_move
                     .collect::<BTreeMap<_, _>>(),
                 expected
             );
+            for usage in usages {
+                let pieces = State(&shard).pieces(Span::whole(usage.segment), usize::MAX);
+                assert_eq!(usage.live_pieces as usize, pieces.len());
+            }
             assert_eq!(State(&shard).attr(file).unwrap().stored_bytes, model.iter().flatten().count() as u64);
         }
     }
