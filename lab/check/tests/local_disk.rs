@@ -41,7 +41,12 @@ fn a_local_disk_breaks_no_promise() {
     recording.audit(&dir, plan, 0);
 
     let report = check(&History::merge(Recording::read(&record).unwrap(), 0));
-    assert!(report.violations.is_empty(), "{}", report.violations[0]);
+    if let Some(first) = report.violations.first() {
+        let (kept, verdict) =
+            (scratch.keep(), report.violations.iter().map(|violation| format!("{violation}\n")));
+        fs::write(kept.join("verdict"), verdict.collect::<String>()).unwrap();
+        panic!("{first}\nthe record and the verdict are in {}", kept.display());
+    }
     assert!(report.checked[&Promise::Namespace] > 100 && report.checked[&Promise::RangeLocks] > 100);
     assert!(report.checked[&Promise::Holes] > 10 && report.checked[&Promise::Symlinks] > 10);
 }

@@ -58,6 +58,28 @@ fn a_death_on_full_disks_with_the_cleaner_running_breaks_no_promise() {
 }
 
 #[test]
+fn a_check_that_fails_keeps_its_records_and_its_verdict() {
+    let _turn = ONE_AT_A_TIME.lock();
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path().join("check");
+    let fails = |command: &mut Command| assert!(!command.output().unwrap().status.success());
+    let lab = || Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
+    let verdict = || std::fs::read_to_string(dir.join("verdict")).unwrap();
+
+    // No call can keep to a limit of no time.
+    let impossible = ["--nodes=3", "--workers=1", "--faults=kill", "--fault-seconds=1", "--stall-seconds=0"];
+    fails(lab().arg("check").args(impossible).arg("--dir").arg(&dir));
+    assert!(verdict().contains("FAILED: these faults stalled") && verdict().contains("Kill struck"));
+    assert!(dir.join("log0").exists());
+
+    // Without the record of the faults, the killed node's errors have no excuse.
+    fails(lab().args(["check", "judge"]).args((0..3).map(|node| dir.join(format!("node{node}.jsonl")))));
+    assert!(
+        verdict().contains("Kill struck") && verdict().contains("NoErrors: a call failed on a healthy node")
+    );
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn flickering_power_old_images_retirements_and_killed_programs_break_no_promise() {
     if may(&["losetup", "--find"], "loop devices") && may(&["unshare", "--mount", "true"], "mounts") {

@@ -13,6 +13,7 @@ use larkfs_cluster::{Cluster, Link, Options, Scope};
 
 use super::drill::{Drill, Struck};
 use super::steps::{Load, read_records};
+use super::verdict::Verdict;
 
 /// After this, a recorder is taken to be stuck for good.
 const FINISH_LIMIT: Duration = Duration::from_secs(180);
@@ -32,7 +33,7 @@ pub struct Local {
     /// Put the nodes in this many zones. At the end, a whole zone then goes down instead of two nodes
     #[arg(long, default_value_t = 0)]
     zones: usize,
-    /// A new directory, kept with its records and logs if the check fails [default: a temporary one]
+    /// A new directory, kept with its records, logs and verdict if the check fails [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
     /// The faults, in turn [default: all; those of links and disks need root]
@@ -107,26 +108,30 @@ impl Local {
         let drilled = Cluster::up(&dir.join("cluster"), &options)
             .map_err(anyhow::Error::from)
             .and_then(|cluster| self.drill(&cluster, &dir, &mut struck));
-        if let Ok(cluster) = Cluster::open(&dir.join("cluster")) {
+        let taken_down = Cluster::open(&dir.join("cluster")).map_or(Ok(()), |cluster| {
             for node in cluster.nodes() {
                 drop(fs::copy(node.log_file(), dir.join(format!("log{}", node.index()))));
             }
-            cluster.down()?;
+            Ok(cluster.down()?)
+        });
+        let mut verdict = Verdict::new();
+        for run in &struck {
+            verdict.note(format!("{:?} struck {:?} during {:?} ns", run.drill, run.victims, run.during));
         }
-        let judged = self.judge(&dir, &struck);
-        if let (Err(_), Err(violations)) = (&drilled, &judged) {
-            eprintln!("{violations}");
-        }
-        drilled.and(judged).with_context(|| format!("the records and logs are in {}", dir.display()))?;
+        let judged = self.judge(&dir, &struck, &mut verdict);
+        verdict.keep_if_failed(&dir, [drilled, judged, taken_down])?;
         Ok(fs::remove_dir_all(&dir)?)
     }
 
-    fn judge(&self, dir: &Path, struck: &[Struck]) -> Result<()> {
+    fn judge(&self, dir: &Path, struck: &[Struck], verdict: &mut Verdict) -> Result<()> {
         let mut records: Vec<PathBuf> = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
         let history = History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) };
         let timely = self.judge_stalls(&history, struck);
-        super::judge(&history).and(timely)
+        if let Err(stall) = &timely {
+            verdict.note(stall.to_string());
+        }
+        verdict.judge(&history).and(timely)
     }
 
     fn judge_stalls(&self, history: &History, struck: &[Struck]) -> Result<()> {

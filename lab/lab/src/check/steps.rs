@@ -1,7 +1,7 @@
 //! The steps of a check, each a process of its own, so that they can run on separate machines.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -9,6 +9,8 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use larkfs_check::{History, Line, Nanos, Outage, OutageKind, Plan, Recording};
+
+use super::verdict::Verdict;
 
 /// The workload's directory, at the top of the mount.
 const DIRECTORY: &str = "check";
@@ -31,7 +33,7 @@ pub enum Step {
     ReadBack(Recorder),
     /// Delete the files that were kept, and wait until saving works
     MakeRoom(Recorder),
-    /// Check merged records against the promises
+    /// Check merged records against the promises. A failing verdict is also written beside the first record
     Judge {
         #[arg(required = true)]
         records: Vec<PathBuf>,
@@ -170,7 +172,10 @@ impl Step {
                         nodes.into_iter().map(|node| Outage { node, kind, from: 0, until: Nanos::MAX });
                     history.outages.extend(outages);
                 }
-                super::judge(&History { may_fill, ..history })?;
+                let mut verdict = Verdict::new();
+                let judged = verdict.judge(&History { may_fill, ..history });
+                let first = std::path::absolute(&records[0])?;
+                verdict.keep_if_failed(first.parent().unwrap_or(Path::new("/")), [judged])?;
             }
         }
         Ok(())
