@@ -4,10 +4,15 @@
 //! counts its [`Work`], keeps each step small, and [gives way](Host::give_way) between steps. Work is counted and
 //! not timed, so that a seed replays exactly; the simulator turns the count into time.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
-use crate::{Budget, Host};
+use futures::channel::oneshot;
+
+use crate::Host;
 
 /// Once this much work has been done since the executor was last idle, tasks that give way must queue.
 const SLICE: Duration = Duration::from_millis(2);
@@ -45,22 +50,15 @@ impl Work {
 }
 
 /// The work that one node has done, and the tasks that wait to do more.
+#[derive(Default)]
 pub(crate) struct Account {
     total: Cell<Duration>,
     /// The total when the last run of the executor ended.
     before_this_run: Cell<Duration>,
     /// The total when no task was last ready.
     before_last_idle: Cell<Duration>,
-    /// The total when the queue last rested.
-    before_last_rest: Cell<Duration>,
-    queue: Budget,
-}
-
-impl Default for Account {
-    fn default() -> Account {
-        let (total, before_this_run, before_last_idle, before_last_rest) = Default::default();
-        Account { total, before_this_run, before_last_idle, before_last_rest, queue: Budget::new(1) }
-    }
+    /// `Some` while a task is serving it.
+    queue: RefCell<Option<VecDeque<oneshot::Sender<()>>>>,
 }
 
 impl Account {
@@ -93,12 +91,42 @@ impl Host {
         if account.total.get() - account.before_last_idle.get() < SLICE {
             return;
         }
-        let _first_in_the_queue = account.queue.take(1).await;
-        let unrested =
-            account.total.get() - account.before_last_rest.get().max(account.before_last_idle.get());
-        if unrested >= SLICE {
-            self.sleep(REST_MAX.min(unrested / WORK_PER_REST)).await;
-            account.before_last_rest.set(account.total.get());
+        let (sender, turn) = oneshot::channel();
+        let start_serving = || {
+            self.spawn(self.clone().serve_queue());
+            VecDeque::new()
+        };
+        account.queue.borrow_mut().get_or_insert_with(start_serving).push_back(sender);
+        let _node_may_have_crashed = turn.await;
+    }
+
+    /// Lets the tasks that are ready now run first.
+    pub async fn yield_now(&self) {
+        let mut has_yielded = false;
+        let yield_once = |context: &mut std::task::Context<'_>| {
+            if std::mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        };
+        poll_fn(yield_once).await
+    }
+
+    /// This has a task of its own, and never waits for those that it lets through. A waiter may be part of a task that
+    /// is not polling it just now, and must not hold up the rest.
+    async fn serve_queue(self) {
+        let (account, mut before_last_rest) = (self.account(), Duration::ZERO);
+        loop {
+            let unrested = account.total.get() - before_last_rest.max(account.before_last_idle.get());
+            if unrested >= SLICE {
+                self.sleep(REST_MAX.min(unrested / WORK_PER_REST)).await;
+                before_last_rest = account.total.get();
+            }
+            let Some(next) = account.queue.borrow_mut().as_mut().and_then(VecDeque::pop_front) else { break };
+            let _waiter_may_be_gone = next.send(());
+            self.yield_now().await;
         }
+        account.queue.take();
     }
 }

@@ -1,6 +1,9 @@
 //! A leader's reads through its cache of rows.
 
+use std::pin::pin;
+
 use larkfs_base::{Bytes, KIB, MIB};
+use larkfs_host::Work;
 use larkfs_replica::{Batch, Read};
 
 use crate::cluster::{Cluster, SHARD, ms};
@@ -53,4 +56,20 @@ fn cached_reads_agree_with_the_database_and_take_bounded_memory() {
             && readings.counters["replica_fetches"] > 300
     );
     assert!(readings.gauges["replica_row_cache_bytes"] < 20 * MIB as u64);
+}
+
+/// Found by the simulator: the cleaner began a read in one future, and then waited for another read without polling it.
+#[test]
+fn a_read_that_is_no_longer_polled_holds_up_no_other() {
+    for work in [Work::Operations(0), Work::Operations(1000)] {
+        let cluster = Cluster::with_shard(1, 1);
+        let (host, (_, leader)) = (cluster.computers[0].host(), cluster.leader(SHARD).unwrap());
+        let found = cluster.computers[0].run(async move {
+            host.charge(work);
+            let mut neglected = pin!(leader.read(|applied, _| applied.get(b"first")));
+            assert!(futures::poll!(&mut neglected).is_pending());
+            leader.read(|applied, _| applied.get(b"first")).await
+        });
+        assert_eq!(found, Some("1".into()));
+    }
 }

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::rc::{Rc, Weak};
 
+use futures::channel::oneshot;
 use larkfs_base::{Bytes, KIB, MIB};
-use larkfs_host::{Budget, Host, Lane, Permit, Work};
+use larkfs_host::{Host, Lane, Work};
 
 use super::row_cache::{Block, RowCache, Tick};
 use super::{Index, Layer, State, Tables, with_pairs};
@@ -27,12 +28,14 @@ const READ_AHEAD_ROWS_MIN: usize = 64;
 const READ_AHEAD_ROWS_MAX: usize = 1024;
 const READ_AHEAD_BYTES_MAX: usize = 128 * KIB;
 
-/// A table's cache, and the state of the reader that is filling it.
+/// A table's cache, and the readers that wait for it to be filled.
+#[derive(Default)]
 pub(super) struct Cache {
     rows: RefCell<RowCache>,
-    /// Lets one reader at a time fetch.
-    turn: Budget,
-    /// When that reader began. Nothing that was used since is evicted, so each of its rounds gets further.
+    /// By when their readers began. `Some` while a task is serving them.
+    requests: RefCell<Option<BTreeMap<Tick, Request>>>,
+    /// When the task turned to its present reader. Nothing that was used since is evicted, so each of that reader's
+    /// rounds gets further.
     pinned_from: Cell<Option<Tick>>,
     /// The writes that the database lacks, as the last job has indexed them. A checkpoint makes them obsolete.
     unsaved: RefCell<Rc<RefCell<Layer>>>,
@@ -40,11 +43,11 @@ pub(super) struct Cache {
     applied_meanwhile: RefCell<Weak<RefCell<Vec<Packed>>>>,
 }
 
-impl Default for Cache {
-    fn default() -> Cache {
-        let (rows, pinned_from, unsaved, applied_meanwhile) = Default::default();
-        Cache { rows, turn: Budget::new(1), pinned_from, unsaved, applied_meanwhile }
-    }
+/// One round of one reader.
+struct Request {
+    misses: Vec<Miss>,
+    read_ahead: usize,
+    done: oneshot::Sender<()>,
 }
 
 impl Cache {
@@ -137,35 +140,51 @@ impl Source for CachedRows<'_> {
     }
 }
 
-/// A reader's turn at filling a table's cache.
-struct Fetching<'a> {
-    cache: &'a Cache,
-    _turn: Permit,
-}
-
-impl Drop for Fetching<'_> {
-    fn drop(&mut self) {
-        self.cache.pinned_from.set(None);
-    }
-}
-
 impl State {
     /// Returns what `read` makes of the table as it is at the instant of returning.
     pub(crate) async fn read_cached<T>(&self, read: impl Fn(&CachedRows<'_>) -> T) -> T {
-        let cache = &self.0.cache;
-        if let Ok(result) = self.try_read(&read).await {
-            return result;
-        }
-        let _fetching = Fetching { _turn: cache.turn.take(1).await, cache };
-        cache.pinned_from.set(Some(self.0.tables.tick()));
-        let mut read_ahead = READ_AHEAD_ROWS_MIN;
+        let (tables, host) = (&self.0.tables, &self.0.tables.0.host);
+        host.give_way().await;
+        let (began, mut read_ahead) = (tables.tick(), READ_AHEAD_ROWS_MIN);
         loop {
-            match self.try_read(&read).await {
+            let misses = match self.try_read(&read) {
                 Ok(result) => return result,
-                Err(misses) => self.fetch(misses, read_ahead).await,
+                Err(misses) => misses,
+            };
+            let (done, fetched) = oneshot::channel();
+            let start_serving = || {
+                host.spawn(self.clone().serve_requests());
+                BTreeMap::new()
+            };
+            let request = Request { misses, read_ahead, done };
+            self.0.cache.requests.borrow_mut().get_or_insert_with(start_serving).insert(began, request);
+            if fetched.await.is_err() {
+                return std::future::pending().await; // The node has crashed.
             }
             read_ahead = READ_AHEAD_ROWS_MAX.min(read_ahead * 2);
         }
+    }
+
+    /// Serves the oldest reader first, so that readers finish one by one and do not evict one another's rows. This has a
+    /// task of its own, because a reader may be part of a task that is not polling it just now.
+    async fn serve_requests(self) {
+        let (cache, tables, host) = (&self.0.cache, &self.0.tables, &self.0.tables.0.host);
+        let (next, mut last_reader) = (|| cache.requests.borrow_mut().as_mut()?.pop_first(), None);
+        while let Some((reader, Request { mut misses, read_ahead, done })) = next() {
+            if last_reader.replace(reader) != Some(reader) {
+                cache.pinned_from.set(Some(tables.tick()));
+            }
+            misses.retain(|miss| cache.rows.borrow().block_of(&miss.from, tables.tick()).is_none());
+            if !misses.is_empty() && !done.is_canceled() {
+                self.fetch(misses, read_ahead).await;
+            }
+            // On the reader's behalf, since it runs next.
+            host.give_way().await;
+            let _reader_may_be_gone = done.send(());
+            host.yield_now().await;
+        }
+        cache.pinned_from.take();
+        cache.requests.take();
     }
 
     /// Frees the cache of a table that is no longer read.
@@ -173,9 +192,8 @@ impl State {
         self.0.tables.free_elsewhere(self.0.cache.rows.take());
     }
 
-    async fn try_read<T>(&self, read: impl Fn(&CachedRows<'_>) -> T) -> Result<T, Vec<Miss>> {
+    fn try_read<T>(&self, read: impl Fn(&CachedRows<'_>) -> T) -> Result<T, Vec<Miss>> {
         let (host, tables) = (&self.0.tables.0.host, &self.0.tables);
-        host.give_way().await;
         let rows = self.0.cache.rows.borrow();
         let cached = CachedRows { host, rows: &rows, now: tables.tick(), misses: RefCell::default() };
         let result = read(&cached);
