@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use larkfs_base::{Instant, NodeId, Rope};
+use larkfs_base::{Instant, NodeId, PARITY_FRAGMENTS, Rope};
 use larkfs_host::rpc::{CallError, Request};
 use larkfs_map::Slot;
 use larkfs_stripe::{Blocks, Fragment};
@@ -35,6 +35,17 @@ impl Cache {
         self.0.view.map().group(fragment.segment.group)?.slots.get(fragment.slot()?).copied()
     }
 
+    /// A quarantined node is asked only for a fragment that the rest of its stripe could not rebuild.
+    fn is_worth_asking(&self, holder: NodeId, fragment: Fragment) -> bool {
+        let view = &self.0.view;
+        let is_out_of_reach = |&it: &Fragment| {
+            !self.holders_of(it).is_some_and(|mut all| all.any(|node| view.is_responsive(node)))
+        };
+        view.is_responsive(holder)
+            || view.is_client_responsive(holder)
+                && Fragment::all_of(fragment.segment).filter(is_out_of_reach).count() > PARITY_FRAGMENTS
+    }
+
     /// Sends a new flight to the disk, or has it wait for room in the window.
     pub(crate) fn launch(&self, flight: &Rc<Flight>) {
         let Chunk { fragment, ref blocks } = flight.chunk;
@@ -43,13 +54,13 @@ impl Cache {
             let zeros = Rope::from_iter([vec![0; flight.chunk.bytes()].into()]);
             return flight.advance(Progress::Landed(Blocks::seal(fragment, blocks.start, zeros)));
         }
-        if self.0.store.has(fragment) && self.0.view.is_responsive(self.0.view.me()) {
+        if self.0.store.has(fragment) && self.is_worth_asking(self.0.view.me(), fragment) {
             return self.host().spawn(self.clone().fly(flight.clone(), None));
         }
         let Some(mut holders) = self.holders_of(fragment) else {
             return flight.advance(Progress::Failed(Failure::OldMap(self.0.view.map().version + 1)));
         };
-        match holders.find(|&holder| self.0.view.is_responsive(holder)) {
+        match holders.find(|&holder| self.is_worth_asking(holder, fragment)) {
             Some(holder) => self.0.window.enqueue(flight, holder),
             None => flight.advance(Progress::Failed(Failure::Unreachable)),
         }
@@ -155,7 +166,7 @@ impl Cache {
         }
         let mut failure = Failure::Absent;
         for holder in self.holders_of(flight.chunk.fragment).ok_or(Failure::Unreachable)? {
-            let outcome = match self.0.view.is_responsive(holder) {
+            let outcome = match self.is_worth_asking(holder, flight.chunk.fragment) {
                 true => self.fetch_from(holder, flight, seat, source).await,
                 false => Err(Failure::Unreachable),
             };

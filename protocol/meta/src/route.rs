@@ -14,6 +14,9 @@ use crate::poison::{Advice, Evidence};
 use crate::{Complaint, Ping, Redirect};
 
 const ANSWER_TIME_MAX: Duration = lease_times::MANAGER_ANSWER_MAX;
+/// A replica may name a quarantined manager for a moment more, and a call to that might wait out its whole limit. But
+/// after these attempts, which take about two seconds, it leads because no other replica can.
+const SICK_HINTS_IGNORED: u32 = 24;
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(150);
 const NOBODY: Redirect = Redirect::NotManager { hint: None };
@@ -147,7 +150,11 @@ impl Search<'_> {
     ) -> Result<T, Redirect> {
         match reply {
             Ok(Err(Redirect::NotManager { hint })) => {
-                self.referral = hint.filter(|&hint| hint != target).map(|hint| (target, hint))
+                let is_stale = |hint| {
+                    self.router.view.map().ailment_of(hint).is_some() && self.attempts < SICK_HINTS_IGNORED
+                };
+                self.referral =
+                    hint.filter(|&hint| hint != target && !is_stale(hint)).map(|hint| (target, hint))
             }
             Ok(settled) => {
                 self.router.managers.borrow_mut().insert(self.shard, target);

@@ -166,7 +166,12 @@ impl Operator {
             used_bytes: report.space.used_bytes,
             cache_bytes: meter("cache_used_bytes"),
             shards_managed: report.shards_managed,
-            fragments_missing: report.fragments_missing,
+            // Others rebuild what a quarantined node lacks.
+            fragments_missing: if self.view.map().is_up(self.view.me()) {
+                report.fragments_missing
+            } else {
+                0
+            },
             fragments_restored: meter("repair_fragments_restored"),
             cleaned_bytes: meter("log_copied_bytes"),
             garbage_bytes: report.garbage.bytes,

@@ -108,14 +108,17 @@ impl Plans {
         self.crowd.is_some()
     }
 
-    fn note_absences(&mut self, map: &ClusterMap, now: Instant) {
+    /// Until the council is steady no lease ends, so dead nodes still look up. A quarantined node may then be needed
+    /// more than the map shows, and that time does not count against it.
+    fn note_absences(&mut self, map: &ClusterMap, is_council_steady: bool, now: Instant) {
         let down: BTreeSet<NodeId> = map.members.keys().copied().filter(|&node| !map.is_up(node)).collect();
         if !down.is_subset(&self.down) {
             self.shards_edited = self.shards_edited.max(map.version);
         }
         self.down = down;
         let away = awaited(map);
-        self.away_since.retain(|node, _| away.contains(node));
+        self.away_since
+            .retain(|&node, _| away.contains(&node) && (is_council_steady || !map.holds_lease(node)));
         for node in away {
             self.away_since.entry(node).or_insert(now);
         }
@@ -162,7 +165,8 @@ impl Chair {
     }
 
     fn round(&self, now: Instant) {
-        self.plans.borrow_mut().note_absences(self.draft.borrow().map(), now);
+        let is_council_steady = self.local.renewal.is_council_steady(now);
+        self.plans.borrow_mut().note_absences(self.draft.borrow().map(), is_council_steady, now);
         let progress = self.progress();
         let (draft, plans) = (&mut *self.draft.borrow_mut(), &mut *self.plans.borrow_mut());
         plans.unmanaged_since = (progress.shards_unmanaged > 0).then(|| plans.unmanaged_since.unwrap_or(now));

@@ -4,8 +4,12 @@
 //! down, so its duties move, and are rebuilt elsewhere if that lasts. It is released once it has run for a while
 //! without a symptom. That while doubles with each relapse, so a fault that comes and goes keeps the node out.
 //!
+//! A sick node is better than none. So one that files would otherwise have to wait for stays on duty, unless its link
+//! is what is sick: then those files are out of reach either way, and its other duties would stall too.
+//!
 //! The clocks start again with each chair, which can only make a node wait longer.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Chair;
 use crate::ledger::{Dossier, Draft};
+use crate::placement::{groups, shards};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const OBSERVATION_TIME_MIN: Duration = Duration::from_secs(5);
@@ -74,7 +79,9 @@ fn admit_sick(draft: &mut Draft, symptoms: &BTreeMap<NodeId, Ailment>) -> bool {
     for (&node, &ailment) in symptoms {
         let Some(member) = draft.map().members.get(&node) else { continue };
         match member.ailment() {
-            None if !is_widespread => quarantine(draft, node, ailment),
+            None if !is_widespread && (ailment.is_of_link() || !is_needed(draft.map(), node)) => {
+                quarantine(draft, node, ailment)
+            }
             // A lossy link also stalls connections, and the map need not follow each change between the two.
             Some(known) if known != ailment && !(known.is_of_link() && ailment.is_of_link()) => {
                 draft.edit_member(node, |member| member.condition = Condition::Quarantined(ailment))
@@ -104,9 +111,12 @@ fn release_healed(
             *clock = (lease, now);
         }
         let quiet_for = now - clock.1;
-        let is_healed = member.lease_state == LeaseState::Live && quiet_for >= history.observation_time();
+        let is_reachable = member.lease_state == LeaseState::Live
+            && !symptoms.get(&node).is_some_and(|ailment| ailment.is_of_link());
+        let may_serve =
+            || is_reachable && (quiet_for >= history.observation_time() || is_needed(draft.map(), node));
         // A node that has stayed away for so long is simply down.
-        if member.ailment().is_some() && (is_healed || quiet_for >= HISTORY_KEPT) {
+        if member.ailment().is_some() && (may_serve() || quiet_for >= HISTORY_KEPT) {
             release(draft, node);
             has_released = true;
         }
@@ -127,6 +137,7 @@ pub(super) fn note_crash(draft: &mut Draft, node: NodeId) {
     if dossier.history.crashes >= CRASHES_IN_A_LOOP
         && draft.map().ailment_of(node).is_none()
         && !is_widespread(draft.map(), is_nearly_looping)
+        && !is_needed(draft.map(), node)
     {
         quarantine(draft, node, Ailment::CrashLoop);
     }
@@ -138,6 +149,16 @@ fn is_widespread(map: &ClusterMap, has_symptom: impl Fn(NodeId) -> bool) -> bool
     let sick = members().filter(|&(&node, member)| member.ailment().is_some() || has_symptom(node)).count();
     let count = members().count();
     sick > if count < NODES_TO_SPARE_TWO { 1 } else { PARITY_FRAGMENTS.max(count / NODES_PER_SICK_NODE_MIN) }
+}
+
+/// Whether some file is out of reach, or would be, while `node` is quarantined.
+fn is_needed(map: &ClusterMap, node: NodeId) -> bool {
+    let mut map = Cow::Borrowed(map);
+    if map.is_up(node) {
+        map.to_mut().members.entry(node).and_modify(|member| member.lease_state = LeaseState::Ended);
+    }
+    map.groups.iter().any(|group| groups::involves(group, node) && !groups::is_readable(&map, group))
+        || map.shards.iter().any(|shard| shards::involves(shard, node) && !map.has_quorum(shard))
 }
 
 fn quarantine(draft: &mut Draft, node: NodeId, ailment: Ailment) {

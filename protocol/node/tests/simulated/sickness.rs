@@ -200,3 +200,20 @@ fn when_many_nodes_fail_their_tests_at_once_none_is_kept_from_its_duties() {
     assert!(studio.count("council_self_tests_failed") > 2 && studio.count("council_quarantines") <= 2);
     assert_eq!(studio.count("council_leases_lost"), 0);
 }
+
+/// Its disk still reads, and with two others of its groups dead, there is no other way to the data.
+#[test]
+fn a_quarantined_node_is_put_back_on_duty_when_files_would_wait_for_it() {
+    let (studio, _) = studio_and_manager(8);
+    let seats = studio.seats(0);
+    let others: Vec<usize> = (0..NODES).filter(|index| !seats.contains(index)).collect();
+    studio.computers[others[0]].hang_disk(DiskHang::Writes);
+    assert!(studio.run_until(seconds(40.0), || studio.count("council_quarantines") == 1));
+    others[1..3].iter().for_each(|&index| studio.kill(index));
+    (0..NODES).for_each(|index| studio.assert_holds(others[3], &format!("first {index}"), MIB));
+    studio.run_for(seconds(4.0));
+    let status = studio.status(others[3]);
+    assert!(
+        status.health == Verdict::Degraded && status.concerns.iter().any(|it| it.contains("still on duty"))
+    );
+}
