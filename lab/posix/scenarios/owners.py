@@ -86,6 +86,30 @@ def a_former_owner_on_a_stopped_node_has_no_rights_left(a, b, *_):
 
 
 @root_scenario
+def a_new_owner_has_the_rights_soon_after_a_stopped_node_is_back(a, b, *_):
+    """No call here asks for the file's attributes."""
+
+    def may_chmod():
+        with contextlib.suppress(PermissionError):
+            return not os.fchmod(file, 0o600)
+
+    (a / "f").touch()
+    file = os.open(b / "f", os.O_WRONLY)
+    with down(1, by="pause"):
+        os.chown(a / "f", OWNER, OWNER)
+    as_user(OWNER, lambda: eventually(may_chmod))
+
+
+@root_scenario
+def an_owner_may_name_the_group_that_another_node_has_given_the_file(a, b, *_):
+    (a / "f").touch()
+    file = os.open(b / "f", os.O_RDONLY)
+    os.chown(a / "f", OWNER, OWNER)
+    os.chown(a / "f", -1, TEAM)
+    as_user(OWNER, lambda: os.fchown(file, -1, TEAM))
+
+
+@root_scenario
 def capabilities_count_over_the_users_that_a_namespace_maps(a, b, *_):
     def attempt():
         file = os.open(b / "f", os.O_RDONLY)

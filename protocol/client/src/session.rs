@@ -29,6 +29,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::channel::oneshot;
+use futures::{StreamExt, stream};
 use larkfs_base::{LeaseId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
@@ -42,6 +43,9 @@ pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
 use crate::files::{File, OpenFiles};
 use crate::{Error, Kernel};
+
+/// Each takes a thread of the mount's guard.
+const OWNERS_RENEWED_AT_ONCE: usize = 16;
 
 /// A handle on the session. Its clones share one state.
 #[derive(Clone)]
@@ -120,6 +124,7 @@ impl Session {
             self.lose_locks();
             if latest.is_some() {
                 self.follow_sizes_anew();
+                self.renew_owners();
             }
         }
         self.0.view.valid_lease()
@@ -140,6 +145,16 @@ impl Session {
     /// The lease under which tokens and locks are held, as of the last [`Session::sync_lease`]. It may have lapsed.
     pub fn lease(&self) -> Option<LeaseId> {
         self.0.lease.get()
+    }
+
+    /// With no lease, this node was not told if a file that is open here was given away.
+    fn renew_owners(&self) {
+        let (kernel, files) = (self.0.kernel.clone(), self.0.files.all());
+        let inos: Vec<_> = files.iter().map(|file| file.ino).collect();
+        self.host().spawn(
+            stream::iter(inos)
+                .for_each_concurrent(OWNERS_RENEWED_AT_ONCE, move |ino| kernel.renew_owner(ino)),
+        );
     }
 
     /// The lease has ended, and others may have taken its locks and written under them.

@@ -58,7 +58,9 @@ impl Manager {
         }
         // Copying tools name the owner that a file has already.
         if let (Ok(Done::Inode(attr)), Some(before)) = (&receipt, given)
-            && !before.is_ok_and(|before| (before.uid, before.version + 1) == (attr.uid, attr.version))
+            && !before.is_ok_and(|before| {
+                (before.uid, before.gid, before.version + 1) == (attr.uid, attr.gid, attr.version)
+            })
         {
             self.recall_owner(attr.ino, lease).await;
         }
@@ -215,7 +217,7 @@ fn check_is_due(draft: &Draft<'_>, &Submit { lease, id, .. }: &Submit) -> Result
 
 fn given_away(change: &Change) -> Option<Ino> {
     match change {
-        Change::SetAttr { ino, set } => set.uid.map(|_| *ino),
+        Change::SetAttr { ino, set } => set.uid.or(set.gid).map(|_| *ino),
         _ => None,
     }
 }

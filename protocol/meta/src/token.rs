@@ -37,7 +37,7 @@ pub enum Token {
     /// The size at which the kernel stops reading an open file. It takes the place of [`Token::Inode`]
     /// for a node that is still reading, and is recalled just after a change, with the new size.
     Size(Ino),
-    /// The owner by which the kernel judges `chmod` and the like, without asking. Everybody on the roll
+    /// The owner and group by which the kernel judges `chmod` and the like, without asking. Everybody on the roll
     /// is taken to hold it, and it is recalled just after a file has been given away.
     Owner(Ino),
     /// The name under which the kernel has a directory, and by which it answers `getcwd`. Everybody on the roll of
