@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import random
 import signal
 import socket
 import stat
@@ -242,6 +243,55 @@ def a_rename_works_below_a_directory_that_another_node_has_just_moved(a, b, *_):
     (a / "old").rename(a / "new")
     (b / "new" / "x").rename(b / "new" / "sub" / "y")
     equal([(dir / "new" / "sub" / "y").read_text() for dir in (a, b)], ["x", "x"])
+
+
+@root_scenario
+def renaming_a_file_onto_itself_needs_no_right_to_write(a, b, *_):
+    (a / "old").touch()
+    (b / "old").stat()
+    (a / "old").rename(a / "new")
+    os.link(a / "new", a / "twin")
+    as_user(NOBODY, lambda: [(b / "new").rename(b / name) for name in ("new", "twin", "new")])
+    equal(sorted(os.listdir(b)), ["new", "twin"])
+
+
+@scenario
+def a_file_can_be_linked_after_names_that_other_nodes_gave_it_are_removed(a, b, c, *_):
+    for turn in map(str, range(30)):
+        (a / turn).touch()
+        with opened(b / turn) as file:
+            os.link(a / turn, a / "x")
+            os.link(c / turn, c / "y")
+            (b / "x").unlink()
+            (b / "draft").touch()
+            (b / "draft").rename(b / "y")
+            os.link(f"/proc/self/fd/{file.fileno()}", b / "z", src_dir_fd=0)
+        (b / "y").unlink(), (b / "z").unlink()
+
+
+@scenario
+def a_file_that_gains_a_name_elsewhere_while_it_loses_one_here_can_be_linked(a, b, *_):
+    turns = list(map(str, range(100)))
+    for dir in "first", "second", "third":
+        (a / dir).mkdir()
+    for turn in turns:
+        (a / "first" / turn).touch()
+    files, go = {turn: opened(b / "first" / turn) for turn in turns}, multiprocessing.Barrier(3)
+
+    def run(call):
+        for turn in turns:
+            go.wait(WAIT_SECONDS_MAX)
+            time.sleep(random.random() / 500)
+            with contextlib.suppress(FileNotFoundError):
+                call(turn)
+
+    def link_here(turn):
+        os.link(f"/proc/self/fd/{files[turn].fileno()}", b / "third" / turn, src_dir_fd=0)
+
+    link_there = lambda turn: os.link(a / "first" / turn, a / "second" / turn)
+    together(run, [link_there, lambda turn: (b / "first" / turn).unlink(), link_here])
+    # A file that got its second name has never been without one.
+    equal(set(os.listdir(a / "second")) - set(os.listdir(a / "third")), set())
 
 
 @scenario

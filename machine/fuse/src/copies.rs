@@ -9,6 +9,7 @@
 
 mod fills;
 mod ledger;
+mod links;
 mod timeouts;
 
 use std::cell::RefCell;
@@ -24,6 +25,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 
 use self::fills::HeldFill;
 use self::ledger::{Entry, Ledger, Rights, Whole};
+use self::links::LinkCounts;
 use crate::delivery::Delivery;
 use crate::grants::Grants;
 use crate::guard::Guard;
@@ -58,7 +60,7 @@ pub(crate) struct Copies {
     pub can_renew: bool,
     ledger: RefCell<Ledger>,
     imposed: RefCell<Vec<Imposed>>,
-    unlinks: RefCell<Vec<(Ino, Rc<Delivery>)>>,
+    links: RefCell<LinkCounts>,
     /// Those that the guard is asking about.
     renewing: RefCell<BTreeSet<Ino>>,
     renewed: Signal,
@@ -84,7 +86,7 @@ impl Copies {
             can_renew,
             ledger: RefCell::default(),
             imposed: RefCell::default(),
-            unlinks: RefCell::default(),
+            links: RefCell::default(),
             renewing: RefCell::default(),
             renewed: Signal::default(),
             resizing: RefCell::default(),
@@ -95,10 +97,7 @@ impl Copies {
     /// Every answer that carries attributes is noted here.
     pub fn show(&self, attr: &Attr) {
         self.note(attr);
-        let is_unlinking = |(ino, answer): &(Ino, Rc<Delivery>)| *ino == attr.ino && !answer.is_applied();
-        if self.unlinks.borrow().iter().any(is_unlinking) {
-            let _voids_this_answer = self.device.expire_attrs(attr.ino);
-        }
+        self.show_links(attr);
     }
 
     /// The kernel raises the size by itself.
@@ -179,14 +178,6 @@ impl Copies {
         let entry = self.note(&attr);
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
         attr
-    }
-
-    /// The kernel counts a link off by itself once it has the answer to an `unlink`. If it has seen the
-    /// lower count by then, it ends up taking a file that has a name for deleted, and will not link it.
-    pub fn begin_unlink(&self, ino: Ino, answer: Rc<Delivery>) {
-        let mut unlinks = self.unlinks.borrow_mut();
-        unlinks.retain(|(_, answer)| answer.taken_by().is_none());
-        unlinks.push((ino, answer));
     }
 
     /// Before a notice of growth, which an imposed answer would undo.

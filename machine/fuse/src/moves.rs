@@ -12,9 +12,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, ShardId};
-use larkfs_client::{Attr, Kind};
+use larkfs_client::{Attr, Entry, Kind};
 
 use crate::recent::Recent;
+use crate::tree::Location;
 
 /// Longer than a `rename` takes from the answer to its first lookup until it makes the second.
 const RECENT: Duration = Duration::from_secs(60);
@@ -24,7 +25,8 @@ const DOUBLES: ShardId = ShardId(u16::MAX);
 #[derive(Default)]
 pub(crate) struct Moves {
     given: Recent<Ino, Given>,
-    inodes: Recent<Place, Ino>,
+    inodes: Recent<Place, Entry>,
+    last_lookups: Recent<u32, LastLookup>,
     originals: Recent<Ino, Ino>,
     doubles_made: u64,
 }
@@ -42,6 +44,16 @@ impl Given {
     fn away_from(self, place: Place) -> Option<Instant> {
         if self.place == place { self.elsewhere_at } else { Some(self.at) }
     }
+}
+
+/// The last lookup by one thread that found an inode which may have another name.
+#[derive(Clone)]
+pub(crate) struct LastLookup {
+    pub location: Location,
+    pub ino: Ino,
+    /// What the kernel was given: the inode's own number, or a double's.
+    pub number: Ino,
+    pub at: Instant,
 }
 
 /// When a lookup came in.
@@ -66,7 +78,7 @@ impl Place {
 impl Moves {
     /// Returns whether the kernel may have the inode under another name too.
     pub fn given(&mut self, place: Place, attr: &Attr, now: Instant) -> bool {
-        self.inodes.insert(place, attr.ino);
+        self.inodes.insert(place, Entry { ino: attr.ino, kind: attr.kind });
         if attr.kind == Kind::Directory {
             return false;
         }
@@ -76,18 +88,40 @@ impl Moves {
         elsewhere_at.is_some_and(|at| now < at + RECENT)
     }
 
+    /// The kernel has been told that a name leads nowhere.
+    pub fn vacated(&mut self, place: Place) {
+        self.inodes.remove(&place);
+    }
+
     /// The kernel knows of its own moves.
-    pub fn renamed(&mut self, from: Place, to: Place) {
-        let Some(ino) = self.inodes.get(&from) else { return };
-        self.inodes.insert(to, ino);
-        if let Some(given) = self.given.get(&ino).filter(|given| given.place == from) {
-            self.given.insert(ino, Given { place: to, ..given });
+    pub fn renamed(&mut self, thread: u32, from: Place, to: Place) {
+        self.last_lookups.remove(&thread);
+        let Some(moved) = self.inodes.get(&from) else { return };
+        self.inodes.remove(&from);
+        self.inodes.insert(to, moved);
+        if let Some(given) = self.given.get(&moved.ino).filter(|given| given.place == from) {
+            self.given.insert(moved.ino, Given { place: to, ..given });
         }
     }
 
     /// What the kernel was last told that a name leads to.
     pub fn inode_at(&self, place: Place) -> Option<Ino> {
-        self.inodes.get(&place)
+        self.inodes.get(&place).map(|entry| entry.ino)
+    }
+
+    /// The same, unless that is a directory.
+    pub fn file_at(&self, place: Place) -> Option<Ino> {
+        self.inodes.get(&place).filter(|entry| entry.kind != Kind::Directory).map(|entry| entry.ino)
+    }
+
+    pub fn note_lookup(&mut self, thread: u32, lookup: LastLookup) {
+        self.last_lookups.insert(thread, lookup);
+    }
+
+    /// The lookup of a rename's first name, if that found `ino`. While one name of a file is recent, the kernel is
+    /// allowed to keep no other, so no other name can have been the first without a lookup.
+    pub fn last_lookup(&self, thread: u32, ino: Ino, now: Instant) -> Option<LastLookup> {
+        self.last_lookups.get(&thread).filter(|last| last.ino == ino && now < last.at + RECENT)
     }
 
     pub fn arrival(&self, now: Instant) -> Arrival {

@@ -16,9 +16,9 @@ impl<K, V> Default for Recent<K, V> {
     }
 }
 
-impl<K: Ord, V: Copy> Recent<K, V> {
+impl<K: Ord, V: Clone> Recent<K, V> {
     pub fn get(&self, key: &K) -> Option<V> {
-        self.generations.iter().find_map(|generation| generation.get(key).copied())
+        self.generations.iter().find_map(|generation| generation.get(key).cloned())
     }
 
     pub fn insert(&mut self, key: K, value: V) {
@@ -27,6 +27,10 @@ impl<K: Ord, V: Copy> Recent<K, V> {
             self.turnovers += 1;
         }
         self.generations[0].insert(key, value);
+    }
+
+    pub fn remove(&mut self, key: &K) {
+        self.generations.iter_mut().for_each(|generation| _ = generation.remove(key));
     }
 
     /// How often it has forgotten something.

@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino};
 use larkfs_meta::{
-    Attr, Change, Done, Entry, Fact, Kind, Name, NewInode, Refusal, SetAttr, Token, XattrMode,
+    Attr, Change, Done, Entry, Fact, Kind, Name, NewInode, Refusal, SetAttr, Token, Unlinked, XattrMode,
 };
 
 use self::first_writer::Homes;
@@ -87,12 +87,12 @@ impl Changes {
         Ok(self.named(dir, &name, stat.attr))
     }
 
-    pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.remove(dir, Name::new(name)?, false).await
+    pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<Option<Unlinked>> {
+        self.remove(dir, Name::new(name)?, false).await.map(unlinked_by)
     }
 
     pub async fn rmdir(&self, dir: Ino, name: &[u8]) -> Result<()> {
-        self.remove(dir, Name::new(name)?, true).await
+        self.remove(dir, Name::new(name)?, true).await.map(drop)
     }
 
     pub async fn rename(
@@ -102,7 +102,7 @@ impl Changes {
         new_dir: Ino,
         new_name: &[u8],
         replace: bool,
-    ) -> Result<()> {
+    ) -> Result<Option<Unlinked>> {
         let (name, new_name) = (Name::new(name)?, Name::new(new_name)?);
         self.session.require_shards().await?;
         if self.writer.has_any_writes()
@@ -111,7 +111,7 @@ impl Changes {
             self.writer.commit_writes(entry.ino).await?;
         }
         let change = Change::Rename { dir, name, new_dir, new_name, replace };
-        self.change_names_detached(change).await.map(drop)
+        self.change_names_detached(change).await.map(unlinked_by)
     }
 
     pub async fn setattr_through(&self, handle: Handle, set: SetAttr) -> Result<Stat> {
@@ -143,7 +143,7 @@ impl Changes {
             }
             // Later writes wait their turn, even if the caller has stopped waiting for this. They could not
             // undo a change of owner, which waits for other nodes to look at the file, as theirs do for us.
-            let _turn = if set.uid.is_none() { Some(file.take_turn().await) } else { None };
+            let _turn = if set.uid.or(set.gid).is_none() { Some(file.take_turn().await) } else { None };
             let order = Order::new(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
             let outcome = changes.session.submit(Order { only_under, ..order }).await.outcome;
             // A manager recalls no pages from the node that made the change.
@@ -187,10 +187,10 @@ impl Changes {
         Ok(())
     }
 
-    async fn remove(&self, dir: Ino, name: Name, directory: bool) -> Result<()> {
+    async fn remove(&self, dir: Ino, name: Name, directory: bool) -> Result<Done> {
         self.session.require_shards().await?;
         let change = Change::Remove { dir, name, directory };
-        self.change_names_detached(change).await.map(drop)
+        self.change_names_detached(change).await
     }
 
     /// A change that has been sent must be followed to its answer, even if its caller stops waiting.
@@ -266,10 +266,14 @@ fn subjects(change: &Change) -> (Vec<(Ino, Name)>, Vec<Token>) {
     }
 }
 
+fn unlinked_by(done: Done) -> Option<Unlinked> {
+    if let Done::Unlinked(unlinked) = done { Some(unlinked) } else { None }
+}
+
 fn attr_after(done: Done) -> Result<Attr> {
     match done {
         Done::Inode(attr) => Ok(attr),
         Done::Withdrawn => Err(Error::LockLost),
-        Done::Applied | Done::Displaced { .. } => Err(Refusal::Invalid.into()),
+        Done::Applied | Done::Unlinked(_) | Done::Displaced { .. } => Err(Refusal::Invalid.into()),
     }
 }

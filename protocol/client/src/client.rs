@@ -8,7 +8,7 @@ use larkfs_base::{Bytes, Ino, NodeId, Rope};
 use larkfs_cache::Cache;
 use larkfs_log::Log;
 use larkfs_map::View;
-use larkfs_meta::{Attr, Kind, Lock, LockOwner, NewInode, Refusal, SetAttr, XattrMode};
+use larkfs_meta::{Attr, Kind, Lock, LockOwner, NewInode, Refusal, SetAttr, Unlinked, XattrMode};
 
 use crate::changes::Changes;
 use crate::files::{OpenFiles, Reading};
@@ -145,6 +145,11 @@ impl Client {
     }
 
     pub async fn unlink(&self, dir: Ino, name: &[u8]) -> Result<()> {
+        self.unlink_and_count(dir, name).await.map(drop)
+    }
+
+    /// `unlink`, which also says which file has lost the name.
+    pub async fn unlink_and_count(&self, dir: Ino, name: &[u8]) -> Result<Option<Unlinked>> {
         self.0.changes.unlink(dir, name).await
     }
 
@@ -160,6 +165,18 @@ impl Client {
         new_name: &[u8],
         replace: bool,
     ) -> Result<()> {
+        self.rename_and_count(dir, name, new_dir, new_name, replace).await.map(drop)
+    }
+
+    /// `rename`, which also says which file it has replaced, if any.
+    pub async fn rename_and_count(
+        &self,
+        dir: Ino,
+        name: &[u8],
+        new_dir: Ino,
+        new_name: &[u8],
+        replace: bool,
+    ) -> Result<Option<Unlinked>> {
         self.0.changes.rename(dir, name, new_dir, new_name, replace).await
     }
 

@@ -1,6 +1,6 @@
 //! The arguments and results of calls.
 
-use larkfs_base::{Bytes, Instant};
+use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_meta::{Attr, Entry};
 
 /// An open file or directory.
@@ -27,6 +27,12 @@ pub struct Named {
 pub enum Lookup {
     Found(Named),
     Absent { keep_until: Option<Instant> },
+}
+
+impl Lookup {
+    pub fn ino(&self) -> Option<Ino> {
+        if let Lookup::Found(named) = self { Some(named.stat.attr.ino) } else { None }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use larkfs_base::ShardId;
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_meta::{Attr, Change, Kind, Redirect, Submit};
+use larkfs_meta::{Attr, Change, Done, Kind, Redirect, Submit, Unlinked};
 use larkfs_shard::{Decision, Draft, Obstacle, Receipt, Step, Ticket, TransactionId};
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ impl Manager {
 }
 
 impl Transaction<'_> {
-    /// Returns the inode that the steps would add or link, if any.
+    /// Returns the inode that the steps would add, link or unlink, if any.
     pub async fn prepare(&mut self, shard: ShardId, steps: Vec<Step>) -> Result<Option<Attr>, Failure> {
         let transaction = TransactionId { coordinator: self.manager.shard, serial: self.decision.serial };
         let Submit { lease, now, ref change, .. } = *self.submit;
@@ -87,17 +87,25 @@ impl Transaction<'_> {
         Ok(subject)
     }
 
-    /// Takes each step in its own shard, all or none, and then the client's answer is `receipt`.
+    /// Takes each step in its own shard, all or none, and then the client's answer is `receipt`. But if a file has
+    /// lost a name, the answer says how many it has left.
     pub async fn take_steps(mut self, steps: Vec<Step>, receipt: Receipt) -> Result<Receipt, Failure> {
         let mut by_shard: BTreeMap<ShardId, Vec<Step>> = BTreeMap::new();
         for step in steps {
             by_shard.entry(step.ino().map_or(self.manager.shard, |ino| ino.shard())).or_default().push(step);
         }
         let here = by_shard.remove(&self.manager.shard).unwrap_or_default();
+        let mut elsewhere = None;
         for (shard, steps) in by_shard {
-            self.prepare(shard, steps).await?;
+            elsewhere = self.prepare(shard, steps).await?.or(elsewhere);
         }
-        self.commit(|draft| draft.take_steps(&here).map(|_| receipt.clone())).await
+        let taken = self.commit(|draft| match draft.take_steps(&here)?.or(elsewhere) {
+            Some(Attr { ino, nlink, kind, .. }) if kind != Kind::Directory => {
+                Ok(Ok(Done::Unlinked(Unlinked { ino, links_left: nlink })))
+            }
+            _ => Ok(receipt.clone()),
+        });
+        taken.await
     }
 
     pub async fn commit(

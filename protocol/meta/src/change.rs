@@ -135,9 +135,18 @@ pub enum Done {
     Inode(Attr),
     Applied,
     Withdrawn,
+    /// After a `Remove` of a file, or a `Rename` that has replaced one.
+    Unlinked(Unlinked),
     /// After a `Rename` or `Remove` of the directory `dir`. A rename may have replaced another, empty directory.
     Displaced {
         dir: Ino,
         replaced: Option<Ino>,
     },
+}
+
+/// A file that has lost a name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unlinked {
+    pub ino: Ino,
+    pub links_left: u32,
 }

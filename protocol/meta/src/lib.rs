@@ -18,7 +18,9 @@ pub use calls::{
     Answer, Ask, Complaint, Fact, Found, ListOpen, Ping, Purpose, Query, Redirect, Scan, SegmentState,
     Submit, Verify, WhichOpen,
 };
-pub use change::{Change, ChangeId, Done, NewInode, SetAttr, WRITES_PER_COMMIT_MAX, Write, XattrMode};
+pub use change::{
+    Change, ChangeId, Done, NewInode, SetAttr, Unlinked, WRITES_PER_COMMIT_MAX, Write, XattrMode,
+};
 pub use extent::{Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX};
 pub use inode::{Attr, Entry, InodeView, Kind, Xattrs};
 pub use lock::{Lock, LockFamily, LockOwner};

@@ -67,7 +67,7 @@ impl State<'_> {
 }
 
 impl Draft<'_> {
-    /// Returns the inode that was added or linked, if any.
+    /// Returns the inode that was added, linked or unlinked, if any.
     pub fn take_steps(&mut self, steps: &[Step]) -> Result<Option<Attr>, Obstacle> {
         steps.iter().try_fold(None, |subject, step| Ok(self.take_step(step)?.or(subject)))
     }
@@ -81,7 +81,7 @@ impl Draft<'_> {
                 return Ok(Some(self.add_inode(&newborn)));
             }
             Step::Link(ino) => return Ok(Some(self.link(*ino)?)),
-            Step::Unlink(ino) => self.unlink(*ino)?,
+            Step::Unlink(ino) => return Ok(Some(self.unlink(*ino)?)),
             Step::Move { ino, to } => {
                 let mut attr = self.load_named(*ino)?;
                 if attr.kind == Kind::Directory {
@@ -151,7 +151,7 @@ impl Draft<'_> {
         Ok(attr)
     }
 
-    fn unlink(&mut self, ino: Ino) -> Result<(), Obstacle> {
+    fn unlink(&mut self, ino: Ino) -> Result<Attr, Obstacle> {
         let mut attr = self.load_named(ino)?;
         attr.nlink -= 1;
         if attr.kind == Kind::Directory {
@@ -166,7 +166,7 @@ impl Draft<'_> {
             self.effects.orphaned = true;
         }
         self.store_attr(&mut attr);
-        Ok(())
+        Ok(attr)
     }
 
     /// An inode that a name pointed to when the change was planned.

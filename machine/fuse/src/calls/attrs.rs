@@ -27,6 +27,7 @@ impl Server {
         // Only `lseek` names a handle. A permission check looks just like a `stat`.
         let need = if getattr_flags & abi::GETATTR_FH != 0 { Need::Size } else { Need::Rights };
         self.grants.pass_gate(request.ino()).await;
+        self.copies.await_raised_links(request.header.pid, request.ino()).await;
         let mut stat = self.stat(request.ino()).await?;
         if self.tree.admit(request.header.pid, &stat.attr).await? {
             stat = self.stat(request.ino()).await?;
@@ -40,6 +41,10 @@ impl Server {
             self.copies.renew(&stat.attr, need).await;
             // Its token may have been recalled meanwhile.
             stat = self.stat(request.ino()).await?;
+        }
+        let nlink = self.copies.links_for(request.header.pid, &stat.attr);
+        if nlink != stat.attr.nlink {
+            stat = Stat { attr: Attr { nlink, ..stat.attr }, keep_until: None };
         }
         Ok(self.attr_reply(request.header.pid, stat))
     }

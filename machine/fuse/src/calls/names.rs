@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Attr, Kind, Lookup, Named, NewInode, SetAttr, Stat};
+use larkfs_client::{Attr, Kind, Lookup, Named, NewInode, SetAttr, Stat, Unlinked};
 use rustix::io::Errno;
 
 use super::Server;
 use super::records::{kind_of, permissions_of};
 use crate::caller::{self, Phase};
 use crate::errno::Result;
-use crate::moves::Place;
+use crate::moves::{LastLookup, Place};
 use crate::tree::Location;
 use crate::wire::abi::{
     BatchForgetIn, EntryOut, ForgetIn, ForgetOne, LinkIn, MkdirIn, MknodIn, Rename2In, RenameIn, op,
@@ -24,40 +24,79 @@ impl Server {
         let (dir, name, thread) = (request.ino(), request.name()?, request.header.pid);
         let (place, arrival) = (Place::new(dir, &name), self.moves.borrow().arrival(self.host.now()));
         let question = self.tree.question(Location { parent: dir, name: name.clone() });
-        let may_need_double = |attr: &Attr| match attr.kind {
-            Kind::Directory => is_in_double || self.tree.is_elsewhere(attr.ino, &question.location),
-            _ => self.moves.borrow().has_other_name(place, attr, arrival),
-        };
         let (mut reply, mut phase) = (Reply::default(), None);
         loop {
-            let found = self.client.lookup(dir, &name).await?;
-            if let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = found
-                && may_need_double(&attr)
-            {
-                let is_renaming = caller::is_renaming(thread);
-                let needs_double = match (attr.kind, is_renaming, phase) {
-                    (Kind::Directory, Some(_), Some(Phase::Creating)) => true,
-                    (Kind::Directory, Some(is_renaming), Some(phase)) => {
-                        is_renaming && phase != Phase::Walking
-                    }
-                    (Kind::Directory, ..) | (_, None, _) => {
-                        phase = Some(caller::phase(&self.host, thread).await);
-                        // What was found may have been recalled meanwhile.
-                        continue;
-                    }
-                    (_, Some(is_renaming), _) => is_renaming,
-                };
-                if needs_double {
-                    self.note_in_tree(&mut reply, thread, &question, None);
-                    self.tree.note_double(attr.ino, &question.location);
-                    let Ino(nodeid) = self.moves.borrow_mut().make_double(attr.ino);
-                    reply.push(&EntryOut { nodeid, ..self.entry(&attr) });
-                    return Ok(reply);
-                }
+            let mut found = self.client.lookup(dir, &name).await?;
+            let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = found else {
+                self.push_lookup(&mut reply, thread, &question, found);
+                return Ok(reply);
+            };
+            // After each wait, what was found may have been recalled.
+            if self.copies.is_raising_links(attr.ino) {
+                self.copies.await_raised_links(thread, attr.ino).await;
+                continue;
             }
-            self.push_lookup(&mut reply, thread, &question, found);
+            let is_directory = attr.kind == Kind::Directory;
+            let may_have_moved = match is_directory {
+                true => is_in_double || self.tree.is_elsewhere(attr.ino, &question.location),
+                false => self.moves.borrow().has_other_name(place, &attr, arrival),
+            };
+            let is_renaming = if may_have_moved { caller::is_renaming(thread) } else { Some(false) };
+            let needs_double = match (is_renaming, phase) {
+                (Some(is_renaming), _) if !may_have_moved || !is_directory => is_renaming,
+                // The kernel cannot move a directory from inside a `rename`, and `mkdir` would not try again.
+                (Some(is_renaming), Some(phase)) => {
+                    phase == Phase::Creating || is_renaming && phase != Phase::Walking
+                }
+                _ => {
+                    phase = Some(caller::phase(&self.host, thread).await);
+                    continue;
+                }
+            };
+            let mut number = attr.ino;
+            if needs_double {
+                number = self.number_in_rename(thread, &question.location, &attr).await;
+                found = Lookup::Found(Named { stat: Stat { attr, keep_until: None }, keep_until: None });
+            }
+            if may_have_moved || !is_directory && attr.nlink > 1 {
+                let (location, at) = (question.location.clone(), self.host.now());
+                self.moves
+                    .borrow_mut()
+                    .note_lookup(thread, LastLookup { location, ino: attr.ino, number, at });
+            }
+            if number == attr.ino {
+                self.push_lookup(&mut reply, thread, &question, found);
+            } else {
+                self.note_in_tree(&mut reply, thread, &question, None);
+                self.tree.note_double(attr.ino, &question.location);
+                reply.push(&EntryOut { nodeid: number.0, ..self.entry(&attr) });
+            }
             return Ok(reply);
         }
+    }
+
+    /// A new double, unless both names of the rename really do lead to one inode. Linux then does nothing, and checks
+    /// no permissions, so the second lookup must get the same number as the first.
+    async fn number_in_rename(&self, thread: u32, location: &Location, attr: &Attr) -> Ino {
+        let first = self.moves.borrow().last_lookup(thread, attr.ino, self.host.now());
+        if let Some(LastLookup { location: Location { parent, name }, number, .. }) = first {
+            let is_same_inode = match (parent, &name) == (location.parent, &location.name) {
+                true => number != attr.ino,
+                false => {
+                    attr.kind != Kind::Directory
+                        && attr.nlink > 1
+                        && self.leads_to(parent, &name, attr.ino).await
+                }
+            };
+            if is_same_inode {
+                return number;
+            }
+        }
+        self.moves.borrow_mut().make_double(attr.ino)
+    }
+
+    async fn leads_to(&self, dir: Ino, name: &[u8], ino: Ino) -> bool {
+        self.client.lookup(dir, name).await.is_ok_and(|found| found.ino() == Some(ino))
     }
 
     /// The kernel has dropped inodes from its cache.
@@ -101,6 +140,7 @@ impl Server {
         let linked = self.client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
         let (mut reply, attr, thread) = (Reply::default(), linked.stat.attr, request.header.pid);
         let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
+        self.copies.note_link(&attr);
         reply.push(&self.entry(&attr));
         Ok(reply)
     }
@@ -108,23 +148,33 @@ impl Server {
     pub(super) async fn remove(&self, mut request: Request) -> Result<Reply> {
         let name = request.name()?;
         self.require_removable(request.header, request.ino(), &name).await?;
-        let reply = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
+        let (reply, victim) = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
         let _changing = self.tree.begin_own_change();
-        match request.header.opcode {
-            op::RMDIR => self.client.rmdir(request.ino(), &name).await?,
-            _ => self.client.unlink(request.ino(), &name).await?,
+        if request.header.opcode == op::RMDIR {
+            self.client.rmdir(request.ino(), &name).await?;
+            self.tree.removed(&Location { parent: request.ino(), name });
+        } else {
+            self.end_unlink(victim, self.client.unlink_and_count(request.ino(), &name).await?).await;
         }
-        self.tree.removed(&Location { parent: request.ino(), name });
         Ok(reply)
     }
 
-    /// Returns the answer to give once the name has been taken from its inode.
-    fn begin_unlink(&self, thread: u32, place: Place) -> Reply {
-        let mut reply = Reply::default();
-        if let Some(ino) = self.moves.borrow().inode_at(place) {
+    /// Returns the answer to give once the name has gone, and the file that the kernel will take it from.
+    fn begin_unlink(&self, thread: u32, place: Place) -> (Reply, Option<Ino>) {
+        let (mut reply, victim) = (Reply::default(), self.moves.borrow().file_at(place));
+        if let Some(ino) = victim {
             self.copies.begin_unlink(ino, self.grants.follow(thread, &mut reply));
         }
-        reply
+        (reply, victim)
+    }
+
+    /// Another node may have given the name to another file, since the kernel looked it up.
+    async fn end_unlink(&self, victim: Option<Ino>, unlinked: Option<Unlinked>) {
+        if let Some(ino) = victim.or(unlinked.map(|it| it.ino))
+            && unlinked != Some(Unlinked { ino, links_left: 0 })
+        {
+            self.copies.keep_linked(ino).await;
+        }
     }
 
     pub(super) async fn rename(&self, mut request: Request) -> Result<Reply> {
@@ -140,20 +190,22 @@ impl Server {
         self.require_removable(request.header, request.ino(), &name).await?;
         self.require_removable(request.header, new_dir, &new_name).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
-        let reply = self.begin_unlink(request.header.pid, to);
+        let (reply, victim) = self.begin_unlink(request.header.pid, to);
         let seen = self.moves.borrow().inode_at(from);
         let _changing = self.tree.begin_own_change();
-        self.client.rename(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        let replaced =
+            self.client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        self.end_unlink(victim, replaced).await;
         // The kernel gives the new name to the inode that it saw under the old, which another node may
         // have replaced since. A walk that is past the gate would find it there, so the name must run out first.
         if self.grants.has_name(request.ino(), &name)
-            && !matches!(self.client.lookup(new_dir, &new_name).await, Ok(Lookup::Found(it)) if Some(it.stat.attr.ino) == seen)
+            && !self.leads_to(new_dir, &new_name, seen.unwrap_or_default()).await
         {
             while self.grants.has_name(request.ino(), &name) {
                 self.host.sleep(RUNNING_OUT_LOOK_INTERVAL).await;
             }
         }
-        self.moves.borrow_mut().renamed(from, to);
+        self.moves.borrow_mut().renamed(request.header.pid, from, to);
         // If the new parent is a double, the kernel's tree has the directory below that, and needs a repair.
         self.tree.renamed(
             &Location { parent: request.ino(), name: name.clone() },

@@ -57,7 +57,10 @@ impl Server {
         self.note_in_tree(reply, thread, question, attr);
         let is_in_place = attr.is_none_or(|attr| !self.tree.is_elsewhere(attr.ino, &question.location));
         let (mut entry, keep_until) = match found {
-            Lookup::Absent { keep_until } => (EntryOut::default(), keep_until),
+            Lookup::Absent { keep_until } => {
+                self.moves.borrow_mut().vacated(Place::new(dir, name));
+                (EntryOut::default(), keep_until)
+            }
             Lookup::Found(Named { stat, keep_until }) => {
                 let has_other_name =
                     self.moves.borrow_mut().given(Place::new(dir, name), &stat.attr, self.host.now());

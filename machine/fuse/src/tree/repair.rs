@@ -5,7 +5,6 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, Instant};
-use larkfs_client::Lookup;
 use rustix::io::Errno;
 
 use super::table::State;
@@ -243,7 +242,7 @@ impl Tree {
 
     /// Looking the name up is also what makes its manager announce the directory's next move to this node.
     async fn leads_to(&self, Location { parent, name }: &Location, ino: Ino) -> bool {
-        matches!(self.client.lookup(*parent, name).await, Ok(Lookup::Found(it)) if it.stat.attr.ino == ino)
+        self.client.lookup(*parent, name).await.is_ok_and(|found| found.ino() == Some(ino))
     }
 
     /// A directory records its parent but not its name, which only the parent's listing has.
