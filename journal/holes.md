@@ -15,4 +15,5 @@ other change to that file; a new manager finishes what it finds. The cleaner nee
 stays inside the hole. An ordinary truncation is still one entry.
 
 Left as it was: a commit that *overwrites* many small extents removes them in its own entry. That is bounded by the commit's
-bytes, and is refused if the entry would pass 32 MiB.
+bytes, and is refused if the entry would pass 32 MiB. That turned out to be a serious mistake, and the recorded hole has since
+become a special case of pending writes (`shard/pending.rs`, [bounded-work.md](bounded-work.md)).

@@ -40,4 +40,4 @@ path is not used: the replica is rebuilt from the new state, so a new member and
 
 ## Known limits
 - Stamps seen of others are saved with the next frame or checkpoint, so a power cut can lose them. [old-disks.md](old-disks.md) says what is left then.
-- A read that misses the kernel's cache holds up the node's logic for one disk access.
+- A read that misses the kernel's cache held up the node's logic for one disk access, until [cold-metadata.md](cold-metadata.md).

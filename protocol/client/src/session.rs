@@ -69,6 +69,8 @@ struct State {
     tokens: RefCell<Tokens>,
     invalidations: PendingInvalidations,
     sweeping: Cell<bool>,
+    /// Whether a task is cutting the token table down to its bound.
+    evicting: Cell<bool>,
 }
 
 impl Session {
@@ -86,6 +88,7 @@ impl Session {
             tokens: RefCell::default(),
             invalidations: PendingInvalidations::new(view.host(), files),
             sweeping: Cell::new(false),
+            evicting: Cell::new(false),
         }));
         let (holder, opener) = (session.clone(), session.clone());
         view.rpc().serve(move |_, recall| holder.clone().answer_recall(recall));

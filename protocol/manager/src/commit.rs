@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkfs_base::{LeaseId, Timestamp};
-use larkfs_host::Work;
+use larkfs_host::{Budget, Work};
 use larkfs_meta::{Redirect, Refusal, Token};
 use larkfs_replica::Batch;
 use larkfs_shard::{Draft, Effects, Obstacle};
@@ -21,6 +21,9 @@ use crate::Manager;
 /// How long a change waits for another's intent. It may have intents of its own standing in other
 /// shards, so giving up and starting over is what breaks a deadlock.
 const INTENT_WAIT_MAX: Duration = Duration::from_millis(50);
+/// For each of a shard's two budgets.
+const WRITES_IN_FLIGHT_MAX: usize = 8192;
+const SMALL_CHANGE_WRITES_MAX: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -34,6 +37,26 @@ pub enum Failure {
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Failure {
         Failure::Obstacle(refusal.into())
+    }
+}
+
+/// Bounds the writes that are proposed and not yet applied, because a sync that ends late commits them all in one turn.
+/// Large changes have a budget of their own, so that no small change queues behind them.
+pub(crate) struct WritesInFlight {
+    of_small_changes: Budget,
+    of_large_changes: Budget,
+}
+
+impl Default for WritesInFlight {
+    fn default() -> WritesInFlight {
+        let budget = || Budget::new(WRITES_IN_FLIGHT_MAX);
+        WritesInFlight { of_small_changes: budget(), of_large_changes: budget() }
+    }
+}
+
+impl WritesInFlight {
+    fn budget_for(&self, batch: &Batch) -> &Budget {
+        if batch.len() <= SMALL_CHANGE_WRITES_MAX { &self.of_small_changes } else { &self.of_large_changes }
     }
 }
 
@@ -81,10 +104,13 @@ impl Manager {
     ) -> Result<T, Failure> {
         self.unblocked.wait_until(|| self.roll_called.get()).await;
         let mut withheld = Withheld { manager: self, tokens: BTreeSet::new() };
+        let mut reserved = None;
         loop {
             let (planned, batch, effects) = self.draft(now, &plan).await;
+            let room = reserved.take();
             let is_free = || !self.prepared.borrow().values().any(|prepared| effects.must_wait_for(prepared));
             if !is_free() {
+                drop(room);
                 let freed = self.host().timeout(INTENT_WAIT_MAX, self.unblocked.wait_until(is_free)).await;
                 freed.map_err(|_| Obstacle::Retry)?;
                 continue;
@@ -97,10 +123,16 @@ impl Manager {
                 !tokens.is_empty()
             });
             if holders.is_empty() {
+                let budget = self.in_flight.budget_for(&batch);
+                let Some(_room) = room.or_else(|| budget.try_take(batch.len())) else {
+                    reserved = Some(budget.take(batch.len()).await);
+                    continue;
+                };
                 proposed(&planned);
                 self.propose(batch, &effects).await?;
                 return Ok(planned);
             }
+            drop(room);
             for token in holders.values().flatten().collect::<BTreeSet<_>>() {
                 self.tokens.borrow_mut().note_recall(token, self.host().now());
             }

@@ -13,6 +13,7 @@ use larkfs_meta::{Router, Serial, Term, Token};
 use larkfs_replica::Leader;
 use larkfs_shard::{Effects, State, Ticket};
 
+use crate::commit::WritesInFlight;
 use crate::doubt::Proposals;
 use crate::lock_waits::LockWaits;
 use crate::openers::Openers;
@@ -40,6 +41,7 @@ pub struct Manager {
     /// Intents, from when they are proposed until their resolution is applied.
     pub(crate) prepared: RefCell<BTreeMap<Ticket, Effects>>,
     pub(crate) proposals: RefCell<Proposals>,
+    pub(crate) in_flight: WritesInFlight,
     pub(crate) proposal_applied: Signal,
     /// Transactions that this manager coordinates, and may yet commit.
     pub(crate) undecided: RefCell<BTreeSet<Serial>>,
@@ -75,6 +77,7 @@ impl Manager {
             unreachable: RefCell::default(),
             prepared: RefCell::default(),
             proposals: RefCell::default(),
+            in_flight: WritesInFlight::default(),
             proposal_applied: Signal::default(),
             undecided: RefCell::default(),
             merging: RefCell::default(),

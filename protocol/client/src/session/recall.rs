@@ -16,14 +16,33 @@ use super::tokens::{Held, Ticket};
 use crate::Forgetting;
 
 /// A node may hold a hundred thousand tokens. Letting go of them all in one step would hold its lock for too long.
-pub(super) const TOKENS_PER_STEP_MAX: usize = 512;
+const TOKENS_PER_STEP_MAX: usize = 512;
 
 impl Session {
     pub(super) fn learn<T>(&self, call: Ticket, answer: &Answer<T>) -> Vec<Token> {
         let granted = self.0.tokens.borrow_mut().learn(call, answer, self.host().now());
-        let excess = self.0.tokens.borrow().excess();
-        self.give_back(excess);
+        if self.0.tokens.borrow().is_over_bound() && !self.0.evicting.replace(true) {
+            self.host().spawn(self.clone().evict());
+        }
         granted
+    }
+
+    async fn evict(self) {
+        while self.0.tokens.borrow().is_over_bound() {
+            self.host().give_way().await;
+            self.host().charge(Work::Items(self.0.tokens.borrow().len()));
+            let oldest = self.0.tokens.borrow().least_recently_used();
+            self.give_back_in_steps(oldest, |_| false).await;
+        }
+        self.0.evicting.set(false);
+    }
+
+    /// Keeps those that are needed when their step comes.
+    pub(super) async fn give_back_in_steps(&self, tokens: Vec<Token>, is_needed: impl Fn(&Token) -> bool) {
+        for step in tokens.chunks(TOKENS_PER_STEP_MAX) {
+            self.host().give_way().await;
+            self.give_back(step.iter().filter(|token| !is_needed(token)).cloned().collect());
+        }
     }
 
     /// False if `term` is over.
@@ -137,7 +156,7 @@ impl Session {
     }
 
     /// Lets go of tokens, and tells their managers in the background.
-    pub(super) fn give_back(&self, tokens: Vec<Token>) {
+    fn give_back(&self, tokens: Vec<Token>) {
         let mut by_shard: BTreeMap<ShardId, Vec<(Token, Serial)>> = BTreeMap::new();
         for (token, serial) in self.let_go(tokens) {
             by_shard.entry(token.ino().shard()).or_default().push((token, serial));

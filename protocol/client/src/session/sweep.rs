@@ -9,7 +9,6 @@ use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_meta::{Change, Token};
 
-use super::recall::TOKENS_PER_STEP_MAX;
 use super::{Order, Session};
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
@@ -42,10 +41,7 @@ impl Session {
     async fn sweep(&self) {
         let idle = self.0.tokens.borrow().unused_for(TOKEN_IDLE_MAX, self.host().now());
         let is_needed = |token: &Token| matches!(token, Token::Pages(ino) | Token::Size(ino) if self.0.files.is_open(*ino));
-        for step in idle.chunks(TOKENS_PER_STEP_MAX) {
-            self.host().give_way().await;
-            self.give_back(step.iter().filter(|token| !is_needed(token)).cloned().collect());
-        }
+        self.give_back_in_steps(idle, is_needed).await;
         self.host().meters().set("client_tokens", self.0.tokens.borrow().len() as u64);
         self.leave_rolls(ROLL_IDLE_MAX).await;
     }

@@ -324,9 +324,13 @@ impl Tokens {
         self.held.iter().filter(|(_, held)| now - held.used >= idle).map(|(token, _)| token.clone()).collect()
     }
 
-    /// Once the cache is over its bound, the sixteenth of its tokens that were used longest ago.
-    pub fn excess(&self) -> Vec<Token> {
-        if self.bytes <= CACHE_BYTES_MAX {
+    pub fn is_over_bound(&self) -> bool {
+        self.bytes > CACHE_BYTES_MAX
+    }
+
+    /// The sixteenth of the tokens that were used longest ago, if the table is over its bound.
+    pub fn least_recently_used(&self) -> Vec<Token> {
+        if !self.is_over_bound() {
             return Vec::new();
         }
         // The kernel uses pages without telling us, so they go last.

@@ -223,3 +223,44 @@ fn a_node_drops_very_many_tokens_in_steps() {
     assert!(matches!(holder.run(async move |fs| fs.lookup(ROOT, b"69999").await), Ok(Lookup::Absent { .. })));
     assert_no_long_turn(&ws);
 }
+
+/// All that has piled up behind a slow sync commits at once.
+#[test]
+fn many_large_commits_on_slow_disks_are_not_applied_in_one_turn() {
+    let (world, ws) = cluster(8, 7);
+    let open = |number: usize| {
+        let station = &ws[number % ws.len()];
+        (station, station.open(station.save(ROOT, &format!("{number}"), Bytes::new()), Access::Write))
+    };
+    let files: Vec<_> = (0..42).map(open).collect();
+    ws.iter().for_each(|it| it.computer.set_disk_latency(Duration::from_millis(400)));
+    let save = |(station, file): (&Workstation, Handle)| {
+        let fs = station.node.client();
+        station.computer.spawn(async move {
+            for piece in 0..2000 {
+                fs.write(file, Place::At(MIB as u64 + piece * 9), Bytes::from_static(b"more")).await.unwrap();
+            }
+            fs.fsync(file).await.unwrap();
+        })
+    };
+    let saves: Vec<_> = files.into_iter().map(save).collect();
+    assert!(world.run_until(Duration::from_secs(60), || saves.iter().all(|it| it.is_ready())));
+    assert_no_long_turn(&ws);
+}
+
+#[test]
+fn a_full_token_table_is_cut_down_in_steps() {
+    let (_world, ws) = cluster(9, 5);
+    let dir = ws[0].mkdir(ROOT, "searched");
+    // The directory is too large to be listed unasked, so that each miss takes a token of its own.
+    ws[0].run(async move |fs| {
+        let make =
+            async |number| fs.make(dir, format!("{number:0250}").as_bytes(), new(Kind::Fifo)).await.unwrap();
+        stream::iter(0..3000).map(make).buffer_unordered(256).count().await
+    });
+    ws[1].run(async move |fs| {
+        let look = async |number| fs.lookup(dir, format!("missing {number}").as_bytes()).await.unwrap();
+        stream::iter(0..200_000).map(look).buffer_unordered(64).count().await
+    });
+    assert!(ws[1].calls() >= 200_000 && ws.iter().all(|it| it.computer.longest_turn() < TURN_MAX / 2));
+}
