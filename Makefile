@@ -1,7 +1,7 @@
 # `make demo` and `make test` first install whatever is missing.
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 
-.PHONY: audit build deb demo demo-down lint setup test test-long test-package
+.PHONY: audit build deb demo demo-down lint setup test test-long test-package test-stalls
 
 build: setup
 	cargo build --release --workspace
@@ -32,6 +32,17 @@ test-long: test-package
 	cargo test --release -p larkfs-client --test client -- --ignored
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs-lab --test check -- --ignored
+
+# Holds real processes to the promised waits while one node dies or is sick: 5 s for any call on another node, and
+# 500 ms more than usual for a call that needs nothing of the victim. The second run strikes the council's leader.
+# It needs root and a quiet host with 16 cores or more, and takes seven minutes once the programs are built.
+STALLS = target/release/larkfs-lab check --nodes=12 --workers=2 --pause-ms=30 --fault-seconds=7 \
+	--stall-seconds=5 --bystander-seconds=0.5
+SICK = lost-large-packets,lost-packets,no-tcp,hung-disk,crash-loop
+test-stalls: build
+	@scripts/setup tests
+	$(STALLS) --faults=calm,kill,clean-stop,pause,cut,power-loss,disk-errors,truncated-database,clone,$(SICK)
+	$(STALLS) --faults=calm,kill,cut,$(SICK) --at-leader
 
 # The package, on three containers that boot systemd. It needs root, and takes two minutes once the program is built.
 test-package: build

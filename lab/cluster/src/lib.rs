@@ -21,7 +21,7 @@ mod volume;
 
 pub use cluster::{Cluster, MAX_NODES, Options};
 pub use error::{Error, Result};
-pub use network::{Cut, Direction, Link, Traffic};
+pub use network::{Cut, Direction, Link, Packets, Traffic};
 pub use node::{Node, Scope};
 pub use skips::{has_root, skip};
 pub use volume::Volume;

@@ -46,10 +46,34 @@ pub enum Direction {
     Incoming,
 }
 
+/// Which packets a cut drops, of those that take its direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Packets {
+    #[default]
+    All,
+    LongerThan(u16),
+    /// At random.
+    Percent(u8),
+    Tcp,
+}
+
+impl Packets {
+    /// As a condition of an nftables rule.
+    fn condition(self) -> String {
+        match self {
+            Packets::All => String::new(),
+            Packets::LongerThan(bytes) => format!("ip length > {bytes}"),
+            Packets::Percent(percent) => format!("numgen random mod 100 < {percent}"),
+            Packets::Tcp => "ip protocol tcp".into(),
+        }
+    }
+}
+
 /// A silent cut: packets vanish, and nobody is told. The default cuts the node off wholly.
 #[derive(Clone, Debug, Default)]
 pub struct Cut {
     pub direction: Direction,
+    pub packets: Packets,
     /// The peers that it is cut from; none means all.
     pub peers: Vec<usize>,
 }
@@ -209,7 +233,8 @@ impl Router {
             if let Some(cut) = cut.filter(|cut| [Direction::Both, direction].contains(&cut.direction)) {
                 let peers: Vec<_> = cut.peers.iter().map(|&peer| Router::ip(peer).to_string()).collect();
                 let peers = if peers.is_empty() { "0.0.0.0/0".into() } else { peers.join(", ") };
-                script += &format!("add rule ip lab {chain} ip {peer_field} {{ {peers} }} drop\n");
+                let packets = cut.packets.condition();
+                script += &format!("add rule ip lab {chain} ip {peer_field} {{ {peers} }} {packets} drop\n");
             }
         }
         self.filter(&script)

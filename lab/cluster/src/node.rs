@@ -98,8 +98,13 @@ impl Node<'_> {
 
     /// What an operator's command prints here with `--json`.
     pub fn ask(&self, verb: &str) -> Result<serde_json::Value> {
+        self.ask_about(verb, &self.mount())
+    }
+
+    /// Likewise, for a command that takes a path on this node's mount.
+    pub fn ask_about(&self, verb: &str, path: &Path) -> Result<serde_json::Value> {
         let mut command = self.command(self.cluster.binary());
-        match run_with(command.args([verb, "--json"]).arg(self.mount()), "", PROBE_LIMIT) {
+        match run_with(command.args([verb, "--json"]).arg(path), "", PROBE_LIMIT) {
             Ok(report) => serde_json::from_str(&report).at(&self.mount()),
             // An unhealthy verdict comes with a failing exit code.
             Err(Error::Command { command, output }) => {
@@ -389,6 +394,33 @@ impl Node<'_> {
         }
         self.wipe()?;
         copy_tree(&self.disk_copy(), &self.data_dir())
+    }
+
+    /// Cuts the end off the metadata's database, in the disk of a node that is not running.
+    pub fn truncate_database(&self) -> Result<()> {
+        let path = self.data_dir().join("raft.db");
+        let file = File::options().write(true).open(&path).at(&path)?;
+        file.set_len(fastrand::u64(..=file.metadata().at(&path)?.len() / 2)).at(&path)
+    }
+
+    /// Starts a second node, at another port, on the disk that `copy_disk` kept. Returns its exit status.
+    pub fn run_clone(&self) -> Result<Option<i32>> {
+        let (mount, mut address) = (self.dir().join("clone-mount"), self.address());
+        fs::create_dir_all(&mount).at(&mount)?;
+        address.set_port(address.port() + 1);
+        let mut command = self.command("timeout");
+        command.arg(EXIT_LIMIT.as_secs().to_string()).arg(self.cluster.binary()).arg("node");
+        command.args([format!("--listen={address}"), format!("--join={}", self.address())]);
+        command.arg("--data").arg(self.disk_copy()).arg("--mount").arg(mount);
+        command.arg("--key-file").arg(self.cluster.key_file());
+        Ok(command.output().at(self.cluster.binary())?.status.code())
+    }
+
+    /// Whether this node's status names `other` as sick.
+    pub fn reports_sick(&self, other: &Node) -> Result<bool> {
+        let (status, name) = (self.status()?, format!("node-{} ", other.index));
+        let mut concerns = status["concerns"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
+        Ok(concerns.any(|concern| concern.starts_with(&name) && concern.contains("is sick")))
     }
 
     fn disk_copy(&self) -> PathBuf {

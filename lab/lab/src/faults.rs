@@ -99,7 +99,7 @@ impl Fault {
                     (_, true) => Direction::Incoming,
                     _ => Direction::Both,
                 };
-                let cut = Cut { direction, peers: from };
+                let cut = Cut { direction, peers: from, ..Cut::default() };
                 targets.each(|node| node.cut(&cut))
             }
             Fault::Heal(targets) => targets.each(|node| node.heal()),

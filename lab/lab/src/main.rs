@@ -30,7 +30,7 @@ enum Verb {
     /// Measure the mounts of any file system
     Bench(bench::Bench),
     /// Record clients on real mounts while nodes fail, and check the promises
-    Check(check::Check),
+    Check(Box<check::Check>),
     /// Make the same random calls on real mounts and on a local directory, and compare every answer (needs root)
     Differential(differential::Differential),
     /// Run whole clusters under seeded faults, and check the promises

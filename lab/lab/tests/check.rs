@@ -51,6 +51,24 @@ fn disks_that_lose_power_fail_stall_or_fill_break_no_promise() {
 }
 
 #[test]
+fn nodes_that_are_sick_are_named_and_break_no_promise() {
+    if may(&["unshare", "--net", "true"], "network namespaces") {
+        drill("lost-large-packets,crash-loop", &[]);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn every_sickness_of_the_councils_leader_is_named_and_breaks_no_promise() {
+    if may(&["losetup", "--find"], "loop devices")
+        && may(&["unshare", "--net", "--mount", "true"], "namespaces")
+    {
+        let faults = "lost-large-packets,lost-packets,no-tcp,hung-disk,crash-loop,truncated-database,clone";
+        drill(faults, &["--at-leader", "--fault-seconds=20"]);
+    }
+}
+
+#[test]
 fn a_death_on_full_disks_with_the_cleaner_running_breaks_no_promise() {
     let report =
         drill("pause,kill,pause", &["--capacity=16MiB", "--file-kib=4096", "--keep=100", "--may-fill"]);

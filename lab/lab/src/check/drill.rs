@@ -3,17 +3,21 @@
 use std::fs;
 use std::ops::Range;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use larkfs_check::{Call, Line, Nanos, Outage, OutageKind, PosixMount, Recording, Reply};
-use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Scope};
+use larkfs_cluster::{Cluster, Cut, Direction, Link, Node, Packets, Scope};
 use larkfs_sim::SIGNS_OF_FORGETTING;
 
 /// Long enough for every node to have saved something.
 const A_WHILE: Duration = Duration::from_millis(2500);
 const GUARD_TIME: Duration = Duration::from_millis(500);
 const SLOW_LINK: Link = Link::BitsPerSecond(2_000_000);
+const NAMING_POLL: Duration = Duration::from_millis(500);
+const NAMING_LIMIT: Duration = Duration::from_secs(180);
+/// On which systemd does not start the node again.
+const CLONE_EXIT_CODE: i32 = 78;
 const BITS_FLIPPED: usize = 300;
 const FLICKERS: usize = 3;
 const POWER_ON_GAP_MAX: Duration = Duration::from_millis(700);
@@ -67,23 +71,48 @@ pub enum Drill {
     KeyChange,
     /// A whole zone is killed. The others must go on, and return to "ok" without it
     ZoneLoss,
+    /// A link drops all packets of over 1,000 bytes. This and the next four last until status names the node as sick
+    LostLargePackets,
+    /// A link drops 30% of its packets
+    LostPackets,
+    /// A firewall lets only datagrams through
+    NoTcp,
+    /// A disk finishes no write
+    HungDisk,
+    /// A node is killed soon after each of its starts
+    CrashLoop,
+    /// A node restarts with most of its metadata's database cut off
+    TruncatedDatabase,
+    /// A copy of a node's disk is started again and again. It must be refused, and the node must keep its lease
+    Clone,
 }
 
 impl Drill {
     pub fn needs_links(self) -> bool {
         use Drill::*;
         matches!(self, Cut | KillCallers | OneWayCut | PartialCut | Partition | SlowLink)
+            || matches!(self, LostLargePackets | LostPackets | NoTcp)
     }
 
     pub fn needs_volumes(self) -> bool {
         use Drill::*;
-        matches!(self, PowerLoss | Blackout | Flicker | DiskErrors | StalledDisk | FullDisk | OldImage)
+        matches!(
+            self,
+            PowerLoss | Blackout | Flicker | DiskErrors | StalledDisk | HungDisk | FullDisk | OldImage
+        )
     }
 
     /// Whether it can destroy what a node has synced.
     fn destroys(self) -> bool {
         use Drill::*;
         matches!(self, BitFlips | OldDisk | OldImage | Wipe | GoneForGood | Retire | Forget | ZoneLoss)
+            || self == TruncatedDatabase
+    }
+
+    /// Whether the cluster must find out that the victim is sick.
+    fn sickens(self) -> bool {
+        use Drill::*;
+        matches!(self, LostLargePackets | LostPackets | NoTcp | HungDisk | CrashLoop)
     }
 
     fn victims(self, cluster: &[Node]) -> usize {
@@ -102,14 +131,15 @@ impl Drill {
         use Drill::*;
         use OutageKind::*;
         match self {
-            Calm | FullDisk | BitFlips => &[],
+            Calm | FullDisk | BitFlips | Clone => &[],
+            LostLargePackets | LostPackets | NoTcp | HungDisk => &[Absence],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
             KillCallers => &[Absence, Crash],
             Suspend => &[Absence, GuardFrozen],
             Kill | KillLeader | CleanStop | DiskErrors | OldDisk | OldImage | Wipe | GoneForGood | Retire => {
                 &[Crash]
             }
-            Forget | KeyChange => &[Crash],
+            Forget | KeyChange | CrashLoop | TruncatedDatabase => &[Crash],
             TwoDown | ThreeDown | KillAll | PowerLoss | Blackout | Flicker | ZoneLoss => {
                 &[Crash, GuardKilled]
             }
@@ -121,16 +151,18 @@ impl Drill {
         cluster: &Cluster,
         recording: &Recording,
         span: Duration,
+        at_leader: bool,
         earlier: &[Struck],
         kill_callers: impl FnOnce(usize) -> Result<()>,
     ) -> Result<Struck> {
         // A save survives the loss of one disk, so the last loss must have been made good.
-        if self.destroys() {
+        // And of too many nodes that are sick at once, none is quarantined.
+        if self.destroys() || self.sickens() {
             cluster.wait_redundant()?;
         }
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
-        if self == Drill::KillLeader {
+        if at_leader || self == Drill::KillLeader {
             nodes
                 .sort_by_cached_key(|node| !node.status().is_ok_and(|it| it["node"] == it["council_leader"]));
         }
@@ -156,6 +188,8 @@ impl Drill {
             }
             match self {
                 Drill::KeyChange => change_key(cluster, victims[0], others, span)?,
+                Drill::Clone => start_clones(victims[0], span)?,
+                _ if self.sickens() => self.hold_until_named(victims[0], others[0], span)?,
                 _ => sleep(span),
             }
             if self == Drill::KillCallers {
@@ -170,14 +204,17 @@ impl Drill {
             recording.note(Line::Outage(Outage { node, kind, from, until }));
         }
         outcome?;
-        let struck = Struck { drill: self, victims: indexes, during: from..until };
+        let struck =
+            Struck { drill: self, victims: indexes, during: from..until, bystander_wait: Duration::ZERO };
         for node in &nodes {
             ensure!(node.pid().is_some(), "node {} ended by itself", node.index());
             let (index, counters) = (node.index(), &node.ask("meters")?["counters"]);
             let lost = &counters["replica_lost_entries"];
             ensure!(lost.is_null(), "node {index} took part without entries that it had acknowledged");
-            let is_sound = !(earlier.iter().chain([&struck]))
-                .any(|run| matches!(run.drill, Drill::OldDisk | Drill::OldImage) && run.victims == [index]);
+            let is_sound = !(earlier.iter().chain([&struck])).any(|run| {
+                matches!(run.drill, Drill::OldDisk | Drill::OldImage | Drill::TruncatedDatabase)
+                    && run.victims == [index]
+            });
             let forgot = SIGNS_OF_FORGETTING.iter().find(|&&sign| is_sound && !counters[sign].is_null());
             ensure!(forgot.is_none(), "the sound disk of node {index} forgot a promise: {forgot:?}");
         }
@@ -186,10 +223,16 @@ impl Drill {
 
     fn strike(self, victims: &[Node], others: &[Node]) -> larkfs_cluster::Result<()> {
         let node = victims[0];
-        let from = |peers| Cut { direction: Direction::Both, peers: indexes(peers) };
+        let from = |peers| Cut { peers: indexes(peers), ..Cut::default() };
+        let drop_only = |packets| node.cut(&Cut { packets, ..Cut::default() });
         match self {
             Drill::Kill | Drill::KillLeader | Drill::GoneForGood => node.kill(Scope::NodeOnly),
-            Drill::Calm | Drill::KeyChange => Ok(()),
+            Drill::Calm | Drill::KeyChange | Drill::CrashLoop => Ok(()),
+            Drill::LostLargePackets => drop_only(Packets::LongerThan(1000)),
+            Drill::LostPackets => drop_only(Packets::Percent(30)),
+            Drill::NoTcp => drop_only(Packets::Tcp),
+            Drill::TruncatedDatabase => node.kill(Scope::NodeOnly).and_then(|()| node.truncate_database()),
+            Drill::Clone => node.copy_disk(),
             Drill::Forget => {
                 let id = node.status()?["node"].as_u64().unwrap_or_default();
                 node.kill(Scope::NodeOnly).and_then(|()| others[0].forget(id))
@@ -224,13 +267,13 @@ impl Drill {
             Drill::Cut | Drill::KillCallers => node.cut(&Cut::default()),
             Drill::OneWayCut => {
                 let direction = if fastrand::bool() { Direction::Outgoing } else { Direction::Incoming };
-                node.cut(&Cut { direction, peers: Vec::new() })
+                node.cut(&Cut { direction, ..Cut::default() })
             }
             Drill::PartialCut => node.cut(&from(&victims[1..])),
             Drill::Partition => victims.iter().try_for_each(|node| node.cut(&from(others))),
             Drill::SlowLink => node.throttle(Some(SLOW_LINK)),
             Drill::DiskErrors => node.volume()?.cut_power(),
-            Drill::StalledDisk => node.volume()?.stall(),
+            Drill::StalledDisk | Drill::HungDisk => node.volume()?.stall(),
             Drill::FullDisk => node.volume()?.fill(),
             Drill::BitFlips => node.flip_bits(BITS_FLIPPED),
             Drill::OldDisk => {
@@ -247,6 +290,23 @@ impl Drill {
         }
     }
 
+    /// Lets the fault last for `span`, and until `observer` reports the victim as sick.
+    fn hold_until_named(self, victim: Node, observer: Node, span: Duration) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < span || !observer.reports_sick(&victim)? {
+            ensure!(
+                began.elapsed() < span + NAMING_LIMIT,
+                "status never named node {} as sick",
+                victim.index()
+            );
+            if self == Drill::CrashLoop {
+                crash_and_restart(victim)?;
+            }
+            sleep(NAMING_POLL);
+        }
+        Ok(())
+    }
+
     /// After a blackout, the others must start without the `late` ones.
     fn undo(self, cluster: &Cluster, victims: &[Node], late: usize) -> larkfs_cluster::Result<()> {
         let node = victims[0];
@@ -254,7 +314,7 @@ impl Drill {
             Drill::Pause | Drill::Suspend => return node.resume(),
             Drill::SlowLink => return node.throttle(None),
             _ if self.needs_links() => return victims.iter().try_for_each(Node::heal),
-            Drill::StalledDisk => return node.volume()?.unstall(),
+            Drill::StalledDisk | Drill::HungDisk => return node.volume()?.unstall(),
             Drill::FullDisk => return node.volume()?.unfill(),
             Drill::Calm | Drill::BitFlips => return Ok(()),
             Drill::PowerLoss | Drill::DiskErrors => {
@@ -289,14 +349,32 @@ fn change_key(cluster: &Cluster, victim: Node, others: &[Node], span: Duration) 
     for keys in [old.clone() + &new, new.clone() + &old, new.clone()] {
         fs::write(cluster.key_file(), keys)?;
         early.iter().try_for_each(Node::reload)?;
-        victim.kill(Scope::NodeOnly)?;
-        // A start clears away the guard, which must have done its work by then.
-        sleep(GUARD_TIME);
-        victim.start().and_then(|()| victim.wait_mounted())?;
+        crash_and_restart(victim)?;
         sleep(span / 2);
         late.iter().try_for_each(Node::reload)?;
     }
     Ok(())
+}
+
+fn crash_and_restart(node: Node) -> Result<()> {
+    node.kill(Scope::NodeOnly)?;
+    // A start clears away the guard, which must have done its work by then.
+    sleep(GUARD_TIME);
+    Ok(node.start().and_then(|()| node.wait_mounted())?)
+}
+
+fn start_clones(node: Node, span: Duration) -> Result<()> {
+    let leases_lost = || node.ask("meters").map(|meters| meters["counters"]["council_leases_lost"].as_u64());
+    let (began, lost_before) = (Instant::now(), leases_lost()?);
+    loop {
+        let code = node.run_clone()?;
+        ensure!(code == Some(CLONE_EXIT_CODE), "a clone of node {} ended with {code:?}", node.index());
+        sleep(GUARD_TIME);
+        if began.elapsed() >= span {
+            ensure!(leases_lost()? == lost_before, "a clone ended the lease of node {}", node.index());
+            return Ok(());
+        }
+    }
 }
 
 /// A drill that has been run.
@@ -304,6 +382,8 @@ pub struct Struck {
     pub drill: Drill,
     pub victims: Vec<usize>,
     pub during: Range<Nanos>,
+    /// The longest call that needed nothing of the victims, if such calls were timed.
+    pub bystander_wait: Duration,
 }
 
 fn indexes(nodes: &[Node]) -> Vec<usize> {

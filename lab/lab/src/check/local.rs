@@ -11,6 +11,7 @@ use clap::ValueEnum;
 use larkfs_check::{Event, History, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Link, Options, Scope};
 
+use super::bystanders;
 use super::drill::{Drill, Struck};
 use super::steps::{Load, read_records};
 use super::verdict::Verdict;
@@ -54,6 +55,13 @@ pub struct Local {
     /// Fail if a fault of one node holds a call on another for longer. Only for a host with cores to spare
     #[arg(long)]
     stall_seconds: Option<f64>,
+    /// Fail if a fault adds more than this to a call that needs nothing of its victim, beyond the longest such call
+    /// in the drill `calm`, which should come first. Each fault then waits for the cluster to be healthy
+    #[arg(long)]
+    bystander_seconds: Option<f64>,
+    /// Strike the council's leader each time, instead of any node
+    #[arg(long)]
+    at_leader: bool,
     #[command(flatten)]
     load: Load,
 }
@@ -127,7 +135,7 @@ impl Local {
         let mut records: Vec<PathBuf> = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).collect();
         records.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
         let history = History { may_fill: self.may_fill, ..History::merge(read_records(&records)?, 0) };
-        let timely = self.judge_stalls(&history, struck);
+        let timely = self.judge_stalls(&history, struck).and(self.judge_bystanders(struck));
         if let Err(stall) = &timely {
             verdict.note(stall.to_string());
         }
@@ -144,7 +152,7 @@ impl Local {
             };
             let Some(call) = history.longest_call(is_spared) else { continue };
             let seconds = |call: &Event| (call.ended - call.began) as f64 / 1e9;
-            println!("  {:12} {:>8.2} s  {:.100}", format!("{drill:?}"), seconds(call), call.to_string());
+            println!("  {:17} {:>8.2} s  {:.100}", format!("{drill:?}"), seconds(call), call.to_string());
             let judged = history.longest_call(|call| is_spared(call) && !call.found_no_room());
             let is_late = judged.zip(self.stall_seconds).is_some_and(|(call, max)| seconds(call) > max);
             if is_late && struck.iter().any(|run| run.drill == drill && run.victims.len() == 1) {
@@ -152,6 +160,20 @@ impl Local {
             }
         }
         ensure!(too_slow.is_empty(), "these faults stalled other nodes for too long: {too_slow:?}");
+        Ok(())
+    }
+
+    fn judge_bystanders(&self, struck: &[Struck]) -> Result<()> {
+        let Some(seconds) = self.bystander_seconds else { return Ok(()) };
+        let calm = struck.iter().filter(|run| run.drill == Drill::Calm).map(|run| run.bystander_wait).max();
+        let limit = calm.unwrap_or_default() + Duration::from_secs_f64(seconds);
+        println!("The longest call that needed nothing of the victim:");
+        for run in struck {
+            println!("  {:17} {:>8.2} s", format!("{:?}", run.drill), run.bystander_wait.as_secs_f64());
+        }
+        let late = struck.iter().filter(|run| run.victims.len() == 1 && run.bystander_wait > limit);
+        let late: Vec<Drill> = late.map(|run| run.drill).collect();
+        ensure!(late.is_empty(), "these faults held up calls that needed nothing of their victims: {late:?}");
         Ok(())
     }
 
@@ -167,19 +189,27 @@ impl Local {
         finish(vec![start("prepare", 0)?])?;
         let (mut recorders, faults) = (on_all("record")?, Recording::append_to(&dir.join("faults.jsonl"))?);
         let mut drills = self.faults.clone();
+        let bystanders =
+            self.bystander_seconds.map(|_| bystanders::prepare(cluster)).transpose()?.unwrap_or_default();
         for round in 0..self.rounds {
             // Later, a fault may end before or just as the others give up, or strike before they have recovered.
             let vary = |span: Duration| if round == 0 { span } else { span.mul_f64(fastrand::f64()) };
             for drill in &drills {
                 sleep(vary(BETWEEN_DRILLS));
                 let span = vary(Duration::from_secs(self.fault_seconds));
-                let run = drill.run(cluster, &faults, span, struck, |node| recorders[node].kill())?;
+                if !bystanders.is_empty() {
+                    cluster.wait_redundant()?;
+                }
+                let strike = || {
+                    drill.run(cluster, &faults, span, self.at_leader, struck, |node| recorders[node].kill())
+                };
+                let (run, bystander_wait) = bystanders::time_during(&bystanders, strike)?;
                 if run.drill == Drill::KillCallers {
                     // What the dead had asked for may still take effect, and a cell must have one writer.
                     sleep(BETWEEN_DRILLS);
                     recorders[run.victims[0]] = start("record", run.victims[0])?;
                 }
-                struck.push(run);
+                struck.push(Struck { bystander_wait, ..run });
             }
             fastrand::shuffle(&mut drills);
         }

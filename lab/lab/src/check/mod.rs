@@ -1,5 +1,6 @@
 //! `larkfs-lab check`: records clients on real mounts while nodes fail, and judges the record.
 
+mod bystanders;
 mod drill;
 mod local;
 mod steps;

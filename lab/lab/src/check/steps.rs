@@ -33,6 +33,9 @@ pub enum Step {
     ReadBack(Recorder),
     /// Delete the files that were kept, and wait until saving works
     MakeRoom(Recorder),
+    /// Be the program that times calls in one node's own directory
+    #[command(hide = true)]
+    Bystand { dir: PathBuf },
     /// Check merged records against the promises. A failing verdict is also written beside the first record
     Judge {
         #[arg(required = true)]
@@ -165,6 +168,7 @@ impl Step {
                 let (recording, dir, plan) = recorder.open()?;
                 recording.make_room(&dir, plan, recorder.node)?;
             }
+            Step::Bystand { dir } => super::bystanders::work(&dir)?,
             Step::Judge { records, skew_ms, crashed, absent, may_fill } => {
                 let mut history = History::merge(read_records(&records)?, skew_ms * 1_000_000);
                 for (nodes, kind) in [(crashed, OutageKind::Crash), (absent, OutageKind::Absence)] {
