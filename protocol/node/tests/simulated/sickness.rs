@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use larkfs_base::MIB;
-use larkfs_node::Verdict;
+use larkfs_base::{Ino, MIB};
+use larkfs_client::{Kind, NewInode, Place};
+use larkfs_node::{Node, Verdict};
 use larkfs_world::{Computer, DiskFaults, DiskHang, LinkFault};
 
-use crate::studio::{LOST_AFTER, Studio, seconds};
+use crate::studio::{LOST_AFTER, Studio, empty_file, seconds};
 
 /// One more than a group has, so that there is somewhere to rebuild.
 const NODES: usize = 13;
@@ -216,4 +217,49 @@ fn a_quarantined_node_is_put_back_on_duty_when_files_would_wait_for_it() {
     assert!(
         status.health == Verdict::Degraded && status.concerns.iter().any(|it| it.contains("still on duty"))
     );
+}
+
+/// Saves and reads more files than its cache holds, for some six seconds. Returns the time of its longest call.
+async fn save_and_read(node: Node, dir: Ino) -> Duration {
+    const FILES: usize = 8;
+    let (client, host, mut files, mut longest) =
+        (node.client(), node.view().host(), Vec::new(), Duration::ZERO);
+    for turn in 0..40 {
+        if turn < FILES {
+            files.push(client.create(dir, turn.to_string().as_bytes(), empty_file()).await.unwrap().1);
+        }
+        let began = host.now();
+        client.write(files[turn % FILES], Place::At(0), vec![1; MIB].into()).await.unwrap();
+        client.fsync(files[turn % FILES]).await.unwrap();
+        let saved = host.now();
+        client.read(files[(turn + 1) % files.len()], 0, MIB).await.unwrap();
+        longest = longest.max(saved - began).max(host.now() - saved);
+        host.sleep(host.jitter(seconds(0.2))).await;
+    }
+    longest
+}
+
+/// The victim stores their fragments, and is not yet known to be sick when it matters.
+#[test]
+fn a_sick_store_holds_up_no_save_or_read_for_half_a_second() {
+    let faults = [LinkFault::DropsLargePackets, LinkFault::BlocksConnections, LinkFault::Loses(0.3)];
+    for (victim, fault) in faults.map(Some).into_iter().chain([None]).enumerate() {
+        let (studio, mut programs) = (Studio::up(victim as u64, 8), Vec::new());
+        for index in (0..8).filter(|&index| index != victim) {
+            let (node, directory) = (studio.node(index), NewInode { kind: Kind::Directory, ..empty_file() });
+            let client = node.client();
+            let made = async move { client.make(Ino::ROOT, index.to_string().as_bytes(), directory).await };
+            let dir = studio.finish(studio.computers[index].spawn(made)).unwrap().stat.attr.ino;
+            if studio.map(0).shard(dir.shard()).unwrap().replicas[0].node != studio.id(victim) {
+                programs.push(studio.computers[index].spawn(save_and_read(node, dir)));
+            }
+        }
+        studio.run_for(seconds(2.0));
+        match fault {
+            Some(fault) => sicken_link(fault)(&studio.computers[victim]),
+            None => studio.computers[victim].hang_disk(DiskHang::Everything),
+        }
+        let longest = programs.into_iter().map(|program| studio.finish(program)).max().unwrap();
+        assert!(longest < seconds(0.5), "{fault:?}: {longest:?}");
+    }
 }
