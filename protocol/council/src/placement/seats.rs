@@ -1,5 +1,7 @@
 //! Choosing the council's seats: five nodes that are up, in as many zones as there are.
 
+use std::cmp::Reverse;
+
 use larkfs_base::{NodeId, ReplicaId};
 use larkfs_map::{ClusterMap, Standing};
 
@@ -57,13 +59,23 @@ fn spread_zones(map: &ClusterMap, seats: &mut [NodeId]) {
     }
 }
 
-/// Among equals, the node that has held its lease longest.
+/// The best node for a seat beside `others`: first by its zone, and then by when it was started.
+///
+/// Machines that were started together are likely to be rebooted together, so the seats keep their distance in the
+/// order of starts. Among nodes that do, the latest to start is best, since a rolling reboot has already passed it.
 fn candidate(map: &ClusterMap, others: &[NodeId], leaving: NodeId) -> Option<NodeId> {
-    let is_free = |node| node != leaving && !others.contains(&node) && map.is_up(node);
-    let free =
-        map.members.iter().filter(|&(&node, member)| member.standing == Standing::Serving && is_free(node));
-    free.min_by_key(|&(&node, member)| (crowding(map, others, node), member.lease_epoch))
-        .map(|(&node, _)| node)
+    let mut by_start: Vec<NodeId> = map.members.keys().copied().filter(|&node| map.is_up(node)).collect();
+    by_start.sort_by_key(|node| map.members[node].lease_epoch);
+    let ranked = || by_start.iter().copied().enumerate();
+    let seated: Vec<usize> =
+        ranked().filter(|(_, node)| others.contains(node)).map(|(rank, _)| rank).collect();
+    let far_enough = by_start.len() / (2 * (others.len() + 1));
+    let distance = |rank: usize| seated.iter().map(|seat| seat.abs_diff(rank)).fold(far_enough, usize::min);
+    let is_free =
+        |node| node != leaving && !others.contains(&node) && standing(map, node) == Standing::Serving;
+    let free = ranked().filter(|&(_, node)| is_free(node));
+    free.max_by_key(|&(rank, node)| (Reverse(crowding(map, others, node)), distance(rank), rank))
+        .map(|(_, node)| node)
 }
 
 fn crowding(map: &ClusterMap, others: &[NodeId], node: NodeId) -> usize {

@@ -314,3 +314,33 @@ fn a_group_is_not_widened_while_one_of_its_slots_is_dark() {
         assert!(matches!(edit, Edit::Group(_, group) if !groups::involves(&group, NodeId(3))));
     }
 }
+
+/// By chance alone, a wave of a sixth of the machines has three of the five seats less than 4 times in 100.
+#[test]
+fn seats_do_not_gather_on_the_machines_that_are_rebooted_next() {
+    use rand::seq::SliceRandom;
+    let mut random = <rand::rngs::SmallRng as rand::SeedableRng>::seed_from_u64(1);
+    for (nodes, is_in_order) in [(24, false), (24, true), (120, false), (120, true)] {
+        let (mut map, mut waves, mut outages) = (settled(cluster_of(nodes)), 0, 0);
+        let mut order: Vec<NodeId> = map.members.keys().copied().collect();
+        for _ in 0..100 {
+            if !is_in_order {
+                order.shuffle(&mut random);
+            }
+            for wave in order.chunks(nodes / 6) {
+                let seats_down = map.council.seats.iter().filter(|seat| wave.contains(&seat.node)).count();
+                (waves, outages) = (waves + 1, outages + usize::from(seats_down >= 3));
+                wave.iter().for_each(|&node| take_down(&mut map, node, Standing::Serving));
+                let absences = Absences { prolonged: wave.iter().copied().collect(), ..Absences::default() };
+                map.council =
+                    Council { version: map.council.version + 1, seats: seats::choose(&map, &absences) };
+                for node in wave {
+                    map.version += 1;
+                    let member = map.members.get_mut(node).unwrap();
+                    (member.lease_state, member.lease_epoch) = (LeaseState::Live, map.version);
+                }
+            }
+        }
+        assert!(outages * 100 <= waves * 6, "{outages} of {waves} waves, among {nodes} nodes");
+    }
+}
