@@ -24,6 +24,8 @@ pub enum Finding {
     /// So far as any saved segment goes, but a node that should have answered did not.
     LikelyWhole,
     Unfinished,
+    /// All that is left to do waits for nodes that are down.
+    Blocked,
 }
 
 /// What all the members have of one range of ids.
@@ -42,7 +44,7 @@ impl Repair {
         loop {
             let window = self.list_window(id, group, slot, after, &mut unheard).await;
             self.remind_neighbours(group, slot, &window, &unheard);
-            let wanted = |(&segment, &seen)| self.want_of(segment, group, slot, seen, unheard.len());
+            let wanted = |(&segment, &seen)| self.want_of(segment, group, slot, seen, &unheard);
             wants.extend(window.segments.iter().filter_map(wanted));
             after = window.end;
             // The listing runs ahead, so that room is kept for the whole slot and the worst goes first.
@@ -63,32 +65,38 @@ impl Repair {
         // With more slots dark than there are parities, whole segments may have gone unseen.
         let may_see_more =
             !unheard.is_empty() && group.slots.iter().filter(is_dark).count() > PARITY_FRAGMENTS;
+        let has_heard_all_up = !unheard.iter().any(|&node| view.map().is_up(node));
         if !left.is_empty() || may_see_more {
-            Finding::Unfinished
-        } else if unheard.iter().any(|&node| view.map().is_up(node)) {
+            let is_blocked = has_heard_all_up && left.iter().all(|want| want.need == Need::Blocked);
+            if is_blocked { Finding::Blocked } else { Finding::Unfinished }
+        } else if !has_heard_all_up {
             Finding::LikelyWhole
         } else {
             Finding::Whole
         }
     }
 
-    /// `seen` is a mask of the segment's fragments, and `unheard` counts the nodes that may have more.
+    /// `seen` is a mask of the segment's fragments, and the nodes that are `unheard` may have more.
     fn want_of(
         &self,
         segment: Segment,
         group: &Group,
         slot: usize,
         seen: u16,
-        unheard: usize,
+        unheard: &BTreeSet<NodeId>,
     ) -> Option<Want> {
         let is_vacant = group.slots[slot].is_vacant();
         let fragment = Fragment::in_slot(segment, slot).filter(|&it| is_vacant || !self.0.store.has(it))?;
         let (count, needed) = (seen.count_ones() as usize, segment.layout.data_fragments());
         let need = match seen >> fragment.index & 1 == 1 {
-            // Most likely it is on its way in or out.
-            false if count + unheard < needed => {
+            // Unless nodes are down, it is most likely on its way in or out.
+            false if count < needed => {
                 self.report_unrestorable(segment);
-                return None;
+                let is_unseen = |other: &Fragment| seen >> other.index & 1 == 0;
+                let slots =
+                    Fragment::all_of(segment).filter(is_unseen).filter_map(|it| group.slots.get(it.slot()?));
+                let awaited = slots.filter(|slot| self.waits_for(slot, unheard)).count();
+                return (count + awaited >= needed).then_some(Want { need: Need::Blocked, fragment });
             }
             _ if is_vacant => Need::Rewrite,
             true => Need::Copy,
@@ -96,6 +104,12 @@ impl Repair {
             false => Need::Pressing,
         };
         Some(Want { need, fragment })
+    }
+
+    /// A previous owner that is down is not waited for. If it does return, it hands in what its successor lacks.
+    fn waits_for(&self, slot: &Slot, unheard: &BTreeSet<NodeId>) -> bool {
+        let is_slow = |node| unheard.contains(&node) && self.0.view.map().is_up(node);
+        unheard.contains(&slot.node) || slot.previous.is_some_and(is_slow)
     }
 
     /// Until it has been audited, a slot counts as one missing fragment, unless its previous owner is up.

@@ -23,6 +23,8 @@ pub enum Need {
     Damaged,
     /// The slot's previous owner has it, so no redundancy is lacking.
     Copy,
+    /// Too little of its segment is within reach, so nothing is read until a node returns.
+    Blocked,
 }
 
 impl Want {

@@ -22,6 +22,8 @@ use crate::debt::Debt;
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
+/// Each audit lists the whole group, and a blocked one is repeated at once if any of the group's nodes comes or goes.
+const BLOCKED_PAUSE: Duration = Duration::from_secs(120);
 pub(crate) const AUDITS_AT_ONCE: usize = 2;
 const ROUTINE_AUDIT_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
@@ -33,6 +35,12 @@ fn charges(map: &ClusterMap, id: GroupId, group: &Group, me: NodeId) -> Vec<usiz
     (0..group.slots.len())
         .filter(|&slot| slot == own || group.slots[slot].is_vacant() && is_trustee())
         .collect()
+}
+
+/// The group's holders, each with whether it is up and whether it is expected back.
+fn attendance(map: &ClusterMap, id: GroupId) -> Vec<(NodeId, bool, bool)> {
+    let holders = map.group(id).into_iter().flat_map(|group| &group.slots).flat_map(|slot| slot.holders());
+    holders.map(|node| (node, map.is_up(node), map.is_expected(node))).collect()
 }
 
 impl Repair {
@@ -93,14 +101,20 @@ impl Repair {
                     view.map().group(id).is_some_and(|group| group.slots[slot].previous.is_some());
                 let turn = if is_filling { None } else { Some(self.0.audits.take(1).await) };
                 let Some(group) = view.map().group(id).cloned() else { return };
+                let before = attendance(&view.map(), id);
                 let finding = self.audit(id, &group, slot, &debt).await;
                 drop(turn);
                 tracing::debug!(%id, slot, ?finding, "audited a slot");
-                if finding != Finding::Unfinished {
+                if matches!(finding, Finding::Whole | Finding::LikelyWhole) {
                     self.announce_filled(id, &group, slot).await;
                 }
                 if finding == Finding::Whole {
                     break;
+                }
+                if finding == Finding::Blocked {
+                    let changed = view.map_changed().wait_until(|| attendance(&view.map(), id) != before);
+                    let _or_look_anyway = host.timeout(host.jitter(BLOCKED_PAUSE), changed).await;
+                    pause = RETRY_PAUSE_MIN;
                 }
                 host.sleep(host.jitter(pause)).await;
                 pause = (pause * 2).min(RETRY_PAUSE_MAX);

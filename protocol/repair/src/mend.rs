@@ -7,7 +7,8 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use larkfs_base::MIB;
 use larkfs_host::Class;
-use larkfs_store::SUSPECTS_MAX;
+use larkfs_map::ClusterMap;
+use larkfs_store::{SUSPECTS_MAX, slot_of};
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::debt::{Debt, Need, Want};
@@ -41,6 +42,9 @@ impl Repair {
 
     /// Returns false if it should be tried again.
     async fn restore(&self, want @ Want { need, fragment }: Want) -> bool {
+        if need == Need::Blocked {
+            return false;
+        }
         let (store, host) = (&self.0.store, self.0.view.host());
         let budget = if need == Need::Pressing { &self.0.rescuing } else { &self.0.restoring };
         let _memory = loop {
@@ -101,7 +105,11 @@ impl Repair {
         let debt = Debt::new(&self.0.view, store);
         let want = |fragment: Fragment| Want {
             fragment,
-            need: if store.has(fragment) { Need::Damaged } else { Need::Rebuild },
+            need: match store.has(fragment) {
+                true => Need::Damaged,
+                false if is_out_of_reach(&self.0.view.map(), fragment) => Need::Blocked,
+                false => Need::Rebuild,
+            },
         };
         let mut suspects = BTreeSet::new();
         loop {
@@ -126,4 +134,13 @@ impl Repair {
             }
         }
     }
+}
+
+/// Whether the map shows that the fragment cannot be rebuilt until a node returns.
+fn is_out_of_reach(map: &ClusterMap, fragment: Fragment) -> bool {
+    let is_held =
+        |it: Fragment| slot_of(map, it).is_some_and(|slot| map.is_up(slot.previous.unwrap_or(slot.node)));
+    let sources = Fragment::all_of(fragment.segment).filter(|&other| other != fragment && is_held(other));
+    map.group(fragment.segment.group).is_some_and(|group| map.waits_for_nodes(group))
+        && sources.count() < fragment.segment.layout.data_fragments()
 }

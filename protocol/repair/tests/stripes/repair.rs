@@ -284,3 +284,26 @@ fn a_rebuild_spends_no_time_on_segments_that_are_deleted_while_it_runs() {
     }
     assert!(rig.world.now() - began < seconds(2), "{:?}", rig.world.now() - began);
 }
+
+/// Found on real nodes: with a quarter of them off for the night, repair took most of every link and restored nothing.
+#[test]
+fn nothing_is_read_and_little_is_asked_for_a_rebuild_that_must_wait_for_nodes() {
+    for (replaced, only_off) in [(3, 0), (1, 2), (2, 3)] {
+        let mut rig = Rig::roomy(10, 3);
+        let segments: Vec<Segment> = (0..20).map(|_| rig.save(MIB)).collect();
+        rig.run_for(seconds(6));
+        (1..=replaced + only_off).for_each(|off| rig.switch_off(off));
+        (1..=replaced).for_each(|lost| rig.move_slot(lost, lost + 10));
+        rig.run_for(seconds(5));
+        let received = |rig: &Rig| rig.nodes[11].view.rpc().received_bytes();
+        let before = received(&rig);
+        rig.run_for(seconds(300));
+        assert!(received(&rig) - before < 32 * KIB as u64, "{} bytes", received(&rig) - before);
+        assert!(!rig.is_settled());
+
+        (1..=replaced + only_off).for_each(|off| rig.switch_on(off));
+        rig.run_for(seconds(10));
+        assert!(rig.is_settled());
+        rig.assert_whole(&segments);
+    }
+}
