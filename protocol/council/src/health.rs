@@ -1,6 +1,6 @@
 //! One verdict on the cluster, and the reasons for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use larkfs_base::NodeId;
 use larkfs_map::{ClusterMap, Member, Readability, Space, Standing, Verification};
@@ -49,6 +49,8 @@ pub struct Health {
 pub struct Progress {
     fragments_missing: u64,
     nodes_without_room: Vec<NodeId>,
+    /// Those that are up, but have a replica that has not caught up.
+    pub nodes_lagging: BTreeSet<NodeId>,
     /// Of all nodes: what users may fill, and what is used by anything but garbage.
     usable_bytes: u64,
     live_bytes: u64,
@@ -84,6 +86,7 @@ impl Progress {
         let mut progress = Progress {
             fragments_missing: 0,
             nodes_without_room: Vec::new(),
+            nodes_lagging: BTreeSet::new(),
             usable_bytes: 0,
             live_bytes: 0,
             nodes_squeezed: Vec::new(),
@@ -101,6 +104,7 @@ impl Progress {
         for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
+            progress.nodes_lagging.extend(report.lagging_replica);
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
             let Space { capacity_bytes, usable_bytes, used_bytes, .. } = report.space;
             progress.usable_bytes = progress.usable_bytes.saturating_add(usable_bytes);
@@ -139,6 +143,10 @@ impl Health {
         if progress.fragments_missing > 0 {
             let missing = progress.fragments_missing;
             health.raise(Verdict::Degraded, format!("{missing} fragments are being rebuilt from parity"));
+        }
+        if !progress.nodes_lagging.is_empty() {
+            let nodes = names(map, &Vec::from_iter(progress.nodes_lagging.iter().copied()));
+            health.raise(Verdict::Degraded, format!("metadata replicas have yet to catch up on: {nodes}"));
         }
         if !progress.nodes_without_room.is_empty() {
             let nodes = names(map, &progress.nodes_without_room);

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::select;
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
@@ -172,7 +173,7 @@ impl Managers {
     async fn report(self) {
         let Shared { view, replicas, managed, changed, .. } = &*self.0;
         loop {
-            let changed = changed.notified();
+            let changed = select(changed.notified(), replicas.laggards_changed().notified());
             // The leader of an idle shard does not notice that its majority has gone.
             let has_majority = |manager: &&Rc<Manager>| {
                 let voters = manager.leader.voters();
@@ -182,6 +183,8 @@ impl Managers {
             let moving = working.iter().filter(|manager| !manager.leader.is_settled()).count();
             view.update_report(|report| {
                 report.shards_managed = working.len() as u32;
+                report.lagging_replica =
+                    working.iter().find_map(|it| Some(it.leader.laggards().first()?.node));
                 report.shards_moving = moving as u32;
                 report.shards_declined = replicas.declined().len() as u32;
             });
@@ -189,7 +192,7 @@ impl Managers {
             let are_settled = managed.borrow().values().all(|manager| manager.leader.is_settled());
             drop(working);
             match are_settled {
-                true => changed.await,
+                true => _ = changed.await,
                 false => view.host().sleep(MOVING_SHARDS_POLL).await,
             }
         }

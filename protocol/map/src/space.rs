@@ -1,5 +1,6 @@
 //! Soft state that rides on lease renewals. It is always a little old.
 
+use larkfs_base::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Readability;
@@ -23,6 +24,8 @@ pub struct Report {
     pub shards_managed: u32,
     /// Those of them whose voters are not yet the ones that the map names.
     pub shards_moving: u32,
+    /// A node that is up, but whose replica of one of them has not caught up.
+    pub lagging_replica: Option<NodeId>,
     /// Shards that it is meant to manage, and has left to others for a while because it was slow.
     pub shards_declined: u32,
 }

@@ -110,7 +110,10 @@ impl Node {
     /// Answers within two seconds, with what the node knows if the council cannot be reached.
     pub async fn status(&self) -> Status {
         let mut health = self.0.membership.health().await;
-        if health.verdict < Verdict::Forming && self.0.log.is_full() {
+        // A node that is saving nothing meets no refusal. `df` rounds up, so this is where it shows 100%.
+        let space = self.0.log.space();
+        let has_no_room = space.free_bytes < space.total_bytes / 100;
+        if health.verdict < Verdict::Forming && (has_no_room || self.0.log.is_full()) {
             health.raise(Verdict::Full, "the cluster is full: delete files or add nodes");
         }
         Status::new(&self.0.view, health, self.0.membership.chair())

@@ -1,8 +1,9 @@
 //! What a node can say of itself and its cluster.
 
 use larkfs_base::NodeId;
+use larkfs_council::placement::missed;
 use larkfs_council::{Health, Verdict};
-use larkfs_map::{Standing, View};
+use larkfs_map::{Member, Readability, Standing, View};
 use serde::{Deserialize, Serialize};
 
 /// The fields' names are what `larkfs status --json` prints, and scripts rely on them.
@@ -13,8 +14,10 @@ pub struct Status {
     pub concerns: Vec<String>,
     pub data: DataState,
     pub nodes_up: usize,
-    /// Without those that have been given up on.
+    /// Without those that have been replaced.
     pub nodes: usize,
+    /// Nodes that are down, and that nothing depends on because all that they held has been rebuilt elsewhere.
+    pub nodes_replaced: usize,
     pub cluster: String,
     pub node: NodeId,
     pub map_version: u64,
@@ -53,12 +56,19 @@ impl Status {
             _ if health.is_redundant => DataState::Safe,
             _ => DataState::ReducedRedundancy,
         };
+        // Any node that is down may have the last copy of what cannot be read.
+        let (is_all_readable, missed) = (map.readability <= Readability::Unverified, missed(&map));
+        let is_replaced = |&(node, member): &(&NodeId, &Member)| {
+            member.standing == Standing::Lost && is_all_readable && !missed.contains(node)
+        };
+        let nodes_replaced = map.members.iter().filter(is_replaced).count();
         Status {
             health: health.verdict,
             data,
             concerns: health.concerns,
             nodes_up: map.members.keys().filter(|&&node| map.is_up(node)).count(),
-            nodes: map.members.values().filter(|member| member.standing != Standing::Lost).count(),
+            nodes: map.members.len() - nodes_replaced,
+            nodes_replaced,
             cluster: map.cluster.to_string(),
             node: view.me(),
             map_version: map.version,

@@ -101,6 +101,7 @@ pub struct Node {
     pub written_off: RefCell<Option<Rc<Liveness>>>,
     pub on_apply: RefCell<Vec<(RaftGroup, Rc<OnApply>)>>,
     pub on_leadership: RefCell<Vec<Rc<OnLeadership>>>,
+    pub laggards_changed: Signal,
     /// Notified after each pass.
     pub passed: Signal,
     awaiting_sync: RefCell<BTreeSet<RaftGroup>>,
@@ -136,6 +137,7 @@ impl Node {
             written_off: RefCell::default(),
             on_apply: RefCell::default(),
             on_leadership: RefCell::default(),
+            laggards_changed: Signal::default(),
             passed: Signal::default(),
             awaiting_sync: RefCell::default(),
             outbox: RefCell::default(),

@@ -31,6 +31,7 @@ struct Term {
     agenda: Rc<Agenda>,
     proposals: RefCell<Proposals>,
     voters: RefCell<Vec<ReplicaId>>,
+    laggards: RefCell<Vec<ReplicaId>>,
     settled: Cell<bool>,
     deposed: Cell<bool>,
     ended: Signal,
@@ -137,6 +138,11 @@ impl Leader {
         self.0.settled.get()
     }
 
+    /// The wanted replicas that are up but have not caught up, if the group is short of copies without them.
+    pub fn laggards(&self) -> Vec<ReplicaId> {
+        self.0.laggards.borrow().clone()
+    }
+
     pub fn voters(&self) -> Vec<ReplicaId> {
         self.0.voters.borrow().clone()
     }
@@ -153,6 +159,7 @@ impl Leader {
             agenda,
             proposals,
             voters,
+            laggards: RefCell::default(),
             settled,
             deposed,
             ended,
@@ -211,6 +218,11 @@ impl Leader {
     pub(crate) fn describe(&self, voters: impl Iterator<Item = ReplicaId>, settled: bool) {
         self.0.voters.borrow_mut().splice(.., voters);
         self.0.settled.set(settled);
+    }
+
+    /// Returns whether they have changed.
+    pub(crate) fn set_laggards(&self, laggards: Vec<ReplicaId>) -> bool {
+        self.0.laggards.replace(laggards) != *self.0.laggards.borrow()
     }
 
     pub(crate) fn depose(&self) {

@@ -77,6 +77,11 @@ impl Replicas {
         self.0.store.table_bytes.get()
     }
 
+    /// Notified when the [laggards](Leader::laggards) of any group that this node leads have changed.
+    pub fn laggards_changed(&self) -> &Signal {
+        &self.0.laggards_changed
+    }
+
     /// Notified after each scrub.
     pub fn scrubbed(&self) -> &Signal {
         &self.0.store.scrubbed

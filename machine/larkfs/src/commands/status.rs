@@ -70,6 +70,9 @@ fn describe(Report { status, surveyed }: &Report) -> String {
     lines.push(format!("data     {data}"));
     let staleness = if status.health == Verdict::Isolated { ", when last heard" } else { "" };
     lines.push(format!("nodes    {} of {} up{staleness}", status.nodes_up, status.nodes));
+    if status.nodes_replaced > 0 {
+        lines.push(format!("         {} more down, and rebuilt elsewhere", status.nodes_replaced));
+    }
     if let Some(Surveyed { slow_nodes, activity }) = surveyed {
         lines.extend((!slow_nodes.is_empty()).then(|| format!("slow     {}", slow_nodes.join(", "))));
         lines.extend(super::top::upkeep(activity));

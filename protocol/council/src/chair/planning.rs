@@ -237,7 +237,8 @@ impl Chair {
         let mut kept = self.health.borrow_mut();
         kept.take_if(|(at, version, _)| now - *at >= HEALTH_KEPT_TIME || *version != map.version);
         let (_, version, health) = kept.get_or_insert_with(|| {
-            let progress = self.progress();
+            let mut progress = self.progress();
+            progress.nodes_lagging.extend(self.leader.laggards().into_iter().map(|seat| seat.node));
             let mut health = Health::of(&map, &progress);
             if health.is_verified && !self.local.seat.stores_behind.borrow().is_empty() {
                 health.note_readability(&map, Readability::Unverified);

@@ -12,4 +12,5 @@ mod requests;
 mod room;
 mod scale;
 mod sickness;
+mod status;
 mod studio;

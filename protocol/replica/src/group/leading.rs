@@ -25,6 +25,8 @@ const SILENT_BEATS: u32 = 12;
 const DOUBTED_BEATS: u32 = 5;
 /// Followers that answer probes are waited for longer: a crowd of clients can hold up the leader's mail.
 const SLOW_BEATS: u32 = 30;
+/// A follower that lacks an entry for this long after its commit no longer counts as a copy.
+const BEHIND_TIME_MAX: Duration = Duration::from_secs(3);
 const IN_USE_AFTER_PROPOSAL: Duration = Duration::from_secs(5);
 const SNAPSHOT_GAP: Duration = Duration::from_millis(200);
 
@@ -51,6 +53,8 @@ pub struct Follower {
     next_snapshot: Instant,
     /// It has installed a snapshot, and has not yet had all the entries since.
     is_catching_up: bool,
+    /// An index that it has yet to reach, and since when that has been committed at least.
+    behind: Option<(u64, Instant)>,
 }
 
 impl Follower {
@@ -217,6 +221,7 @@ impl Replica {
         if self.leading.as_mut()?.next_beat.take_if(|beat| now >= *beat).is_some() {
             self.beat(is_steering, now);
         }
+        self.note_laggards(now);
         is_busy |= self.raft.raft_log.committed < self.last().index || !self.has_answered_majority(0);
         is_busy |= self
             .leading
@@ -232,6 +237,30 @@ impl Replica {
             self.raft.maybe_free_inflight_buffers();
         }
         leading.next_beat
+    }
+
+    /// Tells the leader's user which of the wanted replicas are up, and yet leave the group a copy short.
+    fn note_laggards(&mut self, now: Instant) {
+        let (commit, progress) = (self.raft.raft_log.committed, self.raft.prs());
+        let Some(leading) = &mut self.leading else { return };
+        for (&id, follower) in &mut leading.followers {
+            let matched = progress.get(raft_id(id)).map_or(0, |progress| progress.matched);
+            follower.behind = follower.behind.filter(|&(index, _)| matched < index);
+            follower.behind = follower.behind.or((matched < commit).then_some((commit, now)));
+        }
+        let Some(Leading { leader: Some(leader), followers, .. }) = &self.leading else { return };
+        let is_late = |it: &Follower| it.behind.is_some_and(|(_, since)| now - since >= BEHIND_TIME_MAX);
+        let mut laggards = Vec::new();
+        if !leader.is_settled() || followers.values().any(is_late) {
+            let (mut current, wanted) = (leader.voters(), self.wanted());
+            current.retain(|&voter| self.node.is_live(voter) && !followers.get(&voter).is_some_and(is_late));
+            if current.len() < wanted.len() {
+                laggards.extend(wanted.iter().filter(|&&it| self.node.is_live(it) && !current.contains(&it)));
+            }
+        }
+        if leader.set_laggards(laggards) {
+            self.node.laggards_changed.notify();
+        }
     }
 
     fn owes(&self, replica: ReplicaId, follower: &Follower) -> bool {

@@ -1,0 +1,87 @@
+//! Status never says better than the truth.
+
+use larkfs_base::{Ino, MIB};
+use larkfs_client::Place;
+use larkfs_node::{DataState, Verdict};
+
+use crate::studio::{LOST_AFTER, Studio, contents, empty_file, seconds};
+
+#[test]
+fn machines_that_are_off_are_counted_for_as_long_as_anything_depends_on_them() {
+    let studio = Studio::up(1, 24);
+    (0..8).for_each(|index| studio.save(index, &format!("scene {index}"), MIB));
+    let seats = studio.seats(0);
+    (1..24).filter(|index| !seats.contains(index)).take(6).for_each(|index| studio.stop(index));
+    studio.run_for(LOST_AFTER + seconds(30.0));
+    let status = studio.status(0);
+    assert_eq!((status.health, status.nodes_up, status.nodes), (Verdict::Unavailable, 18, 24));
+}
+
+#[test]
+fn a_machine_that_has_been_rebuilt_elsewhere_is_still_mentioned() {
+    let studio = Studio::up(2, 8);
+    studio.lose_power(7);
+    studio.run_for(LOST_AFTER + seconds(30.0));
+    let status = studio.status(0);
+    assert_eq!((status.health, status.nodes_up, status.nodes, status.nodes_replaced), (Verdict::Ok, 7, 7, 1));
+}
+
+#[test]
+fn every_node_says_full_while_df_shows_no_room_though_nobody_is_saving() {
+    let mut studio = Studio::empty(3);
+    studio.capacity_bytes = 32 * MIB as u64;
+    (0..6).for_each(|_| drop(studio.add()));
+    studio.wait_until_ok(0, seconds(60.0));
+    let client = studio.node(1).client();
+    let flood = studio.computers[1].spawn(async move {
+        let (_, file) = client.create(Ino::ROOT, b"zeros", empty_file()).await.unwrap();
+        let bytes = contents("zeros", MIB);
+        while client.write(file, Place::End, bytes.clone()).await.is_ok()
+            && client.fsync(file).await.is_ok()
+        {}
+    });
+    assert!(studio.run_until(seconds(300.0), || flood.is_ready()));
+    studio.kill(1);
+    studio.restart(1);
+    studio.run_for(seconds(20.0));
+    for index in 0..6 {
+        let usage = studio.node(index).client().statfs();
+        assert!(usage.free_bytes < usage.total_bytes / 100, "{usage:?}");
+        assert_eq!(studio.status(index).health, Verdict::Full);
+    }
+}
+
+#[test]
+fn a_replica_that_is_up_but_stays_behind_is_named_and_is_not_counted_as_a_copy() {
+    let studio = Studio::up(4, 12);
+    let (map, seats) = (studio.map(0), studio.seats(0));
+    let replicas: Vec<usize> = map.shards[0].replicas.iter().map(|it| studio.index_of(it.node)).collect();
+    let (manager, laggard) = (replicas[0], *replicas[1..].iter().find(|it| !seats.contains(it)).unwrap());
+    studio.world.cut(&studio.computers[manager], &studio.computers[laggard]);
+    studio.save(manager, "note", 100);
+    studio.run_for(seconds(5.0));
+    let status = studio.status(seats[0]);
+    assert_eq!((status.health, status.data), (Verdict::Degraded, DataState::ReducedRedundancy));
+    assert!(status.concerns[0].contains(&format!("catch up on: ws{laggard} ")), "{status:?}");
+    studio.world.heal();
+    studio.wait_until_ok(0, seconds(10.0));
+}
+
+/// The map names the replicas' new incarnations, so it shows a majority that Raft does not have.
+#[test]
+fn a_shard_most_of_whose_replicas_have_come_back_from_backups_is_unavailable() {
+    let studio = Studio::up(5, 16);
+    let (map, seats) = (studio.map(0), studio.seats(0));
+    let replicas = map.shards[0].replicas.iter().map(|it| studio.index_of(it.node));
+    let restored: Vec<usize> = replicas.filter(|it| *it != 0 && !seats.contains(it)).take(3).collect();
+    let backups: Vec<_> = restored.iter().map(|&index| studio.computers[index].disk().copy()).collect();
+    studio.save(0, "note", 100);
+    studio.run_for(seconds(5.0));
+    restored.iter().for_each(|&index| studio.kill(index));
+    for (&index, backup) in restored.iter().zip(&backups) {
+        studio.computers[index].disk().restore(backup);
+        studio.restart(index);
+    }
+    studio.run_for(seconds(20.0));
+    assert_eq!((restored.len(), studio.status(0).health), (3, Verdict::Unavailable));
+}
