@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkfs_check::{Event, History, Promise, Report, check};
-use larkfs_node::{Status, Verdict as Health};
+use larkfs_node::{DataState, Status, Verdict as Health};
+use larkfs_world::DiskImage;
 use larkfs_world::TURN_MAX;
 
 use crate::Scenario;
@@ -137,9 +138,63 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
         lose_any_two(studio)
     } else if may_fill(&studio.scenario) {
         make_room(studio, &nemesis, released)
+    } else if !studio.scenario.lone_fault {
+        boot_three_without_their_disks(studio)
     } else {
         Ok(())
     }
+}
+
+/// That is more than parity covers, so status may say anything but the untruth: whenever it says that the data is
+/// safe, all of it must be readable. Then the real disks return, and nothing may be missing.
+fn boot_three_without_their_disks(studio: &mut Studio) -> Result<(), String> {
+    let mut machines = studio.up();
+    studio.random.shuffle(&mut machines);
+    // The council must keep its majority.
+    let seated: Vec<usize> = machines.iter().copied().filter(|&index| studio.has_seat(index)).collect();
+    machines.retain(|index| !seated[seated.len().saturating_sub(1) / 2..].contains(index));
+    let Some(machines) = machines.get(..3) else { return Ok(()) };
+    tracing::info!(?machines, "THREE EMPTY DISKS");
+    studio.count("runs_with_three_empty_disks", 1);
+    let take_disk = |&index: &usize| {
+        let pause = SETTLING_TIME.mul_f64(3.0 * studio.random.f64());
+        studio.take_down(index, pause);
+        let station = &mut studio.stations[index];
+        let disk = station.computer.disk().copy();
+        station.computer.disk().wipe();
+        // A node that the cluster has done without meanwhile starts afresh.
+        station.has_old_disk = true;
+        disk
+    };
+    let disks: Vec<DiskImage> = machines.iter().map(take_disk).collect();
+    wait_for_rest(studio, "booting with empty disks")?;
+
+    let end = studio.world.now() + Duration::from_secs(studio.random.u64(3..20));
+    while studio.world.now() < end {
+        let status = status(studio);
+        if status.as_ref().is_some_and(|it| it.data == DataState::Safe) {
+            studio.count("audits_after_three_empty_disks", 1);
+            return audit(studio, false)
+                .map_err(|_| format!("data was unreadable, but status was {status:?}"));
+        }
+        studio.tick_until(STATUS_PERIOD / 5, |_| false);
+    }
+
+    tracing::info!("REAL DISKS");
+    for (&index, disk) in machines.iter().zip(&disks) {
+        let pause = SETTLING_TIME.mul_f64(3.0 * studio.random.f64());
+        studio.take_down(index, pause);
+        studio.stations[index].computer.disk().restore(disk);
+    }
+    wait_for_rest(studio, "putting the real disks back")?;
+    wait_for_health(studio, "putting the real disks back")?;
+    audit(studio, true)
+}
+
+fn status(studio: &mut Studio) -> Option<Status> {
+    let answer = studio.ask_status()?;
+    studio.tick_until(STAGE_LIMIT, |_| answer.is_ready());
+    answer.take()
 }
 
 /// "Ok" means that any two nodes may go, or a zone, also if the others lose power with them and come back.
@@ -229,10 +284,7 @@ fn wait_for_rest(studio: &mut Studio, after: &str) -> Result<(), String> {
 fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
     let (end, mut last) = (studio.world.now() + STAGE_LIMIT, None::<Status>);
     while studio.world.now() < end {
-        if let Some(answer) = studio.ask_status() {
-            studio.tick_until(STAGE_LIMIT, |_| answer.is_ready());
-            last = answer.take();
-        }
+        last = status(studio);
         // "Full" outranks "degraded", so it must be the only concern.
         let is_well = |status: &Status| {
             let is_only_full = status.health == Health::Full && status.concerns.len() == 1;

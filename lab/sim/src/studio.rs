@@ -239,6 +239,12 @@ impl Studio {
         used.sum::<u64>() as f64 / (self.scenario.capacity_bytes * self.up().len() as u64) as f64
     }
 
+    /// Whether the station's node is up, and knows itself to have a seat on the council.
+    pub fn has_seat(&self, index: usize) -> bool {
+        let State::Up { node, .. } = &self.stations[index].state else { return false };
+        node.view().map().council.seats.contains(&node.view().replica())
+    }
+
     pub fn ask_status(&mut self) -> Option<Outcome<Status>> {
         let station = &self.stations[self.random.choice(self.up())?];
         let State::Up { node, .. } = &station.state else { return None };
