@@ -36,9 +36,9 @@ fn every_node_says_full_while_df_shows_no_room_though_nobody_is_saving() {
     let flood = studio.computers[1].spawn(async move {
         let (_, file) = client.create(Ino::ROOT, b"zeros", empty_file()).await.unwrap();
         let bytes = contents("zeros", MIB);
-        while client.write(file, Place::End, bytes.clone()).await.is_ok()
-            && client.fsync(file).await.is_ok()
-        {}
+        while client.write(file, Place::End, bytes.clone()).await.is_ok() && client.fsync(file).await.is_ok()
+        {
+        }
     });
     assert!(studio.run_until(seconds(300.0), || flood.is_ready()));
     studio.kill(1);
