@@ -2,6 +2,7 @@
 
 use larkfs_base::{KIB, MIB};
 use larkfs_map::Petition;
+use larkfs_node::{DataState, Verdict};
 
 use crate::cleaning::{small_studio, used_bytes};
 use crate::studio::{Studio, seconds};
@@ -16,7 +17,21 @@ fn lose_for_good(studio: &Studio, index: usize) {
     studio
         .finish(studio.computers[0].spawn(async move { view.petition(&Petition::Forget(node)).await }))
         .unwrap();
-    studio.wait_until_ok(0, seconds(120.0));
+    let took = studio.stopwatch();
+    while !is_repaired(studio) {
+        assert!(took() < seconds(120.0), "{:#?}", studio.status(0));
+        studio.run_for(seconds(0.1));
+    }
+}
+
+/// Nothing is amiss, except that the cluster must say `full` if, and only if, `df` shows 100%.
+fn is_repaired(studio: &Studio) -> bool {
+    let (status, usage) = (studio.status(0), studio.node(0).client().statfs());
+    let expected =
+        if usage.free_bytes < usage.total_bytes / 100 { (Verdict::Full, 1) } else { (Verdict::Ok, 0) };
+    (status.health, status.concerns.len()) == expected
+        && status.data == DataState::Safe
+        && status.nodes_up == studio.running().count()
 }
 
 /// Saves files of all sizes until the nodes that will be left would be that full, and loses one.
