@@ -78,7 +78,9 @@ impl Local {
             }
             was_sick_last_time = matches!(opinion, Opinion::Sick(_));
 
-            let is_clean = opinion == Opinion::Sound { is_lossless: true } && !is_suspect;
+            // A quarantined node makes few calls that could prompt a test, and its release depends on the tests.
+            let is_quarantined = self.view.map().ailment_of(self.view.me()).is_some();
+            let is_clean = opinion == Opinion::Sound { is_lossless: true } && !is_suspect && !is_quarantined;
             let gap = if is_clean { took * TEST_GAP_PER_TEST_TIME } else { Duration::ZERO };
             host.sleep(gap.clamp(TEST_GAP_MIN, TEST_GAP_MAX)).await;
             if is_clean {
