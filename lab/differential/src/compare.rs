@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustix::fs::FileType;
+use rustix::fs::{FileType, Mode, OFlags};
 
 use crate::answer::{Answer, Ino, Status, Time};
+use crate::oracle::Inode;
 use crate::state::State;
 use crate::step::{Call, Program};
 
@@ -83,7 +84,27 @@ impl Comparer {
 pub fn has_one_right_answer(state: &State, program: Program, call: &Call) -> bool {
     let holdings = &state.programs[&program];
     let is_file = |fd| holdings.descriptors[fd].inode.kind == FileType::RegularFile;
+    // POSIX lets a change keep or clear a setgid bit that has no effect. Linux kept it until 6.2, and FUSE still does.
+    let has_idle_setgid = |inode: &Inode| {
+        inode.kind != FileType::Directory && inode.mode() & (Mode::SGID | Mode::XGRP) == Mode::SGID
+    };
+    let leads_to_idle_setgid =
+        |at| state.resolve(program, at, true).is_some_and(|inode| has_idle_setgid(&inode));
     match call {
+        Call::Write { fd, .. } | Call::Allocate { fd, .. } | Call::Copy { to: fd, .. }
+            if has_idle_setgid(&holdings.descriptors[fd].inode) =>
+        {
+            false
+        }
+        // Some file systems set the times when `truncate` keeps the size, and POSIX does not ask for that.
+        Call::Truncate { at, size }
+            if at.descriptor().is_none()
+                && state.resolve(program, at, true).is_some_and(|it| it.size() == *size) =>
+        {
+            false
+        }
+        Call::Truncate { at, .. } | Call::ChangeOwner { at, .. } => !leads_to_idle_setgid(at),
+        Call::Open { at, flags, .. } => !(flags.get().contains(OFlags::TRUNC) && leads_to_idle_setgid(at)),
         // Positions in a directory mean what the file system likes, and so do most transfers from one.
         Call::Seek { fd, .. } | Call::ReadSparse(fd) | Call::Read { fd, .. } | Call::Map { fd, .. } => {
             is_file(fd)

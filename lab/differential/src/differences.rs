@@ -25,7 +25,8 @@ const LOCK_RELEASE_TIME_MAX: Duration = Duration::from_secs(10);
 /// A documented difference between larkfs and a local disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Difference {
-    /// Writes are saved before another node's call depends on them.
+    /// Writes are saved before another node's call depends on them. A file gets the time of the write that is saved
+    /// last, so its times are not compared after two nodes have had unsaved writes at once.
     UnsavedWrites,
     /// Stores are saved before another node's call depends on them, and before their mapping goes.
     UnsavedStores,
@@ -164,6 +165,8 @@ pub fn adjust(
     } else if state.mapped_for_writing.contains(&inode.ino) {
         // The file's times change when the kernel chooses to write a page, and on a tmpfs hardly ever.
         ignores_times = Some(Difference::UnsavedStores);
+    } else if state.written_concurrently.contains(&inode.ino) {
+        ignores_times = Some(Difference::UnsavedWrites);
     }
     if let Some(difference) = ignores_times {
         (expected.modified, expected.changed) = (actual.modified, actual.changed);
@@ -188,6 +191,16 @@ fn contents_needed(state: &State, program: Program, call: &Call) -> Vec<(Ino, Ra
     match call {
         Call::Stat { at, follow } => whole_at(at, *follow),
         Call::Truncate { at, .. } | Call::SetTimes { at, .. } => whole_at(at, true),
+        // A write can clear the setuid and setgid bits and the file's capabilities.
+        Call::ChangeMode { at, .. } | Call::ChangeOwner { at, .. } | Call::ListXattrs(at) => {
+            whole_at(at, true)
+        }
+        Call::SetXattr { at, name, .. } | Call::GetXattr { at, name } | Call::RemoveXattr { at, name }
+            if !name.starts_with("user.") =>
+        {
+            whole_at(at, true)
+        }
+        Call::Link { from, .. } => whole_at(from, false),
         Call::Open { at, flags, .. } if flags.get().contains(OFlags::TRUNC) => whole_at(at, true),
         Call::Write { fd, offset, data, .. } => {
             let descriptor = &holdings.descriptors[fd];

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::answer::Answer;
+use crate::answer::{Answer, Ino};
 use crate::differences::Difference;
 use crate::error::Result;
 use crate::step::{Call, Node, Step};
@@ -23,12 +23,21 @@ pub struct Failure {
 
 /// A step that was performed.
 pub(crate) struct Event {
+    /// That of the step in the trace which led to this one.
+    pub position: usize,
     pub ended: Duration,
-    pub node: Option<Node>,
     pub step: Step,
+    pub call: Option<CallDetails>,
+}
+
+/// What is known of a call once it has been made.
+pub(crate) struct CallDetails {
+    pub node: Node,
+    /// The oracle's inodes that the call was about.
+    pub subjects: Vec<Ino>,
     /// The mount's.
-    pub answer: Option<Answer>,
-    /// Why the step was added to those that were asked for.
+    pub answer: Answer,
+    /// Why the call was added to those that were asked for.
     pub reason: Option<Difference>,
 }
 
@@ -59,6 +68,15 @@ impl Failure {
         )
     }
 
+    /// The events, without the calls that are about other inodes than the call that failed.
+    pub(crate) fn related_events(&self) -> impl Iterator<Item = &Event> {
+        let last = self.events.iter().rev().find_map(|event| event.call.as_ref());
+        let is_related = move |ino| last.is_some_and(|last| last.subjects.contains(ino));
+        self.events
+            .iter()
+            .filter(move |event| event.call.as_ref().is_none_or(|call| call.subjects.iter().any(is_related)))
+    }
+
     /// Writes `NAME.txt`, which has every call with its answer, and `NAME.jsonl`, which can be replayed and is returned.
     pub fn keep(&self, dir: &Path, name: &str) -> Result<PathBuf> {
         fs::create_dir_all(dir)?;
@@ -79,11 +97,17 @@ pub(crate) fn variant_name(value: &impl fmt::Debug) -> String {
     format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
-/// Shows the last calls, or with `{:#}` all of them.
+/// Shows the last calls on the same inodes as the call that failed, or with `{:#}` every call.
 impl fmt::Display for Failure {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let hidden = if out.alternate() { 0 } else { self.events.len().saturating_sub(EVENTS_SHOWN) };
-        self.events[hidden..].iter().try_for_each(|event| writeln!(out, "{event}"))?;
+        let shown = if out.alternate() || self.events.len() <= EVENTS_SHOWN {
+            self.events.iter().collect()
+        } else {
+            writeln!(out, "The last calls on the same inodes, with the answers of larkfs:")?;
+            let mut related: Vec<_> = self.related_events().collect();
+            related.split_off(related.len().saturating_sub(EVENTS_SHOWN))
+        };
+        shown.iter().try_for_each(|event| writeln!(out, "{event}"))?;
         writeln!(out, "{}", self.symptom())?;
         write!(out, "  oracle: {:?}\n  larkfs: {:?}", self.mismatch.expected, self.mismatch.actual)?;
         let Some((expected, actual)) = &self.mismatch.data else { return Ok(()) };
@@ -101,12 +125,10 @@ impl fmt::Display for Failure {
 impl fmt::Display for Event {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:9.3} ", self.ended.as_secs_f64())?;
-        match (&self.step, self.node, &self.answer) {
-            (Step::Call(program, call), Some(node), Some(answer)) => {
-                write!(out, "node {} program {:<2} {call:?} -> {answer:?}", node.0, program.0)?;
-            }
-            (step, ..) => write!(out, "{step:?}")?,
-        }
-        self.reason.map_or(Ok(()), |reason| write!(out, " (added for {reason:?})"))
+        let (Step::Call(program, call), Some(details)) = (&self.step, &self.call) else {
+            return write!(out, "{:?}", self.step);
+        };
+        write!(out, "node {} program {} {call:?} -> {:?}", details.node.0, program.0, details.answer)?;
+        details.reason.map_or(Ok(()), |reason| write!(out, " (added for {reason:?})"))
     }
 }

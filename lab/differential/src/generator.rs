@@ -49,6 +49,9 @@ pub struct Workload {
     pub calls: u64,
     /// Longer idle gaps are left out.
     pub longest_idle: Duration,
+    /// Multiples of the usual frequencies of idle gaps and of pauses.
+    pub gap_rate: f64,
+    pub pause_rate: f64,
 }
 
 /// What the steps concentrate on, for a number of steps.
@@ -76,7 +79,9 @@ pub(crate) struct Generator {
 impl Generator {
     pub fn new(workload: Workload) -> Generator {
         let mut rng = Rng::with_seed(workload.seed);
-        let profile = Profile::draw(&mut rng);
+        let mut profile = Profile::draw(&mut rng);
+        profile.gap_rate *= workload.gap_rate;
+        profile.pause_rate *= workload.pause_rate;
         let (queue, recent) = Default::default();
         let mut generator = Generator { rng, workload, profile, phase: Phase::Ordinary, queue, recent };
         (0..MOUNTS * PROGRAMS_PER_NODE).for_each(|number| generator.start(Program(number)));

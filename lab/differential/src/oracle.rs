@@ -135,6 +135,10 @@ impl Inode {
         self.stat().st_size as u64
     }
 
+    pub fn mode(&self) -> Mode {
+        Mode::from_raw_mode(self.stat().st_mode)
+    }
+
     pub fn is_removed(&self) -> bool {
         self.stat().st_nlink == 0
     }

@@ -13,7 +13,7 @@ use crate::answer::Answer;
 use crate::compare::{self, Comparer};
 use crate::differences::{self, Difference, Preparation};
 use crate::error::{Error, Result};
-use crate::failure::{Event, Failure, Mismatch};
+use crate::failure::{CallDetails, Event, Failure, Mismatch};
 use crate::identity::Identity;
 use crate::oracle::Oracle;
 use crate::rig::Rig;
@@ -74,6 +74,8 @@ pub(crate) struct Session<'a> {
     comparer: Comparer,
     paused: Option<Node>,
     began: Instant,
+    /// The steps that have been asked for, including the one in progress.
+    steps: Vec<Step>,
     events: Vec<Event>,
     tally: Tally,
 }
@@ -86,7 +88,7 @@ impl Session<'_> {
         let roots: Vec<_> = mounts.map(|mount| mount.join(format!("run{number}"))).collect();
         fs::create_dir(&roots[0])?;
         fs::set_permissions(&roots[0], Permissions::from_mode(0o777))?;
-        let (workers, events, tally) = Default::default();
+        let (workers, steps, events, tally) = Default::default();
         Ok(Session {
             rig,
             roots,
@@ -95,6 +97,7 @@ impl Session<'_> {
             comparer,
             paused: None,
             began: Instant::now(),
+            steps,
             events,
             tally,
         })
@@ -102,18 +105,18 @@ impl Session<'_> {
 
     /// `next` is told how many calls have been compared so far.
     pub fn run(mut self, mut next: impl FnMut(&State, u64) -> Option<Step>) -> Result<Outcome> {
-        let (mut steps, mut progress) = (Vec::new(), Ok(()));
+        let mut progress = Ok(());
         while progress.is_ok()
             && let Some(step) = next(&self.state, self.tally.calls)
         {
+            self.steps.push(step.clone());
             progress = self.perform(&step);
-            steps.push(step);
         }
         self.resume()?;
         let failure = match progress {
             Ok(()) => None,
             Err(Stop::Mismatch(mismatch)) => {
-                Some(Failure { steps, events: self.events, mismatch: *mismatch })
+                Some(Failure { steps: self.steps, events: self.events, mismatch: *mismatch })
             }
             Err(Stop::Error(error)) => return Err(error),
         };
@@ -146,7 +149,7 @@ impl Session<'_> {
             Step::Resume => return Ok(self.resume()?),
             Step::Exit(_) => return Ok(()),
         }
-        self.record(step.clone(), None, None);
+        self.record(step.clone(), None);
         Ok(())
     }
 
@@ -178,7 +181,7 @@ impl Session<'_> {
     fn resume(&mut self) -> Result<()> {
         if let Some(node) = self.paused.take() {
             self.rig.cluster.node(node.0.into())?.resume()?;
-            self.record(Step::Resume, None, None);
+            self.record(Step::Resume, None);
         }
         Ok(())
     }
@@ -205,6 +208,7 @@ impl Session<'_> {
 
     fn call(&mut self, program: Program, call: &Call, reason: Option<Difference>) -> Progress {
         self.state.begin(program, call);
+        let mut subjects = self.state.subjects(program, call);
         self.workers[&program].on_oracle.begin(call);
         let mut expected = self.workers[&program].on_oracle.answer();
         let asked_at = compare::now();
@@ -223,16 +227,24 @@ impl Session<'_> {
             let used = differences::adjust(&self.state, &inode, expected, actual, asked_at);
             used.into_iter().for_each(|difference| self.tally.allow(difference));
         }
+        let excuse = differences::excuses(&self.state, program, call, &actual);
+        self.state.finish(program, call, &expected)?;
+        if !call.locations().is_empty() {
+            subjects.extend(self.state.subjects(program, call));
+        }
+        let node = self.state.programs[&program].node;
+        self.record(
+            Step::Call(program, call.clone()),
+            Some(CallDetails { node, subjects, answer: actual.clone(), reason }),
+        );
         self.tally.calls += 1;
         if let Some(subject) = self.comparer.mismatch(&expected, &actual) {
-            match differences::excuses(&self.state, program, call, &actual) {
+            match excuse {
                 Some(difference) => self.tally.allow(difference),
                 None => return Err(self.mismatch(program, call, subject, expected, actual)),
             }
         }
         self.tally.refused += u64::from(!expected.is_success());
-        self.state.finish(program, call, &expected)?;
-        self.record(Step::Call(program, call.clone()), Some(actual), reason);
         Ok(())
     }
 
@@ -247,7 +259,7 @@ impl Session<'_> {
     }
 
     fn mismatch(
-        &mut self,
+        &self,
         program: Program,
         call: &Call,
         subject: &'static str,
@@ -261,16 +273,11 @@ impl Session<'_> {
             }
             _ => None,
         };
-        self.record(Step::Call(program, call.clone()), Some(actual.clone()), None);
         Stop::Mismatch(Box::new(Mismatch { call: call.clone(), subject, expected, actual, data }))
     }
 
-    fn record(&mut self, step: Step, answer: Option<Answer>, reason: Option<Difference>) {
-        let node = match step {
-            Step::Call(program, _) => Some(self.state.programs[&program].node),
-            _ => None,
-        };
-        self.events.push(Event { ended: self.began.elapsed(), node, step, answer, reason });
+    fn record(&mut self, step: Step, call: Option<CallDetails>) {
+        self.events.push(Event { position: self.steps.len() - 1, ended: self.began.elapsed(), step, call });
     }
 }
 

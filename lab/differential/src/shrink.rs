@@ -1,13 +1,17 @@
 //! Reduces a failing trace by delta debugging: it removes ever smaller runs of steps, as long as the same symptom remains.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::thread;
 use std::time::Instant;
 
 use crate::error::Result;
-use crate::failure::Failure;
+use crate::failure::{Event, Failure, variant_name};
 use crate::rig::Rig;
-use crate::step::Step;
+use crate::step::{Call, Step};
+
+/// Few failures need a shorter gap.
+const LONG_IDLE_MILLIS: u64 = 60_000;
 
 /// Tries one candidate on each rig at a time, until no single step can go or the deadline passes.
 /// `on_progress` is told of each smaller failure.
@@ -18,7 +22,7 @@ pub fn shrink(
     mut on_progress: impl FnMut(&Failure) -> Result<()>,
 ) -> Result<Failure> {
     let symptom = failure.symptom();
-    let mut removals = broad_removals(&failure.steps);
+    let mut removals = broad_removals(&failure);
     let mut chunk = failure.steps.len();
     let mut has_shrunk = false;
     while Instant::now() < deadline {
@@ -48,7 +52,7 @@ pub fn shrink(
 }
 
 /// The positions of steps to leave out.
-type Removal = std::collections::BTreeSet<usize>;
+type Removal = BTreeSet<usize>;
 
 /// Returns the removals after which the trace still fails with `symptom`.
 fn try_each(
@@ -75,21 +79,52 @@ fn try_each(
     Ok(successes)
 }
 
-/// Whole classes of steps. Those that take the most time come last, and so are tried first.
-fn broad_removals(steps: &[Step]) -> Vec<Removal> {
-    let mut classes = std::collections::BTreeMap::<String, Removal>::new();
-    for (at, step) in steps.iter().enumerate() {
-        let names = match step {
-            Step::Call(program, call) => vec![crate::failure::variant_name(call), format!("{program:?}")],
-            Step::Idle { millis } => {
-                vec!["waits".into(), format!("waits of {} digits", millis.max(&1).ilog10() + 1)]
-            }
-            Step::Pause(_) | Step::Resume => vec!["waits".into(), "waits for nodes".into()],
-            Step::Start { .. } | Step::Exit(_) => Vec::new(),
-        };
-        names.into_iter().for_each(|name| _ = classes.entry(name).or_default().insert(at));
+/// Whole classes of steps, with the most promising last, where they are tried first.
+fn broad_removals(failure: &Failure) -> Vec<Removal> {
+    let steps_where = |is_in_class: &dyn Fn(usize, &Step) -> bool| -> Removal {
+        let earlier = failure.steps[..failure.steps.len() - 1].iter().enumerate();
+        earlier.filter(|&(at, step)| is_in_class(at, step)).map(|(at, _)| at).collect()
+    };
+    let mut by_kind = BTreeMap::<String, Removal>::new();
+    for at in steps_where(&|_, _| true) {
+        if let Step::Call(program, call) = &failure.steps[at] {
+            by_kind.entry(variant_name(call)).or_default().insert(at);
+            by_kind.entry(format!("{program:?}")).or_default().insert(at);
+        }
     }
-    classes.into_values().collect()
+    let succeeded = |event: &&Event| event.call.as_ref().is_none_or(|call| call.answer.is_success());
+    let effective: Removal = failure.events.iter().filter(succeeded).map(|event| event.position).collect();
+    let related: Removal = failure.related_events().map(|event| event.position).collect();
+    let classes = [
+        steps_where(&|_, step| matches!(step, Step::Idle { millis } if *millis < LONG_IDLE_MILLIS)),
+        steps_where(&|_, step| matches!(step, Step::Pause(_) | Step::Resume)),
+        steps_where(&|at, _| !effective.contains(&at)),
+        steps_where(&|at, step| {
+            !related.contains(&at) && matches!(step, Step::Call(_, call) if !shapes_paths(call))
+        }),
+        steps_where(&|_, step| matches!(step, Step::Idle { .. })),
+    ];
+    by_kind.into_values().chain(classes).filter(|removal| !removal.is_empty()).collect()
+}
+
+/// Whether the call can change what the paths and descriptors of later calls lead to.
+fn shapes_paths(call: &Call) -> bool {
+    use Call::*;
+    matches!(
+        call,
+        Open { .. }
+            | Close(_)
+            | ChangeDirectory(_)
+            | MakeDirectory { .. }
+            | MakeNode { .. }
+            | Symlink { .. }
+            | Link { .. }
+            | Rename { .. }
+            | Unlink(_)
+            | RemoveDirectory(_)
+            | Map { .. }
+            | Unmap(_)
+    )
 }
 
 /// Runs of `len` steps. A program's start goes only by itself, since all its calls would go with it.

@@ -25,6 +25,8 @@ pub struct State {
     pub closed_locked_at: BTreeMap<Ino, Instant>,
     /// The files that have ever had a writable mapping.
     pub mapped_for_writing: BTreeSet<Ino>,
+    /// The files whose last write was made while another node had unsaved writes, which may be saved after it.
+    pub written_concurrently: BTreeSet<Ino>,
 }
 
 /// What one program holds.
@@ -67,6 +69,7 @@ impl State {
             unlinked_at: BTreeMap::new(),
             closed_locked_at: BTreeMap::new(),
             mapped_for_writing: BTreeSet::new(),
+            written_concurrently: BTreeSet::new(),
         }
     }
 
@@ -107,6 +110,20 @@ impl State {
 
     pub fn resolve(&self, program: Program, at: &Location, follow: bool) -> Option<Inode> {
         self.oracle.resolve(self.base(program, at), &at.path, follow)
+    }
+
+    /// The inodes that the call's paths, descriptors and mapping lead to now.
+    pub fn subjects(&self, program: Program, call: &Call) -> Vec<Ino> {
+        let holdings = &self.programs[&program];
+        let follows =
+            !matches!(call, Call::Rename { .. } | Call::Unlink(_) | Call::Stat { follow: false, .. });
+        let named =
+            call.locations().into_iter().filter_map(|at| self.resolve(program, at, follows)).map(|it| it.ino);
+        let held =
+            call.descriptors().into_iter().filter_map(|fd| Some(holdings.descriptors.get(&fd)?.inode.ino));
+        let mapped = call.mapping().and_then(|map| Some(holdings.mappings.get(&map)?.inode.ino));
+        let cwd = (*call == Call::WorkingDirectory).then_some(holdings.working_directory.ino);
+        named.chain(held).chain(mapped).chain(cwd).collect()
     }
 
     /// Notes a call that is about to be made.
@@ -161,6 +178,10 @@ impl State {
                 &Answer::Number(len),
             ) => {
                 holdings.descriptor(fd).wrote(offset, len);
+                let (node, ino) = (holdings.node, holdings.descriptor(fd).inode.ino);
+                if len > 0 {
+                    self.written(node, ino);
+                }
             }
             (&Call::Seek { fd, .. } | &Call::ReadSparse(fd), _) => {
                 holdings.descriptor(fd).has_appended = false
@@ -192,6 +213,15 @@ impl State {
             _ => {}
         }
         Ok(())
+    }
+
+    fn written(&mut self, node: Node, ino: Ino) {
+        let others = self.programs.values().filter(|holdings| holdings.node != node);
+        let mut descriptors = others.flat_map(|holdings| holdings.descriptors.values());
+        match descriptors.any(|descriptor| descriptor.inode.ino == ino && !descriptor.unsaved.is_empty()) {
+            true => self.written_concurrently.insert(ino),
+            false => self.written_concurrently.remove(&ino),
+        };
     }
 
     fn closed(&mut self, descriptor: &Descriptor) {
@@ -239,7 +269,7 @@ impl Descriptor {
 
     fn wrote(&mut self, offset: Option<u64>, len: u64) {
         self.has_appended |= offset.is_none() && self.flags.contains(OFlags::APPEND);
-        if !self.flags.intersects(OFlags::SYNC) {
+        if len > 0 && !self.flags.intersects(OFlags::SYNC) {
             self.unsaved.push(self.range_written(offset, len));
         }
     }

@@ -25,6 +25,12 @@ pub struct Differential {
     /// Leave out idle gaps of more seconds than this
     #[arg(long, default_value_t = 400)]
     longest_idle: u64,
+    /// Make idle gaps this many times as frequent
+    #[arg(long, default_value_t = 1.0)]
+    gap_rate: f64,
+    /// Make pauses of nodes this many times as frequent
+    #[arg(long, default_value_t = 1.0)]
+    pause_rate: f64,
     /// How many clusters run side by side. They wait much of the time, so use about four for each core
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
@@ -35,7 +41,7 @@ pub struct Differential {
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Run the steps of a trace that a failure kept, instead of a seed's
-    #[arg(long, value_name = "TRACE", conflicts_with_all = ["seed", "runs", "calls", "longest_idle"])]
+    #[arg(long, value_name = "TRACE", conflicts_with_all = ["seed", "runs", "calls", "longest_idle", "gap_rate", "pause_rate"])]
     replay: Option<PathBuf>,
     /// Then spend up to this long on removing the steps that the failure does not need
     #[arg(long, value_name = "SECONDS", requires = "replay")]
@@ -101,6 +107,8 @@ impl Differential {
             seed,
             calls: self.calls,
             longest_idle: Duration::from_secs(self.longest_idle),
+            gap_rate: self.gap_rate,
+            pause_rate: self.pause_rate,
         })?;
         let summary = format!("{} in {} s", outcome.tally, began.elapsed().as_secs());
         let Some(failure) = outcome.failure else {

@@ -1,5 +1,7 @@
 //! Chooses who makes a call, on which inode, and by which path or descriptor.
 
+use std::collections::BTreeSet;
+
 use rustix::fs::FileType;
 
 use super::{Generator, Phase};
@@ -79,7 +81,9 @@ impl Generator {
         bases: Bases,
         suits: impl Fn(FileType) -> bool,
     ) -> Option<(Program, Location)> {
-        if self.chance(self.profile.descriptor_percent) {
+        // A path would make a resumed node look everything up afresh.
+        let is_resumed = matches!(self.phase, Phase::Resumed(..));
+        if self.chance(self.profile.descriptor_percent) || is_resumed && self.chance(75) {
             self.descriptor(state, |it| suits(it.inode.kind))
                 .map(|(program, fd, _)| (program, Location::of(fd)))
         } else if suits(FileType::Directory) && self.chance(10) {
@@ -131,14 +135,14 @@ impl Generator {
     }
 
     pub(super) fn favour_holdings_of(&mut self, state: &State, node: Node) {
-        let mut held = Vec::new();
+        let mut held = BTreeSet::new();
         for holdings in state.programs.values().filter(|holdings| holdings.node == node) {
-            held.push(holdings.working_directory.ino);
+            held.insert(holdings.working_directory.ino);
             held.extend(holdings.descriptors.values().map(|descriptor| descriptor.inode.ino));
             held.extend(holdings.mappings.values().map(|mapping| mapping.inode.ino));
         }
-        self.rng.shuffle(&mut held);
-        self.recent = held.into_iter().take(RECENT_INODES_MAX).collect();
+        let count = self.rng.usize(1..=RECENT_INODES_MAX);
+        self.recent = self.rng.choose_multiple(held, count).into();
     }
 
     fn callers<'a>(&mut self, state: &'a State) -> Vec<(Program, &'a Holdings)> {
