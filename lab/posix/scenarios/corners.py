@@ -197,6 +197,23 @@ def a_file_can_be_written_from_a_mapping_of_itself_or_read_into_one(a, b, *_):
 
 
 @scenario
+def a_store_into_a_hole_is_data_at_once(a, *_):
+    with opened(a / "f", "w+b") as file:
+        file.truncate(1 << 20)
+        with mmap.mmap(file.fileno(), 0) as map:
+            map[8192] = 1
+            assert os.lseek(file.fileno(), 0, os.SEEK_DATA) <= 8192
+
+
+@scenario
+def a_copy_into_a_synchronous_descriptor_is_saved_when_it_returns(a, b, *_):
+    (a / "source").write_bytes(b"frame")
+    with opened(a / "source") as source, open(os.open(a / "f", os.O_WRONLY | os.O_CREAT | os.O_DSYNC), "wb") as target:
+        os.copy_file_range(source.fileno(), target.fileno(), 5)
+        equal((b / "f").read_bytes(), b"frame")
+
+
+@scenario
 def a_sparse_file_is_copied_with_its_holes(a, b, c, *_):
     (a / "f").touch()
     save(a / "f", b"x" * 5000, 1 << 30)

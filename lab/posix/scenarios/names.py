@@ -6,6 +6,7 @@ import random
 import signal
 import socket
 import stat
+import time
 
 from scenario import *
 
@@ -414,6 +415,57 @@ def a_changed_program_loses_its_privileges(a, b, *_):
         (a / "f").chmod(0o6777)
         as_user(NOBODY, change)
         equal(((a / "f").stat().st_mode & 0o7777, (b / "f").stat().st_mode & 0o7777), (0o777, 0o777))
+
+
+@root_scenario
+def a_write_through_an_old_descriptor_takes_privileges_that_were_given_on_another_machine(a, b, *_):
+    capabilities = (0x02000000).to_bytes(4, "little") + (1 << 13).to_bytes(16, "little")
+    (a / "f").write_bytes(b"program")
+    with opened(b / "f") as file:
+        fd = file.fileno()
+        for change in (
+            lambda: os.pwrite(fd, b"x", 0),
+            lambda: os.ftruncate(fd, 5),
+            lambda: os.posix_fallocate(fd, 0, 10),
+            lambda: os.copy_file_range(fd, fd, 1, 0, 3),
+        ):
+            (a / "f").chmod(0o6777)
+            os.setxattr(a / "f", "security.capability", capabilities)
+            as_user(NOBODY, lambda: (change(), equal((os.fstat(fd).st_mode & 0o7777, os.listxattr(fd)), (0o777, []))))
+            os.fsync(fd)
+            equal(((a / "f").stat().st_mode & 0o7777, os.listxattr(a / "f")), (0o777, []))
+        os.pwrite(fd, b"x", 0)
+        os.setxattr(fd, "security.capability", capabilities)
+    equal(os.listxattr(a / "f"), ["security.capability"])
+
+
+@root_scenario
+def only_its_owner_can_take_the_privileges_of_a_program_by_chown(a, *_):
+    def change_nothing():
+        with fails("EPERM"):
+            os.chown(a / "f", -1, -1)
+
+    (a / "f").touch()
+    (a / "f").chmod(0o4755)
+    as_user(NOBODY, change_nothing)
+    equal((a / "f").stat().st_mode & 0o7777, 0o4755)
+    os.chown(a / "f", -1, -1)
+    equal((a / "f").stat().st_mode & 0o7777, 0o755)
+
+
+@scenario
+def an_acl_that_is_not_there_can_be_removed(a, *_):
+    os.removexattr(a, "system.posix_acl_default")
+
+
+@scenario
+def buffered_writes_do_not_hide_a_later_change_time(a, *_):
+    with opened(a / "f", "wb") as file:
+        file.write(b"x")
+        written = os.fstat(file.fileno()).st_ctime_ns
+        time.sleep(0.02)
+        os.link(a / "f", a / "g")
+        assert os.fstat(file.fileno()).st_ctime_ns > written
 
 
 @scenario

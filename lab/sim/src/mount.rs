@@ -189,11 +189,11 @@ impl Mount for SimulatedMount {
     }
 
     async fn punch(&self, file: &OpenFile, bytes: Range<u64>, grow: bool) -> Result<(), Fault> {
-        self.allocate(file, bytes, Allocate { zero: true, grow }).await
+        self.allocate(file, bytes, Allocate { zero: true, grow, revoke: Default::default() }).await
     }
 
     async fn reserve(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {
-        self.allocate(file, 0..size, Allocate { zero: false, grow: true }).await
+        self.allocate(file, 0..size, Allocate { zero: false, grow: true, revoke: Default::default() }).await
     }
 
     async fn seek(&self, file: &OpenFile, from: u64, for_data: bool) -> Result<Option<u64>, Fault> {

@@ -15,6 +15,11 @@ const RENAMES: &[libc::c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::S
 #[cfg(not(target_arch = "x86_64"))]
 const RENAMES: &[libc::c_long] = &[38 /* renameat */, libc::SYS_renameat2];
 
+#[cfg(target_arch = "x86_64")]
+const CHOWNS: &[libc::c_long] = &[libc::SYS_chown, libc::SYS_lchown, libc::SYS_fchown, libc::SYS_fchownat];
+#[cfg(not(target_arch = "x86_64"))]
+const CHOWNS: &[libc::c_long] = &[libc::SYS_fchown, libc::SYS_fchownat];
+
 pub(crate) enum Activity {
     /// Asleep until some event, stopped or gone.
     Resting,
@@ -44,11 +49,20 @@ pub(crate) fn is_gone(thread: u32) -> bool {
 
 /// `None` until the thread has gone to sleep on its request. False if we may not look.
 pub(crate) fn is_renaming(thread: u32) -> Option<bool> {
+    is_in_one_of(RENAMES, thread)
+}
+
+/// As [`is_renaming`], for `chown`.
+pub(crate) fn is_changing_owner(thread: u32) -> Option<bool> {
+    is_in_one_of(CHOWNS, thread)
+}
+
+fn is_in_one_of(calls: &[libc::c_long], thread: u32) -> Option<bool> {
     let call = read(thread, "syscall").unwrap_or_default();
     match call.split_whitespace().next() {
         Some("running") => None,
         number => {
-            Some(number.and_then(|number| number.parse().ok()).is_some_and(|call| RENAMES.contains(&call)))
+            Some(number.and_then(|number| number.parse().ok()).is_some_and(|call| calls.contains(&call)))
         }
     }
 }

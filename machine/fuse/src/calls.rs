@@ -20,7 +20,7 @@ use std::task::Poll;
 
 use futures::future::{self, Either};
 use larkfs_base::{Ino, NodeId};
-use larkfs_client::{Attr, Client};
+use larkfs_client::{Attr, Client, Handle};
 use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::{Baton, defer};
@@ -51,8 +51,8 @@ pub(crate) struct Server {
     baton: Baton<()>,
     /// The requests that could not be answered at once. The kernel allows one for each thread.
     waiting: RefCell<BTreeMap<u64, Rc<Patience>>>,
-    /// The inodes that the kernel has been told are setuid or setgid programs.
-    privileged: RefCell<BTreeSet<Ino>>,
+    /// The handles that were opened with `O_SYNC` or `O_DSYNC`.
+    synchronous: RefCell<BTreeSet<Handle>>,
     /// The kernel opens a FIFO without telling us, so one that is in use can be deleted under it.
     pipes: RefCell<Recent<Ino, Attr>>,
 }
@@ -83,7 +83,7 @@ impl Server {
             device,
             baton,
             waiting: RefCell::default(),
-            privileged: RefCell::default(),
+            synchronous: RefCell::default(),
             pipes: RefCell::default(),
         })
     }

@@ -167,11 +167,15 @@ impl Changes {
     }
 
     pub async fn removexattr(&self, ino: Ino, name: &[u8]) -> Result<()> {
-        self.change_xattr(ino, name, None, XattrMode::Replace).await
+        self.change_xattr(ino, name, None, XattrMode::Either).await
     }
 
     async fn change_xattr(&self, ino: Ino, name: &[u8], value: Option<Bytes>, mode: XattrMode) -> Result<()> {
         self.session.require_shards().await?;
+        // Earlier writes take privileges away, so they must not come after a capability or an ACL.
+        if !name.starts_with(b"user.") {
+            self.writer.commit_writes(ino).await?;
+        }
         let change = Change::SetXattr { ino, name: Bytes::copy_from_slice(name), value, mode };
         let order = Order::new(ino.shard(), change, vec![Token::Inode(ino)]);
         let session = self.session.clone();

@@ -19,7 +19,9 @@ use crate::reader::Reader;
 use crate::session::Session;
 use crate::traffic::Traffic;
 use crate::writer::Writer;
-use crate::{Access, Allocate, DirEntry, Handle, Kernel, Lookup, Named, Place, Result, Seek, Stat, Usage};
+use crate::{
+    Access, Allocate, DirEntry, Handle, Kernel, Lookup, Named, Place, Result, Revocation, Seek, Stat, Usage,
+};
 
 const PATH_DEPTH_MAX: usize = 64;
 
@@ -234,7 +236,18 @@ impl Client {
     /// Takes all of `data`, which may be as long as a segment, or none. It is kept as it is, so it
     /// should own no more memory than it shows.
     pub async fn write(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
-        self.0.writer.write(handle, place, data).await
+        self.write_revoking(handle, place, data, Revocation::Capabilities).await
+    }
+
+    /// As [`Client::write`], which is for a writer whom the file's setuid and setgid bits may survive.
+    pub async fn write_revoking(
+        &self,
+        handle: Handle,
+        place: Place,
+        data: Bytes,
+        revoke: Revocation,
+    ) -> Result<()> {
+        self.0.writer.write(handle, place, data, revoke).await
     }
 
     /// Is committed before it returns.

@@ -143,6 +143,12 @@ impl OpenFile {
 }
 
 impl OpenFiles {
+    /// A mapping keeps its handle open.
+    pub fn may_be_mapped_for_writing(&self, ino: Ino) -> bool {
+        let is_writable = |&handle: &Handle| self.opened(handle).is_ok_and(|opened| opened.writable);
+        self.file(ino).is_some_and(|file| file.handles.borrow().iter().any(is_writable))
+    }
+
     pub fn count_open(&self, ino: Ino) -> Open {
         let new = || File {
             ino,

@@ -7,7 +7,8 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_meta::{
-    Answer, Attr, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal, Token,
+    Answer, Attr, CAPABILITY_XATTR, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal,
+    Token,
 };
 
 use self::predict::Predictor;
@@ -114,11 +115,20 @@ impl Metadata {
     }
 
     pub async fn getxattr(&self, ino: Ino, name: &[u8]) -> Result<Bytes> {
-        Ok(self.inode(ino, None).await?.xattrs.get(name).cloned().ok_or(Refusal::NoXattr)?)
+        let is_revoked = self.is_revoking_capabilities(ino) && name == CAPABILITY_XATTR;
+        let view = self.inode(ino, None).await?;
+        Ok(view.xattrs.get(name).filter(|_| !is_revoked).cloned().ok_or(Refusal::NoXattr)?)
     }
 
     pub async fn listxattr(&self, ino: Ino) -> Result<Vec<Bytes>> {
-        Ok(self.inode(ino, None).await?.xattrs.keys().cloned().collect())
+        let is_revoking = self.is_revoking_capabilities(ino);
+        let view = self.inode(ino, None).await?;
+        Ok(view.xattrs.keys().filter(|&name| !is_revoking || name != CAPABILITY_XATTR).cloned().collect())
+    }
+
+    /// This must be asked before the manager is, since the writes may be committed meanwhile.
+    fn is_revoking_capabilities(&self, ino: Ino) -> bool {
+        self.files.file(ino).is_some_and(|file| file.buffer.borrow().revocation().takes_capabilities())
     }
 
     /// The inode at some instant during this call, with the extents at `offset` if that is given.

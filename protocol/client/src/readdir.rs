@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_meta::{Entry, Kind, Name, Refusal};
+use larkfs_meta::{Attr, Entry, Kind, Name, Refusal};
 
 use crate::files::{Open, OpenFiles};
 use crate::metadata::Metadata;
@@ -121,7 +121,11 @@ impl Listings {
             open.borrow_mut().set_page(after, entries, last);
         };
         if offset < AFTER_DOTS {
-            let parent = self.metadata.inode(dir, None).await?.attr.parent;
+            let Attr { parent, nlink, .. } = self.metadata.inode(dir, None).await?.attr;
+            // `rmdir` removes `.` and `..` too.
+            if nlink == 0 {
+                return Ok(Vec::new());
+            }
             if parent != dir {
                 self.metadata.list_ahead(parent, open.borrow().page.iter().map(|named| named.entry));
             }

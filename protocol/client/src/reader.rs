@@ -90,6 +90,10 @@ impl Reader {
 
     pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {
         let ino = self.files.opened(handle)?.file().ino;
+        // Stores to a mapping may have filled a hole, and the kernel hands them over only as it drops their pages.
+        if self.files.may_be_mapped_for_writing(ino) {
+            self.session.drop_pages(ino).await;
+        }
         // Holes among unsaved writes are not worth waiting for room. It is always right to call them data.
         if self.session.host().timeout(SEEK_PATIENCE, self.writer.commit_writes(ino)).await != Ok(Ok(())) {
             let size = self.metadata.getattr(ino).await?.attr.size;

@@ -1,7 +1,7 @@
 //! The arguments and results of calls.
 
 use larkfs_base::{Bytes, Ino, Instant};
-use larkfs_meta::{Attr, Entry};
+use larkfs_meta::{Attr, Entry, Revocation};
 
 /// An open file or directory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +58,7 @@ pub struct Allocate {
     pub zero: bool,
     /// Makes the file long enough to hold it.
     pub grow: bool,
+    pub revoke: Revocation,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -17,7 +17,7 @@ use larkfs_base::{Bytes, Ino, KIB, MIB, SEGMENT_BYTES_MAX};
 use larkfs_cache::Cache;
 use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
-use larkfs_meta::{FILE_BYTES_MAX, Refusal};
+use larkfs_meta::{FILE_BYTES_MAX, Refusal, Revocation};
 
 use crate::files::buffer::{Batch, Edit, Stage};
 use crate::files::{File, OpenFiles};
@@ -80,19 +80,19 @@ impl Writer {
         Usage { total_bytes: space.total_bytes, free_bytes: space.free_bytes }
     }
 
-    pub async fn write(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
+    pub async fn write(&self, handle: Handle, place: Place, data: Bytes, revoke: Revocation) -> Result<()> {
         let file = self.writable(handle)?;
         if !data.is_empty() {
             self.check_space(&file)?;
         }
-        self.put(handle, place, data).await?;
+        self.put(handle, place, data, revoke).await?;
         self.session.drop_pages(file.ino).await;
         Ok(())
     }
 
     pub async fn write_back(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
         let file = self.files.opened(handle)?.file().clone();
-        self.put(handle, Place::At(offset), data)
+        self.put(handle, Place::At(offset), data, Revocation::Nothing)
             .await
             .inspect_err(|&error| self.session.fail_handles(&file, error))
     }
@@ -108,9 +108,12 @@ impl Writer {
             return Err(Error::NoSpace);
         }
         let file = self.writable(handle)?;
-        let edits =
-            [how.zero.then(|| Edit::Punch(range.clone())), how.grow.then_some(Edit::GrowTo(range.end))];
-        edits.into_iter().flatten().for_each(|edit| self.buffer(&file, edit, None));
+        // As on a local disk, even a call that changes no byte sets the file's times and takes its privileges.
+        let edits = [
+            how.zero.then(|| Edit::Punch(range.clone())),
+            Some(Edit::GrowTo(if how.grow { range.end } else { 0 })),
+        ];
+        edits.into_iter().flatten().for_each(|edit| self.buffer(&file, edit, None, how.revoke));
         self.session.drop_pages(file.ino).await;
         self.fsync(handle).await
     }
@@ -142,7 +145,7 @@ impl Writer {
         Ok(opened.file().clone())
     }
 
-    async fn put(&self, handle: Handle, place: Place, data: Bytes) -> Result<()> {
+    async fn put(&self, handle: Handle, place: Place, data: Bytes, revoke: Revocation) -> Result<()> {
         let start = if let Place::At(offset) = place { offset } else { 0 };
         if start.saturating_add(data.len() as u64) > FILE_BYTES_MAX {
             return Err(Refusal::FileTooLarge.into());
@@ -159,7 +162,7 @@ impl Writer {
             self.traffic.count("client_written_bytes", file.ino, data.len());
             let edit = Edit::Put(place, data.into());
             file.kernel_size.update(|size| edit.size_after(size));
-            self.buffer(&file, edit, room);
+            self.buffer(&file, edit, room, revoke);
         }
         Ok(())
     }
@@ -203,7 +206,7 @@ impl Writer {
         }
     }
 
-    fn buffer(&self, file: &Rc<File>, edit: Edit, room: Option<Permit>) {
+    fn buffer(&self, file: &Rc<File>, edit: Edit, room: Option<Permit>, revoke: Revocation) {
         if file.buffer.borrow().is_full_for(edit.bytes()) {
             self.seal(file);
         }
@@ -211,6 +214,7 @@ impl Writer {
         file.buffer.borrow_mut().push(
             edit,
             room,
+            revoke,
             self.session.host().now(),
             self.session.host().wall_clock(),
         );

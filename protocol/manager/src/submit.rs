@@ -139,8 +139,12 @@ impl Manager {
             Change::Commit { writes, .. } if writes.len() > WRITES_PER_COMMIT_MAX => {
                 Err(Refusal::Invalid.into())
             }
-            Change::Commit { ino, writes, mtime } => {
-                self.change_contents(submit, *ino, |draft| draft.commit_writes(*ino, writes, *mtime)).await
+            Change::Commit { ino, writes, mtime, revoke } => {
+                self.change_contents(submit, *ino, |draft| {
+                    draft.revoke(*ino, *revoke)?;
+                    draft.commit_writes(*ino, writes, *mtime)
+                })
+                .await
             }
             Change::Lock { ino, lock } => {
                 let locked = self

@@ -5,7 +5,7 @@ use std::ops::Range;
 use larkfs_base::{Bytes, Ino, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attr, Data, Kind, Lock, LockOwner, Name};
+use crate::{Attr, Data, Kind, Lock, LockOwner, Name, Revocation};
 
 /// Bounds the work of planning one [`Change::Commit`]. A longer one is refused.
 pub const WRITES_PER_COMMIT_MAX: usize = 2048;
@@ -66,6 +66,7 @@ pub enum Change {
         ino: Ino,
         writes: Vec<Write>,
         mtime: Timestamp,
+        revoke: Revocation,
     },
     /// Fails with `Locked` rather than wait.
     Lock {
@@ -108,6 +109,8 @@ pub struct SetAttr {
     pub size: Option<u64>,
     pub atime: Option<Timestamp>,
     pub mtime: Option<Timestamp>,
+    /// Comes before the other changes. A directory loses nothing.
+    pub revoke: Revocation,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod lock;
 mod name;
 mod poison;
 mod refusal;
+mod revocation;
 mod route;
 mod token;
 
@@ -26,5 +27,6 @@ pub use inode::{Attr, Entry, InodeView, Kind, Xattrs};
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use name::Name;
 pub use refusal::Refusal;
+pub use revocation::{CAPABILITY_XATTR, Revocation};
 pub use route::{Router, Search};
 pub use token::{Recall, Serial, Term, Token};

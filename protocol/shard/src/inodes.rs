@@ -2,8 +2,8 @@
 
 use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
-    Attr, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, InodeView, Kind, NewInode, Refusal, SetAttr, Token,
-    XattrMode, Xattrs,
+    Attr, CAPABILITY_XATTR, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, InodeView, Kind, NewInode,
+    Refusal, Revocation, SetAttr, Token, XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
@@ -187,7 +187,24 @@ impl Draft<'_> {
     }
 
     /// If it sets the size, the file must have nothing [pending](State::has_pending).
+    /// Takes privileges from a file that is about to be changed.
+    pub fn revoke(&mut self, ino: Ino, revocation: Revocation) -> Result<(), Refusal> {
+        let mut attr = self.load_attr(ino)?;
+        if attr.kind == Kind::Directory {
+            return Ok(());
+        }
+        if revocation.apply_to(attr.mode) != attr.mode {
+            attr.mode = revocation.apply_to(attr.mode);
+            self.store_attr(&mut attr);
+        }
+        if revocation.takes_capabilities() && self.state().xattrs(ino).contains_key(CAPABILITY_XATTR) {
+            self.set_xattr(ino, &Bytes::from_static(CAPABILITY_XATTR), None, XattrMode::Either)?;
+        }
+        Ok(())
+    }
+
     pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
+        self.revoke(ino, set.revoke)?;
         let mut attr = self.load_attr(ino)?;
         if let Some(size) = set.size {
             check_is_file(&attr)?;

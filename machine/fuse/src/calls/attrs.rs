@@ -64,18 +64,15 @@ impl Server {
         let _resizing = has(set::SIZE).then(|| self.copies.begin_resizing(request.ino()));
         self.require_may_set(request.header, &given).await?;
         // For "now", the kernel fills in its own clock.
-        let mut change = SetAttr {
+        let change = SetAttr {
             mode: has(set::MODE).then(|| permissions_of(given.mode)),
             uid: has(set::UID).then_some(given.uid),
             gid: has(set::GID).then_some(given.gid),
             size: has(set::SIZE).then_some(given.size),
             atime: has(set::ATIME).then_some(Timestamp { seconds: given.atime, nanos: given.atimensec }),
             mtime: has(set::MTIME).then_some(Timestamp { seconds: given.mtime, nanos: given.mtimensec }),
+            revoke: self.revocation_by_setattr(request.header, given.valid).await?,
         };
-        // The kernel sends an empty change for `chown(-1, -1)`, and before a write that drops privileges.
-        if change.mode.is_none() && (has(set::KILL_SUIDGID) || change == SetAttr::default()) {
-            change.mode = self.mode_without_privileges(request.ino()).await?;
-        }
         let stat = match has(set::SIZE) && has(set::FH) {
             true => self.client.setattr_through(Handle(given.fh), change).await?,
             false => self.client.setattr(request.ino(), change).await?,

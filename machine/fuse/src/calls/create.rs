@@ -12,7 +12,7 @@ use super::Server;
 use super::attrs::ACCESS_ACL;
 use super::files::access_of;
 use super::names::new_inode;
-use super::privileges::privileges;
+use super::privileges::has_set_ids;
 use crate::errno::Result;
 use crate::wire::abi::{CreateIn, InHeader};
 use crate::wire::{Reply, Request};
@@ -52,10 +52,7 @@ impl Server {
     ) -> Result<Option<(Attr, Handle)>> {
         let Lookup::Found(named) = self.client.lookup(dir, name).await? else { return Ok(None) };
         let mut attr = named.stat.attr;
-        if attr.kind != Kind::File
-            || privileges(&attr) != 0
-            || !self.may_plainly_use(caller, dir, &attr).await?
-        {
+        if attr.kind != Kind::File || has_set_ids(&attr) || !self.may_plainly_use(caller, dir, &attr).await? {
             return Err(Errno::STALE.into());
         }
         if flags & libc::O_TRUNC as u32 != 0 {

@@ -8,6 +8,7 @@ use larkfs_runtime::defer;
 use rustix::io::Errno;
 
 use super::Server;
+use super::privileges::{revocation, revocation_by};
 use crate::errno::Result;
 use crate::wire::abi::{
     self, CopyFileRangeIn, FallocateIn, FlushIn, HandleIn, LseekIn, LseekOut, OpenIn, OpenOut, ReadIn, Size,
@@ -36,6 +37,9 @@ impl Server {
         let for_reading = flags as i32 & libc::O_ACCMODE != libc::O_WRONLY;
         if !for_reading {
             self.client.make_write_only(handle)?;
+        }
+        if flags & libc::O_DSYNC as u32 != 0 {
+            self.synchronous.borrow_mut().insert(handle);
         }
         let keep = if self.pages.opened(ino, for_reading) { abi::FOPEN_KEEP_CACHE } else { 0 };
         Ok(OpenOut { fh: handle.0, open_flags: abi::FOPEN_DIRECT_IO | keep, padding: 0 })
@@ -84,13 +88,11 @@ impl Server {
         if write_flags & abi::WRITE_CACHE != 0 {
             self.client.write_back(Handle(fh), offset, data).await?;
         } else {
-            if write_flags & abi::WRITE_KILL_SUIDGID != 0 {
-                self.drop_privileges(request.ino()).await?;
-            }
             self.copies.await_renewal(request.ino()).await;
             // The kernel's idea of where the file ends may be stale.
             let place = if flags & libc::O_APPEND as u32 != 0 { Place::End } else { Place::At(offset) };
-            self.client.write(Handle(fh), place, data).await?;
+            let revoke = revocation(write_flags & abi::WRITE_KILL_SUIDGID != 0);
+            self.client.write_revoking(Handle(fh), place, data, revoke).await?;
             // Under direct I/O, the kernel sends no `fsync` for this. `O_SYNC` includes it.
             if flags & libc::O_DSYNC as u32 != 0 {
                 self.client.fsync(Handle(fh)).await?;
@@ -108,7 +110,12 @@ impl Server {
         let size = read.len() as u32;
         if size > 0 {
             let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;
-            self.client.write(Handle(fh_out), Place::At(off_out), data).await?;
+            let (target, revoke) = (Handle(fh_out), revocation_by(request.header));
+            self.client.write_revoking(target, Place::At(off_out), data, revoke).await?;
+            // Unlike a write's, this request does not carry the descriptor's flags.
+            if self.synchronous.borrow().contains(&target) {
+                self.client.fsync(target).await?;
+            }
             self.extended(Ino(nodeid_out), off_out, size.into());
         }
         Ok(Reply::of(&Size { size, padding: 0 }))
@@ -122,7 +129,11 @@ impl Server {
             _ => Err(Errno::OPNOTSUPP)?,
         };
         let _resizing = self.copies.begin_resizing(request.ino());
-        let how = Allocate { zero, grow: mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 };
+        let how = Allocate {
+            zero,
+            grow: mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0,
+            revoke: revocation_by(request.header),
+        };
         self.client
             .fallocate(Handle(fh), offset..offset.checked_add(length).ok_or(Errno::FBIG)?, how)
             .await?;
@@ -167,6 +178,7 @@ impl Server {
 
     fn close(&self, ino: Ino, handle: Handle) {
         self.client.release(handle);
+        self.synchronous.borrow_mut().remove(&handle);
         self.pages.closed(ino);
     }
 }

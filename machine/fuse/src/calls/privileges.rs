@@ -1,50 +1,66 @@
-//! A setuid or setgid program that is changed loses those bits. The kernel says when, and we do it.
+//! Which privileges a request takes from a program that it changes. The manager then takes them, with the change.
+
+use std::time::Duration;
 
 use larkfs_base::Ino;
-use larkfs_client::{Attr, Kind, SetAttr};
+use larkfs_client::{Attr, Kind, Revocation, SetAttr};
+use rustix::thread::CapabilitySet;
 
 use super::Server;
+use crate::caller;
+use crate::credentials::Credentials;
 use crate::errno::Result;
+use crate::wire::abi::{InHeader, set};
 
-const SETUID: u16 = libc::S_ISUID as u16;
 const SETGID: u16 = libc::S_ISGID as u16;
-const GROUP_MAY_RUN: u16 = libc::S_IXGRP as u16;
+const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
 
-pub(super) fn privileges(attr: &Attr) -> u16 {
-    match attr.kind {
-        Kind::Directory => 0,
-        _ if attr.mode & GROUP_MAY_RUN != 0 => attr.mode & (SETUID | SETGID),
-        _ => attr.mode & SETUID,
-    }
+/// Whether the file is a setuid or setgid program.
+pub(super) fn has_set_ids(attr: &Attr) -> bool {
+    attr.kind != Kind::Directory && Revocation::Everything.apply_to(attr.mode) != attr.mode
+}
+
+/// For a change to a file's contents.
+pub(super) fn revocation(caller_lacks_fsetid: bool) -> Revocation {
+    if caller_lacks_fsetid { Revocation::Everything } else { Revocation::Capabilities }
+}
+
+/// For `fallocate` and `copy_file_range`, whose requests do not say whether the caller has `CAP_FSETID`.
+pub(super) fn revocation_by(caller: InHeader) -> Revocation {
+    let has_fsetid =
+        Credentials::of(caller).map_or(caller.uid == 0, |it| it.has_everywhere(CapabilitySet::FSETID));
+    revocation(!has_fsetid)
 }
 
 impl Server {
-    /// The kernel asks at every write. Remembering the few such files spares the others a question
-    /// to their manager.
-    pub(super) fn note_privileges(&self, attr: &Attr) {
-        match privileges(attr) {
-            0 => self.privileged.borrow_mut().remove(&attr.ino),
-            _ => self.privileged.borrow_mut().insert(attr.ino),
-        };
+    /// For a `SETATTR` request that sets `fields`.
+    pub(super) async fn revocation_by_setattr(&self, caller: InHeader, fields: u32) -> Result<Revocation> {
+        let ino = Ino(caller.nodeid);
+        if fields & set::SIZE != 0 {
+            return Ok(revocation(fields & set::KILL_SUIDGID != 0));
+        }
+        if fields & (set::MODE | set::ATIME | set::MTIME) != 0 {
+            return Ok(Revocation::Nothing);
+        }
+        let names_an_owner = fields & (set::UID | set::GID) != 0;
+        if !has_set_ids(&self.client.getattr(ino).await?.attr) {
+            return Ok(if names_an_owner { Revocation::Everything } else { Revocation::Nothing });
+        }
+        // The kernel sends an empty change for `chown(-1, -1)`, but also before some writes, which revoke by themselves.
+        if !names_an_owner && !self.is_changing_owner(caller.pid).await {
+            return Ok(Revocation::Nothing);
+        }
+        // Clearing the bits is a change of mode, which the kernel leaves to us to refuse.
+        self.require_owner(caller, ino).await.map(|()| Revocation::Everything)
     }
 
-    /// `None` if it has none.
-    pub(super) async fn mode_without_privileges(&self, ino: Ino) -> Result<Option<u16>> {
-        if !self.privileged.borrow().contains(&ino) {
-            return Ok(None);
+    async fn is_changing_owner(&self, thread: u32) -> bool {
+        loop {
+            match caller::is_changing_owner(thread) {
+                Some(answer) => return answer,
+                None => self.host.sleep(FALLING_ASLEEP_TIME).await,
+            }
         }
-        let attr = self.client.getattr(ino).await?.attr;
-        Ok((privileges(&attr) != 0).then(|| attr.mode & !privileges(&attr)))
-    }
-
-    pub(super) async fn drop_privileges(&self, ino: Ino) -> Result<()> {
-        if let mode @ Some(_) = self.mode_without_privileges(ino).await? {
-            self.note_privileges(
-                &self.client.setattr(ino, SetAttr { mode, ..SetAttr::default() }).await?.attr,
-            );
-            self.grants.forget_attrs(ino).await;
-        }
-        Ok(())
     }
 
     /// For an ACL that is set by somebody outside the file's group.

@@ -111,7 +111,6 @@ impl Server {
 
     pub(super) fn attr(&self, attr: &Attr) -> abi::Attr {
         self.copies.show(attr);
-        self.note_privileges(attr);
         if attr.kind == Kind::Fifo {
             self.pipes.borrow_mut().insert(attr.ino, *attr);
         }

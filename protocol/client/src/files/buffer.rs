@@ -9,7 +9,7 @@ use std::ops::Range;
 use larkfs_base::{Bytes, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
 use larkfs_host::{Permit, Task};
 use larkfs_log::Saved;
-use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, WRITES_PER_COMMIT_MAX, Write};
+use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, Revocation, WRITES_PER_COMMIT_MAX, Write};
 
 use crate::{Error, Place};
 
@@ -123,6 +123,7 @@ pub(crate) struct Batch {
     /// Named in a commit that has no answer yet.
     pub sent: bool,
     pub mtime: Timestamp,
+    pub revoke: Revocation,
     /// Whether the file was small at each of its writes.
     small_file: bool,
     edits: Vec<Edit>,
@@ -212,7 +213,14 @@ impl Buffer {
         self.batches.iter_mut().find(|batch| batch.number == number)
     }
 
-    pub fn push(&mut self, edit: Edit, room: Option<Permit>, now: Instant, mtime: Timestamp) {
+    pub fn push(
+        &mut self,
+        edit: Edit,
+        room: Option<Permit>,
+        revoke: Revocation,
+        now: Instant,
+        mtime: Timestamp,
+    ) {
         self.size_hint = edit.size_after(self.size_hint);
         let small_file = self.size_hint <= INLINE_FILE_BYTES_MAX;
         if self.open_batch().is_none() {
@@ -225,6 +233,7 @@ impl Buffer {
                 stuck: None,
                 sent: false,
                 mtime,
+                revoke,
                 small_file: true,
                 edits: Vec::new(),
                 room: Vec::new(),
@@ -234,6 +243,7 @@ impl Buffer {
         let batch = self.open_batch().expect("one was just opened");
         batch.bytes += edit.bytes();
         batch.mtime = mtime;
+        batch.revoke = batch.revoke.max(revoke);
         batch.small_file &= small_file;
         batch.room.extend(room);
         // A batch is published whole, so a header that is filled in afterwards need not be an extent of its own.
@@ -256,7 +266,14 @@ impl Buffer {
         attr.size = self.edits().fold(attr.size, |size, edit| edit.size_after(size));
         let written = self.batches.iter().map(|batch| batch.bytes as u64).sum();
         attr.stored_bytes = attr.stored_bytes.saturating_add(written).min(attr.size);
-        (attr.mtime, attr.ctime) = (last.mtime, last.mtime);
+        attr.mode = self.revocation().apply_to(attr.mode);
+        // The file may have been linked or renamed since the last write.
+        (attr.mtime, attr.ctime) = (last.mtime, attr.ctime.max(last.mtime));
+    }
+
+    /// The privileges that these writes will take from the file.
+    pub fn revocation(&self) -> Revocation {
+        self.batches.iter().map(|batch| batch.revoke).max().unwrap_or_default()
     }
 
     /// Calls `paint` in order with what falls within `range`: bytes, or `None` for a hole. Returns the
@@ -300,7 +317,7 @@ mod tests {
             file.resize(file.len().max(at + len), 0);
             file[at..at + len].fill(fill);
             let edit = Edit::Put(Place::At(at as u64), Bytes::from(vec![fill; len]).into());
-            buffer.push(edit, None, Instant::default(), Timestamp::default());
+            buffer.push(edit, None, Revocation::Nothing, Instant::default(), Timestamp::default());
             assert!(buffer.edits().count() == 1 && buffer.batches[0].data().to_bytes() == file);
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Ino, Instant, MIB};
-use larkfs_meta::{Change, Done, Refusal, Token, WRITES_PER_COMMIT_MAX};
+use larkfs_meta::{Change, Done, Refusal, Revocation, Token, WRITES_PER_COMMIT_MAX};
 
 use super::Writer;
 use crate::files::buffer::{Batch, Stage};
@@ -118,7 +118,7 @@ impl Writer {
         let ino = file.ino;
         let turn = file.take_turn().await;
         let only_under = file.locks.borrow().lease();
-        let (mut writes, mut mtime, mut appends) = (Vec::new(), None, false);
+        let (mut writes, mut mtime, mut appends, mut revoke) = (Vec::new(), None, false, Revocation::Nothing);
         let is_ready = |batch: &&mut Batch| matches!(batch.stage, Stage::Ready(_));
         for batch in
             file.buffer.borrow_mut().batches.iter_mut().take_while(is_ready).take(BATCHES_PER_COMMIT_MAX)
@@ -129,10 +129,12 @@ impl Writer {
             batch.sent = true;
             writes.extend(batch.writes());
             mtime = Some(batch.mtime);
+            revoke = revoke.max(batch.revoke);
             appends |= batch.has_appends();
         }
         let Some(mtime) = mtime else { return };
-        let order = Order::new(ino.shard(), Change::Commit { ino, writes, mtime }, vec![Token::Inode(ino)]);
+        let order =
+            Order::new(ino.shard(), Change::Commit { ino, writes, mtime, revoke }, vec![Token::Inode(ino)]);
         let outcome = self.session.submit(Order { only_under, ..order }).await.outcome;
 
         let sent = file.buffer.borrow().batches.iter().take_while(|batch| batch.sent).count();

@@ -37,7 +37,9 @@ async fn apply(fs: &Client, handle: Handle, edit: Edit, piece: Bytes, contents: 
         Edit::Punch(at) => {
             contents[at..at + PIECE_BYTES].fill(0);
             let hole = at as u64..(at + PIECE_BYTES) as u64;
-            fs.fallocate(handle, hole, Allocate { zero: true, grow: false }).await.unwrap();
+            fs.fallocate(handle, hole, Allocate { zero: true, grow: false, revoke: Default::default() })
+                .await
+                .unwrap();
         }
         Edit::Resize(size) => {
             contents.resize(size, 0);

@@ -50,7 +50,11 @@ fn no_new_handle_can_change_a_file_until_its_lost_lock_is_given_up() {
             assert_eq!(fs.open(ino, Access::Truncate).await.map(drop), LOST);
             assert_eq!(fs.setattr(ino, empty).await.map(drop), LOST);
             assert_eq!(fs.setattr_through(other, empty).await.map(drop), LOST);
-            assert_eq!(fs.fallocate(other, 0..5, Allocate { zero: true, grow: false }).await, LOST);
+            assert_eq!(
+                fs.fallocate(other, 0..5, Allocate { zero: true, grow: false, revoke: Default::default() })
+                    .await,
+                LOST
+            );
             assert_eq!(fs.write_back(other, 0, "stale".into()).await, LOST);
             assert_eq!(fs.lock(other, lock, false).await, LOST);
             assert_eq!(fs.check_lock_owner(other, owner), LOST);

@@ -242,7 +242,7 @@ impl Run {
                 self.unsaved.remove(&ino);
             }
             14 => {
-                let how = Allocate { zero: true, grow: flag };
+                let how = Allocate { zero: true, grow: flag, revoke: Default::default() };
                 station
                     .run(async move |fs| fs.fallocate(handle, start..start + len as u64, how).await)
                     .unwrap();
