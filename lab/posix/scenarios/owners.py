@@ -47,6 +47,13 @@ def drop_capabilities():
 
 
 @root_scenario
+def trusted_attributes_are_not_listed_to_root_without_capabilities(a, *_):
+    os.setxattr(a, "trusted.secret", b"")
+    equal(os.listxattr(a), ["trusted.secret"])
+    finish(start(lambda: (drop_capabilities(), equal(os.listxattr(a), []))))
+
+
+@root_scenario
 def a_former_owner_on_a_stopped_node_has_no_rights_left(a, b, *_):
     """The calls are made while the node is stopped, so nothing can have told its kernel of the new owner."""
     identities = {

@@ -24,6 +24,11 @@ struct MappedIds {
     groups: Vec<Range<u64>>,
 }
 
+/// Whether the caller has the capability over every file. Of the callers that the node cannot see, only root does.
+pub(crate) fn is_capable(caller: InHeader, capability: CapabilitySet) -> bool {
+    Credentials::of(caller).map_or(caller.uid == 0, |it| it.has_everywhere(capability))
+}
+
 impl Credentials {
     /// `None` if the node cannot see the thread, as from inside a container. Also `None` if the kernel is acting
     /// under another identity than the thread's own, as overlayfs does.

@@ -1,12 +1,16 @@
 //! Requests about an inode's attributes, plain and extended, and about the whole file system.
 
+use std::cell::LazyCell;
+
 use larkfs_base::{Ino, Timestamp};
 use larkfs_client::{Attr, Error, Handle, Name, Refusal, SetAttr, Stat, XattrMode};
 use rustix::io::Errno;
+use rustix::thread::CapabilitySet;
 
 use super::Server;
 use super::records::permissions_of;
 use crate::copies::Need;
+use crate::credentials::is_capable;
 use crate::errno::Result;
 use crate::wire::abi::{self, AttrOut, GetattrIn, InHeader, SetattrIn, SetxattrIn, Size, StatfsOut, set};
 use crate::wire::{Reply, Request};
@@ -110,7 +114,8 @@ impl Server {
     pub(super) async fn listxattr(&self, mut request: Request) -> Result<Reply> {
         let Size { size, .. } = request.record()?;
         let names = self.client.listxattr(request.ino()).await?;
-        let visible = names.iter().filter(|name| request.header.uid == 0 || !name.starts_with(b"trusted."));
+        let is_trusted = LazyCell::new(|| is_capable(request.header, CapabilitySet::SYS_ADMIN));
+        let visible = names.iter().filter(|name| !name.starts_with(b"trusted.") || *is_trusted);
         sized(&visible.flat_map(|name| name.iter().copied().chain([0])).collect::<Vec<u8>>(), size)
     }
 

@@ -12,7 +12,7 @@ use rustix::thread::CapabilitySet;
 use super::Server;
 use super::attrs::ACCESS_ACL;
 use crate::copies::Need;
-use crate::credentials::Credentials;
+use crate::credentials::{Credentials, is_capable};
 use crate::errno::Result;
 use crate::wire::abi::InHeader;
 
@@ -78,7 +78,7 @@ impl Server {
 
 /// Spares root the question of who owns the file. Root may have dropped the capability, as in many containers.
 fn is_almighty_root(caller: InHeader, capability: CapabilitySet) -> bool {
-    caller.uid == 0 && Credentials::of(caller).is_none_or(|it| it.has_everywhere(capability))
+    caller.uid == 0 && is_capable(caller, capability)
 }
 
 fn has_over(caller: InHeader, capability: CapabilitySet, uid: u32, gid: Option<u32>) -> bool {

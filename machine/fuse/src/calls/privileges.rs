@@ -8,7 +8,7 @@ use rustix::thread::CapabilitySet;
 
 use super::Server;
 use crate::caller;
-use crate::credentials::Credentials;
+use crate::credentials::is_capable;
 use crate::errno::Result;
 use crate::wire::abi::{InHeader, set};
 
@@ -27,9 +27,7 @@ pub(super) fn revocation(caller_lacks_fsetid: bool) -> Revocation {
 
 /// For `fallocate` and `copy_file_range`, whose requests do not say whether the caller has `CAP_FSETID`.
 pub(super) fn revocation_by(caller: InHeader) -> Revocation {
-    let has_fsetid =
-        Credentials::of(caller).map_or(caller.uid == 0, |it| it.has_everywhere(CapabilitySet::FSETID));
-    revocation(!has_fsetid)
+    revocation(!is_capable(caller, CapabilitySet::FSETID))
 }
 
 impl Server {
