@@ -74,6 +74,8 @@ pub(crate) struct Generator {
     queue: VecDeque<Step>,
     /// The inodes that were used last. Bugs need several calls on one inode, so these are favoured.
     recent: VecDeque<Ino>,
+    /// Calls that a paused node made before, to be made again once the others have had their turn.
+    repeats: Vec<Step>,
 }
 
 impl Generator {
@@ -82,8 +84,9 @@ impl Generator {
         let mut profile = Profile::draw(&mut rng);
         profile.gap_rate *= workload.gap_rate;
         profile.pause_rate *= workload.pause_rate;
-        let (queue, recent) = Default::default();
-        let mut generator = Generator { rng, workload, profile, phase: Phase::Ordinary, queue, recent };
+        let (queue, recent, repeats) = Default::default();
+        let mut generator =
+            Generator { rng, workload, profile, phase: Phase::Ordinary, queue, recent, repeats };
         (0..MOUNTS * PROGRAMS_PER_NODE).for_each(|number| generator.start(Program(number)));
         generator
     }
@@ -123,6 +126,9 @@ impl Generator {
                     self.idle(LAPSE_MILLIS);
                 }
                 self.favour_holdings_of(state, node);
+                if self.chance(70) {
+                    self.plan_repeats(state, node);
+                }
                 Phase::Paused(node, self.rng.u32(PAUSE_STEPS))
             }
             Phase::Paused(node, 0) => {
@@ -133,6 +139,7 @@ impl Generator {
                         self.idle(RECOVERY_MILLIS);
                     }
                 }
+                self.queue.extend(self.repeats.drain(..));
                 Phase::Resumed(node, self.rng.u32(PAUSE_STEPS))
             }
             Phase::Resumed(_, 0) => {

@@ -21,6 +21,7 @@ mod session;
 mod shrink;
 mod state;
 mod step;
+mod tmpfs;
 mod worker;
 
 pub use error::{Error, Result};

@@ -6,18 +6,18 @@
 use std::fs;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::DirEntryExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, UnmountFlags};
 
 use crate::answer::Ino;
 use crate::error::Result;
+use crate::tmpfs::Tmpfs;
 
-/// The mounted tmpfs, which is unmounted when this is dropped.
+/// The directory, and what is known of it.
 pub struct Oracle {
-    path: PathBuf,
+    tmpfs: Tmpfs,
     pub root: Inode,
     /// Every name, parents first, in an order that depends only on the names.
     pub names: Vec<Name>,
@@ -40,14 +40,11 @@ pub struct Name {
 
 impl Oracle {
     pub fn mount(path: &Path) -> Result<Oracle> {
-        fs::create_dir_all(path)?;
-        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-        rustix::mount::mount("oracle", path, "tmpfs", flags, c"mode=777,huge=never")?;
-        Ok(Oracle { path: path.canonicalize()?, root: Inode::open(path)?, names: Vec::new() })
+        Ok(Oracle { tmpfs: Tmpfs::mount(path)?, root: Inode::open(path)?, names: Vec::new() })
     }
 
     pub fn path(&self) -> &Path {
-        &self.path
+        self.tmpfs.path()
     }
 
     /// Brings `names` up to date.
@@ -56,7 +53,7 @@ impl Oracle {
         let mut unread = vec![String::new()];
         while let Some(directory) = unread.pop() {
             let first = self.names.len();
-            for entry in fs::read_dir(self.path.join(directory.trim_start_matches('/')))? {
+            for entry in fs::read_dir(self.path().join(directory.trim_start_matches('/')))? {
                 let entry = entry?;
                 let kind = match entry.file_type()? {
                     kind if kind.is_dir() => FileType::Directory,
@@ -106,13 +103,6 @@ impl Oracle {
                 opened => return Inode::new(opened.ok()?).ok(),
             }
         }
-    }
-}
-
-impl Drop for Oracle {
-    fn drop(&mut self) {
-        let _ = rustix::mount::unmount(&self.path, UnmountFlags::DETACH);
-        drop(fs::remove_dir(&self.path));
     }
 }
 

@@ -1,7 +1,7 @@
 //! A cluster on which runs take turns. Each run that goes on at the same time needs its own, since it pauses nodes.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use larkfs_cluster::{Cluster, Options};
 
@@ -9,6 +9,7 @@ use crate::error::{Error, Result};
 use crate::generator::{Generator, Workload};
 use crate::session::{Outcome, Session};
 use crate::step::Step;
+use crate::tmpfs::Tmpfs;
 
 /// Far more than a run keeps, so that `ENOSPC` is a wrong answer.
 const CAPACITY: &str = "1GiB";
@@ -26,7 +27,8 @@ pub struct RigOptions {
 
 /// A running cluster, which is taken down when this is dropped.
 pub struct Rig {
-    pub(crate) dir: PathBuf,
+    /// Holds the cluster's directory. No node is killed, so waiting for a real disk would test nothing.
+    pub(crate) tmpfs: Tmpfs,
     pub(crate) cluster: Cluster,
     pub(crate) worker_arguments: Vec<String>,
     runs: u64,
@@ -37,11 +39,12 @@ impl Rig {
         if !rustix::process::geteuid().is_root() {
             return Err(Error::NotRoot);
         }
+        let tmpfs = Tmpfs::mount(dir)?;
         let (capacity, cache) = (Some(CAPACITY.into()), Some(CACHE.into()));
         let cluster =
             Cluster::up(dir, &Options { nodes: options.nodes, capacity, cache, ..Options::default() })
                 .inspect_err(|_| take_down(dir))?;
-        Ok(Rig { dir: dir.to_owned(), cluster, worker_arguments: options.worker_arguments.clone(), runs: 0 })
+        Ok(Rig { tmpfs, cluster, worker_arguments: options.worker_arguments.clone(), runs: 0 })
     }
 
     /// Runs the steps that a seed generates, until they end or an answer is wrong.
@@ -67,7 +70,7 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        take_down(&self.dir);
+        take_down(self.tmpfs.path());
     }
 }
 

@@ -83,7 +83,7 @@ pub(crate) struct Session<'a> {
 impl Session<'_> {
     pub fn new(rig: &Rig, number: u64) -> Result<Session<'_>> {
         let comparer = Comparer::new();
-        let state = State::new(Oracle::mount(&rig.dir.join("oracle"))?);
+        let state = State::new(Oracle::mount(&rig.tmpfs.path().join("oracle"))?);
         let mounts = rig.cluster.mounts().into_iter().take(MOUNTS.into());
         let roots: Vec<_> = mounts.map(|mount| mount.join(format!("run{number}"))).collect();
         fs::create_dir(&roots[0])?;
@@ -228,7 +228,7 @@ impl Session<'_> {
             used.into_iter().for_each(|difference| self.tally.allow(difference));
         }
         let excuse = differences::excuses(&self.state, program, call, &actual);
-        self.state.finish(program, call, &expected)?;
+        self.state.finish(program, call, &subjects, &expected)?;
         if !call.locations().is_empty() {
             subjects.extend(self.state.subjects(program, call));
         }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use crate::error::Result;
 use crate::failure::{Event, Failure, variant_name};
 use crate::rig::Rig;
-use crate::step::{Call, Step};
+use crate::step::Step;
 
 /// Few failures need a shorter gap.
 const LONG_IDLE_MILLIS: u64 = 60_000;
@@ -100,31 +100,11 @@ fn broad_removals(failure: &Failure) -> Vec<Removal> {
         steps_where(&|_, step| matches!(step, Step::Pause(_) | Step::Resume)),
         steps_where(&|at, _| !effective.contains(&at)),
         steps_where(&|at, step| {
-            !related.contains(&at) && matches!(step, Step::Call(_, call) if !shapes_paths(call))
+            !related.contains(&at) && matches!(step, Step::Call(_, call) if !call.shapes_paths())
         }),
         steps_where(&|_, step| matches!(step, Step::Idle { .. })),
     ];
     by_kind.into_values().chain(classes).filter(|removal| !removal.is_empty()).collect()
-}
-
-/// Whether the call can change what the paths and descriptors of later calls lead to.
-fn shapes_paths(call: &Call) -> bool {
-    use Call::*;
-    matches!(
-        call,
-        Open { .. }
-            | Close(_)
-            | ChangeDirectory(_)
-            | MakeDirectory { .. }
-            | MakeNode { .. }
-            | Symlink { .. }
-            | Link { .. }
-            | Rename { .. }
-            | Unlink(_)
-            | RemoveDirectory(_)
-            | Map { .. }
-            | Unmap(_)
-    )
 }
 
 /// Runs of `len` steps. A program's start goes only by itself, since all its calls would go with it.

@@ -1,7 +1,7 @@
 //! What each program holds, and what has happened to it. This follows the oracle's answers alone, so the steps
 //! that a seed generates do not depend on larkfs or on timing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Instant;
 
@@ -14,6 +14,8 @@ use crate::step::{Call, Fd, Location, LockFamily, LockKind, Map, Node, Program, 
 
 /// Every byte of a file, and so its size too.
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+const SUCCESSES_KEPT: usize = 4;
 
 /// The oracle and its programs.
 pub struct State {
@@ -37,6 +39,8 @@ pub struct Holdings {
     pub working_directory: Inode,
     pub descriptors: BTreeMap<Fd, Descriptor>,
     pub mappings: BTreeMap<Map, Mapping>,
+    /// The last calls that succeeded and can be made again, each with the inode that it was about.
+    pub successes: VecDeque<(Call, Ino)>,
 }
 
 /// An open file or directory, or an `O_PATH` descriptor.
@@ -75,8 +79,9 @@ impl State {
 
     pub fn start(&mut self, program: Program, node: Node, twin: u32) -> Result<()> {
         let working_directory = self.oracle.root.duplicate()?;
-        let (descriptors, mappings) = (BTreeMap::new(), BTreeMap::new());
-        self.programs.insert(program, Holdings { node, twin, working_directory, descriptors, mappings });
+        let (descriptors, mappings, successes) = Default::default();
+        self.programs
+            .insert(program, Holdings { node, twin, working_directory, descriptors, mappings, successes });
         Ok(())
     }
 
@@ -135,11 +140,15 @@ impl State {
         }
     }
 
-    /// Notes what the oracle answered.
-    pub fn finish(&mut self, program: Program, call: &Call, answer: &Answer) -> Result<()> {
+    /// Notes what the oracle answered to a call about `subjects`.
+    pub fn finish(&mut self, program: Program, call: &Call, subjects: &[Ino], answer: &Answer) -> Result<()> {
         let Some(holdings) = self.programs.get_mut(&program).filter(|_| answer.is_success()) else {
             return Ok(());
         };
+        if let Some(&ino) = subjects.first().filter(|_| !call.shapes_paths()) {
+            holdings.successes.push_front((call.clone(), ino));
+            holdings.successes.truncate(SUCCESSES_KEPT);
+        }
         match (call, answer) {
             (&Call::Open { fd, flags, .. }, Answer::Number(number)) => {
                 let inode = Inode::open(format!("/proc/{}/fd/{number}", holdings.twin))?;

@@ -341,6 +341,26 @@ impl Call {
         }
     }
 
+    /// Whether the call can change what the paths and descriptors of later calls lead to.
+    pub(crate) fn shapes_paths(&self) -> bool {
+        use Call::*;
+        matches!(
+            self,
+            Open { .. }
+                | Close(_)
+                | ChangeDirectory(_)
+                | MakeDirectory { .. }
+                | MakeNode { .. }
+                | Symlink { .. }
+                | Link { .. }
+                | Rename { .. }
+                | Unlink(_)
+                | RemoveDirectory(_)
+                | Map { .. }
+                | Unmap(_)
+        )
+    }
+
     /// The mapping that must exist for the call.
     pub(crate) fn mapping(&self) -> Option<Map> {
         match *self {

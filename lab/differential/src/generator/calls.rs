@@ -16,11 +16,19 @@ const DESCRIPTORS_MAX: u8 = 6;
 const MAPPINGS_MAX: u8 = 3;
 /// Few enough that locks often overlap.
 const LOCKED_BYTES_MAX: u64 = 20;
+const REPEAT_PERCENT: u8 = 8;
 const STREAM_CALLS_MAX: usize = 40;
 
 impl Generator {
     /// Adds nothing if the action that it draws has nothing to work on.
     pub(super) fn add_calls(&mut self, state: &State) {
+        // A call that is made again is the likeliest to meet something stale.
+        if self.chance(REPEAT_PERCENT) {
+            let program = self.program(state);
+            if let Some((call, _)) = self.rng.choice(&state.programs[&program].successes) {
+                return self.add(program, call.clone());
+            }
+        }
         let is_crowded = state.oracle.names.len() >= self.profile.names_max && self.chance(90);
         let action = match self.profile.actions[self.rng.usize(..self.profile.actions.len())] {
             Action::MakeDirectory if is_crowded => Action::RemoveDirectory,

@@ -8,9 +8,10 @@ use super::{Generator, Phase};
 use crate::answer::Ino;
 use crate::oracle::Name;
 use crate::state::{Descriptor, Holdings, Mapping, State};
-use crate::step::{Fd, Location, Map, Node, Program};
+use crate::step::{Fd, Location, Map, Node, Program, Step};
 
 const RECENT_INODES_MAX: usize = 6;
+const REPEATS_MAX: usize = 3;
 const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 const NAME_BYTES_MAX: usize = 255;
 /// Renames can make a tree deeper than this, but new directories do not.
@@ -143,6 +144,20 @@ impl Generator {
         }
         let count = self.rng.usize(1..=RECENT_INODES_MAX);
         self.recent = self.rng.choose_multiple(held, count).into();
+    }
+
+    /// Chooses some of a node's last calls through what it holds, and favours their inodes.
+    pub(super) fn plan_repeats(&mut self, state: &State, node: Node) {
+        let programs = state.programs.iter().filter(|(_, holdings)| holdings.node == node);
+        let all =
+            programs.flat_map(|(&program, holdings)| holdings.successes.iter().map(move |it| (program, it)));
+        let by_holdings =
+            all.filter(|(_, (call, _))| call.locations().iter().all(|at| !at.path.starts_with('/')));
+        let mut chosen = self.rng.choose_multiple(by_holdings, REPEATS_MAX);
+        self.rng.shuffle(&mut chosen);
+        self.recent = chosen.iter().map(|&(_, &(_, ino))| ino).collect();
+        self.repeats =
+            chosen.into_iter().map(|(program, (call, _))| Step::Call(program, call.clone())).collect();
     }
 
     fn callers<'a>(&mut self, state: &'a State) -> Vec<(Program, &'a Holdings)> {
