@@ -125,6 +125,10 @@ impl Inode {
         self.stat().st_size as u64
     }
 
+    pub fn owner(&self) -> u32 {
+        self.stat().st_uid
+    }
+
     pub fn mode(&self) -> Mode {
         Mode::from_raw_mode(self.stat().st_mode)
     }

@@ -34,6 +34,7 @@ pub struct State {
 /// What one program holds.
 pub struct Holdings {
     pub node: Node,
+    pub user: u32,
     /// The process that makes the program's calls on the oracle.
     twin: u32,
     pub working_directory: Inode,
@@ -77,11 +78,13 @@ impl State {
         }
     }
 
-    pub fn start(&mut self, program: Program, node: Node, twin: u32) -> Result<()> {
+    pub fn start(&mut self, program: Program, node: Node, user: u32, twin: u32) -> Result<()> {
         let working_directory = self.oracle.root.duplicate()?;
         let (descriptors, mappings, successes) = Default::default();
-        self.programs
-            .insert(program, Holdings { node, twin, working_directory, descriptors, mappings, successes });
+        self.programs.insert(
+            program,
+            Holdings { node, user, twin, working_directory, descriptors, mappings, successes },
+        );
         Ok(())
     }
 

@@ -149,7 +149,8 @@ impl Generator {
     }
 
     fn attribute_call(&mut self, state: &State, action: Action) -> Option<(Program, Call)> {
-        let (program, at) = self.held_or_existing(state, Bases::Any, |_| true)?;
+        let own = (action != Action::Stat && self.chance(40)).then(|| self.own_descriptor(state)).flatten();
+        let (program, at) = own.or_else(|| self.held_or_existing(state, Bases::Any, |_| true))?;
         let call = match action {
             Action::Stat => Call::Stat { at, follow: self.chance(50) },
             Action::ChangeMode => Call::ChangeMode { at, mode: self.mode() },

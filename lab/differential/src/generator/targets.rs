@@ -8,7 +8,7 @@ use super::{Generator, Phase};
 use crate::answer::Ino;
 use crate::oracle::Name;
 use crate::state::{Descriptor, Holdings, Mapping, State};
-use crate::step::{Fd, Location, Map, Node, Program, Step};
+use crate::step::{Fd, Location, MOUNTS, Map, Node, Program, Step};
 
 const RECENT_INODES_MAX: usize = 6;
 const REPEATS_MAX: usize = 3;
@@ -41,6 +41,17 @@ impl Generator {
             holdings.descriptors.iter().map(move |(&fd, descriptor)| (program, fd, descriptor))
         });
         self.favouring_recent(all.filter(|it| takes_any || suits(it.2)).collect(), |it| it.2.inode.ino)
+    }
+
+    /// A descriptor of a file that its holder owns, for a call that only an owner may make.
+    pub(super) fn own_descriptor(&mut self, state: &State) -> Option<(Program, Location)> {
+        let mut own = Vec::new();
+        for (program, holdings) in self.callers(state).into_iter().filter(|(_, holdings)| holdings.user != 0)
+        {
+            let descriptors = holdings.descriptors.iter().filter(|(_, it)| it.inode.owner() == holdings.user);
+            own.extend(descriptors.map(|(&fd, it)| (program, fd, it.inode.ino)));
+        }
+        self.favouring_recent(own, |it| it.2).map(|(program, fd, _)| (program, Location::of(fd)))
     }
 
     pub(super) fn mapping<'a>(
@@ -153,7 +164,8 @@ impl Generator {
             programs.flat_map(|(&program, holdings)| holdings.successes.iter().map(move |it| (program, it)));
         let by_holdings =
             all.filter(|(_, (call, _))| call.locations().iter().all(|at| !at.path.starts_with('/')));
-        let mut chosen = self.rng.choose_multiple(by_holdings, REPEATS_MAX);
+        let count = self.rng.usize(1..=REPEATS_MAX);
+        let mut chosen = self.rng.choose_multiple(by_holdings, count);
         self.rng.shuffle(&mut chosen);
         self.recent = chosen.iter().map(|&(_, &(_, ino))| ino).collect();
         self.repeats =
@@ -162,15 +174,18 @@ impl Generator {
 
     fn callers<'a>(&mut self, state: &'a State) -> Vec<(Program, &'a Holdings)> {
         let is_anywhere = self.chance(20);
+        let is_root_only = matches!(self.phase, Phase::Paused(..)) && self.chance(60);
         let may_call = |node| match self.phase {
             Phase::Paused(paused, _) => node != paused,
             Phase::Resumed(resumed, _) => node == resumed || is_anywhere,
             Phase::Ordinary | Phase::Audit => true,
         };
+        // The changes that a paused node misses should mostly succeed.
+        let is_permitted = |program: Program| !is_root_only || program.0 < MOUNTS;
         state
             .programs
             .iter()
-            .filter(|(_, it)| may_call(it.node))
+            .filter(|&(&program, it)| may_call(it.node) && is_permitted(program))
             .map(|(&program, it)| (program, it))
             .collect()
     }
