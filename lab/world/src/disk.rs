@@ -317,6 +317,11 @@ impl File for Opened {
         Ok(lock(&self.inode).size())
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        let _state = self.disk.to_read()?;
+        Ok(lock(&self.inode).used_bytes())
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         self.disk.to_change()?.roll(&self.name, |faults| faults.write_errors)?;
         lock(&self.inode).set_size(size);

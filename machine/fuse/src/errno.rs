@@ -32,7 +32,7 @@ impl From<Error> for Failure {
                 Refusal::TooManyLinks => Errno::MLINK,
                 Refusal::FileTooLarge => Errno::FBIG,
                 Refusal::NoXattr => Errno::NODATA,
-                Refusal::XattrsFull => Errno::NOSPC,
+                Refusal::XattrsFull | Refusal::NoSpace => Errno::NOSPC,
                 Refusal::Locked => Errno::AGAIN,
                 Refusal::Deadlock => Errno::DEADLK,
                 Refusal::LocksFull => Errno::NOLCK,

@@ -110,6 +110,11 @@ impl File for DataFile {
         Ok(self.0.metadata()?.len())
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        const STAT_BLOCK_BYTES: u64 = 512;
+        Ok(std::os::unix::fs::MetadataExt::blocks(&self.0.metadata()?) * STAT_BLOCK_BYTES)
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         self.0.set_len(size)
     }

@@ -6,7 +6,7 @@ use larkfs_meta::Refusal;
 pub enum Error {
     /// By a manager, or on its behalf. The change has not happened.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(Refusal),
     #[error("the cluster is full")]
     NoSpace,
     #[error("the cluster needs three nodes before it can store anything")]
@@ -19,6 +19,12 @@ pub enum Error {
     BadHandle,
     #[error("there is no data or hole at or after that offset")]
     PastEnd,
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        if refusal == Refusal::NoSpace { Error::NoSpace } else { Error::Refused(refusal) }
+    }
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

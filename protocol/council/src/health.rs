@@ -51,6 +51,7 @@ pub struct Progress {
     nodes_without_room: Vec<NodeId>,
     /// Those that are up, but have a replica that has not caught up.
     pub nodes_lagging: BTreeSet<NodeId>,
+    shards_without_room: u32,
     /// Of all nodes: what users may fill, and what is used by anything but garbage.
     usable_bytes: u64,
     live_bytes: u64,
@@ -87,6 +88,7 @@ impl Progress {
             fragments_missing: 0,
             nodes_without_room: Vec::new(),
             nodes_lagging: BTreeSet::new(),
+            shards_without_room: 0,
             usable_bytes: 0,
             live_bytes: 0,
             nodes_squeezed: Vec::new(),
@@ -106,6 +108,8 @@ impl Progress {
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
             progress.nodes_lagging.extend(report.lagging_replica);
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
+            progress.shards_without_room =
+                progress.shards_without_room.saturating_add(report.shards_without_room);
             let Space { capacity_bytes, usable_bytes, used_bytes, .. } = report.space;
             progress.usable_bytes = progress.usable_bytes.saturating_add(usable_bytes);
             progress.live_bytes = progress.live_bytes.saturating_add(used_bytes);
@@ -157,6 +161,10 @@ impl Health {
                     format!("no room to rebuild in, so delete files or add nodes: {nodes}"),
                 ),
             }
+        }
+        if let shards @ 1.. = progress.shards_without_room {
+            let advice = "delete small files, or raise the capacity of the fullest nodes";
+            health.raise(Verdict::Full, format!("{shards} shards have no room for more metadata: {advice}"));
         }
         if !progress.are_shards_settled || !progress.are_managers_in_place {
             health.raise(Verdict::Settling, "manager duties are moving");

@@ -6,6 +6,8 @@
 use std::io;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 /// The meter that counts failed reads, writes and syncs, but not those that failed for want of space. A node whose
 /// count keeps rising reports its disk as failing.
 pub const ERRORS_METER: &str = "disk_errors";
@@ -40,8 +42,25 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+/// By how much a node's metadata may grow. The default is no limit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataRoom {
+    /// Before the node would pass its configured capacity.
+    pub in_capacity_bytes: u64,
+    /// Before its disk, which other programs may be filling too, would be nearly full.
+    pub on_disk_bytes: u64,
+}
+
+impl Default for MetadataRoom {
+    fn default() -> MetadataRoom {
+        MetadataRoom { in_capacity_bytes: u64::MAX, on_disk_bytes: u64::MAX }
+    }
+}
+
 pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
+    /// What it takes of the disk, which is less than its size if it has holes.
+    fn used_bytes(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Fills all of `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

@@ -77,9 +77,7 @@ impl Log {
 
     /// If so, writes and creates should fail at once. It clears by itself.
     pub fn is_full(&self) -> bool {
-        // Small files make no segments, so no save would find out that they have filled the cluster.
-        self.0.view.cluster_space().metadata_bytes > 0 && self.free_disk_bytes() == 0
-            || self.has_lately_failed()
+        self.0.failed_for_room.get().is_some_and(|at| self.0.view.host().now() - at < VERDICT_LIFETIME)
     }
 
     /// Whether live data leaves so little room on the nodes that are up that they should not take over the share
@@ -107,7 +105,7 @@ impl Log {
         host.meters().add("log_waits_for_space", 1);
         if wait.hopeless >= if is_churning { PATIENCE_WITH_CHURN } else { PATIENCE_WITH_DELETES }
             || now - wait.began >= PATIENCE_WITH_CLEANER
-            || !may_get_room && self.has_lately_failed()
+            || !may_get_room && self.is_full()
         {
             tracing::debug!(waited = ?(now - wait.began), space = ?self.0.view.cluster_space(),
                 garbage_bytes = self.0.view.cluster_garbage().bytes, "a save has found no room");
@@ -140,9 +138,5 @@ impl Log {
     fn has_room_elsewhere(&self) -> bool {
         let disks = self.0.view.cluster_space();
         disks.usable_bytes.saturating_sub(disks.used_bytes) > disks.capacity_bytes / 25
-    }
-
-    fn has_lately_failed(&self) -> bool {
-        self.0.failed_for_room.get().is_some_and(|at| self.0.view.host().now() - at < VERDICT_LIFETIME)
     }
 }

@@ -105,6 +105,7 @@ impl Manager {
         self.unblocked.wait_until(|| self.roll_called.get()).await;
         let mut withheld = Withheld { manager: self, tokens: BTreeSet::new() };
         let mut reserved = None;
+        let mut short_of_room_since = None;
         loop {
             let (planned, batch, effects) = self.draft(now, &plan).await;
             let room = reserved.take();
@@ -116,6 +117,11 @@ impl Manager {
                 continue;
             }
             let planned = planned?;
+            if effects.adds_metadata && !self.leader.has_room_for(batch.bytes()) {
+                drop(room);
+                self.wait_for_room(*short_of_room_since.get_or_insert(self.host().now())).await?;
+                continue;
+            }
             withheld.extend(&effects.falsified);
             let mut holders = self.tokens.borrow().holders(&effects.falsified);
             holders.retain(|&lease, tokens| {

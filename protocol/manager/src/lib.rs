@@ -16,6 +16,7 @@
 //! | `orphans`, `pending` | clearing away, a little at a time, what a removal, a truncation or an overwrite has left |
 //! | `scans` | one version of a long extent map, while it keeps changing |
 //! | `lock_waits` | waiting for locks, and detecting deadlocks |
+//! | `room` | refusing metadata for which a replica has no room |
 //! | `openers`, `saved_openers` | for whom a removed file must be kept |
 
 mod announce;
@@ -34,6 +35,7 @@ mod participant;
 mod pending;
 mod recall;
 mod roll;
+mod room;
 mod saved_openers;
 mod scans;
 mod submit;

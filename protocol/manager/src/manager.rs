@@ -18,6 +18,7 @@ use crate::doubt::Proposals;
 use crate::lock_waits::LockWaits;
 use crate::openers::Openers;
 use crate::orphans::Orphans;
+use crate::room::Shortage;
 use crate::saved_openers::SavedOpeners;
 use crate::scans::RewriteLogs;
 use crate::tokens::Tokens;
@@ -51,6 +52,7 @@ pub struct Manager {
     pub(crate) orphans: Orphans,
     pub(crate) openers: Openers,
     pub(crate) saved_openers: SavedOpeners,
+    pub(crate) shortage: Shortage,
     /// The old intents are known, the roll has been called, or an intent has been resolved.
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
@@ -85,6 +87,7 @@ impl Manager {
             orphans: Orphans::default(),
             openers: Openers::default(),
             saved_openers: SavedOpeners::default(),
+            shortage: Shortage::default(),
             unblocked: Signal::default(),
             unlocked: Signal::default(),
             lock_waits: LockWaits::default(),
@@ -100,6 +103,7 @@ impl Manager {
         manager.spawn(manager.clone().recall_lagging_times());
         manager.spawn(manager.clone().reap_orphans());
         manager.spawn(manager.clone().keep_lists_short());
+        manager.spawn(manager.clone().follow_shortages());
         manager.spawn(manager.clone().merge_inherited());
         manager
     }

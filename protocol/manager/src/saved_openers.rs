@@ -120,6 +120,7 @@ impl Manager {
     /// Roughly what the shard's files take of the cluster's disks.
     fn disk_bytes(&self) -> u64 {
         self.saved_openers.segment_bytes.get()
+            + self.leader.stored_bytes() * self.leader.voters().len() as u64
     }
 
     /// Makes the node's saved list what it should be, or deletes it.

@@ -28,6 +28,8 @@ pub struct Report {
     pub lagging_replica: Option<NodeId>,
     /// Shards that it is meant to manage, and has left to others for a while because it was slow.
     pub shards_declined: u32,
+    /// Shards that it manages, and that refuse new files because a replica has no room for their metadata.
+    pub shards_without_room: u32,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it

@@ -26,6 +26,8 @@ pub enum Refusal {
     TooManyLinks,
     #[error("the file would be too large")]
     FileTooLarge,
+    #[error("a node that keeps its metadata has no room for more")]
+    NoSpace,
     #[error("no such extended attribute")]
     NoXattr,
     #[error("no room for more extended attributes")]

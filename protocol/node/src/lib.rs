@@ -74,8 +74,8 @@ impl Node {
         membership.replicas().scrub_every(config.scrub_period);
         let managers = Managers::start(&view, &membership.replicas());
         let store = Store::open(&view, capacity_bytes).await?;
-        let replicas = membership.replicas();
-        store.share_with_metadata(move || replicas.stored_bytes());
+        let sharer = store.clone();
+        membership.replicas().share_disk(move |metadata_bytes| sharer.share_with_metadata(metadata_bytes));
         store.limit_upkeep(config.background_rate);
         let repair = Repair::start(&view, &store, config.scrub_period);
         let log = Log::start(&view);

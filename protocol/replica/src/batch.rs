@@ -52,10 +52,13 @@ impl Batch {
         self.0.range::<[u8], _>(key_range(from, below)).map(|(key, value)| (&key[..], value.as_deref()))
     }
 
+    /// Roughly what it takes in the log.
+    pub fn bytes(&self) -> usize {
+        self.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len) + FRAMING_BYTES).sum()
+    }
+
     pub(crate) fn pack(&self) -> Packed {
-        let lengths =
-            self.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len) + FRAMING_BYTES);
-        let mut packed = Vec::with_capacity(lengths.sum());
+        let mut packed = Vec::with_capacity(self.bytes());
         self.iter().for_each(|write| Packed::push(&mut packed, write));
         Packed(packed.into())
     }
@@ -82,6 +85,11 @@ impl Packed {
     /// Adds a write to what will be a packed batch.
     pub fn push(packed: &mut Vec<u8>, (key, value): Write) {
         codec::append(packed, &(Raw(key), value.map(Raw)));
+    }
+
+    /// `pushed` must have been made by [`Packed::push`] alone.
+    pub fn of_pushed(pushed: Vec<u8>) -> Packed {
+        Packed(pushed.into())
     }
 
     pub fn bytes(&self) -> &Bytes {

@@ -9,11 +9,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Instant, MIB, ReplicaId};
+use larkfs_host::disk::MetadataRoom;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Signal};
 
 use crate::group::{Progress, Replica};
 use crate::lag::Lags;
+use crate::room::Rooms;
 use crate::snapshot::Snapshots;
 use crate::storage::{Step, Store};
 use crate::wire::{Body, Floor, Letter, Mail};
@@ -78,6 +80,7 @@ impl Agenda {
 
 type Outbox = BTreeMap<(ReplicaId, Post), Vec<(RaftGroup, Letter)>>;
 type Liveness = dyn Fn(ReplicaId) -> bool;
+type RoomGauge = dyn Fn(u64) -> MetadataRoom;
 type OnApply = dyn Fn(Applied);
 type OnLeadership = dyn Fn(Leader);
 
@@ -91,6 +94,8 @@ pub struct Node {
     pub wanted: RefCell<BTreeMap<RaftGroup, Rc<[ReplicaId]>>>,
     pub snapshots: Snapshots,
     pub lags: Lags,
+    pub rooms: Rooms,
+    pub room_gauge: RefCell<Option<Box<RoomGauge>>>,
     /// Of the entries that all logs keep in memory.
     pub log_bytes: Cell<usize>,
     pub handing_over: Cell<bool>,
@@ -116,6 +121,7 @@ impl Drop for UntilCrash {
         let node = &self.0;
         drop((node.replicas.take(), node.liveness.take(), node.on_apply.take(), node.on_leadership.take()));
         node.written_off.take();
+        drop(node.room_gauge.take());
     }
 }
 
@@ -130,6 +136,8 @@ impl Node {
             wanted: RefCell::default(),
             snapshots: Snapshots::default(),
             lags: Lags::default(),
+            rooms: Rooms::default(),
+            room_gauge: RefCell::default(),
             log_bytes: Cell::new(0),
             handing_over: Cell::new(false),
             is_sick: Cell::new(false),
@@ -150,7 +158,7 @@ impl Node {
         let (driver, writer, saver) = (UntilCrash(node.clone()), node.clone(), node.clone());
         // The braces move all of `driver` into the task, so that it is dropped with it.
         rpc.host().spawn(async move { { driver }.0.drive().await });
-        rpc.host().spawn(async move { saver.store.keep_checkpointing().await });
+        rpc.host().spawn(async move { saver.store.keep_checkpointing(|| saver.measure_room()).await });
         rpc.host().spawn(async move {
             let synced =
                 || writer.awaiting_sync.take().into_iter().for_each(|group| writer.agenda.wake(group));
@@ -189,6 +197,15 @@ impl Node {
         }
     }
 
+    /// Says what the metadata takes of the disk, and learns how much more it may take.
+    pub fn measure_room(&self) {
+        if let Some(gauge) = &*self.room_gauge.borrow() {
+            let room = gauge(self.store.disk_bytes());
+            self.rooms.set_own(room);
+            self.store.usage.room_bytes.set(room.in_capacity_bytes);
+        }
+    }
+
     pub fn wake_after_sync(&self, group: RaftGroup) {
         self.awaiting_sync.borrow_mut().insert(group);
     }
@@ -215,6 +232,7 @@ impl Node {
                 None => grew.await,
             }
             let now = self.host().now();
+            self.measure_room();
             let mut woken = self.agenda.woken.take();
             woken.extend(alarms.iter().filter(|(_, alarm)| **alarm <= now).map(|(group, _)| *group));
             while let Some((group, input)) = self.agenda.next_input() {
@@ -295,7 +313,15 @@ impl Node {
                 let fitting = std::iter::from_fn(|| {
                     letters.next_if(|_| bytes < MAIL_BYTES).inspect(|(_, letter)| bytes += letter.weight())
                 });
-                let mail = Mail { from: self.me, to, stamp, lag, sync_time, letters: fitting.collect() };
+                let mail = Mail {
+                    from: self.me,
+                    to,
+                    stamp,
+                    lag,
+                    sync_time,
+                    room: self.rooms.own(),
+                    letters: fitting.collect(),
+                };
                 match post {
                     Post::Urgent => self.rpc.cast_urgently(to.node, &mail),
                     Post::Ordinary => self.rpc.cast(to.node, &mail),

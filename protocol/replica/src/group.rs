@@ -26,6 +26,7 @@ use self::raft_log::RaftLog;
 use crate::batch::Packed;
 use crate::driver::{Input, Node, Post};
 use crate::members::{Change, raft_id, replica_id};
+use crate::snapshot::OVERTAKEN_BYTES;
 use crate::storage::{Ballot, Entry, Payload, Position, SharedLog, Step};
 use crate::wire::{Body, Letter};
 use crate::{Leader, RaftGroup, Stamp};
@@ -38,8 +39,8 @@ const HELD_LETTERS_MAX: usize = 1024;
 /// Applied entries are kept for members that lack them, up to these bounds. Then it takes a snapshot.
 const KEPT_BYTES: usize = 4 * MIB;
 const KEPT_BYTES_DURING_SNAPSHOT: usize = 32 * MIB;
-const KEPT_BYTES_WHEN_NODE_IS_FULL: usize = 128 * KIB;
-const NODE_KEPT_BYTES: usize = 16 * MIB;
+/// Once a node keeps all that it may, each group keeps only this fraction of that.
+const GROUPS_SHARING_A_FULL_NODE: usize = 128;
 
 pub struct Replica {
     node: Rc<Node>,
@@ -190,7 +191,7 @@ impl Replica {
                 return;
             }
             // Dropped as the network might drop it, so that a slow disk bounds what waits in memory.
-            Body::Append { entries, .. } if !entries.is_empty() && self.node.store.wal.is_backlogged() => {
+            Body::Append { entries, .. } if !entries.is_empty() && self.node.store.is_backlogged() => {
                 return;
             }
             Body::Heartbeat { commit } if is_current && *commit > last => {
@@ -342,6 +343,7 @@ impl Replica {
             let leader = Leader::new(self.group, entry.term, state, self.node.agenda.clone());
             leading.leader = Some(leader.clone());
             self.describe_voters();
+            self.describe_room();
             return Some(Progress::Leadership(leader));
         }
         Some(Progress::Batch(batch))
@@ -377,10 +379,11 @@ impl Replica {
 
     /// Drops the applied entries that every member has, and beyond the bounds also some that a laggard lacks.
     fn trim(&mut self) {
+        let node_bytes_max = self.node.store.usage.kept_entry_bytes_max();
         let kept_bytes = if self.is_catching_up_by_snapshot() {
-            KEPT_BYTES_DURING_SNAPSHOT
-        } else if self.node.log_bytes.get() > NODE_KEPT_BYTES {
-            KEPT_BYTES_WHEN_NODE_IS_FULL
+            KEPT_BYTES_DURING_SNAPSHOT.min(2 * node_bytes_max.max(OVERTAKEN_BYTES))
+        } else if self.node.log_bytes.get() > node_bytes_max {
+            node_bytes_max / GROUPS_SHARING_A_FULL_NODE
         } else {
             KEPT_BYTES
         };

@@ -14,6 +14,7 @@ use larkfs_host::Signal;
 
 use crate::batch::{Packed, Source, key_range, overlay};
 use crate::driver::{Agenda, Input};
+use crate::storage::DISK_BYTES_PER_CHANGED_BYTE;
 use crate::{Batch, Key, RaftGroup, Read, State};
 
 /// The term is over. A proposal that fails with this may still take effect, under the next leader.
@@ -33,6 +34,8 @@ struct Term {
     voters: RefCell<Vec<ReplicaId>>,
     laggards: RefCell<Vec<ReplicaId>>,
     settled: Cell<bool>,
+    stored_bytes: Cell<u64>,
+    room_bytes: Cell<u64>,
     deposed: Cell<bool>,
     ended: Signal,
     consent: Cell<Consent>,
@@ -54,6 +57,8 @@ struct Proposals {
     pending: VecDeque<Proposal>,
     logged: usize,
     next_serial: u64,
+    /// Of all that are `pending`.
+    bytes: usize,
     /// What `pending` writes, each with the serial of the last proposal to write it.
     tip: BTreeMap<Key, (u64, Option<Bytes>)>,
 }
@@ -103,10 +108,23 @@ impl Leader {
             proposals.next_serial += 1;
             let batch = batch.pack();
             proposals.tip.extend(batch.owned_writes().map(|(key, value)| (key, (serial, value))));
+            proposals.bytes += batch.bytes().len();
             proposals.pending.push_back(Proposal { serial, index: 0, batch, applied });
             self.0.agenda.wake(self.0.group);
         }
         outcome.map(|outcome| outcome.map_err(|_| Deposed))
+    }
+
+    /// Whether the members have room for a batch that adds `bytes`, besides all that is proposed already. This rests
+    /// on their last messages, which any proposal renews.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        let changed_bytes = (self.0.proposals.borrow().bytes + bytes) as u64;
+        changed_bytes * DISK_BYTES_PER_CHANGED_BYTE < self.0.room_bytes.get()
+    }
+
+    /// Roughly what the group's state takes of each member's disk. It may be some seconds old.
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.stored_bytes.get()
     }
 
     pub fn is_deposed(&self) -> bool {
@@ -161,6 +179,8 @@ impl Leader {
             voters,
             laggards: RefCell::default(),
             settled,
+            stored_bytes: Cell::new(0),
+            room_bytes: Cell::new(0),
             deposed,
             ended,
             consent,
@@ -204,6 +224,7 @@ impl Leader {
             return;
         };
         proposals.logged -= 1;
+        proposals.bytes -= proposal.batch.bytes().len();
         if proposals.pending.is_empty() {
             proposals.tip.clear();
         }
@@ -223,6 +244,11 @@ impl Leader {
     /// Returns whether they have changed.
     pub(crate) fn set_laggards(&self, laggards: Vec<ReplicaId>) -> bool {
         self.0.laggards.replace(laggards) != *self.0.laggards.borrow()
+    }
+
+    pub(crate) fn describe_room(&self, stored_bytes: u64, room_bytes: u64) {
+        self.0.stored_bytes.set(stored_bytes);
+        self.0.room_bytes.set(room_bytes);
     }
 
     pub(crate) fn depose(&self) {

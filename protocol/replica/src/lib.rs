@@ -15,6 +15,7 @@
 //! | `storage` | the write-ahead log and the database that all groups share |
 //! | `snapshot` | catching up a replica that is new or far behind |
 //! | `stamps` | telling that a disk is an old copy of itself |
+//! | `room` | keeping a group within the capacity of its members' disks |
 //! | `lag` | keeping leaderships off a slow node |
 
 mod batch;
@@ -24,6 +25,7 @@ mod lag;
 mod leader;
 mod members;
 mod replicas;
+mod room;
 mod snapshot;
 mod stamps;
 mod storage;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use larkfs_base::{NodeId, ReplicaId};
 use larkfs_host::Signal;
+use larkfs_host::disk::MetadataRoom;
 use larkfs_host::rpc::Rpc;
 
 use crate::driver::{Input, Node};
@@ -46,6 +47,7 @@ impl Replicas {
                 receiver.rpc.set_address(mail.from.node, caller.address);
                 receiver.store.stamps.observe(mail.from, mail.stamp);
                 receiver.lags.note_peer(mail.from.node, mail.lag, mail.sync_time);
+                receiver.rooms.note_peer(mail.from.node, mail.room);
                 for (group, letter) in mail.letters {
                     receiver.agenda.push(group, Input::Letter(mail.from, letter));
                 }
@@ -72,9 +74,10 @@ impl Replicas {
         self.0.host().spawn(async move { node.store.keep_scrubbing(period).await });
     }
 
-    /// Roughly what the groups' state takes of the disk. It may be some seconds old.
-    pub fn stored_bytes(&self) -> u64 {
-        self.0.store.table_bytes.get()
+    /// `gauge` is often told what the metadata takes of the disk, and answers how much more it may take.
+    pub fn share_disk(&self, gauge: impl Fn(u64) -> MetadataRoom + 'static) {
+        self.0.room_gauge.replace(Some(Box::new(gauge)));
+        self.0.measure_room();
     }
 
     /// Notified when the [laggards](Leader::laggards) of any group that this node leads have changed.

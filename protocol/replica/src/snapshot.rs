@@ -29,7 +29,7 @@ use crate::{RaftGroup, State};
 
 const CHUNK_BYTES: usize = 256 * KIB;
 /// The picture is renewed when the entries applied since weigh this much.
-const OVERTAKEN_BYTES: usize = 4 * CHUNK_BYTES;
+pub const OVERTAKEN_BYTES: usize = 4 * CHUNK_BYTES;
 /// Chunks go one at a time, so those with changes are large, in order to keep up over a long round trip.
 const CHANGES_CHUNK_BYTES: usize = 16 * CHUNK_BYTES;
 const CHUNK_TIME_MAX: Duration = Duration::from_secs(30);
@@ -70,8 +70,10 @@ struct Finished(Option<u64>);
 pub async fn send(node: &Node, group: RaftGroup, term: u64, to: ReplicaId) -> Option<u64> {
     let _turn = node.snapshots.sending.take(1).await;
     let (picture, at, members) = take_picture(node, group)?;
+    let table_bytes = node.store.table_bytes_of(group);
     let transfer = node.host().random(|random| random.random());
-    let chunk = Chunk { group, from: node.me, to, term, at, members, transfer, number: 0, last: false };
+    let chunk =
+        Chunk { group, from: node.me, to, term, at, members, table_bytes, transfer, number: 0, last: false };
     let Err(Finished(index)) = Sending { node, chunk, picture, is_busy: false }.run().await;
     index
 }
@@ -178,6 +180,11 @@ pub fn serve(node: &Rc<Node>) {
 
 async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply, ChunkReply> {
     admit(node, &chunk)?;
+    if !has_room_for(node, &chunk) {
+        node.snapshots.receiving.borrow_mut().remove(&chunk.group);
+        node.host().meters().add("replica_snapshots_refused_for_room", 1);
+        return Err(ChunkReply::Refused);
+    }
     let pairs = Packed::try_from(body.to_bytes()).map_err(|_| ChunkReply::Refused)?;
     let Chunk { group, transfer, number, .. } = chunk;
     let table = match node.snapshots.receiving.borrow().get(&group) {
@@ -212,6 +219,14 @@ async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply
     );
     node.host().meters().add("replica_snapshots_installed", 1);
     Ok(ChunkReply::Done)
+}
+
+/// A replica that has no room for a snapshot beside its old table stays behind, until the group is smaller or the disk
+/// emptier. A snapshot of one chunk always fits in the headroom, and the cluster cannot do without its council.
+fn has_room_for(node: &Node, chunk: &Chunk) -> bool {
+    node.measure_room();
+    let needed_bytes = if chunk.number == 0 { chunk.table_bytes } else { 0 };
+    chunk.last || chunk.group == RaftGroup::Council || needed_bytes < node.rooms.own().in_capacity_bytes
 }
 
 /// Whether the snapshot may replace what is here. If so, returns the ballot to go with it.

@@ -5,6 +5,7 @@
 //! few megabytes of log that follow it, whatever the size of the state.
 
 mod checkpoint;
+mod compaction;
 mod database;
 mod frames;
 #[cfg(test)]
@@ -14,19 +15,20 @@ mod pages;
 mod recovery;
 mod scrub;
 mod table;
+mod usage;
 mod wal;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use larkfs_base::ReplicaId;
 use larkfs_base::codec::Malformed;
 use larkfs_host::{Host, Lane, Signal};
 
+use self::compaction::Compaction;
 use self::database::Database;
 use self::log::Record;
 pub(crate) use self::log::{Ballot, Entry, Log, Payload, Position, Step};
@@ -35,6 +37,8 @@ use self::recovery::Recovered;
 pub(crate) use self::table::Picture;
 pub use self::table::State;
 use self::table::Tables;
+pub(crate) use self::usage::DISK_BYTES_PER_CHANGED_BYTE;
+use self::usage::Usage;
 use self::wal::{Cut, Wal};
 use crate::{RaftGroup, Stamp, Stamps};
 
@@ -82,14 +86,14 @@ pub(crate) struct Store {
     pub wal: Wal,
     pub tables: Tables,
     pub stamps: Stamps,
-    /// Roughly what the tables take of the disk, as of the last checkpoint.
-    pub table_bytes: Cell<u64>,
+    pub usage: Usage,
     /// Of every group that this disk has, or ever had.
     logs: RefCell<BTreeMap<RaftGroup, SharedLog>>,
     /// Notified after each scrub.
     pub scrubbed: Signal,
     checkpoints: Checkpoints,
-    database: Arc<Database>,
+    database: RefCell<Database>,
+    compaction: RefCell<Compaction>,
 }
 
 #[derive(Default)]
@@ -117,10 +121,11 @@ impl Storage {
             logs: RefCell::new(logs.collect()),
             tables,
             stamps: Stamps::default(),
-            table_bytes: Cell::new(0),
+            usage: Usage::default(),
             scrubbed: Signal::default(),
             checkpoints: Checkpoints::default(),
-            database: Arc::new(database),
+            database: RefCell::new(database),
+            compaction: RefCell::default(),
         };
         store.check_logs()?;
         store.take(Record::Seen(checkpoint.summary.seen))?;

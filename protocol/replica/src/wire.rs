@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkfs_base::{ReplicaId, codec};
+use larkfs_host::disk::MetadataRoom;
 use larkfs_host::rpc::{Method, Request, Service};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ pub struct Mail {
     pub lag: Duration,
     /// How long its syncs take.
     pub sync_time: Duration,
+    pub room: MetadataRoom,
     pub letters: Vec<(RaftGroup, Letter)>,
 }
 
@@ -134,6 +136,8 @@ pub struct Chunk {
     pub term: u64,
     pub at: Position,
     pub members: Members,
+    /// Roughly what the whole snapshot will take of the disk.
+    pub table_bytes: u64,
     /// Drawn at random for each attempt.
     pub transfer: u64,
     pub number: u64,

@@ -110,6 +110,8 @@ pub struct Effects {
     /// It needs the shape of the directory tree to itself.
     pub holds_tree: bool,
     pub born: Option<Ino>,
+    /// It may leave the shard larger than it was, and so needs room. Deletes and the like never do.
+    pub adds_metadata: bool,
     pub orphaned: bool,
     pub segments_changed: bool,
     /// The ranges of files that it gives new contents. No intent has any.

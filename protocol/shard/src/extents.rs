@@ -68,6 +68,18 @@ impl NetEffect {
     }
 }
 
+impl State<'_> {
+    fn adds_an_extent(self, ino: Ino, write: &Write) -> bool {
+        match write {
+            Write::At(..) | Write::Append(_) => true,
+            // A hole in the middle of an extent makes two of it.
+            Write::Punch(range) => (self.scan(keys::extent(ino, range.end).successor(), 1).first())
+                .is_some_and(|extent| extent.offset < range.start),
+            Write::GrowTo(_) => false,
+        }
+    }
+}
+
 impl Draft<'_> {
     /// The file must have nothing [pending](State::has_pending). The work grows with the number of writes, and not
     /// with what they cover.
@@ -77,6 +89,8 @@ impl Draft<'_> {
         self.admit_all(writes)?;
         let (mut size, mut effect) = (attr.size, NetEffect::default());
         for write in writes {
+            self.effects.adds_metadata =
+                self.effects.adds_metadata || self.state().adds_an_extent(ino, write);
             let replacement = match write {
                 Write::At(offset, data) => placement(ino, *offset, data)?,
                 Write::Append(data) => placement(ino, size, data)?,

@@ -164,7 +164,7 @@ impl Draft<'_> {
         if !xattrs.is_empty() {
             self.put(keys::xattrs(*ino), xattrs);
         }
-        self.effects.born = Some(*ino);
+        (self.effects.born, self.effects.adds_metadata) = (Some(*ino), true);
         self.store_attr(&mut attr);
         attr
     }
@@ -249,6 +249,7 @@ impl Draft<'_> {
             (false, _) if value.is_none() && !is_acl => return Err(Refusal::NoXattr),
             _ => {}
         }
+        self.effects.adds_metadata = value.is_some();
         let mut value = value.cloned();
         if let Some(acl) = value.as_deref().filter(|_| is_acl).map(Acl::parse).transpose()?
             && name == ACCESS_ACL

@@ -125,6 +125,7 @@ impl Draft<'_> {
         }
         self.effects.falsified.insert(Token::Listing(dir));
         self.effects.stamped.insert(dir);
+        self.effects.adds_metadata |= expect.is_none();
 
         let subdirectories =
             |entry: Option<Entry>| u32::from(entry.is_some_and(|entry| entry.kind == Kind::Directory));

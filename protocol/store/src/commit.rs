@@ -181,6 +181,13 @@ impl Store {
         }
     }
 
+    /// After the room for it has shrunk.
+    pub(crate) fn give_back_freed_space(&self) {
+        if self.is_too_warm() {
+            self.0.queue.grew.notify();
+        }
+    }
+
     fn is_too_warm(&self) -> bool {
         let index = self.0.index.borrow();
         index.warm_bytes() > self.0.room.warm_limit_bytes(&index)

@@ -14,12 +14,31 @@ use larkfs_base::MIB;
 use larkfs_map::{Space, View};
 
 const METADATA_PERMILLE: u64 = 10;
+/// What the metadata of an idle node takes, with room to spare.
+const METADATA_BYTES_MIN: u64 = 4 * MIB as u64;
+/// A smaller capacity is of use only in tests. It is all for fragments, and the least metadata comes on top of it.
+const WHOLE_CAPACITY_BYTES_MIN: u64 = 32 * MIB as u64;
 const RESERVE_PERMILLE: u64 = 25;
 /// What is lent must hold a fragment. A tiny disk keeps less, and can then count on it only for short segments.
 pub(crate) const RESERVE_BYTES_MIN: u64 = 12 * MIB as u64;
 
+/// What metadata may take without counting as used.
+pub(crate) fn metadata_allowance_bytes(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / 1000 * METADATA_PERMILLE).max(METADATA_BYTES_MIN)
+}
+
 pub(crate) fn hard_limit_bytes(capacity_bytes: u64) -> u64 {
-    capacity_bytes - capacity_bytes / 1000 * METADATA_PERMILLE
+    match capacity_bytes {
+        ..WHOLE_CAPACITY_BYTES_MIN => capacity_bytes - capacity_bytes / 1000 * METADATA_PERMILLE,
+        _ => capacity_bytes - metadata_allowance_bytes(capacity_bytes),
+    }
+}
+
+/// What metadata may take in all, beside `fragment_bytes`. It may use more of the reserve than users' fragments may, so
+/// that a disk which is full of those still takes the changes that go with a save. It leaves some to be lent.
+pub(crate) fn metadata_limit_bytes(capacity_bytes: u64, fragment_bytes: u64) -> u64 {
+    let shared_bytes = hard_limit_bytes(capacity_bytes) - reserve_bytes(capacity_bytes) / 8;
+    shared_bytes.saturating_sub(fragment_bytes) + metadata_allowance_bytes(capacity_bytes)
 }
 
 pub(crate) fn reserve_bytes(capacity_bytes: u64) -> u64 {

@@ -6,19 +6,24 @@
 //! Room that a rebuild will need counts as used from when that is known. Otherwise a disk that has much to
 //! rebuild would look the emptiest, and writers would fill it first.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::time::Duration;
 
 use larkfs_base::MIB;
 use larkfs_host::Lane;
-use larkfs_host::disk::DiskSpace;
+use larkfs_host::disk::{DiskSpace, MetadataRoom};
 use larkfs_map::Space;
 
 use crate::Store;
 use crate::index::Index;
-use crate::limits::{RESERVE_BYTES_MIN, hard_limit_bytes, reserve_bytes};
+use crate::limits::{
+    RESERVE_BYTES_MIN, hard_limit_bytes, metadata_allowance_bytes, metadata_limit_bytes, reserve_bytes,
+};
 
-const METADATA_BYTES_MIN: u64 = 4 * MIB as u64;
+/// Metadata counts for this much more than it takes, because a delete or a checkpoint takes room before it frees any.
+const HEADROOM_PERMILLE: u64 = 4;
+const HEADROOM_BYTES_MIN: u64 = MIB as u64;
+const HEADROOM_BYTES_MAX: u64 = 64 * MIB as u64;
 /// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
 const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;
 const WARM_BYTES_MAX: u64 = 1024 * MIB as u64;
@@ -32,7 +37,10 @@ pub struct Room {
     owed_bytes: Cell<u64>,
     /// In the present period, and in the one before.
     freed_bytes: Cell<[u64; 2]>,
-    metadata_bytes: OnceCell<Box<dyn Fn() -> u64>>,
+    /// With its headroom.
+    metadata_bytes: Cell<u64>,
+    /// What that could grow to when the disk was last looked at.
+    disk_allows_metadata_bytes: Cell<u64>,
 }
 
 /// Keeps room for fragments that are yet to be restored, for as long as it lives.
@@ -70,7 +78,8 @@ impl Room {
             disk_allows_bytes: Cell::new(u64::MAX),
             owed_bytes: Cell::new(0),
             freed_bytes: Cell::default(),
-            metadata_bytes: OnceCell::new(),
+            metadata_bytes: Cell::new(0),
+            disk_allows_metadata_bytes: Cell::new(u64::MAX),
         }
     }
 
@@ -78,8 +87,8 @@ impl Room {
         let capacity_bytes = self.configured_bytes.min(self.disk_allows_bytes.get());
         let reserve = reserve_bytes(capacity_bytes);
         let usable_bytes = hard_limit_bytes(capacity_bytes) - reserve;
-        let allowance = (capacity_bytes - hard_limit_bytes(capacity_bytes)).max(METADATA_BYTES_MIN);
-        let metadata_bytes = self.metadata_bytes.get().map_or(0, |bytes| bytes().saturating_sub(allowance));
+        let metadata_bytes =
+            self.metadata_bytes.get().saturating_sub(metadata_allowance_bytes(capacity_bytes));
         let owed_bytes = self.owed_bytes.get();
         let used_bytes = index.used_bytes() + owed_bytes + metadata_bytes;
         let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
@@ -110,6 +119,8 @@ impl Room {
         let ours = index.used_bytes() + index.warm_bytes() + self.space(index).metadata_bytes;
         let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
         self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));
+        let free_bytes = disk.free_bytes.saturating_sub(margin / 2);
+        self.disk_allows_metadata_bytes.set(self.metadata_bytes.get().saturating_add(free_bytes));
     }
 }
 
@@ -119,9 +130,20 @@ impl Store {
         self.0.room.space(&self.0.index.borrow())
     }
 
-    /// Tells the store how to find out how much metadata shares its capacity.
-    pub fn share_with_metadata(&self, bytes: impl Fn() -> u64 + 'static) {
-        self.0.room.metadata_bytes.get_or_init(|| Box::new(bytes));
+    /// Tells the store what metadata takes of its capacity, and returns how much more it may take.
+    pub fn share_with_metadata(&self, bytes: u64) -> MetadataRoom {
+        let Room { configured_bytes, metadata_bytes, disk_allows_metadata_bytes, .. } = &self.0.room;
+        let headroom_bytes = configured_bytes / 1000 * HEADROOM_PERMILLE;
+        let bytes = bytes + headroom_bytes.clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES_MAX);
+        if metadata_bytes.replace(bytes).max(bytes) > metadata_allowance_bytes(*configured_bytes) {
+            self.0.view.update_report(|report| report.space = self.space());
+            self.give_back_freed_space();
+        }
+        MetadataRoom {
+            in_capacity_bytes: metadata_limit_bytes(*configured_bytes, self.stored_bytes())
+                .saturating_sub(bytes),
+            on_disk_bytes: disk_allows_metadata_bytes.get().saturating_sub(bytes),
+        }
     }
 
     /// What its fragments take.

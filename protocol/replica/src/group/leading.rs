@@ -196,8 +196,9 @@ impl Replica {
         let now = self.now();
         let is_steering = self.steer(now);
         let mut is_busy = is_steering;
+        self.describe_room();
         if let Some(leader) = self.leader().filter(Leader::has_unlogged) {
-            if self.leading.as_ref()?.steering.is_transferring() || self.node.store.wal.is_backlogged() {
+            if self.leading.as_ref()?.steering.is_transferring() || self.node.store.is_backlogged() {
                 is_busy = true;
             } else {
                 let batches = leader.take_unlogged(self.last().index + 1);
@@ -261,6 +262,14 @@ impl Replica {
         if leader.set_laggards(laggards) {
             self.node.laggards_changed.notify();
         }
+    }
+
+    /// Tells the term's user how large the group is, and how much more of it its members have room for.
+    pub(super) fn describe_room(&self) {
+        let Some(Leading { leader: Some(leader), followers, .. }) = &self.leading else { return };
+        let group_bytes = self.node.store.table_bytes_of(self.group);
+        let followers = followers.keys().map(|&it| self.node.is_live(it).then_some(it.node));
+        leader.describe_room(group_bytes, self.node.rooms.for_group(group_bytes, followers));
     }
 
     fn owes(&self, replica: ReplicaId, follower: &Follower) -> bool {

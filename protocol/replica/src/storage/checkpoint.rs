@@ -1,6 +1,7 @@
 //! Moving what is in memory into the database, while the groups carry on.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select;
@@ -10,24 +11,30 @@ use larkfs_host::Lane;
 use super::database::{Checkpoint, Summary};
 use super::{DISK_FULL_PAUSE, Store};
 
-/// One is begun when the log or the tables have taken this much since the last.
-const DUE_BYTES: usize = 2 * MIB;
-/// Or after this long, to give an idle node its memory back.
+/// A checkpoint that is not due for its size is begun after this long, to give an idle node its memory back.
 const DUE_AFTER: Duration = Duration::from_secs(20);
+/// Sooner where room is short, because deleted rows keep theirs until then.
+const DUE_AFTER_IN_A_SHORTAGE: Duration = Duration::from_secs(3);
 /// redb cannot go on after a failed write, so a checkpoint waits until the disk has room for it.
 const ROOM_BYTES: u64 = MIB as u64;
 const ROOM_PER_UNSAVED_BYTE: u64 = 4;
 
 impl Store {
-    pub async fn keep_checkpointing(&self) {
+    /// Calls `saved` after each checkpoint.
+    pub async fn keep_checkpointing(&self, saved: impl Fn()) {
         let changed = self.tables.changed();
         loop {
             let written = changed.wait_until(|| {
                 self.tables.has_changes() || self.wal.bytes_since_cut() > 0 || self.is_checkpoint_due()
             });
-            select(pin!(written), pin!(self.stamps.until_unsaved())).await;
+            let (written, stamped) = (pin!(written), pin!(self.stamps.until_unsaved()));
+            match self.compaction_due_at() {
+                Some(due) => drop(self.host.until(due, select(written, stamped)).await),
+                None => _ = select(written, stamped).await,
+            }
+            let patience = if self.usage.is_room_short() { DUE_AFTER_IN_A_SHORTAGE } else { DUE_AFTER };
             let due = changed.wait_until(|| self.is_checkpoint_due());
-            let _ = self.host.timeout(self.host.jitter(DUE_AFTER), due).await;
+            let _ = self.host.timeout(self.host.jitter(patience), due).await;
             while !self.has_room().await {
                 self.host.sleep(DISK_FULL_PAUSE).await;
             }
@@ -37,6 +44,7 @@ impl Store {
             if let Err(error) = self.checkpoint().await {
                 return self.tables.fail_database("saving metadata", &error);
             }
+            saved();
         }
     }
 
@@ -50,12 +58,16 @@ impl Store {
 
     /// For a writer that the log's bounds do not hold back.
     pub async fn wait_for_room_in_memory(&self) {
-        self.checkpoints.progress.wait_until(|| self.tables.unsaved_bytes() < 2 * DUE_BYTES).await;
+        self.checkpoints
+            .progress
+            .wait_until(|| (self.tables.unsaved_bytes() as u64) < 2 * self.usage.checkpoint_bytes())
+            .await;
     }
 
     fn is_checkpoint_due(&self) -> bool {
         self.checkpoints.wanted.get() > self.checkpoints.begun.get()
-            || self.tables.unsaved_bytes().max(self.wal.bytes_since_cut() as usize) >= DUE_BYTES
+            || self.unsaved_bytes() >= self.usage.checkpoint_bytes()
+            || self.is_compacting()
     }
 
     async fn has_room(&self) -> bool {
@@ -69,18 +81,27 @@ impl Store {
         let (began, number) = (self.host.now(), self.checkpoints.begun.get() + 1);
         self.checkpoints.begun.set(number);
         self.stamps.take_unsaved();
+        self.usage.saving_bytes.set(self.unsaved_bytes());
         let summary = Summary { cut: self.wal.cut(), seen: self.stamps.all() };
         let changes = |(&group, log): (_, &super::SharedLog)| Some((group, log.borrow_mut().take_changes()?));
         let logs = self.logs.borrow().iter().filter_map(changes).collect();
         let (writes, dead_tables) = self.tables.freeze();
-        let (database, checkpoint) =
-            (self.database.clone(), Checkpoint { summary, logs, writes, dead_tables });
+        let checkpoint = Arc::new(Checkpoint { summary, logs, writes, dead_tables });
 
-        let (view, table_bytes) =
-            self.host.blocking(Lane::Upkeep, move || database.save(&checkpoint)).await?;
-        self.tables.thaw(view);
-        self.table_bytes.set(table_bytes);
-        self.host.meters().set("replica_table_bytes", table_bytes);
+        let (database, saved) = (self.database.borrow().clone(), checkpoint.clone());
+        let log_files = self.wal.files.clone();
+        let save = move || {
+            let log_bytes = log_files.iter().map(|file| file.used_bytes().unwrap_or(0)).sum::<u64>();
+            database.save(&saved).map(|(view, table_bytes)| (view, table_bytes, log_bytes))
+        };
+        let (view, table_bytes, log_bytes) = self.host.blocking(Lane::Upkeep, save).await?;
+        self.usage.table_bytes.replace(table_bytes);
+        let view_of_copy = self.compact_a_little(checkpoint).await?;
+        self.tables.thaw(view_of_copy.unwrap_or(view));
+        self.usage.file_bytes.set(log_bytes + self.database_bytes());
+        self.usage.saving_bytes.set(0);
+        self.host.meters().set("replica_table_bytes", self.usage.row_bytes());
+        self.host.meters().set("replica_file_bytes", self.usage.file_bytes.get());
         self.checkpoints.done.set(number);
         self.checkpoints.progress.notify();
         self.host.meters().observe("replica_checkpoint_seconds", self.host.now() - began);

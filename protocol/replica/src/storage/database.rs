@@ -4,7 +4,9 @@
 //! write-ahead log before it dead, and an idle group pins nothing there.
 
 use std::collections::BTreeMap;
+use std::ops::{Bound, Deref};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use larkfs_base::{MIB, ReplicaId, ShardId, codec};
 use larkfs_host::disk::File;
@@ -20,6 +22,8 @@ use crate::batch::Packed;
 use crate::{RaftGroup, Stamp};
 
 const CACHE_BYTES: usize = 8 * MIB;
+/// How much a compaction copies with each checkpoint.
+const COPIED_BYTES_PER_STEP: usize = 4 * MIB;
 
 pub const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 pub const HEADS: TableDefinition<u32, &[u8]> = TableDefinition::new("heads");
@@ -28,13 +32,31 @@ pub const ENTRIES: TableDefinition<(u32, u64), &[u8]> = TableDefinition::new("en
 const SIZES: TableDefinition<u64, u64> = TableDefinition::new("sizes");
 const COUNCIL_KEY: u32 = u32::MAX;
 
-/// Named by its [`TableId`], in decimal.
-pub type SavedTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
+type RowTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
+/// What the rows of each table roughly take of the disk.
+pub type TableSizes = BTreeMap<TableId, u64>;
 
-pub struct Database {
-    inner: redb::Database,
-    pub pages: Pages,
+/// A group's rows. Its name in the database is its [`TableId`], in decimal.
+pub struct SavedTable {
+    rows: RowTable,
+    /// Keeps the file open, even if a compacted copy has replaced it.
+    _database: Database,
 }
+
+/// The file is closed when the last clone, view and table of it are dropped.
+#[derive(Clone)]
+pub struct Database(Arc<OpenDatabase>);
+
+struct OpenDatabase {
+    inner: redb::Database,
+    pages: Pages,
+    /// What the file took of the disk after the last commit.
+    file_bytes: AtomicU64,
+}
+
+/// How far a compaction has got: the last table that it has begun to copy, and the last key that it has copied of it.
+#[derive(Default)]
+pub struct CopiedUpTo(Option<(TableId, Vec<u8>)>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Summary {
@@ -60,6 +82,7 @@ pub struct Loaded {
 pub struct View {
     transaction: redb::ReadTransaction,
     opened: BTreeMap<TableId, Option<Arc<SavedTable>>>,
+    database: Database,
 }
 
 fn key_of(group: RaftGroup) -> u32 {
@@ -90,7 +113,16 @@ impl Database {
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(thorough)
             .create_with_backend(pages.clone())?;
-        Ok(Database { inner, pages })
+        Ok(Database(Arc::new(OpenDatabase { inner, pages, file_bytes: AtomicU64::new(0) })))
+    }
+
+    pub fn pages(&self) -> Pages {
+        self.0.pages.clone()
+    }
+
+    /// What the file took of the disk after the last commit. This does not block.
+    pub fn file_bytes(&self) -> u64 {
+        self.0.file_bytes.load(Ordering::Relaxed)
     }
 
     pub fn load(&self) -> Result<Loaded, OpenError> {
@@ -101,8 +133,7 @@ impl Database {
             let entries = entries.iter().map(|entry| codec::decode(entry)).collect::<Result<_, _>>()?;
             logs.push((group, codec::decode(&head)?, entries));
         }
-        let names = view.transaction.list_tables().map_err(redb::Error::from)?;
-        let tables = names.filter_map(|table| table.name().parse().ok().map(TableId)).collect();
+        let tables = view.table_ids()?;
         Ok(Loaded { summary: codec::decode(&summary)?, logs, tables, view })
     }
 
@@ -120,24 +151,71 @@ impl Database {
         Ok((summary.unwrap_or_default(), logs))
     }
 
-    /// Atomic, and durable when it returns. Also says roughly how much disk the groups' tables now take.
-    pub fn save(&self, checkpoint: &Checkpoint) -> Result<(View, u64), redb::Error> {
-        let mut transaction = self.inner.begin_write()?;
-        // Two syncs, so that opening after a crash need not walk the whole file.
-        transaction.set_quick_repair(true);
+    /// Atomic, and durable when it returns.
+    pub fn save(&self, checkpoint: &Checkpoint) -> Result<(View, TableSizes), redb::Error> {
+        let transaction = self.0.inner.begin_write()?;
         transaction.open_table(SUMMARY)?.insert((), &codec::encode(&checkpoint.summary)[..])?;
         Self::save_logs(&transaction, &checkpoint.logs)?;
-        let table_bytes = Self::save_tables(&transaction, checkpoint)?;
+        let sizes = Self::save_tables(&transaction, &checkpoint.writes, &checkpoint.dead_tables)?;
+        self.commit(transaction)?;
+        Ok((self.view()?, sizes))
+    }
+
+    fn commit(&self, mut transaction: redb::WriteTransaction) -> Result<(), redb::Error> {
+        // Two syncs, so that opening after a crash need not walk the whole file.
+        transaction.set_quick_repair(true);
         transaction.commit()?;
-        Ok((self.view()?, table_bytes))
+        self.0.file_bytes.store(self.0.pages.used_bytes()?, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// One step of a compaction, just after `source` has saved `checkpoint`. Returns `None` once this database holds
+    /// all that `source` does.
+    pub fn copy_some_of(
+        &self,
+        source: &Database,
+        checkpoint: &Checkpoint,
+        from: CopiedUpTo,
+    ) -> Result<Option<CopiedUpTo>, redb::Error> {
+        let (mut source, transaction) = (source.view()?, self.0.inner.begin_write()?);
+        Self::save_tables(&transaction, &checkpoint.writes, &checkpoint.dead_tables)?;
+        let (mut rows, mut bytes, mut reached) = (Vec::new(), 0, None);
+        for id in source.table_ids()? {
+            let after = match &from.0 {
+                Some((last, _)) if id < *last => continue,
+                Some((last, key)) if id == *last => Bound::Excluded(&key[..]),
+                _ => Bound::Unbounded,
+            };
+            let Some(table) = source.table(id)?.filter(|_| reached.is_none()) else { continue };
+            let mut packed = Vec::new();
+            for row in table.range((after, Bound::Unbounded))? {
+                let (key, value) = row?;
+                Packed::push(&mut packed, (key.value(), Some(value.value())));
+                if bytes + packed.len() >= COPIED_BYTES_PER_STEP {
+                    reached = Some(CopiedUpTo(Some((id, key.value().to_vec()))));
+                    break;
+                }
+            }
+            bytes += packed.len();
+            rows.push((id, vec![Packed::of_pushed(packed)]));
+        }
+        Self::save_tables(&transaction, &rows, &[])?;
+        if reached.is_none() {
+            copy_table(&source, &transaction, SUMMARY)?;
+            copy_table(&source, &transaction, HEADS)?;
+            copy_table(&source, &transaction, ENTRIES)?;
+        }
+        self.commit(transaction)?;
+        Ok(reached)
     }
 
     fn save_tables(
         transaction: &redb::WriteTransaction,
-        checkpoint: &Checkpoint,
-    ) -> Result<u64, redb::Error> {
+        writes: &[(TableId, Vec<Packed>)],
+        dead_tables: &[TableId],
+    ) -> Result<TableSizes, redb::Error> {
         let mut sizes = transaction.open_table(SIZES)?;
-        for (id, batches) in &checkpoint.writes {
+        for (id, batches) in writes {
             let mut table = transaction.open_table(definition(&id.0.to_string()))?;
             let mut bytes = sizes.get(id.0)?.map_or(0, |size| size.value());
             for (key, value) in Packed::last_writes(batches) {
@@ -150,11 +228,14 @@ impl Database {
             }
             sizes.insert(id.0, bytes)?;
         }
-        for id in &checkpoint.dead_tables {
+        for id in dead_tables {
             transaction.delete_table(definition(&id.0.to_string()))?;
             sizes.remove(id.0)?;
         }
-        sizes.iter()?.try_fold(0u64, |all, row| Ok(all.saturating_add(row?.1.value())))
+        sizes
+            .iter()?
+            .map(|row| row.map(|(id, bytes)| (TableId(id.value()), bytes.value())).map_err(Into::into))
+            .collect()
     }
 
     fn save_logs(
@@ -174,27 +255,57 @@ impl Database {
         Ok(())
     }
 
-    fn view(&self) -> Result<View, redb::Error> {
-        Ok(View { transaction: self.inner.begin_read()?, opened: BTreeMap::new() })
+    pub fn view(&self) -> Result<View, redb::Error> {
+        Ok(View { transaction: self.0.inner.begin_read()?, opened: BTreeMap::new(), database: self.clone() })
     }
 }
 
 type EncodedLog = (RaftGroup, Vec<u8>, Vec<Vec<u8>>);
 
-impl Drop for Database {
+fn copy_table<K: redb::Key + 'static>(
+    source: &View,
+    target: &redb::WriteTransaction,
+    definition: TableDefinition<K, &'static [u8]>,
+) -> Result<(), redb::Error> {
+    let mut copy = target.open_table(definition)?;
+    for row in source.transaction.open_table(definition)?.iter()? {
+        let (key, value) = row?;
+        copy.insert(key.value(), value.value())?;
+    }
+    Ok(())
+}
+
+impl Deref for SavedTable {
+    type Target = RowTable;
+
+    fn deref(&self) -> &RowTable {
+        &self.rows
+    }
+}
+
+impl Drop for OpenDatabase {
     fn drop(&mut self) {
         self.pages.close();
     }
 }
 
 impl View {
+    /// In ascending order.
+    fn table_ids(&self) -> Result<Vec<TableId>, redb::Error> {
+        let names = self.transaction.list_tables()?;
+        let mut ids: Vec<TableId> =
+            names.filter_map(|table| table.name().parse().ok().map(TableId)).collect();
+        ids.sort();
+        Ok(ids)
+    }
+
     /// `None` if nothing of it has been saved yet.
     pub fn table(&mut self, id: TableId) -> Result<Option<Arc<SavedTable>>, redb::Error> {
         if let Some(table) = self.opened.get(&id) {
             return Ok(table.clone());
         }
         let table = match self.transaction.open_table(definition(&id.0.to_string())) {
-            Ok(table) => Some(Arc::new(table)),
+            Ok(rows) => Some(Arc::new(SavedTable { rows, _database: self.database.clone() })),
             Err(TableError::TableDoesNotExist(_)) => None,
             Err(error) => return Err(error.into()),
         };

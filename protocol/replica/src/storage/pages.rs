@@ -111,6 +111,10 @@ impl Pages {
         Ok(pages)
     }
 
+    pub fn used_bytes(&self) -> io::Result<u64> {
+        self.file()?.used_bytes()
+    }
+
     /// A node that is stopping must not write from a destructor, as redb would.
     pub fn close(&self) {
         self.0.closed.store(true, Ordering::Relaxed);

@@ -53,6 +53,8 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
             }
         }
         create(disk)?;
+    } else if exists(UNFINISHED_DATABASE) {
+        remove_unnamed_database(disk)?;
     }
     let files = [disk.open(LOGS[0])?, disk.open(LOGS[1])?];
     let contents = [read_whole(&*files[0])?, read_whole(&*files[1])?];
@@ -92,13 +94,28 @@ fn create(disk: &dyn Disk) -> Result<(), OpenError> {
         file.sync()?;
     }
     claim(disk)?;
-    let file = disk.open(UNFINISHED_DATABASE)?;
-    file.set_size(0)?;
     let summary = Summary { cut: Cut { second_file: false, frame: 1 }, seen: Vec::new() };
     let empty = Checkpoint { summary, logs: Vec::new(), writes: Vec::new(), dead_tables: Vec::new() };
-    Database::open(file, false)?.save(&empty)?;
+    create_unnamed_database(disk)?.save(&empty)?;
+    Ok(name_database(disk)?)
+}
+
+/// An empty database, which a start ignores until it has been named.
+pub fn create_unnamed_database(disk: &dyn Disk) -> Result<Database, redb::Error> {
+    let file = disk.open(UNFINISHED_DATABASE)?;
+    file.set_size(0)?;
+    Database::open(file, false)
+}
+
+/// Durably makes the unnamed database the node's own, in place of any other.
+pub fn name_database(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_names()?;
-    Ok(disk.rename(UNFINISHED_DATABASE, DATABASE)?)
+    disk.rename(UNFINISHED_DATABASE, DATABASE)?;
+    disk.sync_names()
+}
+
+pub fn remove_unnamed_database(disk: &dyn Disk) -> io::Result<()> {
+    disk.remove(UNFINISHED_DATABASE)
 }
 
 pub fn claim(disk: &dyn Disk) -> io::Result<()> {

@@ -65,7 +65,7 @@ impl Store {
             }
         }
         for group in 0.. {
-            let pages = self.database.pages.clone();
+            let pages = self.database.borrow().pages();
             if !self.host.blocking(Lane::Upkeep, move || pages.verify(group)).await? {
                 break;
             }

@@ -20,10 +20,6 @@ use super::{DISK_FULL_PAUSE, Store};
 use crate::Stamp;
 
 const GROWTH_BYTES: u64 = 256 * KIB as u64;
-/// A file that a burst has grown beyond this is cut back when it is next reused.
-const FILE_BYTES_KEPT: u64 = 8 * MIB as u64;
-/// Beyond this, the node takes no new entries until a checkpoint has caught up.
-const FILE_BYTES_MAX: u64 = 32 * MIB as u64;
 const UNSYNCED_BYTES_MAX: usize = 16 * MIB;
 const SLOW_SYNC_REMEMBERED: Duration = Duration::from_secs(10);
 
@@ -93,9 +89,9 @@ impl Wal {
         self.offset.get() - SECTOR_BYTES as u64 + self.open.borrow().len() as u64
     }
 
-    pub fn is_backlogged(&self) -> bool {
+    pub fn is_sync_behind(&self) -> bool {
         let sealed: usize = self.sealed.borrow().iter().map(|frame| frame.payload.len()).sum();
-        sealed + self.open.borrow().len() > UNSYNCED_BYTES_MAX || self.bytes_since_cut() > FILE_BYTES_MAX
+        sealed + self.open.borrow().len() > UNSYNCED_BYTES_MAX
     }
 
     /// Of the last one, or the one under way.
@@ -125,7 +121,8 @@ impl Wal {
 }
 
 impl Frame {
-    fn write(&self) -> io::Result<()> {
+    /// The first frame of a file cuts the file back to `kept_bytes`.
+    fn write(&self, kept_bytes: u64) -> io::Result<()> {
         let sectors = frames::encode(self.number, &self.payload);
         let end = self.offset + sectors.len() as u64;
         let (is_first, step_end) = (self.offset == SECTOR_BYTES as u64, end.next_multiple_of(GROWTH_BYTES));
@@ -133,8 +130,8 @@ impl Frame {
         // Only when it may matter: after a `stat`, Linux journals the next write's exact time.
         if is_first || step_end > self.offset.next_multiple_of(GROWTH_BYTES) {
             let mut size = self.file.size()?;
-            if is_first && size > FILE_BYTES_KEPT {
-                size = FILE_BYTES_KEPT;
+            if is_first && size > kept_bytes {
+                size = kept_bytes;
                 self.file.set_size(size)?;
             }
             padding = if step_end > size { step_end - end } else { 0 };
@@ -154,7 +151,8 @@ impl Store {
             if self.tables.has_failed() {
                 return;
             }
-            match self.on_log_files(move || frame.write().map(|()| frame.file.sync())).await {
+            let kept_bytes = self.usage.log_file_bytes_kept().next_multiple_of(GROWTH_BYTES);
+            match self.on_log_files(move || frame.write(kept_bytes).map(|()| frame.file.sync())).await {
                 Ok(Ok(())) => {}
                 // A write can be tried again. A sync cannot: the kernel may have dropped the pages.
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {

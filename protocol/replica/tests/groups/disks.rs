@@ -1,7 +1,9 @@
 //! Groups whose disks fail, lose power or are damaged.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use larkfs_base::ShardId;
-use larkfs_replica::{OpenError, RaftGroup, Read, Stamps};
+use larkfs_replica::{Batch, OpenError, RaftGroup, Read, Stamps};
 use larkfs_world::DiskFaults;
 
 use crate::cluster::{Cluster, SHARD, batch, everything, ms};
@@ -187,4 +189,44 @@ fn an_unreadable_sector_is_damage() {
         disk.spoil_sector(name, 4096);
         assert!(matches!(cluster.open(0), Some(Err(OpenError::Damaged(_)))), "{name}");
     }
+}
+
+/// The rows that are left take three steps to copy, and are changed on both sides of the copy's position meanwhile.
+#[test]
+fn the_database_gives_back_the_room_of_deleted_rows_through_writes_and_power_cuts() {
+    const ROWS: usize = 5000;
+    let key = |row: usize| format!("row {row:05}");
+    let mut cluster = Cluster::with_shard(1, 1);
+    (0..ROWS).for_each(|row| cluster.write(SHARD, batch(key(row), [row as u8; 10_000])));
+    let mut deletes = Batch::default();
+    (0..ROWS).filter(|row| row % 5 > 0).for_each(|row| deletes.delete(key(row)));
+    cluster.write(SHARD, deletes);
+    let (disk, rows) = (cluster.computers[0].disk().clone(), cluster.state(0, SHARD).unwrap());
+    let (image, full_bytes) = (disk.copy(), disk.used_bytes());
+
+    let mut compacted_before_the_cut = BTreeSet::new();
+    for writes in [0, 1, 2, 4, 8, 16, 32, 64, 128] {
+        cluster.computers[0].lose_power();
+        disk.restore(&image);
+        cluster.forget_terms();
+        cluster.restart(0);
+        let files = disk.mount();
+        cluster.wait(ms(60_000), || files.list().unwrap().iter().any(|name| name == "raft.db.new"));
+        let mut model = BTreeMap::from_iter(rows.clone());
+        for count in 0..writes {
+            let (changed, deleted) = (key(count * 1235 % ROWS), key(count * 3335 % ROWS + 5));
+            let mut change = batch(&changed, [count as u8; 100]);
+            change.delete(&deleted);
+            cluster.write(SHARD, change);
+            model.insert(changed.into(), vec![count as u8; 100].into());
+            model.remove(deleted.as_bytes());
+        }
+        compacted_before_the_cut.insert(cluster.count(0, "replica_compactions") > 0);
+        cluster.computers[0].lose_power();
+        cluster.restart(0);
+        cluster.world.run_for(ms(30_000));
+        assert!(cluster.state(0, SHARD).unwrap().into_iter().eq(model), "after {writes} writes");
+        assert!(disk.used_bytes() < full_bytes / 2, "{} of {full_bytes}", disk.used_bytes());
+    }
+    assert_eq!(compacted_before_the_cut, [false, true].into());
 }

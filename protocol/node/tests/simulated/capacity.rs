@@ -1,0 +1,189 @@
+//! A node never takes more of its disk than its capacity, whatever users fill it with.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+use larkfs_base::{Bytes, Ino, KIB, MIB};
+use larkfs_client::{Client, Error, Kind, NewInode, Place, XattrMode};
+use larkfs_node::Verdict;
+
+use crate::cleaning::small_studio;
+use crate::studio::{Studio, empty_file, seconds};
+
+const CAPACITY_BYTES: usize = 32 * MIB;
+const NODES: usize = 7;
+const WRITERS: usize = 8;
+
+/// What a flood makes each of its files of.
+#[derive(Debug, Clone, Copy)]
+enum Filling {
+    /// Bytes that live in the inode.
+    Contents(usize),
+    Attribute(usize),
+}
+
+fn name(writer: usize, number: usize) -> Vec<u8> {
+    // The names are in another order than the inodes, as they are when a directory is removed.
+    format!("{:x}.{writer}", (number as u32).wrapping_mul(0x9e37_79b9)).into_bytes()
+}
+
+async fn make(client: &Client, dir: Ino, name: &[u8], filling: Filling) -> Result<(), Error> {
+    let (named, file) = client.create(dir, name, empty_file()).await?;
+    let filled = match filling {
+        Filling::Contents(bytes) => {
+            client.write(file, Place::At(0), vec![7; bytes].into()).await.and(client.fsync(file).await)
+        }
+        Filling::Attribute(bytes) => {
+            client.setxattr(named.stat.attr.ino, b"user.a", &vec![7; bytes], XattrMode::Either).await
+        }
+    };
+    client.release(file);
+    filled
+}
+
+/// Runs `work` on a node, and checks every disk after every few events until it ends.
+fn within_capacity<T: 'static>(
+    studio: &Studio,
+    index: usize,
+    work: impl AsyncFnOnce(Client) -> T + 'static,
+) -> T {
+    let client = studio.node(index).client();
+    let outcome = studio.computers[index].spawn(async move { work(client).await });
+    watch_disks(studio, 600.0, || outcome.is_ready());
+    outcome.take().expect("the calls never ended")
+}
+
+fn watch_disks(studio: &Studio, limit_seconds: f64, is_over: impl Fn() -> bool) -> bool {
+    let events = Cell::new(0u64);
+    studio.run_until(seconds(limit_seconds), || {
+        if events.replace(events.get() + 1).is_multiple_of(16) {
+            assert!(fullest_bytes(studio) <= CAPACITY_BYTES, "a disk holds {}", fullest_bytes(studio));
+        }
+        is_over()
+    })
+}
+
+fn fullest_bytes(studio: &Studio) -> usize {
+    studio.computers.iter().map(|computer| computer.disk().used_bytes() as usize).max().unwrap_or(0)
+}
+
+/// Makes files in the root until that fails. Returns how many each writer has begun.
+fn flood(studio: &Studio, filling: Filling) -> Vec<usize> {
+    within_capacity(studio, 1, async move |client| {
+        let write = async |writer| {
+            for number in 0.. {
+                if let Err(error) = make(&client, Ino::ROOT, &name(writer, number), filling).await {
+                    assert_eq!(error, Error::NoSpace);
+                    return number + 1;
+                }
+            }
+            unreachable!()
+        };
+        join_all((0..WRITERS).map(write)).await
+    })
+}
+
+fn remove_all(studio: &Studio, counts: Vec<usize>) {
+    within_capacity(studio, 2, async move |client| {
+        let remove = async |(writer, count): (usize, usize)| {
+            for number in 0..count {
+                let removed = client.unlink(Ino::ROOT, &name(writer, number)).await;
+                assert!(removed.is_ok() || number == count - 1, "{removed:?}");
+            }
+        };
+        join_all(counts.into_iter().enumerate().map(remove)).await;
+    });
+}
+
+fn a_flood_gets_enospc_and_its_room_comes_back(studio: &Studio, filling: Filling) {
+    let other_dirs = within_capacity(studio, 3, async |client| {
+        let directory = NewInode { kind: Kind::Directory, contents: Bytes::new(), ..empty_file() };
+        let mut dirs = Vec::new();
+        for number in 0..8 {
+            dirs.push(
+                client
+                    .make(Ino::ROOT, &[b'd', b'0' + number], directory.clone())
+                    .await
+                    .unwrap()
+                    .stat
+                    .attr
+                    .ino,
+            );
+        }
+        dirs.retain(|dir| dir.shard() != Ino::ROOT.shard());
+        dirs
+    });
+    let before = fullest_bytes(studio);
+    let counts = flood(studio, filling);
+    assert!(fullest_bytes(studio) > CAPACITY_BYTES * 3 / 4, "refused at {}", fullest_bytes(studio));
+    watch_disks(studio, 2.0, || false);
+    assert_eq!(studio.status(0).health, Verdict::Full);
+
+    assert!(!other_dirs.is_empty());
+    within_capacity(studio, 3, async move |client| {
+        for dir in other_dirs {
+            make(&client, dir, b"note", Filling::Contents(KIB)).await.unwrap();
+        }
+    });
+
+    remove_all(studio, counts);
+    assert!(
+        watch_disks(studio, 60.0, || fullest_bytes(studio) < before + 4 * MIB),
+        "the room never came back"
+    );
+    studio.wait_until_ok(0, seconds(30.0));
+    studio.save(4, "scene", 8 * MIB);
+}
+
+#[test]
+fn small_files_in_one_directory_never_take_a_node_past_its_capacity() {
+    a_flood_gets_enospc_and_its_room_comes_back(
+        &small_studio(1, NODES, CAPACITY_BYTES),
+        Filling::Contents(4 * KIB),
+    );
+}
+
+#[test]
+fn nor_do_extended_attributes() {
+    let studio = small_studio(2, NODES, CAPACITY_BYTES);
+    a_flood_gets_enospc_and_its_room_comes_back(&studio, Filling::Attribute(60 * KIB));
+}
+
+#[test]
+fn nor_do_tiny_files_on_disks_that_large_ones_have_nearly_filled() {
+    let studio = small_studio(3, NODES, CAPACITY_BYTES);
+    let files = studio.node(0).client().statfs().total_bytes as usize * 85 / 100 / MIB;
+    (0..files).for_each(|number| studio.save(0, &format!("frame {number}"), MIB));
+    a_flood_gets_enospc_and_its_room_comes_back(&studio, Filling::Contents(10));
+}
+
+#[test]
+fn a_small_node_that_was_away_during_a_flood_catches_up_only_once_it_has_room() {
+    let mut studio = small_studio(4, 4, 2 * CAPACITY_BYTES);
+    studio.capacity_bytes = CAPACITY_BYTES as u64;
+    drop(studio.add());
+    studio.wait_until_ok(0, seconds(60.0));
+    studio.lose_power(4);
+    let (disk, client) = (studio.computers[4].disk().clone(), studio.node(1).client());
+    let files = CAPACITY_BYTES / (60 * KIB);
+    studio.finish(studio.computers[1].spawn(async move {
+        for number in 0..files {
+            make(&client, Ino::ROOT, &name(0, number), Filling::Attribute(60 * KIB)).await.unwrap();
+        }
+    }));
+    studio.restart(4);
+    assert!(!studio.run_until(seconds(20.0), || disk.used_bytes() > CAPACITY_BYTES as u64));
+    assert!(studio.count("replica_snapshots_refused_for_room") > 0);
+
+    let client = studio.node(1).client();
+    studio.finish(studio.computers[1].spawn(async move {
+        for number in 0..files {
+            client.unlink(Ino::ROOT, &name(0, number)).await.unwrap();
+        }
+    }));
+    studio.run_for(seconds(40.0));
+    let refused = studio.count("replica_snapshots_refused_for_room");
+    studio.run_for(seconds(5.0));
+    assert_eq!(studio.count("replica_snapshots_refused_for_room"), refused);
+    studio.wait_until_ok(0, seconds(30.0));
+}
