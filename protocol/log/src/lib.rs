@@ -159,7 +159,7 @@ impl Log {
                 }
                 Err(Unplaced::NoGroups | Unplaced::TooManyDown) => view.map_wanted().notify(),
                 Err(Unplaced::Full) if rewrite.is_some() => return Err(SaveError::NoSpace),
-                Err(Unplaced::Full) => wait = Some(self.wait_for_room(wait)?),
+                Err(Unplaced::Full) => wait = Some(self.wait_for_room(data.len(), wait)?),
             }
             if failures > 0 {
                 host.sleep(host.jitter((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX))).await;

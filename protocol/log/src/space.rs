@@ -91,10 +91,10 @@ impl Log {
     }
 
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
-    pub(crate) fn wait_for_room(&self, so_far: Option<Wait>) -> Result<Wait, SaveError> {
+    pub(crate) fn wait_for_room(&self, bytes: usize, so_far: Option<Wait>) -> Result<Wait, SaveError> {
         let (host, now) = (self.0.view.host(), self.0.view.host().now());
         let mut wait = so_far.unwrap_or(Wait { began: now, last: now, ..Wait::default() });
-        let (pause, may_get_room) = (now - wait.last, self.may_get_room());
+        let (pause, may_get_room) = (now - wait.last, self.may_get_room(bytes));
         if !may_get_room {
             wait.hopeless += pause;
         }
@@ -117,13 +117,16 @@ impl Log {
     }
 
     /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.
-    fn may_get_room(&self) -> bool {
+    fn may_get_room(&self, bytes: usize) -> bool {
         let (view, map) = (&self.0.view, self.0.view.map());
         let mut slots = map.groups.iter().flat_map(|group| &group.slots);
         let (disks, garbage_bytes) = (view.cluster_space(), view.cluster_garbage().bytes);
         // What has been borrowed from the reserve is paid back first.
-        let borrowed_bytes = disks.stored_bytes().saturating_sub(disks.usable_bytes);
-        garbage_bytes > borrowed_bytes.max(disks.capacity_bytes / 1000 * GARBAGE_WORTH_A_WAIT_PERMILLE)
+        let needed_bytes = disks.stored_bytes().saturating_add(disk_bytes_for(bytes, full_width(&map)));
+        garbage_bytes
+            > needed_bytes
+                .saturating_sub(disks.usable_bytes)
+                .max(disks.capacity_bytes / 1000 * GARBAGE_WORTH_A_WAIT_PERMILLE)
             || self.has_room_elsewhere()
                 && slots.any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node))
     }
