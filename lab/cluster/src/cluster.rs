@@ -133,11 +133,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until the nodes that run say that all is well, having given up on any others. They may be full:
-    /// deleted files keep their space for ten minutes after a node has gone.
-    pub fn wait_redundant(&self) -> Result<()> {
+    /// Waits until the nodes that run say that all is well, having given up on any others.
+    pub fn wait_healthy(&self) -> Result<()> {
         let running: Vec<_> = self.nodes().into_iter().filter(|node| node.pid().is_some()).collect();
-        each(&running, |node| node.wait_redundant(running.len()))
+        each(&running, |node| node.wait_healthy(running.len()))
     }
 
     /// Waits until every node says that all are up and healthy, and its mount takes a write.

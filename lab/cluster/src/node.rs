@@ -214,16 +214,6 @@ impl Node<'_> {
         })
     }
 
-    /// "Full" outranks "degraded", so it must be the only concern.
-    pub(crate) fn wait_redundant(&self, nodes_up: usize) -> Result<()> {
-        self.wait_for("be fully redundant", || {
-            let status = self.status()?;
-            let is_only_full = status["health"] == "full" && status["concerns"][1].is_null();
-            let is_whole = status["health"] == "ok" || is_only_full && status["data"] == "safe";
-            Ok(Poll::when(is_whole && status["nodes_up"] == nodes_up, &status.to_string()))
-        })
-    }
-
     pub fn wait_usable(&self) -> Result<()> {
         let file = self.mount().join(format!(".probe{}", self.index));
         self.wait_for("take a write", || {

@@ -158,7 +158,7 @@ impl Drill {
         // A save survives the loss of one disk, so the last loss must have been made good.
         // And of too many nodes that are sick at once, none is quarantined.
         if self.destroys() || self.sickens() {
-            cluster.wait_redundant()?;
+            cluster.wait_healthy()?;
         }
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
@@ -332,8 +332,8 @@ impl Drill {
                 early.iter().try_for_each(Node::wait_mounted)?;
                 sleep(A_WHILE);
             }
-            Drill::GoneForGood | Drill::Forget => cluster.wait_redundant().and_then(|()| node.wipe())?,
-            Drill::ZoneLoss => cluster.wait_redundant()?,
+            Drill::GoneForGood | Drill::Forget => cluster.wait_healthy().and_then(|()| node.wipe())?,
+            Drill::ZoneLoss => cluster.wait_healthy()?,
             _ => {}
         }
         let stopped: Vec<_> = victims.iter().filter(|node| node.pid().is_none()).collect();

@@ -198,7 +198,7 @@ impl Local {
                 sleep(vary(BETWEEN_DRILLS));
                 let span = vary(Duration::from_secs(self.fault_seconds));
                 if !bystanders.is_empty() {
-                    cluster.wait_redundant()?;
+                    cluster.wait_healthy()?;
                 }
                 let strike = || {
                     drill.run(cluster, &faults, span, self.at_leader, struck, |node| recorders[node].kill())
