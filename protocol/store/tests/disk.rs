@@ -129,6 +129,23 @@ fn users_stop_short_of_the_reserve_and_the_file_stays_within_the_capacity_under_
     });
 }
 
+/// The reserve is at least 12 MiB, so only a larger disk can give users this much.
+#[test]
+fn users_get_95_percent_of_a_disk_of_256_mib() {
+    const CAPACITY: u64 = 256 * MIB as u64;
+    let world = World::new(1);
+    let computer = world.add_computer();
+    let view = view(&computer);
+    computer.run(async move {
+        let store = Store::open(&view, CAPACITY).await.unwrap();
+        assert_eq!(fill(&view, 0..10_000, Purpose::User).await, PutError::Full);
+        let for_users = store.space().used_bytes;
+        assert_eq!(fill(&view, 10_000..20_000, Purpose::Replacing(Vec::new())).await, PutError::Full);
+        assert!(for_users > CAPACITY * 95 / 100 && store.space().used_bytes > for_users);
+    });
+    assert!(computer.disk().used_bytes() <= CAPACITY);
+}
+
 #[test]
 fn a_disk_that_others_fill_takes_writes_again_once_they_make_room() {
     let world = World::new(2);

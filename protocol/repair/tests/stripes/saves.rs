@@ -77,7 +77,18 @@ fn a_save_waits_while_it_could_not_survive_a_loss() {
 
 #[test]
 fn disks_of_different_sizes_fill_evenly_until_there_is_no_space_and_saves_resume_when_there_is() {
-    let mut rig = Rig::new(12, 0, |index| if index % 3 == 0 { 20 * MIB } else { 16 * MIB });
+    fill_unequal_disks(16 * MIB, 80);
+}
+
+/// The reserve is an eighth of a disk of 16 MiB, so only larger disks can give users this much.
+#[test]
+fn larger_disks_of_different_sizes_take_90_percent() {
+    fill_unequal_disks(224 * MIB, 90);
+}
+
+/// Every third disk is a quarter larger than the rest.
+fn fill_unequal_disks(disk_bytes: usize, percent_min: u64) {
+    let mut rig = Rig::new(12, 0, |index| if index % 3 == 0 { disk_bytes * 5 / 4 } else { disk_bytes });
     let mut saved = 0;
     while let Ok(segment) = rig.try_save(MIB) {
         saved += u64::from(segment.len);
@@ -85,7 +96,7 @@ fn disks_of_different_sizes_fill_evenly_until_there_is_no_space_and_saves_resume
     assert_eq!(rig.try_save(MIB), Err(SaveError::NoSpace));
     assert!(rig.nodes[0].log.is_full());
     let capacity: u64 = rig.nodes[1..].iter().map(|node| node.store.space().capacity_bytes).sum();
-    assert!(saved * 10 / 8 > capacity * 80 / 100, "{saved} of {capacity}");
+    assert!(saved * 10 / 8 > capacity * percent_min / 100, "{saved} of {capacity}");
 
     for node in &rig.nodes {
         let store = node.store.clone();
