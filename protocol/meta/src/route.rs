@@ -19,6 +19,8 @@ const ANSWER_TIME_MAX: Duration = lease_times::MANAGER_ANSWER_MAX;
 const SICK_HINTS_IGNORED: u32 = 24;
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(150);
+/// An attempt that takes this long to fail starts the pauses over.
+const SLOW_FAILURE: Duration = Duration::from_millis(50);
 const NOBODY: Redirect = Redirect::NotManager { hint: None };
 
 /// Remembers who managed each shard last, which is only a hint.
@@ -32,6 +34,8 @@ pub struct Search<'a> {
     router: &'a Router,
     shard: ShardId,
     attempts: u32,
+    /// How many times the pause between attempts has doubled.
+    doublings: u32,
     /// The last replica that answered, and whom it took for the manager.
     referral: Option<(NodeId, NodeId)>,
     complaint: bool,
@@ -48,6 +52,7 @@ impl Router {
             router: self,
             shard,
             attempts: 0,
+            doublings: 0,
             referral: None,
             complaint: false,
             evidence: Evidence::default(),
@@ -79,7 +84,8 @@ impl Search<'_> {
     {
         let view = &self.router.view;
         if self.attempts >= 2 {
-            let pause = PAUSE_MIN.saturating_mul(1 << (self.attempts - 2).min(8)).min(PAUSE_MAX);
+            let pause = PAUSE_MIN.saturating_mul(1 << self.doublings.min(8)).min(PAUSE_MAX);
+            self.doublings += 1;
             view.host().sleep(view.host().jitter(pause)).await;
         }
         let referral = self.referral.take();
@@ -103,6 +109,10 @@ impl Search<'_> {
         let began = view.host().now();
         let reply = self.send(target, referral, &request(self.complaint)).await;
         self.evidence.note_attempt(target, view.host().now() - began, reply.as_ref().err().copied());
+        // Waiting for a silent manager has been pause enough, and its successor may be ready at any moment.
+        if reply.is_err() && view.host().now() - began >= SLOW_FAILURE {
+            self.doublings = 0;
+        }
         match reply {
             Err(CallError::Refused(rpc::Refusal::TooLong)) => {
                 Err(self.give_up::<R>("it or its reply is too long"))
