@@ -54,7 +54,6 @@ One `ENOSPC` used to excuse every save in a run. Now only a save that is itself 
 |---|---|
 | Open lists and borrowing; a waiting save is fully urgent after 2.5 s | at least 13 |
 | Fully urgent after 1.5 s, so that a failover and a wait for room fit in 5 s | 2 |
-RESULTS
 
 ## What is left
 - Below 40% full nothing is cut down. A cluster that goes from there to nearly full within the ten minutes can still be held up by a dead node's files.
