@@ -123,7 +123,7 @@ Nor did three at `7b4b8770`, where every reader has a guard; they are the second
 **One cause is still unknown.** Now and then a whole process hears nothing for about two seconds, though all its threads are hastened. It cost two nodes their leases in one
 peak at `9907609d`. In the 22 peaks since, it has cost none. Six of those sampled the kernel's stacks of any node that was silent for 0.7 s, and none was. So nothing was done that would cure it.
 In that same peak `larkfs-lab check` also failed, and its verdict was not kept. That build still had the race that [kernel-copies.md](kernel-copies.md) describes, and the checker already looked for it,
-so that is the likely reason, or else the lost leases. It passed in the runs since whose verdict I saw, which are 21.
+so that is the likely reason, or else the lost leases. It passed in the runs since whose verdict I saw, which are 21. [lost-verdict.md](lost-verdict.md) has the attempt to bring it back.
 
 **Repair can crawl on a starved machine.** With `--nodes 12 --seconds 14 deaths` on eight cores that other work had overloaded, the two victims came back owing some
 thousands of fragments, probably most of them of files since deleted. The count fell steadily, but at the end by only 3 a second. "ok" took about 40 s, about 100 s, and
