@@ -79,11 +79,16 @@ fn a_manager_that_waits_for_cold_metadata_keeps_its_lease_and_its_shard() {
     let (keepers, caller) = keepers_and_outsider(&studio);
     let client = studio.node(keepers[0]).client();
     studio.finish(studio.computers[keepers[0]].spawn(async move {
-        for number in 0..3000 {
-            client.make(Ino::ROOT, format!("{number:0200}").as_bytes(), empty_file()).await.unwrap();
+        // More than the database's own cache holds.
+        for number in 0..250 {
+            let file = client.make(Ino::ROOT, format!("{number}").as_bytes(), empty_file()).await.unwrap();
+            client
+                .setxattr(file.stat.attr.ino, b"user.notes", &[1; 60 * KIB], XattrMode::Create)
+                .await
+                .unwrap();
         }
     }));
-    // After a checkpoint and a restart, the names are only on the disks.
+    // After a checkpoint and a restart, the records are only on the disks.
     studio.run_for(seconds(25.0));
     for &index in &keepers {
         studio.kill(index);
@@ -97,14 +102,14 @@ fn a_manager_that_waits_for_cold_metadata_keeps_its_lease_and_its_shard() {
         || studio.running().map(|node| node.view().valid_lease().map(|lease| lease.id)).collect::<Vec<_>>();
     let (leases_before, terms, taken) = (leases(), studio.count("manager_terms"), studio.stopwatch());
     let client = studio.node(caller).client();
-    let lookup = async move { client.lookup(Ino::ROOT, format!("{:0200}", 2900).as_bytes()).await };
+    let lookup = async move { client.lookup(Ino::ROOT, b"40").await };
     let found = studio.computers[caller].spawn(lookup);
     assert!(studio.run_until(seconds(60.0), || {
         assert_eq!(leases(), leases_before);
         found.is_ready()
     }));
     assert!(matches!(found.take(), Some(Ok(Lookup::Found(_)))));
-    assert!(taken() > seconds(1.0), "the name should have been cold");
-    assert_eq!(studio.count("manager_terms"), terms);
     assert!(studio.computers.iter().all(|computer| computer.longest_turn() < TURN_MAX));
+    assert!(taken() > seconds(1.0), "the file should have been cold");
+    assert_eq!(studio.count("manager_terms"), terms);
 }
