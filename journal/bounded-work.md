@@ -69,6 +69,19 @@ Real nodes meter their own turns as `node_long_turn_seconds`, which includes any
   two nodes have fallen silent, so about six managers crash in all. A commit that is given up like this loses its writes, and
   `close` reports that. A record that crashes whoever reads it is not covered.
 
+## On real processes
+Twelve nodes of the test build, on a host with a load of about 200, so the times are rough. Other users saved small files on every node.
+
+| | Before | After | Slowest save by another user |
+|---|---|---|---|
+| The `close` of the 3 MB file | nodes frozen | 1.0 s | 0.1 s |
+| Overwriting a million pieces | `EFBIG` | 19 s | 0.1 s |
+| `ls` of 1,024 names with 128 KiB of attribute names each | never ended | under 0.1 s | 0.1 s |
+
+No lease ended. In an earlier run of the million pieces, which took 56 s, the busy manager handed its shards on for lagging, and its
+successors finished the merge. Both bugs are planted in `lab/sim/planted`. `sim --heavy` catches the unbounded commit in 10 seeds of
+30, and the listing in 10 of 17.
+
 ## What went wrong
 - The first `give_way` gave each run of the executor a new allowance. Four hundred ready tasks then each took a step of 6 ms
   without queueing, ahead of the request that the test was timing. The allowance now returns only when no task is ready.
@@ -80,4 +93,5 @@ Real nodes meter their own turns as `node_long_turn_seconds`, which includes any
 ## Left as it is
 - A node that loses a term or its lease still drops its tokens for the kernel's pages in one step, because reads wait on each by
   name. That passes 50 ms at about 12,000 files that were mapped in the last five minutes.
+- In the simulator, what a long turn sends leaves at its start. Only what arrives has to wait.
 - The store, the cache and repair are not charged for their work, apart from their messages.

@@ -22,8 +22,9 @@ deletions to step over, and the unsaved writes are indexed by the job.
 
 The cache takes at most 16 MiB for a node, and only leaders have one. A small shard is fetched whole by its first read. After that,
 ordinary work on it never waits for a job: in a run of twelve real nodes that each made about 3,900 changes, the nodes with only small
-shards made one fetch for each term. The price is a thread switch, or several in a row, for a record that is in the kernel's cache and
-not in this one.
+shards made one fetch for each term. The price is paid in a shard that is larger than the cache, where a record in the kernel's cache now
+takes a job. With 90,000 small files in one shard, a lookup of a random file took 2.5 jobs in a row, and the save of a new file 1.1.
+An inode's other records have since been fetched together with the inode, which saves one of those rounds.
 
 In the simulator, with metadata reads that take 3 s, a cold lookup now waits alone. No lease lapses and no shard moves.
 

@@ -73,12 +73,13 @@ impl State<'_> {
 
     /// With at most `extents_max` extents, starting at offset `from`.
     pub fn view(self, ino: Ino, from: u64, extents_max: usize) -> Result<InodeView, Refusal> {
-        let attr = self.attr(ino)?;
-        let (extents, end) = match attr.stored_bytes {
-            0 => (Vec::new(), u64::MAX),
+        // An inode that seems to be missing may only be cold. Its other records are then fetched in the same job.
+        let (attr, xattrs) = (self.attr(ino), self.xattrs(ino));
+        let (extents, end) = match attr {
+            Ok(Attr { stored_bytes: 0, .. }) => (Vec::new(), u64::MAX),
             _ => self.window(ino, from, extents_max),
         };
-        Ok(InodeView { attr, xattrs: self.xattrs(ino), extents, mapped: from..end, must_ask_to_open: false })
+        Ok(InodeView { attr: attr?, xattrs, extents, mapped: from..end, must_ask_to_open: false })
     }
 
     fn xattrs(self, ino: Ino) -> Xattrs {
