@@ -33,6 +33,16 @@ struct Case {
     percent_full: u64,
     file_bytes: usize,
     victim: Victim,
+    saving: Saving,
+}
+
+/// How the writers save.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Saving {
+    /// Whole files, whose old segments die at once.
+    ByRename,
+    /// A part of each file, so that only the cleaner can win the room back.
+    InPlace,
 }
 
 fn name(number: usize) -> Vec<u8> {
@@ -56,6 +66,15 @@ async fn replace(client: &Client, number: usize, data: Bytes) -> Result<(), Erro
     client.fsync(file).await?;
     client.release(file);
     client.rename(Ino::ROOT, &temporary, Ino::ROOT, &name(number), true).await
+}
+
+/// Writes a quarter of a file again, with the same bytes.
+async fn patch(client: &Client, number: usize, version: usize, bytes: usize) -> Result<(), Error> {
+    let Lookup::Found(found) = client.lookup(Ino::ROOT, &name(number)).await? else { panic!() };
+    let file = client.open(found.stat.attr.ino, Access::Write).await?;
+    let offset = (number + version) % 4 * bytes / 4;
+    client.write(file, Place::At(offset as u64), contents(number, 0, bytes / 4)).await?;
+    client.fsync(file).await.map(|()| client.release(file))
 }
 
 /// Returns how many files it took.
@@ -92,7 +111,7 @@ fn browse(studio: &Studio, index: usize, files: usize) -> Vec<Handle> {
     })
 }
 
-/// Replaces every file twice, at 2% of the cluster a second. Returns the time that the slowest save took.
+/// Saves every file twice, at 2% of the files a second. Returns the time that the slowest save took.
 fn churn(studio: &Studio, case: Case, files: usize, writers: &[usize], meanwhile: impl FnOnce()) -> Duration {
     let (slowest, errors) = (Rc::new(Cell::new(Duration::ZERO)), Rc::new(RefCell::new(Vec::new())));
     let gap = seconds(50.0 * WRITERS as f64 / files as f64);
@@ -104,8 +123,13 @@ fn churn(studio: &Studio, case: Case, files: usize, writers: &[usize], meanwhile
                 (1..=2).flat_map(|version| (first..files).step_by(WRITERS).map(move |it| (version, it)))
             {
                 let began = host.now();
-                if let Err(error) = replace(&client, number, contents(number, version, case.file_bytes)).await
-                {
+                let saved = match case.saving {
+                    Saving::ByRename => {
+                        replace(&client, number, contents(number, version, case.file_bytes)).await
+                    }
+                    Saving::InPlace => patch(&client, number, version, case.file_bytes).await,
+                };
+                if let Err(error) = saved {
                     return errors.borrow_mut().push((version, number, error));
                 }
                 slowest.set(slowest.get().max(host.now() - began));
@@ -169,6 +193,7 @@ fn saves_go_on_after_the_death_of_a_node_that_has_read_every_file() {
         percent_full: 90,
         file_bytes: MIB,
         victim: Victim::Reader,
+        saving: Saving::ByRename,
     });
 }
 
@@ -180,24 +205,52 @@ fn saves_go_on_after_the_death_of_the_files_own_manager() {
         percent_full: 90,
         file_bytes: MIB,
         victim: Victim::Manager,
+        saving: Saving::ByRename,
     });
 }
 
 #[test]
 fn saves_go_on_if_the_manager_changes_while_the_reader_is_dead() {
     let victim = Victim::ReaderThenManagerChanges;
-    one_death_fails_no_save(Case { seed: 3, nodes: 12, percent_full: 85, file_bytes: MIB, victim });
+    one_death_fails_no_save(Case {
+        seed: 3,
+        nodes: 12,
+        percent_full: 85,
+        file_bytes: MIB,
+        victim,
+        saving: Saving::ByRename,
+    });
 }
 
 #[test]
 fn saves_of_small_files_go_on_after_a_death() {
     let victim = Victim::Manager;
-    one_death_fails_no_save(Case { seed: 4, nodes: 8, percent_full: 85, file_bytes: 200 * KIB, victim });
+    one_death_fails_no_save(Case {
+        seed: 4,
+        nodes: 8,
+        percent_full: 85,
+        file_bytes: 200 * KIB,
+        victim,
+        saving: Saving::ByRename,
+    });
+}
+
+#[test]
+fn saves_that_need_the_cleaner_go_on_after_a_death() {
+    let (victim, saving) = (Victim::Manager, Saving::InPlace);
+    one_death_fails_no_save(Case { seed: 5, nodes: 12, percent_full: 88, file_bytes: MIB, victim, saving });
 }
 
 /// A cluster that is 85% full, with the number of its files and the node that manages them.
 fn crowded_studio(seed: u64) -> (Studio, usize, usize) {
-    let case = Case { seed, nodes: 8, percent_full: 85, file_bytes: MIB, victim: Victim::Reader };
+    let case = Case {
+        seed,
+        nodes: 8,
+        percent_full: 85,
+        file_bytes: MIB,
+        victim: Victim::Reader,
+        saving: Saving::ByRename,
+    };
     let studio = small_studio(seed, case.nodes, DISK_BYTES);
     let files = fill(&studio, case);
     let manager = root_manager(&studio);
