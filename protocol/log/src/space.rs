@@ -15,10 +15,8 @@ const PATIENCE_FOR_WIDTH: Duration = Duration::from_secs(1);
 const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
 /// Long enough for a save to become as urgent as it gets, and to try a few times more.
 const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(2500);
-/// A save that has waited this long for the cleaner fails soon after the live data has stopped fitting.
-const LONG_WAIT: Duration = Duration::from_secs(3);
-/// Longer than a single report that finds too little garbage.
-const PATIENCE_AFTER_A_LONG_WAIT: Duration = Duration::from_millis(500);
+/// A single report that finds too little garbage fails no save, however long that has waited for the cleaner.
+const HOPELESS_TIME_MIN: Duration = Duration::from_millis(500);
 /// For a cleaner that reports enough garbage and cannot collect it.
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
@@ -108,13 +106,9 @@ impl Log {
             wait.seniority += pause;
         }
         host.meters().add("log_waits_for_space", 1);
-        let patience = match is_churning {
-            _ if now - wait.began >= LONG_WAIT => PATIENCE_AFTER_A_LONG_WAIT,
-            true => PATIENCE_WITH_CHURN,
-            false => PATIENCE_WITH_DELETES,
-        };
-        if !may_get_room && (wait.hopeless >= patience || self.is_full())
-            || now - wait.began >= PATIENCE_WITH_CLEANER
+        let patience = if is_churning { PATIENCE_WITH_CHURN } else { PATIENCE_WITH_DELETES };
+        let has_waited_enough = now - wait.began >= patience && wait.hopeless >= HOPELESS_TIME_MIN;
+        if !may_get_room && (has_waited_enough || self.is_full()) || now - wait.began >= PATIENCE_WITH_CLEANER
         {
             tracing::debug!(waited = ?(now - wait.began), space = ?self.0.view.cluster_space(),
                 garbage_bytes = self.0.view.cluster_garbage().bytes, "a save has found no room");
