@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkfs_check::{Event, History, Promise, Report, check};
+use larkfs_map::Petition;
 use larkfs_node::{DataState, Status, Verdict as Health};
 use larkfs_world::DiskImage;
 use larkfs_world::TURN_MAX;
@@ -146,7 +147,8 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
 }
 
 /// That is more than parity covers, so status may say anything but the untruth: whenever it says that the data is
-/// safe, all of it must be readable. Then the real disks return, and nothing may be missing.
+/// safe, all of it must be readable. Then either the real disks return and nothing may be missing, or an operator
+/// accepts the loss and the cluster must become healthy.
 fn boot_three_without_their_disks(studio: &mut Studio) -> Result<(), String> {
     let mut machines = studio.up();
     studio.random.shuffle(&mut machines);
@@ -180,6 +182,9 @@ fn boot_three_without_their_disks(studio: &mut Studio) -> Result<(), String> {
         studio.tick_until(STATUS_PERIOD / 5, |_| false);
     }
 
+    if studio.random.u8(..3) == 0 {
+        return accept_loss(studio);
+    }
     tracing::info!("REAL DISKS");
     for (&index, disk) in machines.iter().zip(&disks) {
         let pause = SETTLING_TIME.mul_f64(3.0 * studio.random.f64());
@@ -189,6 +194,26 @@ fn boot_three_without_their_disks(studio: &mut Studio) -> Result<(), String> {
     wait_for_rest(studio, "putting the real disks back")?;
     wait_for_health(studio, "putting the real disks back")?;
     audit(studio, true)
+}
+
+fn accept_loss(studio: &mut Studio) -> Result<(), String> {
+    tracing::info!("ACCEPTING THE LOSS");
+    studio.count("losses_accepted", 1);
+    let station = &studio.stations[studio.random.choice(studio.up()).ok_or("no node is up")?];
+    let State::Up { node, .. } = &station.state else {
+        unreachable!("it was chosen among those that are up")
+    };
+    let (operator, host) = (node.operator().clone(), node.view().host().clone());
+    let _operator_at_work = station.computer.spawn(async move {
+        while operator.petition(&Petition::WriteOff(Vec::new())).await.is_err() {
+            host.sleep(STATUS_PERIOD).await;
+        }
+        loop {
+            host.sleep(STATUS_PERIOD).await;
+            operator.accept_losses().await;
+        }
+    });
+    wait_for_health(studio, "accepting a loss")
 }
 
 fn status(studio: &mut Studio) -> Option<Status> {

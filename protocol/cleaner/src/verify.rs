@@ -12,9 +12,9 @@ use larkfs_base::{Segment, SegmentId};
 use larkfs_host::Class;
 use larkfs_log::Rewrite;
 use larkfs_manager::Manager;
-use larkfs_map::Readability;
+use larkfs_map::{ClusterMap, Readability};
 use larkfs_meta::{Redirect, SegmentState, Verify};
-use larkfs_shard::{Fate, Loss, LossKind, State};
+use larkfs_shard::{Fate, Loss, LossKind, LossSummary, State};
 use larkfs_store::{Census, Depth, ask_holders, census, slot_of};
 use larkfs_stripe::Fragment;
 
@@ -81,18 +81,21 @@ impl Cleaner {
             .applied(|state| segments.iter().filter_map(|&it| Some((it, state.loss(it.id)?))).collect())
             .await;
         let findings = self.examine(segments, &known).await;
+        let map = self.0.view.map();
         let is_news = |state: State<'_>, (segment, &finding): (&Segment, &Finding)| {
-            record_after(state, segment.id, finding) != state.loss(segment.id)
+            record_after(state, &map, segment.id, finding) != state.loss(segment.id)
         };
         // The stores were asked first, so a segment that is still live at this point was not simply deleted.
         if manager.applied(|state| findings.iter().any(|finding| is_news(state, finding))).await {
             manager
                 .record(|draft| {
                     for (segment, &finding) in &findings {
-                        draft.set_loss(segment.id, record_after(draft.state(), segment.id, finding));
+                        draft.set_loss(segment.id, record_after(draft.state(), &map, segment.id, finding));
                     }
                 })
                 .await?;
+            let LossSummary { unavailable, lost, .. } = manager.applied(|state| state.loss_summary()).await;
+            tracing::warn!(shard = %manager.shard(), unavailable, lost, "the number of unreadable segments has changed");
         }
         Ok(manager
             .applied(|state| {
@@ -152,7 +155,9 @@ impl Cleaner {
         if census.shows_readable(segment) {
             Finding::Readable
         } else if census.shows_unreadable(segment) {
-            Finding::Unreadable(Loss { segment, kind, has_damage: census.shows_damage(segment) })
+            let (has_damage, may_be_on_missing_disk) =
+                (census.shows_damage(segment), map.has_missing_disks());
+            Finding::Unreadable(Loss { segment, kind, has_damage, may_be_on_missing_disk })
         } else {
             Finding::Undecided
         }
@@ -188,10 +193,15 @@ impl Cleaner {
 }
 
 /// The record that the segment should have after `finding`.
-fn record_after(state: State<'_>, segment: SegmentId, finding: Finding) -> Option<Loss> {
+fn record_after(state: State<'_>, map: &ClusterMap, segment: SegmentId, finding: Finding) -> Option<Loss> {
     let old = state.loss(segment);
+    // Files that were deleted while their disks were only away would have been readable now, so they are no loss.
+    let has_returned =
+        |loss: &Loss| loss.may_be_on_missing_disk && !loss.has_damage && !map.has_missing_disks();
     match finding {
-        _ if state.fate(segment) != Fate::Live => old.filter(Loss::outlives_segment),
+        _ if state.fate(segment) != Fate::Live => {
+            old.filter(|old| old.outlives_segment() && !has_returned(old))
+        }
         Finding::Readable => None,
         Finding::Undecided => old,
         Finding::Unreadable(new) => Some(old.map_or(new, |old| Loss {

@@ -69,6 +69,11 @@ impl Member {
         self.lease_state == LeaseState::Live && self.ailment().is_none()
     }
 
+    /// Tells machines apart, whichever disks they have. The address alone may be handed to another machine.
+    pub fn machine(&self) -> (SocketAddr, &str) {
+        (self.address, &self.name)
+    }
+
     /// Why it is quarantined, if it is.
     pub fn ailment(&self) -> Option<Ailment> {
         match self.condition {
@@ -208,6 +213,14 @@ impl ClusterMap {
     /// Whether the node is down, but is expected to come back with its disk.
     pub fn is_away(&self, node: NodeId) -> bool {
         self.is_expected(node) && !self.is_up(node)
+    }
+
+    /// Whether some forgotten node has not come back. A stand-in does not count once its machine is up with the
+    /// disk that it had before, whose node has a lower number.
+    pub fn has_missing_disks(&self) -> bool {
+        self.members.iter().filter(|(_, member)| member.is_forgotten).any(|(&node, gone)| {
+            !self.members.range(..node).any(|(_, other)| other.is_up() && other.machine() == gone.machine())
+        })
     }
 
     /// How many of the group's slots cannot be counted on to have their fragments.

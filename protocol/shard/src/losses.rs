@@ -17,6 +17,8 @@ pub struct Loss {
     /// Some of its fragments are there but rotten. A store forgets that when it restarts, so the segment counts as
     /// readable again only after its fragments have been read.
     pub has_damage: bool,
+    /// Some machine was without its disk when the loss was found, so that disk may have the fragments.
+    pub may_be_on_missing_disk: bool,
 }
 
 impl Loss {

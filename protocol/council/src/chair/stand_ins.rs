@@ -6,11 +6,10 @@
 //! nor for as long as any data is missing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkfs_base::{Instant, NodeId, PARITY_FRAGMENTS};
-use larkfs_map::{ClusterMap, LeaseState, Member, Readability, Standing};
+use larkfs_map::{ClusterMap, LeaseState, Readability, Standing};
 
 use crate::ledger::Draft;
 
@@ -47,16 +46,12 @@ impl StandIns {
     }
 }
 
-/// The nodes whose machine is up with another disk, each with the node of that disk. The address alone may have been
-/// handed to another machine.
+/// The nodes whose machine is up with another disk, each with the node of that disk.
 pub fn displaced(map: &ClusterMap) -> BTreeMap<NodeId, NodeId> {
-    fn machine(member: &Member) -> (SocketAddr, &str) {
-        (member.address, &member.name)
-    }
     let in_state = |state| map.members.iter().filter(move |(_, member)| member.lease_state == state);
     let up: BTreeMap<_, _> =
-        in_state(LeaseState::Live).map(|(&node, member)| (machine(member), node)).collect();
+        in_state(LeaseState::Live).map(|(&node, member)| (member.machine(), node)).collect();
     in_state(LeaseState::Ended)
-        .filter_map(|(&node, member)| Some((node, *up.get(&machine(member))?)))
+        .filter_map(|(&node, member)| Some((node, *up.get(&member.machine())?)))
         .collect()
 }

@@ -226,6 +226,25 @@ fn machines_that_boot_once_without_their_data_disks_lose_nothing() {
     }
 }
 
+/// Found by the simulator: the record of the loss outlived the file, though no disk had been harmed.
+#[test]
+fn a_file_that_is_deleted_while_its_disks_are_away_is_no_loss_once_they_are_back() {
+    let project = Project::save(12, 30, &[2 * MIB]);
+    let (studio, seats) = (&project.studio, project.studio.seats(0));
+    let (mut machines, map) = (project.holders(), studio.map(0));
+    machines.retain(|index| *index != 0 && !seats.contains(index));
+    let spares_shards = |three: &&[usize]| {
+        !map.shards.iter().any(|shard| three.iter().all(|&index| shards::involves(shard, studio.id(index))))
+    };
+    let machines = machines.windows(3).find(spares_shards).unwrap();
+    let disks = project.swap_disks(machines);
+    assert!(studio.run_until(seconds(30.0), || studio.map(0).readability == Readability::Lost));
+    project.remove(&["shot 0".into()].into());
+    project.assert_no_better_than(Verdict::Lost, 0, 30.0);
+    project.put_disks_back(machines, &disks);
+    studio.wait_until_ok(0, seconds(60.0));
+}
+
 /// No store is left with a fragment of the file, so no repair can notice that it is gone.
 #[test]
 fn the_loss_of_all_copies_of_a_small_file_is_noticed_before_anybody_reads_it() {
