@@ -50,7 +50,5 @@ A shard with no survivor is not recovered: that needs a new shard under the old 
   Hence the stores' batch numbers in the reports.
 - **The owners of a rotten stripe kept each other busy.** Each attempt read the others' damage, which made those try again. Damage is now reported once.
 - **A record that outlives its file can outlive the loss.** The simulator deleted a file while its disks were away, and the verdict stayed `lost` after they were back.
-
-## What is left
-While any member has been down for less than an hour, it might hold a stray copy, so a loss shows as `unavailable` and reads wait. In a large studio some
-machine always is. The map would have to remember which nodes once held which groups to do better.
+- **Waiting for every member.** At first a loss was certain only if no member at all had gone down in the last hour, since any might hold a stray copy. In a large studio
+  some machine always has. So each group now lists the nodes that lost a slot before it was copied from them, and only those and its holders are waited for.

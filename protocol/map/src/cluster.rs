@@ -129,6 +129,9 @@ pub struct Group {
     /// The version of the map in which the group last lost so much that a segment may have vanished from all its
     /// slots, or zero. No store can notice that, so the managers then verify their segments in the group.
     pub suspected_at: u64,
+    /// Members that lost a slot before its heir had copied it from them, so that they may have fragments that no
+    /// holder has. At [`Group::FORMER_HOLDERS_MAX`] the list stops growing, and any node may be one.
+    pub former_holders: Vec<NodeId>,
 }
 
 /// A place in a group, with the fragments that stripes have put there.
@@ -298,6 +301,23 @@ impl Slot {
 }
 
 impl Group {
+    pub const FORMER_HOLDERS_MAX: usize = 64;
+
+    /// Whether the node may have the last copy of one of the group's fragments.
+    pub fn may_depend_on(&self, node: NodeId) -> bool {
+        self.slots.iter().any(|slot| slot.holders().any(|holder| holder == node))
+            || self.former_holders.contains(&node)
+            || self.former_holders.len() >= Group::FORMER_HOLDERS_MAX
+    }
+
+    /// Remembers a node that has lost its slot, and drops those that have left `map`.
+    pub fn note_former_holder(&mut self, map: &ClusterMap, node: NodeId) {
+        if !self.may_depend_on(node) {
+            self.former_holders.push(node);
+            self.former_holders.retain(|former| map.members.contains_key(former));
+        }
+    }
+
     /// The nodes of its slots that are not vacant.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.slots.iter().filter(|slot| !slot.is_vacant()).map(|slot| slot.node)

@@ -1,7 +1,8 @@
 //! Finding out where a segment is, or that it is lost, by asking everybody.
 //!
 //! That the owners of its slots lack it proves nothing. A slot counts as filled though its heir could not rebuild some
-//! segment. The node that had the slot may come back with the fragment, and the map no longer says which that was.
+//! segment. The node that had the slot may come back with the fragment. So all nodes that are up are asked, and those
+//! that are down are waited for if they have, or once had, a slot in the group.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,8 +26,8 @@ pub struct Census {
     copies: BTreeMap<Fragment, (NodeId, BTreeSet<u32>)>,
     /// The segments about which every node that is up has answered, by the same map as this node's.
     counted: BTreeSet<Segment>,
-    /// Whether a node that went down lately may still bring more.
-    awaits_absentees: bool,
+    /// The segments of which a node that went down lately may still bring more.
+    awaited: BTreeSet<Segment>,
 }
 
 impl Census {
@@ -68,7 +69,7 @@ impl Census {
 
     /// The same, with no node left that is worth waiting for.
     pub fn shows_lost(&self, segment: Segment) -> bool {
-        self.shows_unreadable(segment) && !self.awaits_absentees
+        self.shows_unreadable(segment) && !self.awaited.contains(&segment)
     }
 
     fn bad_blocks(&self, segment: Segment) -> impl Iterator<Item = u32> {
@@ -137,7 +138,12 @@ pub async fn census(view: &View, segments: &[Segment], depth: Depth) -> Census {
         return Census::default();
     }
     let (up, down): (Vec<NodeId>, Vec<NodeId>) = map.members.keys().partition(|&&node| map.is_up(node));
-    let mut census = Census { awaits_absentees: down.into_iter().any(is_awaited), ..Census::default() };
+    let absentees: Vec<NodeId> = down.into_iter().filter(|&node| is_awaited(node)).collect();
+    let may_come_back = |segment: &Segment| {
+        absentees.iter().any(|&node| map.group(segment.group).is_none_or(|group| group.may_depend_on(node)))
+    };
+    let mut census =
+        Census { awaited: segments.iter().copied().filter(may_come_back).collect(), ..Census::default() };
 
     // By one map, a fragment moves only to its owner. So one that slips past is met at the second call.
     let fragments = segments.iter().flat_map(|&segment| Fragment::all_of(segment)).collect();

@@ -21,6 +21,7 @@ fn group(version: u64) -> Group {
         version,
         slots: (1..=3).map(|node| Slot { node: NodeId(node), previous: None }).collect(),
         suspected_at: 0,
+        former_holders: Vec::new(),
     }
 }
 

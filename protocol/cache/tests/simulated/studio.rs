@@ -67,6 +67,7 @@ impl Studio {
             version: 1,
             slots: (first..first + STRIPE_WIDTH).map(slot).collect(),
             suspected_at: 0,
+            former_holders: Vec::new(),
         };
         let map = ClusterMap {
             cluster: ClusterId(1),

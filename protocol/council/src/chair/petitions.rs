@@ -47,6 +47,9 @@ fn fill(draft: &mut Draft, id: GroupId, version: u64, slot: usize) -> Result<(),
     let mut group = group.ok_or_else(|| format!("{id} has changed since version {version}"))?.clone();
     let was_at_risk = may_have_lost_data(draft.map(), &group);
     if let Some(previous) = group.slots.get_mut(slot).and_then(|slot| slot.previous.take()) {
+        if !draft.map().is_up(previous) || was_at_risk {
+            group.note_former_holder(draft.map(), previous);
+        }
         draft.edit(Edit::Group(id, group));
         // From now on the group looks whole, though the slot's node may have failed to rebuild some fragments.
         suspect_groups(draft, |map, other, _| other == id && was_at_risk && !map.is_up(previous));

@@ -58,14 +58,21 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
         let whole = groups.iter_mut().filter(|group| map.missing_slots(group) == 0);
         whole.for_each(|group| widen(&mut spread, group, width));
         for _ in groups.len()..count.min(groups.len() + ADDED_GROUPS_MAX) {
-            let mut group = Group { version: 0, slots: Vec::new(), suspected_at: 0 };
+            let mut group =
+                Group { version: 0, slots: Vec::new(), suspected_at: 0, former_holders: Vec::new() };
             widen(&mut spread, &mut group, width);
             groups.push(group);
         }
     }
 
     let changed = (0..=u32::MAX).map(GroupId).zip(groups).filter(|(id, group)| map.group(*id) != Some(group));
-    changed.map(|(id, group)| Edit::Group(id, Group { version: group.version + 1, ..group })).collect()
+    let edit = |(id, mut group): (GroupId, Group)| {
+        let old_holders =
+            map.group(id).into_iter().flat_map(|old| &old.slots).flat_map(|slot| slot.holders());
+        old_holders.for_each(|node| group.note_former_holder(map, node));
+        Edit::Group(id, Group { version: group.version + 1, ..group })
+    };
+    changed.map(edit).collect()
 }
 
 /// Replaces lost members, and one that is merely away if the group has no parity to spare.

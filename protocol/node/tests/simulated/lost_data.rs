@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use larkfs_base::{Ino, KIB, MIB};
 use larkfs_client::{Access, Error, Kind, Lookup, NewInode, Place as WritePlace};
 use larkfs_council::placement::shards;
-use larkfs_map::{Petition, Readability, Standing};
+use larkfs_map::{Group, Petition, Readability, Standing};
 use larkfs_node::{DataState, Verdict};
 use larkfs_operator::{Condition, Place};
 use larkfs_world::DiskImage;
@@ -312,6 +312,21 @@ fn rot_beyond_parity_is_a_loss_that_no_restart_and_no_deletion_hides() {
     project.accept_loss(Vec::new());
     studio.wait_until_ok(0, seconds(20.0));
     assert_eq!(studio.status(0).concerns, Vec::<String>::new());
+}
+
+/// In a large studio some machine is always off.
+#[test]
+fn a_machine_that_is_off_and_never_had_a_slot_in_the_group_does_not_delay_the_verdict() {
+    let project = Project::save(13, 30, &[2 * MIB]);
+    let (studio, holders, map) = (&project.studio, project.holders(), project.studio.map(0));
+    let has_all_holders = |group: &&Group| holders.iter().all(|&it| group.may_depend_on(studio.id(it)));
+    let is_unrelated = |&index: &usize| {
+        !map.groups.iter().filter(has_all_holders).any(|it| it.may_depend_on(studio.id(index)))
+    };
+    studio.stop((1..30).find(is_unrelated).unwrap());
+    holders[..3].iter().for_each(|&index| project.rot(index, 5));
+    assert_eq!(project.failing_reads().len(), 1);
+    assert_eq!(studio.status(0).health, Verdict::Lost);
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl Rig {
                 seats: vec![ReplicaId { node: id(0), incarnation: Incarnation(0) }],
             },
             members: computers.iter().map(|computer| (id(computer.index()), member(computer))).collect(),
-            groups: vec![Group { version: 1, slots, suspected_at: 0 }],
+            groups: vec![Group { version: 1, slots, suspected_at: 0, former_holders: Vec::new() }],
             ..ClusterMap::default()
         };
         let nodes: Vec<Node> = computers.into_iter().map(|computer| boot(computer, &map)).collect();
