@@ -152,6 +152,8 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
 fn boot_three_without_their_disks(studio: &mut Studio) -> Result<(), String> {
     let mut machines = studio.up();
     studio.random.shuffle(&mut machines);
+    let holders = studio.holders_of_a_kept_file();
+    machines.sort_by_key(|index| !holders.contains(index));
     // The council must keep its majority.
     let seated: Vec<usize> = machines.iter().copied().filter(|&index| studio.has_seat(index)).collect();
     machines.retain(|index| !seated[seated.len().saturating_sub(1) / 2..].contains(index));

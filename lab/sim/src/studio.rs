@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkfs_base::Ino;
 use larkfs_check::{Line, Nanos, Outage, OutageKind, Worker};
+use larkfs_client::Lookup;
 use larkfs_host::{Host, Task};
 use larkfs_map::Petition;
 use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
@@ -22,6 +24,8 @@ const FIRST_DISK_HALT: &str = "start it again and it will catch up";
 /// A crash may have happened this long before it is noticed.
 const NOTICE_TIME_MAX: Duration = Duration::from_millis(400);
 pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(20);
+const FILES_TRIED_MAX: usize = 32;
+const LOOKUP_TIME_MAX: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_millis(50);
 pub(crate) const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
@@ -243,6 +247,37 @@ impl Studio {
     pub fn has_seat(&self, index: usize) -> bool {
         let State::Up { node, .. } = &self.stations[index].state else { return false };
         node.view().map().council.seats.contains(&node.view().replica())
+    }
+
+    /// The stations that store one stripe of a file that the audit reads. Empty if no such file is found.
+    pub fn holders_of_a_kept_file(&mut self) -> Vec<usize> {
+        let node_at = |index: usize| match &self.stations[index].state {
+            State::Up { node, .. } => Some(node.clone()),
+            _ => None,
+        };
+        let nodes: Vec<(usize, Node)> =
+            self.up().into_iter().filter_map(|it| Some((it, node_at(it)?))).collect();
+        let Some((index, asker)) = nodes.first().cloned() else { return Vec::new() };
+        let stripe = self.stations[index].computer.spawn(async move {
+            let client = asker.client();
+            let Lookup::Found(kept) = client.lookup(Ino::ROOT, b"kept").await.ok()? else { return None };
+            let dir = client.opendir(kept.stat.attr.ino).await.ok()?;
+            let files = client.readdir(dir, 0, FILES_TRIED_MAX).await;
+            client.releasedir(dir);
+            for file in files.ok()? {
+                if let Some(stripe) = asker.operator().locate(file.entry.ino).await.ok()?.stripes.pop() {
+                    return Some(stripe.nodes);
+                }
+            }
+            None
+        });
+        self.tick_until(LOOKUP_TIME_MAX, |_| stripe.is_ready());
+        let holders = stripe.take().flatten().unwrap_or_default();
+        nodes
+            .into_iter()
+            .filter(|(_, node)| holders.contains(&node.view().me().to_string()))
+            .map(|it| it.0)
+            .collect()
     }
 
     pub fn ask_status(&mut self) -> Option<Outcome<Status>> {
