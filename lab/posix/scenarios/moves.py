@@ -115,7 +115,7 @@ def getcwd_fails_once_the_directory_is_removed_or_replaced(a, b, *_):
                 os.getcwd()
 
 
-@scenario
+@root_scenario
 def a_moved_directory_is_found_while_the_kernels_locks_are_busy(a, b, *_):
     make_tree(a, "todo", "doing", "todo/take", "todo/take/cache", "todo/take/cache/frames")
     with repeating(*lock_noise(b, ["todo"])), working_in(b / "todo/take"):
@@ -125,7 +125,7 @@ def a_moved_directory_is_found_while_the_kernels_locks_are_busy(a, b, *_):
             equal((label(b / new / "take/cache/frames"), label("..")), ("todo/take/cache/frames", new))
 
 
-@scenario
+@root_scenario
 def programs_work_on_in_a_directory_that_keeps_moving(a, b, *_):
     """Their calls lock the directory, and the kernel's rename lock, while they ask for its attributes."""
     make_tree(a, "0", "1", "0/shot", "0/shot/out")
@@ -154,7 +154,7 @@ def two_nodes_move_directories_that_the_other_holds(a, b, *_):
     together(move, (a, b), [os.open(path, os.O_PATH) for path in (a / "0/y", b / "0/x")], "xy")
 
 
-@scenario
+@root_scenario
 def moves_that_a_stopped_node_has_missed_are_found(a, b, *_):
     uses = {
         "read": lambda dir: equal(label(dir / "new/shot/take"), "old/shot/take"),
