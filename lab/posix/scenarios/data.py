@@ -214,6 +214,27 @@ def an_open_file_outlives_its_name(a, b, *_):
 
 
 @scenario
+def one_read_of_up_to_1020_kib_sees_one_version(a, b, *_):
+    """The kernel passes on at most 256 pages of the caller's buffer at a time, and a buffer may start inside a page."""
+    size = 1020 * 1024
+    (a / "f").write_bytes(b"0" * size)
+
+    def write():
+        with opened(a / "f") as file:
+            for number in range(1, 100):
+                os.pwrite(file.fileno(), b"%08d" % number, 0)
+                os.pwrite(file.fileno(), b"%08d" % number, size - 8)
+                os.fsync(file.fileno())
+
+    buffer, writer = memoryview(mmap.mmap(-1, MIB))[4095:][:size], start(write)
+    with opened(b / "f", "rb") as file:
+        while writer.is_alive():
+            os.preadv(file.fileno(), [buffer], 0)
+            assert bytes(buffer[-8:]) <= bytes(buffer[:8]), "a later write shows without an earlier one"
+    finish(writer)
+
+
+@scenario
 def holes_take_no_space(a, b, *_):
     (a / "f").write_bytes(b"x" * 3 * MIB)
     save(a / "f", b"end", 1 << 40)
