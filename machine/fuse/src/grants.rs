@@ -36,6 +36,9 @@ const LAPSE_WARNING: Duration = lease_times::KERNEL_DROP_LEAD;
 /// A directory's names are not granted for this long after one has changed: its gate would keep closing.
 const BUSY_TIME: Duration = Duration::from_secs(1);
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
+/// After this long without a sweep, the guard takes all attributes back.
+const SILENCE_MAX: Duration = Duration::from_millis(300);
+const _: () = assert!(SILENCE_MAX.as_millis() * 2 <= LEASE_LEFT_MIN.as_millis());
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
 /// The last reply that granted each thing to each thread.
@@ -108,7 +111,7 @@ impl Grants {
     /// Grants attributes that the client vouches for until `keep_until`, if that is safe. Returns
     /// the timeout for the slot, in nanoseconds.
     pub fn grant_attrs(self: &Rc<Self>, ino: Ino, keep_until: Option<Instant>, slot: Slot) -> u32 {
-        if !self.can_last(keep_until, &slot) || self.is_gate_closed(ino) {
+        if !self.can_last(keep_until, &slot) || self.is_gate_closed(ino) || !self.guard.oversees_grant(ino) {
             return 0;
         }
         self.attrs.borrow_mut().insert((ino, slot.thread), self.deliver(slot));
@@ -245,7 +248,11 @@ impl Grants {
     }
 
     /// Waits until the kernel can no longer use the names of `dir` that are revoked by now.
-    pub async fn pass_gate(&self, dir: Ino) {
+    pub async fn pass_gate(self: &Rc<Self>, dir: Ino) {
+        // A node that has been stopped may get here before its next sweep.
+        if self.is_lapsing() && self.dirs.borrow().get(&dir).is_some_and(|it| !it.granted.is_empty()) {
+            self.revoke(dir, None);
+        }
         if !self.is_gate_closed(dir) {
             return;
         }
@@ -281,15 +288,23 @@ impl Grants {
 
     fn start_sweeping(self: &Rc<Self>) {
         if !self.sweeping.replace(true) {
+            self.reassure_guard();
             let grants = self.clone();
             self.host.spawn(async move {
                 while grants.sweeping.get() {
                     grants.host.sleep(SWEEP_PERIOD).await;
                     grants.take_back_before_lapse();
                     grants.sweeping.set(grants.sweep());
+                    grants.reassure_guard();
                 }
             });
         }
+    }
+
+    /// Shows the guard that the node is running.
+    fn reassure_guard(&self) {
+        let Some(watchdog) = &self.guard.watchdog else { return };
+        watchdog.put_off(if self.sweeping.get() { SILENCE_MAX } else { Duration::ZERO });
     }
 
     /// Forgets what has run out, and says whether anything is left.
@@ -297,6 +312,9 @@ impl Grants {
         self.deliveries.borrow_mut().retain(|_, delivery| !delivery.is_taken());
         let (mut attrs, mut dirs, now) = (self.attrs.borrow_mut(), self.dirs.borrow_mut(), self.host.now());
         attrs.retain(|_, delivery| now < runs_out(delivery));
+        if let Some(watchdog) = &self.guard.watchdog {
+            watchdog.retain(|ino| attrs.range(to_any_thread(ino)).next().is_some());
+        }
         dirs.retain(|_, directory| {
             directory.granted.retain(|_, delivery| now < runs_out(delivery));
             directory.revoked.retain(|_, delivery| now < runs_out(delivery));
@@ -310,9 +328,13 @@ impl Grants {
             || !self.deliveries.borrow().is_empty()
     }
 
+    fn is_lapsing(&self) -> bool {
+        self.view.lease().is_none_or(|lease| self.host.now() + LAPSE_WARNING >= lease.valid_until)
+    }
+
     /// No recall will reach a node that is cut off, and a caller may wait for a core past the lease.
     fn take_back_before_lapse(self: &Rc<Self>) {
-        if self.view.lease().is_some_and(|lease| self.host.now() + LAPSE_WARNING < lease.valid_until) {
+        if !self.is_lapsing() {
             return;
         }
         let with_names = |(&dir, it): (&Ino, &Directory)| (!it.granted.is_empty()).then_some(dir);

@@ -11,6 +11,7 @@ mod process;
 mod register;
 mod renewal;
 mod threads;
+mod watchdog;
 
 use std::ffi::OsString;
 use std::os::fd::RawFd;
@@ -52,6 +53,8 @@ enum Order {
         ino: Ino,
         size: u64,
     },
+    /// From now on, take back the node's grants whenever the node stops.
+    LookOut(watchdog::Lookout),
     /// The result is the error number, if the walk failed.
     Walk {
         ticket: u64,

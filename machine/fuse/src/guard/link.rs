@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
 
 use super::register::Register;
+use super::watchdog::Watchdog;
 use super::{ORDER_BYTES_MAX, Order};
 use crate::caller;
 use crate::wire::Device;
@@ -35,6 +36,8 @@ pub(crate) struct Guard {
     watched: RefCell<BTreeSet<Ino>>,
     being_read: RefCell<BTreeSet<Ino>>,
     next_ticket: Cell<u64>,
+    /// `None` if the process was out of descriptors.
+    pub watchdog: Option<Watchdog>,
 }
 
 struct Process {
@@ -64,6 +67,7 @@ impl Guard {
             watched: RefCell::default(),
             being_read: RefCell::default(),
             next_ticket: Cell::default(),
+            watchdog: Watchdog::new().ok(),
         }
     }
 
@@ -132,6 +136,13 @@ impl Guard {
 
     pub fn has_thread(&self, thread: u32) -> bool {
         self.process.borrow().as_ref().is_some_and(|process| caller::belongs_to(thread, process.id))
+    }
+
+    /// Returns whether the guard will take back a grant of the inode's attributes if this node stops. A node that is
+    /// only asked about the top directory, as by a health check, starts no guard for that.
+    pub fn oversees_grant(&self, ino: Ino) -> bool {
+        self.watchdog.as_ref().is_some_and(|watchdog| watchdog.add(ino))
+            && (ino == Ino::ROOT || self.attempt(|_| Ok(())).is_ok())
     }
 
     /// Looks up each name in turn through the mount, from the directory `start` on.
@@ -223,6 +234,7 @@ impl Guard {
             listened.listen(&baton);
             let _reaped = child.wait();
         })?;
+        self.watchdog.iter().try_for_each(|watchdog| line.send(&Order::LookOut(watchdog.lookout())))?;
         line.send(&Order::Register(register.descriptor()))?;
         Ok(Process { id, line, watched: BTreeSet::new(), drop_at: Instant::default(), register })
     }

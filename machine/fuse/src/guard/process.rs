@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -17,6 +17,7 @@ use super::directories::{walk, working_directories};
 use super::lapse::{WHOLE_FILE, drop_around_fills};
 use super::renewal::{renew, shorten};
 use super::threads::Threads;
+use super::watchdog::Lookout;
 use super::{ORDER_BYTES_MAX, Order, register};
 use crate::wire::Device;
 
@@ -28,6 +29,7 @@ struct Shared {
     device: Device,
     socket: OwnedFd,
     threads: Threads,
+    lookout: OnceLock<Lookout>,
 }
 
 /// The whole life of a guard process: it returns once its node has ended.
@@ -38,11 +40,13 @@ pub fn guard() -> io::Result<()> {
         device: Device(io::stdin().as_fd().try_clone_to_owned()?),
         socket: io::stdout().as_fd().try_clone_to_owned()?,
         threads: Threads::default(),
+        lookout: OnceLock::new(),
     });
     if rustix::net::sockopt::socket_type(&shared.socket) != Ok(rustix::net::SocketType::SEQPACKET) {
         return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
     }
     let (watched, being_read) = shared.obey()?;
+    shared.lookout.get().inspect(|lookout| lookout.take_back(&shared.device));
     // Nobody else will answer, and a page that is being filled cannot be dropped until somebody does.
     let refuser = shared.clone();
     thread::spawn(move || {
@@ -131,6 +135,10 @@ impl Shared {
                     self.carry_out(ticket, move |_| {
                         let _inode_or_mount_is_gone = shorten(&shared.threads, mount.as_ref(), ino, size);
                     })
+                }
+                Order::LookOut(lookout) => {
+                    let shared = self.clone();
+                    thread::spawn(move || shared.lookout.get_or_init(|| lookout).keep(&shared.device));
                 }
                 Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
                     walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)
