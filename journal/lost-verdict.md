@@ -20,7 +20,7 @@ the same step on 24 nodes, held to four cores of a busy host, with each build's 
 
 | Build | Runs that failed | Violations |
 |---|---|---|
-| `9907609d` | 5 of 5 | `Permissions` in all five, once or twice each, always on a file that other calls were using. `Copies` in two, once and 275 times, each after a truncation elsewhere |
+| `9907609d` | 5 of 5 | `Permissions` in all five, once or twice each; the seven that were printed were on files that other calls were using. `Copies` in two, once and 275 times; those that were printed followed a truncation elsewhere |
 | `717ec9e0` | 0 of 5 | none in a million calls |
 
 No lease was lost in any of them. Both symptoms are those of the race. So that build fails this step by itself for that reason, and the lost verdict was
