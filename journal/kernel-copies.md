@@ -84,6 +84,8 @@ The peak is no worse. A warm walk of more files than the ledger holds pays about
 overlap. The guard was called on about 630 times in each run.
 
 ## What is left
+The first three of these have been cured since: see [sizes-and-pages.md](sizes-and-pages.md).
+
 A fill that gives way shows its padding until the drop that follows. That takes two calls that resize one file at once, one of them on the reader's machine.
 
 Opening by number needs root. A node that runs as an ordinary user keeps the races of the first table, and says so when it mounts. For it, we thought of a name that only

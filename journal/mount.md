@@ -121,7 +121,8 @@ out-of-memory killer. The service's `KillMode=mixed` was meant to spare it, but 
 as soon as a crashed node has gone; it is now `control-group`.
 
 ## A second look at what can still be stale
-None of the rows in [semantics.md](../docs/semantics.md) could be closed without opening a worse one. All of this is reasoned.
+We then thought that none of the rows in [semantics.md](../docs/semantics.md) could be closed without opening a worse one. All of this is reasoned,
+and the first row was wrong: see [sizes-and-pages.md](sizes-and-pages.md).
 
 | Gap | Idea | Why not |
 | --- | --- | --- |

@@ -14,6 +14,7 @@ use std::{env, fs, process, thread};
 
 use larkfs_cluster::{Cluster, Options, Result, Scope};
 use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 
 const NODES: usize = 5;
 /// Longer than a lease.
@@ -24,6 +25,17 @@ const SILENCE_MAX: Duration = Duration::from_secs(3600);
 /// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, and panics if any fails.
 pub fn run(file: &str) {
     on_cluster(file, NODES, |cluster| drive(cluster, file));
+}
+
+/// As [`run`] for each file in turn, on nodes that cannot open an inode by its number, as in a container.
+pub fn run_unprivileged(files: &[&str]) {
+    // The limit belongs to one thread, and to the threads and programs that it starts.
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let _only_root_has_it = remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH);
+            on_cluster("unprivileged", NODES, |cluster| files.iter().all(|file| drive(cluster, file)));
+        });
+    });
 }
 
 /// As [`run`], while two more nodes, whose mounts are not used, are killed or paused in turn. The

@@ -1,6 +1,6 @@
 //! `make test` runs these, and `make test-long` those that are ignored.
 
-use larkfs_posix::{run, run_through_failovers};
+use larkfs_posix::{run, run_through_failovers, run_unprivileged};
 
 #[test]
 fn names_and_attributes_are_shared_between_nodes() {
@@ -50,6 +50,21 @@ fn attributes_that_are_overtaken_leave_nothing_stale() {
 #[test]
 fn no_call_sees_a_half_applied_answer() {
     run("torn");
+}
+
+#[test]
+fn no_copy_stops_short_during_a_lapse() {
+    run("lapses");
+}
+
+#[test]
+fn padding_never_passes_for_contents() {
+    run("zeroes");
+}
+
+#[test]
+fn a_node_without_privilege_keeps_its_files_right() {
+    run_unprivileged(&["lapses", "zeroes", "unprivileged"]);
 }
 
 #[test]

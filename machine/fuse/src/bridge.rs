@@ -97,9 +97,6 @@ impl Kernel for Ends {
     }
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {
-        self.if_mounted(async move |server| {
-            server.copies.prepare_growth(ino, size).await;
-            server.pages.grow(ino, size).await
-        })
+        self.if_mounted(async move |server| server.copies.grow(ino, size).await)
     }
 }

@@ -93,6 +93,17 @@ pub(crate) async fn phase(host: &Host, thread: u32) -> Phase {
     }
 }
 
+/// All the threads of a thread's process.
+pub(crate) fn siblings(thread: u32) -> Vec<u32> {
+    let entries = fs::read_dir(format!("/proc/{thread}/task")).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+}
+
+pub(crate) fn children(thread: u32) -> Vec<u32> {
+    let list = read(thread, &format!("task/{thread}/children")).unwrap_or_default();
+    list.split_whitespace().filter_map(|child| child.parse().ok()).collect()
+}
+
 pub(crate) fn belongs_to(thread: u32, process: u32) -> bool {
     fs::exists(format!("/proc/{process}/task/{thread}")).unwrap_or(false)
 }

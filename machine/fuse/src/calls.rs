@@ -1,14 +1,17 @@
 //! Each request becomes a task that calls the client. Its reply is written once the baton is let go.
 
 mod attrs;
+mod by_number;
 mod create;
 mod files;
+mod fills;
 mod listing;
 mod locks;
 mod names;
 mod owners;
 mod privileges;
 mod records;
+mod timely;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +33,7 @@ use crate::copies::Copies;
 use crate::errno::Result;
 use crate::grants::Grants;
 use crate::guard::Guard;
+use crate::lapses::Lapses;
 use crate::moves::Moves;
 use crate::pages::Pages;
 use crate::patience::{Patience, can_be_repeated};
@@ -40,9 +44,11 @@ use crate::wire::{Device, Reply, Request, abi};
 
 pub(crate) struct Server {
     pub grants: Rc<Grants>,
-    pub pages: Pages,
-    pub copies: Copies,
+    pub pages: Rc<Pages>,
+    pub copies: Rc<Copies>,
     pub tree: Rc<Tree>,
+    lapses: Rc<Lapses>,
+    guard: Rc<Guard>,
     moves: RefCell<Moves>,
     host: Host,
     me: NodeId,
@@ -70,12 +76,16 @@ impl Server {
         let guard = Rc::new(Guard::new(host, device.clone(), dir, baton.clone()));
         let grants =
             Grants::new(view, device.clone(), guard.clone(), features & feature::HAS_EXPIRE_ONLY != 0);
-        let copies = Copies::new(host, device.clone(), guard.clone(), grants.clone());
+        let pages = Pages::new(host, guard.clone());
+        let copies =
+            Rc::new(Copies::new(host, client, device.clone(), guard.clone(), grants.clone(), pages.clone()));
         Rc::new(Server {
-            tree: Tree::new(view, client, device.clone(), guard.clone(), copies.can_renew),
+            tree: Tree::new(view, client, device.clone(), guard.clone(), copies.is_privileged),
+            lapses: Lapses::new(view, client, guard.clone(), copies.clone()),
             copies,
             grants,
-            pages: Pages::new(host, view, guard),
+            pages,
+            guard,
             moves: RefCell::default(),
             host: host.clone(),
             me: view.me(),
@@ -138,6 +148,7 @@ impl Server {
 
     async fn call(&self, request: Request, is_double: bool) -> Result<Reply> {
         match request.header.opcode {
+            _ if request.ino() == by_number::DIRECTORY => self.in_by_number_directory(request).await,
             op::LOOKUP => self.lookup(request, is_double).await,
             op::MKNOD | op::MKDIR | op::SYMLINK => self.make(request).await,
             op::CREATE => self.create(request).await,

@@ -7,33 +7,40 @@
 //!
 //! The answer to a change is the opposite case: it is *imposed*, however old it has become.
 
+mod extensions;
 mod fills;
 mod ledger;
 mod links;
+mod sizes;
 mod timeouts;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, Instant};
-use larkfs_client::{Attr, SetAttr};
+use larkfs_client::{Attr, Client, Kind, SetAttr};
 use larkfs_host::{Host, Signal};
-use rustix::thread::{CapabilitySet, capabilities};
 
+use self::extensions::Extension;
 use self::fills::HeldFill;
+pub(crate) use self::fills::Impasse;
 use self::ledger::{Entry, Ledger, Rights, Whole};
 use self::links::LinkCounts;
+use self::sizes::SizeChanges;
 use crate::delivery::Delivery;
 use crate::grants::Grants;
 use crate::guard::Guard;
+use crate::pages::Pages;
 use crate::wire::abi::InHeader;
 use crate::wire::{Device, Reply};
 
-/// For a fill or a recall, whose wait is other nodes' too. Only a stalled call or guard takes so long.
+/// For a recall, whose wait is other nodes' too. Only a stalled call or guard takes so long.
 const HOLD_MAX: Duration = Duration::from_secs(1);
+/// A guard without privilege may have to wait for the top directory, whose holder may be waiting for our caller.
+const UNPRIVILEGED_HOLD_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
 /// What the kernel is about to go by.
@@ -53,43 +60,54 @@ struct Imposed {
 
 pub(crate) struct Copies {
     host: Host,
+    client: Client,
     device: Arc<Device>,
     guard: Rc<Guard>,
     grants: Rc<Grants>,
-    /// Finding an inode by its number takes a privilege.
-    pub can_renew: bool,
+    pages: Rc<Pages>,
+    /// Finding a directory by its number takes a privilege.
+    pub is_privileged: bool,
     ledger: RefCell<Ledger>,
     imposed: RefCell<Vec<Imposed>>,
     links: RefCell<LinkCounts>,
     /// Those that the guard is asking about.
     renewing: RefCell<BTreeSet<Ino>>,
     renewed: Signal,
-    /// The files that a call is resizing, during which the kernel keeps no answer about them.
-    resizing: RefCell<BTreeSet<Ino>>,
+    size_changes: SizeChanges,
+    extensions: RefCell<BTreeMap<Ino, Extension>>,
     fills: RefCell<Vec<Rc<HeldFill>>>,
 }
 
 impl Copies {
-    pub fn new(host: &Host, device: Arc<Device>, guard: Rc<Guard>, grants: Rc<Grants>) -> Copies {
-        let can_renew =
-            capabilities(None).is_ok_and(|ours| ours.effective.contains(CapabilitySet::DAC_READ_SEARCH));
-        if !can_renew {
+    pub fn new(
+        host: &Host,
+        client: &Client,
+        device: Arc<Device>,
+        guard: Rc<Guard>,
+        grants: Rc<Grants>,
+        pages: Rc<Pages>,
+    ) -> Copies {
+        let is_privileged = crate::guard::is_privileged();
+        if !is_privileged {
             tracing::warn!(
-                "without root's CAP_DAC_READ_SEARCH, a call that races with others may go by an old mode or size"
+                "without root's CAP_DAC_READ_SEARCH, a call that races with others may go by a directory's old mode"
             );
         }
         Copies {
             host: host.clone(),
+            client: client.clone(),
             device,
             guard,
             grants,
-            can_renew,
+            pages,
+            is_privileged,
             ledger: RefCell::default(),
             imposed: RefCell::default(),
             links: RefCell::default(),
             renewing: RefCell::default(),
             renewed: Signal::default(),
-            resizing: RefCell::default(),
+            size_changes: SizeChanges::default(),
+            extensions: RefCell::default(),
             fills: RefCell::default(),
         }
     }
@@ -98,11 +116,6 @@ impl Copies {
     pub fn show(&self, attr: &Attr) {
         self.note(attr);
         self.show_links(attr);
-    }
-
-    /// The kernel raises the size by itself.
-    pub fn extend(&self, ino: Ino, size: u64) {
-        self.ledger.borrow_mut().extend(ino, size);
     }
 
     /// A directory's owner, if it was last shown as sticky.
@@ -116,7 +129,7 @@ impl Copies {
         self.note(attr);
         // The kernel starts with a blank copy of the top directory, which is no matter to root.
         let is_exempt = || (caller.uid == 0 && attr.ino == Ino::ROOT) || self.guard.has_thread(caller.pid);
-        self.can_renew && !self.has(attr, need) && !is_exempt()
+        self.can_renew(attr) && !self.has(attr, need) && !is_exempt()
     }
 
     /// Waits until the kernel's copy is no older than `attr`, which has been shown.
@@ -129,10 +142,13 @@ impl Copies {
 
     /// After another node has given a file away.
     pub async fn renew_owner(&self, ino: Ino) {
-        if self.can_renew && self.device.has_inode(ino) {
+        let _or_the_next_stat_does_it = self.host.timeout(HOLD_MAX, self.renew_if_cached(ino)).await;
+    }
+
+    pub async fn renew_if_cached(&self, ino: Ino) {
+        if self.device.has_inode(ino) {
             self.outlast_timeout(ino).await;
-            let _or_the_next_stat_does_it =
-                self.host.timeout(HOLD_MAX, self.renew_unless(ino, || false)).await;
+            self.renew_unless(ino, || false).await;
         }
     }
 
@@ -149,9 +165,23 @@ impl Copies {
             self.renewing.borrow_mut().remove(&ino);
             self.renewed.notify();
         }
-        let before = self.entry(ino);
-        self.guard.renew(ino).await;
-        before.inspect(|&before| self.ledger.borrow_mut().confirm(ino, before));
+        self.await_extension(ino).await;
+        let (before, renewal) = (self.entry(ino), self.guard.renew(ino));
+        let is_renewed = match self.is_privileged {
+            true => renewal.await,
+            false => self.host.timeout(UNPRIVILEGED_HOLD_MAX, renewal).await.unwrap_or(false),
+        };
+        before.filter(|_| is_renewed).inspect(|&before| self.ledger.borrow_mut().confirm(ino, before));
+    }
+
+    fn can_renew(&self, attr: &Attr) -> bool {
+        self.is_privileged || attr.kind != Kind::Directory
+    }
+
+    /// Whether this is the guard asking on behalf of a fill.
+    pub fn is_for_held_fill(&self, caller: InHeader) -> bool {
+        self.fills.borrow().iter().any(|fill| fill.ino.0 == caller.nodeid)
+            && self.guard.has_thread(caller.pid)
     }
 
     /// Writes wait here, or they could void the guard's answers for ever.
@@ -170,21 +200,38 @@ impl Copies {
         thread: u32,
         reply: &mut Reply,
     ) -> Attr {
-        let up_to_date = || self.ledger.borrow().brought_up_to_date(attr, began);
+        let (attr, since) = self.with_latest_size(attr, began).await;
+        let up_to_date = || self.ledger.borrow().brought_up_to_date(attr, since);
         if self.is_news(&up_to_date(), change) {
             self.outlast_timeout(attr.ino).await;
         }
-        let (attr, delivery) = (up_to_date(), self.grants.follow(thread, reply));
+        let mut prepared_for = None;
+        while let size = up_to_date().size
+            && prepared_for.replace(size) != Some(size)
+        {
+            if change.size.is_some() && self.pages.would_cut_page(attr.ino, size) {
+                self.pages.drop_new_last_page(attr.ino, size).await;
+            }
+            self.pages.await_trims(attr.ino, size).await;
+        }
+        let (mut attr, delivery) = (up_to_date(), self.grants.follow(thread, reply));
+        self.note(&attr);
+        // Pages that disagree are newer than the answer, or else a notice will follow their drop. A truncation has
+        // begun to drop the pages from before it, and must keep its size.
+        let fit = self.pages.fit(attr.ino);
+        attr.size = match change.size {
+            Some(_) => attr.size.min(self.pages.latest_fit(attr.ino).max),
+            None => attr.size.max(fit.min).min(fit.max),
+        };
+        self.pages.note_answer(attr.ino, attr.size, thread, reply);
         let entry = self.note(&attr);
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
         attr
     }
 
-    /// Before a notice of growth, which an imposed answer would undo.
-    pub async fn prepare_growth(&self, ino: Ino, size: u64) {
-        self.ledger.borrow_mut().note_growth(ino, size, self.host.now());
-        self.await_imposed(ino, |entry| entry.size.last_shown < size).await;
-        self.extend(ino, size);
+    /// Forgets an imposed answer that will not be written after all.
+    pub fn withdraw(&self, ino: Ino) {
+        self.imposed.borrow_mut().retain(|it| it.ino != ino || it.delivery.is_written());
     }
 
     async fn await_imposed(&self, ino: Ino, matters: impl Fn(&Entry) -> bool) {
@@ -205,6 +252,7 @@ impl Copies {
 
     fn note(&self, attr: &Attr) -> Entry {
         self.count_taken();
+        self.note_size_for_fills(attr.ino, attr.size);
         self.ledger.borrow_mut().show(attr, self.host.now(), || !self.device.has_inode(attr.ino))
     }
 

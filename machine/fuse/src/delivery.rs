@@ -54,12 +54,31 @@ impl Delivery {
         self.taken_by.update(|known| known.or(Some(now)));
     }
 
+    pub fn is_written(&self) -> bool {
+        self.unwritten.strong_count() == 0
+    }
+
+    pub fn is_written_to(&self, thread: u32) -> bool {
+        self.thread == thread && self.is_written()
+    }
+
+    /// What the last look at the thread has shown.
+    pub fn was_blocked(&self) -> bool {
+        self.blocked_since.get().is_some()
+    }
+
     /// Looks at the thread, unless the answer is known.
     pub fn is_taken(&self) -> bool {
-        if self.taken_by().is_none() && self.unwritten.strong_count() == 0 && self.has_moved_on() {
+        if self.taken_by().is_none() && self.is_written() && self.has_moved_on() {
             self.note_taken(larkfs_runtime::now());
         }
         self.taken_by().is_some()
+    }
+
+    /// As [`Delivery::is_taken`], but no time for which the thread has been blocked counts.
+    pub fn is_taken_and_unblocked(&self) -> bool {
+        self.blocked_since.set(None);
+        self.is_taken()
     }
 
     /// For the answer to a change, which reaches its inode before the caller can sleep again.

@@ -5,8 +5,10 @@
 //! ports and data directory for as long as the request that it waits for stays unanswered.
 
 mod directories;
+mod drain;
 mod lapse;
 mod link;
+mod notice;
 mod process;
 mod register;
 mod renewal;
@@ -14,34 +16,60 @@ mod threads;
 mod watchdog;
 
 use std::ffi::OsString;
+use std::ops::Range;
 use std::os::fd::RawFd;
 
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
 pub use process::guard;
+pub(crate) use renewal::{BY_NUMBER_NAME, Shortening, is_privileged};
 use serde::{Deserialize, Serialize};
 
 const ORDER_BYTES_MAX: usize = 64 * KIB;
+pub(crate) const PAGE_BYTES: u64 = 4096;
+pub(crate) const WHOLE_FILE: Range<u64> = 0..1 << 63;
+/// Beyond the end of any real file, with room for appends, and at no round number that a program might write to.
+pub(crate) const INFLATED_BYTES: u64 = 0x7ffe_1a4c << 32;
+
+/// What the guard must know of a file that may have pages.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Watch {
+    /// Threads whose processes may be reading the pages.
+    pub readers: Vec<u32>,
+    /// The offset of the padded last page, if a mapping may have made that page dirty.
+    pub writable_end: Option<u64>,
+}
 
 /// From the node, one to a packet. The guard answers with the ticket of each that has one, when it is done.
 /// The order's result, if it has one, follows the ticket.
 #[derive(Serialize, Deserialize)]
 enum Order {
     /// Where the files that are open for reading are listed.
-    Register(RawFd),
-    /// Drop the pages of the watched files at this time, unless another is given first.
-    DropAt(Instant),
-    Watch(Ino),
+    Register {
+        descriptor: RawFd,
+        mount: OsString,
+    },
+    /// Take the lease to have lapsed at this time, unless another is given first.
+    Deadline(Instant),
+    /// Inflate no more files for a deadline that has passed.
+    EndLapse {
+        ticket: u64,
+    },
+    Watch(Ino, Watch),
     Unwatch(Ino),
+    /// Then waits for the `readers`.
     DropPages {
         ticket: u64,
         ino: Ino,
+        ranges: Vec<Range<u64>>,
+        readers: Vec<u32>,
     },
-    Grow {
+    RaiseSize {
         ticket: u64,
         ino: Ino,
         size: u64,
     },
+    /// The result says whether it was done.
     Renew {
         ticket: u64,
         mount: OsString,

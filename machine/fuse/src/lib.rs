@@ -5,7 +5,8 @@
 //! a moment (`grants`), and the pages behind `mmap`, `exec` and `sendfile` (`pages`). It also goes by
 //! its own copy of an inode's rights and size, even just after asking (`copies`), and by its own tree
 //! of directories (`tree`). Whatever can block
-//! inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node.
+//! inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node
+//! (`lapses`).
 
 mod bridge;
 mod caller;
@@ -16,6 +17,7 @@ mod delivery;
 mod errno;
 mod grants;
 mod guard;
+mod lapses;
 mod mount;
 mod moves;
 mod pages;

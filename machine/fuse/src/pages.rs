@@ -1,44 +1,137 @@
 //! The kernel's page cache, which `mmap`, `exec` and `sendfile` use even under direct I/O.
 //!
-//! Pages have no timeout. So before the first is filled, the guard is told of the file, and of the
-//! time at which to drop its pages unless the lease has been renewed. No fill is answered after that
-//! time. Pages can be reached only through an open file, and opening a file that nobody watches
+//! Pages have no timeout. So before the first is filled, the guard is told of the file, and drops its pages if the
+//! lease lapses (see `lapses`). Pages can be reached only through an open file, and opening a file that nobody watches
 //! drops them, so the watch ends with the last close.
+//!
+//! Pages also limit the size that the kernel may take. A larger size would turn the zeroes that pad the last page into
+//! contents. A smaller size makes the kernel clear the rest of its new last page, which `sendfile` may be passing on.
 
-use std::cell::RefCell;
+mod trims;
+
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, lease_times};
-use larkfs_host::{Host, Task};
-use larkfs_map::View;
+use futures::FutureExt;
+use futures::future::{Either, select};
+use larkfs_base::Ino;
+use larkfs_host::{Host, Signal};
 
-use crate::guard::Guard;
+use self::trims::Trims;
+use crate::delivery::Delivery;
+use crate::guard::{Guard, PAGE_BYTES, WHOLE_FILE, Watch};
+use crate::wire::Reply;
 
-const DROPPING_TIME: Duration = lease_times::KERNEL_DROP_LEAD;
+/// Of each file, the threads that have most recently begun to read it.
+const READERS_MAX: usize = 64;
+/// A page that takes longer to drop during a truncation is dirty, and waits for that truncation.
+const DIRTY_PAGE_TIME: Duration = Duration::from_millis(100);
+/// How long a caller that gets no core may keep a file from growing.
+const TRIM_TIME_MAX: Duration = Duration::from_secs(1);
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
+/// The sizes of a file that agree with some of its pages.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Fit {
+    /// Where the pages' contents end.
+    pub min: u64,
+    /// Where their padding begins.
+    pub max: u64,
+    /// Where the kernel may have cleared their contents (see [`trims`]).
+    trimmed: u64,
+}
+
+impl Default for Fit {
+    fn default() -> Fit {
+        Fit { min: 0, max: u64::MAX, trimmed: u64::MAX }
+    }
+}
+
+impl Fit {
+    pub fn contains(self, size: u64) -> bool {
+        (self.min..=self.zeroes_start()).contains(&size)
+    }
+
+    fn and(self, other: Fit) -> Fit {
+        Fit {
+            min: self.min.max(other.min),
+            max: self.max.min(other.max),
+            trimmed: self.trimmed.min(other.trimmed),
+        }
+    }
+
+    fn zeroes_start(self) -> u64 {
+        self.max.min(self.trimmed)
+    }
+}
+
+/// What is known of one open file's pages.
+#[derive(Default)]
+struct OpenFile {
+    handles: Cell<usize>,
+    /// Whether a mapping may have made a page dirty.
+    is_writable: Cell<bool>,
+    watch: RefCell<Watch>,
+    /// Of the pages that have been filled since the last drop began.
+    fit: Cell<Fit>,
+    /// Of the pages that each unfinished drop is removing.
+    dropping: RefCell<Vec<Fit>>,
+    /// The fills that are being held. Their pages are locked and empty, so drops go round them.
+    held: RefCell<Vec<Range<u64>>>,
+    trims: Trims,
+    changed: Signal,
+}
+
+impl OpenFile {
+    fn whole_fit(&self) -> Fit {
+        self.dropping.borrow().iter().fold(self.fit.get(), |fit, &other| fit.and(other))
+    }
+
+    fn note_reader(&self, thread: u32) {
+        let readers = &mut self.watch.borrow_mut().readers;
+        if !readers.contains(&thread) {
+            readers.truncate(READERS_MAX - 1);
+            readers.insert(0, thread);
+        }
+    }
+}
+
+/// Lets drops go round the pages of a fill, until it is dropped.
+pub(crate) struct HeldPages {
+    file: Rc<OpenFile>,
+    range: Range<u64>,
+}
+
+impl Drop for HeldPages {
+    fn drop(&mut self) {
+        remove_one(&self.file.held, &self.range);
+    }
+}
+
+/// The pages of all open files.
 pub(crate) struct Pages {
     host: Host,
-    view: View,
     guard: Rc<Guard>,
-    /// How many handles each open file has.
-    open: RefCell<BTreeMap<Ino, usize>>,
-    /// Tells the guard of each renewal, while it watches anything.
-    herald: RefCell<Option<Task>>,
+    open: RefCell<BTreeMap<Ino, Rc<OpenFile>>>,
 }
 
 impl Pages {
-    pub fn new(host: &Host, view: &View, guard: Rc<Guard>) -> Pages {
-        Pages { host: host.clone(), view: view.clone(), guard, open: RefCell::default(), herald: None.into() }
+    pub fn new(host: &Host, guard: Rc<Guard>) -> Rc<Pages> {
+        Rc::new(Pages { host: host.clone(), guard, open: RefCell::default() })
     }
 
     /// Returns whether the pages that the kernel has of the file are still good.
-    pub fn opened(&self, ino: Ino, for_reading: bool) -> bool {
+    pub fn opened(&self, ino: Ino, thread: u32, for_reading: bool, for_writing: bool) -> bool {
+        let file = self.open.borrow_mut().entry(ino).or_default().clone();
+        file.handles.update(|handles| handles + 1);
+        file.is_writable.update(|is_writable| is_writable || (for_reading && for_writing));
         if for_reading {
-            self.guard.opened_for_reading(ino);
+            file.note_reader(thread);
         }
-        *self.open.borrow_mut().entry(ino).or_default() += 1;
         self.guard.is_watching(ino)
     }
 
@@ -46,51 +139,228 @@ impl Pages {
         self.open.borrow().contains_key(&ino)
     }
 
-    pub fn closed(&self, ino: Ino) {
-        let mut open = self.open.borrow_mut();
-        match open.get_mut(&ino) {
-            Some(handles @ 2..) => *handles -= 1,
-            _ => {
-                open.remove(&ino);
-                self.guard.closed(ino);
-                if self.guard.is_idle() {
-                    self.herald.take();
-                }
+    /// Returns whether that was the last handle.
+    pub fn closed(&self, ino: Ino) -> bool {
+        let Some(file) = self.file(ino) else { return true };
+        file.handles.update(|handles| handles - 1);
+        let was_last = file.handles.get() == 0;
+        if was_last {
+            self.open.borrow_mut().remove(&ino);
+            self.guard.unwatch(ino);
+        }
+        was_last
+    }
+
+    /// Counts a fill as unanswered until the result is dropped.
+    pub fn begin_fill(&self, ino: Ino) -> impl Drop + use<> {
+        let file = self.file(ino).unwrap_or_default();
+        file.trims.unanswered_fills.update(|fills| fills + 1);
+        scopeguard::guard(file, |file| file.trims.unanswered_fills.update(|fills| fills - 1))
+    }
+
+    /// Must be awaited before each read of a fill's bytes.
+    pub async fn watch(&self, ino: Ino, thread: u32) {
+        let Some(file) = self.file(ino) else { return };
+        file.note_reader(thread);
+        self.tell_guard(ino, &file).await;
+    }
+
+    async fn tell_guard(&self, ino: Ino, file: &Rc<OpenFile>) {
+        if self.file(ino).is_some_and(|open| Rc::ptr_eq(&open, file)) {
+            let watch = file.watch.borrow().clone();
+            self.guard.watch(ino, watch).await;
+        }
+    }
+
+    /// Records a fill of `asked` that has found contents up to `end`. If this returns false, the guard must first
+    /// be told something new by another call of [`Pages::watch`].
+    pub fn admit_fill(&self, ino: Ino, asked: Range<u64>, end: u64) -> bool {
+        let Some(file) = self.file(ino) else { return true };
+        let (has_contents, is_short) = (end > asked.start, end < asked.end);
+        let last_page = Some(end - end % PAGE_BYTES);
+        if has_contents && is_short && file.is_writable.get() && file.watch.borrow().writable_end != last_page
+        {
+            file.watch.borrow_mut().writable_end = last_page;
+            return false;
+        }
+        let filled = Fit {
+            min: if has_contents { end } else { 0 },
+            max: if is_short { end } else { u64::MAX },
+            trimmed: file.trims.first_below(end).unwrap_or(u64::MAX),
+        };
+        file.fit.update(|fit| fit.and(filled));
+        file.changed.notify();
+        true
+    }
+
+    /// The fill must read its bytes again before it is answered.
+    pub fn hold(&self, ino: Ino, range: Range<u64>) -> HeldPages {
+        let file = self.file(ino).unwrap_or_default();
+        file.held.borrow_mut().push(range.clone());
+        file.changed.notify();
+        HeldPages { file, range }
+    }
+
+    /// The sizes that agree with all the pages that the kernel may have.
+    pub fn fit(&self, ino: Ino) -> Fit {
+        self.file(ino).map(|file| file.whole_fit()).unwrap_or_default()
+    }
+
+    /// Whether the kernel may take this size now. If not, the pages that are in the way are dropped.
+    pub fn make_room_for(self: &Rc<Self>, ino: Ino, size: u64) -> bool {
+        if !self.latest_fit(ino).contains(size) {
+            self.begin_drop(ino);
+        }
+        self.fit(ino).contains(size) && !self.is_being_trimmed(ino, size)
+    }
+
+    /// For an answer that may change the kernel's size.
+    pub fn note_answer(&self, ino: Ino, size: u64, thread: u32, reply: &mut Reply) {
+        if let Some(file) = self.file(ino).filter(|_| self.guard.is_open_for_reading(ino)) {
+            file.trims.note(thread, size, Delivery::new(thread, reply));
+        }
+    }
+
+    /// The thread has begun a call that is no part of taking in an answer.
+    pub fn heard_from(&self, ino: Ino, thread: u32) {
+        self.file(ino).inspect(|file| file.trims.heard_from(thread));
+    }
+
+    pub fn has_unanswered_fills(&self, ino: Ino) -> bool {
+        self.file(ino).is_some_and(|file| file.trims.unanswered_fills.get() > 0)
+    }
+
+    pub fn is_being_trimmed(&self, ino: Ino, size: u64) -> bool {
+        self.file(ino).is_some_and(|file| file.trims.first_below(size).is_some())
+    }
+
+    /// Waits until no caller can clear contents below `size`, and the pages of which that may have happened are gone.
+    /// The size must be raised, or that be announced, in the same step.
+    pub async fn await_trims(self: &Rc<Self>, ino: Ino, size: u64) {
+        let Some(file) = self.file(ino) else { return };
+        let limit = self.host.now() + TRIM_TIME_MAX;
+        while self.is_being_trimmed(ino, size) || file.whole_fit().trimmed < size {
+            if self.host.now() > limit {
+                return self.host.spawn(self.clone().drop_after_trims(ino, size));
+            }
+            if file.fit.get().trimmed < size && !self.is_being_trimmed(ino, size) {
+                self.begin_drop(ino);
+            }
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    async fn drop_after_trims(self: Rc<Self>, ino: Ino, size: u64) {
+        while self.is_being_trimmed(ino, size) {
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+        self.drop_all(ino).await;
+    }
+
+    /// The sizes that agree with the pages that are not being dropped.
+    pub fn latest_fit(&self, ino: Ino) -> Fit {
+        self.file(ino).map(|file| file.fit.get()).unwrap_or_default()
+    }
+
+    /// Has the pages dropped in the background.
+    pub fn begin_drop(self: &Rc<Self>, ino: Ino) {
+        let pages = self.clone();
+        let mut drop = Box::pin(async move { pages.drop_all(ino).await });
+        if (&mut drop).now_or_never().is_none() {
+            self.host.spawn(drop);
+        }
+    }
+
+    /// Must be awaited to its end.
+    pub async fn drop_all(&self, ino: Ino) {
+        let Some(file) = self.file(ino).filter(|_| self.guard.is_watching(ino)) else { return };
+        self.host.meters().add("mount_page_drops", 1);
+        let fit = file.fit.take();
+        file.dropping.borrow_mut().push(fit);
+        self.drop_range(ino, &file, WHOLE_FILE, fit.zeroes_start() < u64::MAX).await;
+        remove_one(&file.dropping, &fit);
+        file.changed.notify();
+        // The guard would wait for that page at a lapse, also if it is only being filled again.
+        if file.whole_fit().max == u64::MAX && file.watch.borrow_mut().writable_end.take().is_some() {
+            self.tell_guard(ino, &file).await;
+        }
+    }
+
+    /// Waits until no page is padded before `size`.
+    pub async fn drop_padding(self: &Rc<Self>, ino: Ino, size: u64) {
+        let Some(file) = self.file(ino) else { return };
+        while file.whole_fit().max < size {
+            if file.fit.get().max < size {
+                self.begin_drop(ino);
+            }
+            file.changed.wait_until(|| file.dropping.borrow().iter().all(|fit| fit.max >= size)).await;
+        }
+    }
+
+    /// Ends once a page before `offset` is padded, and the `condition` holds too.
+    pub async fn await_padding_before(&self, ino: Ino, offset: u64, condition: impl Fn() -> bool) {
+        let file = self.file(ino).unwrap_or_default();
+        file.changed.wait_until(|| file.whole_fit().max <= offset && condition()).await;
+    }
+
+    /// Whether the kernel would clear contents that may be in use, if it took this size.
+    pub fn would_cut_page(&self, ino: Ino, size: u64) -> bool {
+        size < self.fit(ino).min && !size.is_multiple_of(PAGE_BYTES)
+    }
+
+    /// Before a truncation is answered, drops the page whose rest the kernel would clear. A dirty page is left.
+    pub async fn drop_new_last_page(&self, ino: Ino, size: u64) {
+        let Some(file) = self.file(ino) else { return };
+        let _is_dirty =
+            self.host.timeout(DIRTY_PAGE_TIME, self.drop_range(ino, &file, size..size + 1, false)).await;
+    }
+
+    /// A drop sticks at a page that is being filled, so it starts again whenever another fill is held.
+    async fn drop_range(&self, ino: Ino, file: &OpenFile, range: Range<u64>, is_padded: bool) {
+        loop {
+            let held = file.held.borrow().clone();
+            let readers = if is_padded { file.watch.borrow().readers.clone() } else { Vec::new() };
+            let dropped = pin!(self.guard.drop_pages(ino, without(range.clone(), held.clone()), readers));
+            let holds_another = || file.held.borrow().iter().any(|fill| !held.contains(fill));
+            if let Either::Left(_) = select(dropped, pin!(file.changed.wait_until(holds_another))).await {
+                return;
             }
         }
     }
 
-    /// Waits until pages of `ino` may be filled, and says by when that must be done.
-    pub async fn admit_fill(&self, ino: Ino) -> Instant {
-        let lasting = || drop_time(&self.view).filter(|&at| self.host.now() < at);
-        let drop_at = self.view.lease_changed().wait_for(lasting).await;
-        self.guard.watch(ino, drop_at).await;
-        self.herald.borrow_mut().get_or_insert_with(|| {
-            let (view, guard) = (self.view.clone(), self.guard.clone());
-            self.host.spawn_scoped(async move {
-                loop {
-                    let changed = view.lease_changed().notified();
-                    guard.set_drop_time(drop_time(&view).unwrap_or_default()).await;
-                    changed.await;
-                }
-            })
-        });
-        drop_at
-    }
-
-    pub async fn drop_all(&self, ino: Ino) {
-        if self.guard.is_watching(ino) {
-            self.host.meters().add("mount_page_drops", 1);
-            self.guard.drop_pages(ino).await;
-        }
-    }
-
-    pub async fn grow(&self, ino: Ino, size: u64) {
-        self.host.meters().add("mount_sizes_raised", 1);
-        self.guard.grow(ino, size).await;
+    fn file(&self, ino: Ino) -> Option<Rc<OpenFile>> {
+        self.open.borrow().get(&ino).cloned()
     }
 }
 
-fn drop_time(view: &View) -> Option<Instant> {
-    view.lease().map(|lease| Instant(lease.valid_until.0.saturating_sub(DROPPING_TIME.as_nanos() as u64)))
+fn remove_one<T: PartialEq>(list: &RefCell<Vec<T>>, item: &T) {
+    let mut list = list.borrow_mut();
+    if let Some(at) = list.iter().position(|other| other == item) {
+        list.swap_remove(at);
+    }
+}
+
+/// The parts of `range` that lie in none of the `gaps`.
+fn without(mut range: Range<u64>, mut gaps: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    gaps.sort_by_key(|gap| gap.start);
+    let mut parts = Vec::new();
+    for gap in gaps {
+        parts.push(range.start..gap.start.min(range.end));
+        range.start = range.start.max(gap.end);
+    }
+    parts.push(range);
+    parts.retain(|part| !part.is_empty());
+    parts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drop_covers_everything_but_the_held_fills() {
+        assert_eq!(without(0..100, vec![60..70, 0..10, 10..20, 90..200]), [20..60, 70..90]);
+        assert_eq!(without(15..16, vec![30..40, 10..20]), []);
+        assert_eq!(without(25..26, vec![30..40, 10..20]).as_slice(), std::slice::from_ref(&(25..26)));
+    }
 }

@@ -327,9 +327,9 @@ impl Client {
         self.0.session.show_size(handle).await
     }
 
-    /// Whether anything here is waiting for the kernel to drop a file's pages.
-    pub fn is_dropping_pages(&self, ino: Ino) -> bool {
-        self.0.session.is_dropping_pages(ino)
+    /// Waits until the kernel is told of every change that makes a file longer, as it is not during a lapse.
+    pub async fn follow_size(&self, ino: Ino) -> Result<()> {
+        self.0.session.follow_size(ino).await
     }
 
     /// Says that a handle will not be read, so that other writers need not tell this node of growth.

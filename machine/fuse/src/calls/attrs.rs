@@ -22,35 +22,42 @@ pub(super) const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 impl Server {
     pub(super) async fn getattr(&self, mut request: Request) -> Result<Reply> {
         let GetattrIn { getattr_flags } = request.record()?;
-        if let Some(end) = self.copies.end_for(request.header) {
-            // A larger size may be shown only after the pages are dropped, which waits for the fill.
-            let attr = self.client.peek(request.ino()).await?;
-            let attr = Attr { size: attr.size.min(end), ..attr };
-            return Ok(self.attr_reply(request.header.pid, Stat { attr, keep_until: None }));
+        let (caller, ino) = (request.header, request.ino());
+        if self.copies.is_for_held_fill(caller) {
+            let attr = self.client.peek(ino).await?;
+            let attr = Attr { nlink: self.copies.links_for(caller.pid, &attr), ..attr };
+            return Ok(self.attr_reply(caller.pid, Stat { attr, keep_until: None }));
         }
         // Only `lseek` names a handle. A permission check looks just like a `stat`.
-        let need = if getattr_flags & abi::GETATTR_FH != 0 { Need::Size } else { Need::Rights };
-        self.grants.pass_gate(request.ino()).await;
-        self.copies.await_raised_links(request.header.pid, request.ino()).await;
-        let mut stat = self.stat(request.ino()).await?;
-        if self.tree.admit(request.header.pid, &stat.attr).await? {
-            stat = self.stat(request.ino()).await?;
+        match getattr_flags & abi::GETATTR_FH {
+            0 => self.attributes(caller, Need::Rights).await,
+            _ => self.reply_with_size(caller, ino, async || self.attributes(caller, Need::Size).await).await,
         }
-        let need = if self.copies.could_mislead(request.header, &stat.attr, need) {
+    }
+
+    async fn attributes(&self, caller: InHeader, need: Need) -> Result<Reply> {
+        let ino = Ino(caller.nodeid);
+        self.grants.pass_gate(ino).await;
+        self.copies.await_raised_links(caller.pid, ino).await;
+        let mut stat = self.stat(ino).await?;
+        if self.tree.admit(caller.pid, &stat.attr).await? {
+            stat = self.stat(ino).await?;
+        }
+        let need = if self.copies.could_mislead(caller, &stat.attr, need) {
             Some(need)
         } else {
-            self.copies.is_worth_renewing(request.header.pid, &stat.attr).then_some(Need::Everything)
+            self.copies.is_worth_renewing(caller.pid, &stat.attr).then_some(Need::Everything)
         };
         if let Some(need) = need {
             self.copies.renew(&stat.attr, need).await;
             // Its token may have been recalled meanwhile.
-            stat = self.stat(request.ino()).await?;
+            stat = self.stat(ino).await?;
         }
-        let nlink = self.copies.links_for(request.header.pid, &stat.attr);
+        let nlink = self.copies.links_for(caller.pid, &stat.attr);
         if nlink != stat.attr.nlink {
             stat = Stat { attr: Attr { nlink, ..stat.attr }, keep_until: None };
         }
-        Ok(self.attr_reply(request.header.pid, stat))
+        Ok(self.attr_reply(caller.pid, stat))
     }
 
     async fn stat(&self, ino: Ino) -> Result<Stat> {
@@ -81,10 +88,14 @@ impl Server {
             true => self.client.setattr_through(Handle(given.fh), change).await?,
             false => self.client.setattr(request.ino(), change).await?,
         };
-        let mut reply = Reply::default();
-        let attr = self.copies.impose(stat.attr, change, began, request.header.pid, &mut reply).await;
-        reply.push(&AttrOut { attr: self.attr(&attr), ..AttrOut::default() });
-        Ok(reply)
+        self.copies.note_locked_call(request.ino(), request.header.pid);
+        let answer = async || {
+            let mut reply = Reply::default();
+            let attr = self.copies.impose(stat.attr, change, began, request.header.pid, &mut reply).await;
+            reply.push(&AttrOut { attr: self.attr(&attr), ..AttrOut::default() });
+            Ok(reply)
+        };
+        self.reply_with_size(request.header, request.ino(), answer).await
     }
 
     async fn require_may_set(&self, caller: InHeader, given: &SetattrIn) -> Result<()> {

@@ -24,21 +24,27 @@ impl Server {
         let CreateIn { flags, mode, umask, .. } = request.record()?;
         let (dir, name) = (request.ino(), request.name()?);
         let (mut reply, thread, began) = (Reply::default(), request.header.pid, self.host.now());
-        let (stat, handle) = loop {
+        let (mut stat, handle, is_new) = loop {
             match self.client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
-                Ok((made, handle)) => break (made.stat, handle),
+                Ok((made, handle)) => break (made.stat, handle, true),
                 Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL as u32 == 0 => {}
                 Err(error) => return Err(error.into()),
             }
             // Each turn of the loop means that some other node has got its own way.
             if let Some((attr, handle)) = self.open_existing(request.header, dir, &name, flags).await? {
-                let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
-                break (Stat { attr, keep_until: None }, handle);
+                break (Stat { attr, keep_until: None }, handle, false);
             }
         };
+        // The token could be recalled during a wait.
+        stat.keep_until = stat.keep_until.filter(|_| self.lapses.has_time_left());
+        let opened = self.opened(stat.attr.ino, handle, flags, thread).await?;
+        if !is_new {
+            self.lapses.await_deflation(stat.attr.ino).await;
+            stat.attr = self.copies.impose(stat.attr, SetAttr::default(), began, thread, &mut reply).await;
+        }
         let entry = self.granted_entry(&mut reply, thread, stat);
         reply.push(&entry);
-        reply.push(&self.opened(stat.attr.ino, handle, flags)?);
+        reply.push(&opened.claim());
         Ok(reply)
     }
 

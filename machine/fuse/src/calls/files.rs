@@ -1,10 +1,8 @@
 //! Requests on open files.
 
-use futures::channel::oneshot;
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Access, Allocate, Handle, LockFamily, LockOwner, Place, Seek};
 use larkfs_host::Lane;
-use larkfs_runtime::defer;
 use rustix::io::Errno;
 
 use super::Server;
@@ -23,26 +21,34 @@ impl Server {
     pub(super) async fn open(&self, mut request: Request) -> Result<Reply> {
         let OpenIn { flags } = request.record()?;
         let handle = self.client.open(request.ino(), access_of(flags)).await?;
-        let opened = self.opened(request.ino(), handle, flags)?;
+        let opened = self.opened(request.ino(), handle, flags, request.header.pid).await?;
         if !self.grants.has_attrs(request.ino()) {
-            // The caller may be interrupted meanwhile, and would never release the handle.
-            let mut unclaimed = Unclaimed { server: self, ino: request.ino(), handle: Some(handle) };
             self.client.show_size(handle).await?;
-            unclaimed.handle = None;
         }
-        Ok(Reply::of(&opened))
+        Ok(Reply::of(&opened.claim()))
     }
 
-    pub(super) fn opened(&self, ino: Ino, handle: Handle, flags: u32) -> Result<OpenOut> {
-        let for_reading = flags as i32 & libc::O_ACCMODE != libc::O_WRONLY;
-        if !for_reading {
-            self.client.make_write_only(handle)?;
+    pub(super) async fn opened(
+        &self,
+        ino: Ino,
+        handle: Handle,
+        flags: u32,
+        thread: u32,
+    ) -> Result<Unclaimed<'_>> {
+        let access = flags as i32 & libc::O_ACCMODE;
+        let (for_reading, for_writing) = (access != libc::O_WRONLY, access != libc::O_RDONLY);
+        let keep =
+            if self.pages.opened(ino, thread, for_reading, for_writing) { abi::FOPEN_KEEP_CACHE } else { 0 };
+        let answer = OpenOut { fh: handle.0, open_flags: abi::FOPEN_DIRECT_IO | keep, padding: 0 };
+        let opened = Unclaimed { server: self, ino, answer, is_claimed: false };
+        match for_reading {
+            true => self.lapses.opened_for_reading(ino).await,
+            false => self.client.make_write_only(handle)?,
         }
         if flags & libc::O_DSYNC as u32 != 0 {
             self.synchronous.borrow_mut().insert(handle);
         }
-        let keep = if self.pages.opened(ino, for_reading) { abi::FOPEN_KEEP_CACHE } else { 0 };
-        Ok(OpenOut { fh: handle.0, open_flags: abi::FOPEN_DIRECT_IO | keep, padding: 0 })
+        Ok(opened)
     }
 
     pub(super) async fn read(&self, read: ReadIn) -> Result<Reply> {
@@ -53,53 +59,27 @@ impl Server {
         Ok(Reply::data(data))
     }
 
-    /// A failed fill would crash the program that touched the page, so this waits out a lapse.
-    pub(super) async fn fill_pages(&self, request: &Request, read: ReadIn) {
-        let (unique, ino) = (request.header.unique, request.ino());
-        loop {
-            let deadline = self.pages.admit_fill(ino).await;
-            let data = match self.client.fill_pages(Handle(read.fh), read.offset, read.size as usize).await {
-                Ok(data) => data,
-                Err(error) => return self.reply(unique, Err(error.into())),
-            };
-            let (end, is_in_the_way) =
-                (read.offset + data.len() as u64, || self.client.is_dropping_pages(ino));
-            let is_sound =
-                data.len() == read.size as usize || self.copies.shorten(ino, end, is_in_the_way).await;
-            let (device, baton) = (self.device.clone(), self.baton.clone());
-            let (too_late, was_too_late) = oneshot::channel();
-            defer(move || {
-                if device.reply_by(deadline, unique, data) == Err(Errno::TIMEDOUT) {
-                    baton.enter(|_, _| too_late.send(()).is_ok());
-                }
-            });
-            if was_too_late.await.is_err() {
-                if !is_sound {
-                    self.pages.drop_all(ino).await;
-                }
-                return;
-            }
-        }
-    }
-
     pub(super) async fn write(&self, mut request: Request) -> Result<Reply> {
         let WriteIn { fh, offset, size, write_flags, flags, .. } = request.record()?;
-        let data = request.bytes(size as usize)?;
+        let (data, mut reply) = (request.bytes(size as usize)?, Reply::of(&Size { size, padding: 0 }));
         if write_flags & abi::WRITE_CACHE != 0 {
             self.client.write_back(Handle(fh), offset, data).await?;
         } else {
             self.copies.await_renewal(request.ino()).await;
-            // The kernel's idea of where the file ends may be stale.
-            let place = if flags & libc::O_APPEND as u32 != 0 { Place::End } else { Place::At(offset) };
+            let end = offset.saturating_add(size.into());
+            self.copies.begin_extending(request.ino(), end, request.header.pid, &mut reply).await;
+            // The kernel's idea of where the file ends may be stale. It does not pass `RWF_APPEND` on.
+            let appends = flags & libc::O_APPEND as u32 != 0 || self.lapses.is_inflated_end(offset);
+            let place = if appends { Place::End } else { Place::At(offset) };
             let revoke = revocation(write_flags & abi::WRITE_KILL_SUIDGID != 0);
             self.client.write_revoking(Handle(fh), place, data, revoke).await?;
             // Under direct I/O, the kernel sends no `fsync` for this. `O_SYNC` includes it.
             if flags & libc::O_DSYNC as u32 != 0 {
                 self.client.fsync(Handle(fh)).await?;
             }
-            self.extended(request.ino(), offset, size.into());
+            self.copies.extended(request.ino(), end);
         }
-        Ok(Reply::of(&Size { size, padding: 0 }))
+        Ok(reply)
     }
 
     /// Left to itself, the kernel would copy through its page cache.
@@ -108,7 +88,10 @@ impl Server {
         let _resizing = self.copies.begin_resizing(Ino(nodeid_out));
         let read = self.client.read(Handle(fh_in), off_in, len.min(COPY_BYTES_MAX as u64) as usize).await?;
         let size = read.len() as u32;
+        let mut reply = Reply::of(&Size { size, padding: 0 });
         if size > 0 {
+            let end = off_out.saturating_add(size.into());
+            self.copies.begin_extending(Ino(nodeid_out), end, request.header.pid, &mut reply).await;
             let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;
             let (target, revoke) = (Handle(fh_out), revocation_by(request.header));
             self.client.write_revoking(target, Place::At(off_out), data, revoke).await?;
@@ -116,9 +99,9 @@ impl Server {
             if self.synchronous.borrow().contains(&target) {
                 self.client.fsync(target).await?;
             }
-            self.extended(Ino(nodeid_out), off_out, size.into());
+            self.copies.extended(Ino(nodeid_out), end);
         }
-        Ok(Reply::of(&Size { size, padding: 0 }))
+        Ok(reply)
     }
 
     pub(super) async fn fallocate(&self, mut request: Request) -> Result<Reply> {
@@ -134,18 +117,15 @@ impl Server {
             grow: mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0,
             revoke: revocation_by(request.header),
         };
-        self.client
-            .fallocate(Handle(fh), offset..offset.checked_add(length).ok_or(Errno::FBIG)?, how)
-            .await?;
+        let (end, mut reply) = (offset.checked_add(length).ok_or(Errno::FBIG)?, Reply::default());
         if how.grow {
-            self.extended(request.ino(), offset, length);
+            self.copies.begin_extending(request.ino(), end, request.header.pid, &mut reply).await;
         }
-        Ok(Reply::default())
-    }
-
-    /// The kernel takes the file to reach at least to the end of what it has written.
-    fn extended(&self, ino: Ino, offset: u64, len: u64) {
-        self.copies.extend(ino, offset.saturating_add(len));
+        self.client.fallocate(Handle(fh), offset..end, how).await?;
+        if how.grow {
+            self.copies.extended(request.ino(), end);
+        }
+        Ok(reply)
     }
 
     pub(super) async fn seek(&self, mut request: Request) -> Result<Reply> {
@@ -179,20 +159,33 @@ impl Server {
     fn close(&self, ino: Ino, handle: Handle) {
         self.client.release(handle);
         self.synchronous.borrow_mut().remove(&handle);
-        self.pages.closed(ino);
+        if self.pages.closed(ino) {
+            self.lapses.closed(ino);
+            self.copies.closed(ino);
+        }
     }
 }
 
-/// Closes a handle when it is dropped, unless that has been taken out.
-struct Unclaimed<'a> {
+/// A handle that is closed again when this is dropped. A caller that is interrupted would never release it.
+pub(super) struct Unclaimed<'a> {
     server: &'a Server,
     ino: Ino,
-    handle: Option<Handle>,
+    answer: OpenOut,
+    is_claimed: bool,
+}
+
+impl Unclaimed<'_> {
+    pub fn claim(mut self) -> OpenOut {
+        self.is_claimed = true;
+        self.answer
+    }
 }
 
 impl Drop for Unclaimed<'_> {
     fn drop(&mut self) {
-        self.handle.inspect(|&handle| self.server.close(self.ino, handle));
+        if !self.is_claimed {
+            self.server.close(self.ino, Handle(self.answer.fh));
+        }
     }
 }
 

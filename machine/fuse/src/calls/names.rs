@@ -10,6 +10,7 @@ use super::Server;
 use super::records::{kind_of, permissions_of};
 use crate::caller::{self, Phase};
 use crate::errno::Result;
+use crate::guard::BY_NUMBER_NAME;
 use crate::moves::{LastLookup, Place};
 use crate::tree::Location;
 use crate::wire::abi::{
@@ -22,6 +23,9 @@ const RUNNING_OUT_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 impl Server {
     pub(super) async fn lookup(&self, mut request: Request, is_in_double: bool) -> Result<Reply> {
         let (dir, name, thread) = (request.ino(), request.name()?, request.header.pid);
+        if dir == Ino::ROOT && name == BY_NUMBER_NAME[..] && self.guard.has_thread(thread) {
+            return Ok(self.by_number_directory());
+        }
         let (place, arrival) = (Place::new(dir, &name), self.moves.borrow().arrival(self.host.now()));
         let question = self.tree.question(Location { parent: dir, name: name.clone() });
         let (mut reply, mut phase) = (Reply::default(), None);
@@ -138,11 +142,15 @@ impl Server {
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
         let (LinkIn { oldnodeid }, began) = (request.record()?, self.host.now());
         let linked = self.client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
-        let (mut reply, attr, thread) = (Reply::default(), linked.stat.attr, request.header.pid);
-        let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
-        self.copies.note_link(&attr);
-        reply.push(&self.entry(&attr));
-        Ok(reply)
+        self.copies.note_locked_call(Ino(oldnodeid), request.header.pid);
+        let answer = async || {
+            let (mut reply, attr, thread) = (Reply::default(), linked.stat.attr, request.header.pid);
+            let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
+            self.copies.note_link(&attr);
+            reply.push(&self.entry(&attr));
+            Ok(reply)
+        };
+        self.reply_with_size(request.header, Ino(oldnodeid), answer).await
     }
 
     pub(super) async fn remove(&self, mut request: Request) -> Result<Reply> {

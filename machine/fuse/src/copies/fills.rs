@@ -1,84 +1,105 @@
 //! Holding a page fill that has found the end of its file, until the kernel knows of that end.
 //!
-//! The kernel pads a short fill with zeroes, and may ignore what it says of the size. The padding would
-//! then pass for contents. But the kernel keeps no answer at all during a call that resizes the file,
-//! and that call may be waiting for the fill. Then the fill gives way, and its pages are dropped again.
+//! The kernel pads a short fill with zeroes, and may ignore what the fill says of the size. The padding would then
+//! pass for contents. So the fill is answered only once the kernel's size is no larger, and nothing that would raise
+//! it is on its way. If this machine resizes or extends the file just as another shortens it, the kernel may wait for the
+//! fill before it takes the smaller size. Then the fill fails, which frees its pages, and its reader asks again.
 
 use std::cell::Cell;
-use std::pin::pin;
+use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use larkfs_base::Ino;
 
-use super::{Copies, HOLD_MAX};
-use crate::wire::abi::InHeader;
+use super::{Copies, RETRY_PAUSE};
+use crate::guard::Shortening;
+use crate::pages::HeldPages;
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(2);
-/// Far more of the guard's answers than other calls can overtake in a row, with writes held back.
-const FUTILE_ANSWERS_MAX: u32 = 16;
+/// Holds a fill until it is dropped. Writes to the file wait meanwhile, or they could void the guard's answers for ever.
+pub(crate) struct Hold<'a> {
+    copies: &'a Copies,
+    fill: Rc<HeldFill>,
+    _pages: HeldPages,
+}
 
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        self.copies.fills.borrow_mut().retain(|other| !Rc::ptr_eq(other, &self.fill));
+        self.copies.renewed.notify();
+    }
+}
+
+/// A fill of pages that lie partly or wholly past the end of their file.
 pub(super) struct HeldFill {
-    pub ino: Ino,
-    end: u64,
-    /// To the guard, since a call was last known to be resizing the file.
-    answers: Cell<u32>,
+    pub(super) ino: Ino,
+    /// The kernel's size is no larger, as far as this fill has found out.
+    size_max: Cell<u64>,
+    /// The largest size that the kernel has been given since the guard was last asked to look.
+    shown_max: Cell<u64>,
+}
+
+impl HeldFill {
+    pub(super) fn note_size(&self, size: u64) {
+        self.size_max.update(|max| max.max(size));
+        self.shown_max.update(|max| max.max(size));
+    }
+}
+
+/// Why a fill cannot be held any longer.
+pub(crate) enum Impasse {
+    /// The kernel is waiting for the fill's pages.
+    Deadlock,
+    /// The guard cannot find the file.
+    Unreachable,
 }
 
 impl Copies {
-    /// Waits until the kernel takes the file to end by `end`. Returns false if it gave way instead.
-    /// The fill `is_in_the_way` while this node waits for the file's pages to be dropped.
-    pub async fn shorten(&self, ino: Ino, end: u64, is_in_the_way: impl Fn() -> bool) -> bool {
+    /// Whether a fill that has found the file to end at `end` may be answered at this instant.
+    pub fn may_pad(&self, ino: Ino, end: u64, held: Option<&Hold>) -> bool {
+        self.growing_to(ino) <= Some(end) && self.is_no_longer_than(ino, end, held)
+    }
+
+    /// Whether the kernel's size of a file is sure to be at most `end`.
+    pub fn is_no_longer_than(&self, ino: Ino, end: u64, held: Option<&Hold>) -> bool {
         self.count_taken();
-        if !self.can_renew || self.entry(ino).is_some_and(|entry| entry.size_max <= end) {
-            return true;
-        }
+        let known = self.entry(ino).map(|entry| entry.size_max);
+        let mut bounds = known.into_iter().chain(held.map(|held| held.fill.size_max.get()));
+        bounds.any(|size_max| size_max <= end)
+    }
+
+    pub fn hold_fill(&self, ino: Ino, pages: Range<u64>) -> Hold<'_> {
         self.host.meters().add("mount_fills_held", 1);
-        let fill = Rc::new(HeldFill { ino, end, answers: Cell::new(0) });
+        let fill = Rc::new(HeldFill { ino, size_max: Cell::new(u64::MAX), shown_max: Cell::new(0) });
         self.fills.borrow_mut().push(fill.clone());
-        scopeguard::defer! {
-            self.fills.borrow_mut().retain(|other| !Rc::ptr_eq(other, &fill));
-            self.renewed.notify();
-        }
-        let mut shortening = pin!(async {
-            self.await_imposed(ino, |entry| entry.size.last_shown > end).await;
-            self.outlast_timeout(ino).await;
-            self.guard.shorten(ino, end).await;
-            self.ledger.borrow_mut().note_end(ino, end);
-        });
-        let limit = self.host.now() + HOLD_MAX;
-        while self.host.timeout(LOOK_INTERVAL, &mut shortening).await.is_err() {
-            let is_unanswered = self.resizing.borrow().contains(&ino);
-            if is_unanswered
-                || self.imposed.borrow().iter().any(|it| it.ino == ino && !it.delivery.is_applied())
-            {
-                fill.answers.set(0);
-            }
-            // Before its answer, a call waits through a drop: its own, or another node's that waits for it
-            // in turn. After it, the call waits in the kernel, and only the futile answers show that.
-            if (is_unanswered && is_in_the_way())
-                || fill.answers.get() > FUTILE_ANSWERS_MAX
-                || self.host.now() > limit
-            {
-                self.host.meters().add("mount_fills_given_way", 1);
-                return false;
-            }
-        }
-        true
+        Hold { copies: self, fill, _pages: self.pages.hold(ino, pages) }
     }
 
-    /// Where the file must be said to end, if this is the guard asking on behalf of a fill.
-    pub fn end_for(&self, caller: InHeader) -> Option<u64> {
-        let fills = self.fills.borrow();
-        let held = || fills.iter().filter(|fill| fill.ino.0 == caller.nodeid);
-        let end = held().map(|fill| fill.end).min().filter(|_| self.guard.has_thread(caller.pid))?;
-        held().for_each(|fill| fill.answers.update(|answers| answers + 1));
-        Some(end)
-    }
-
-    /// Lasts until the result is dropped. The kernel lets only one call at a time resize a file.
-    pub fn begin_resizing(&self, ino: Ino) -> impl Drop {
-        self.resizing.borrow_mut().insert(ino);
-        scopeguard::guard((), move |()| _ = self.resizing.borrow_mut().remove(&ino))
+    /// Takes one step towards [`Copies::may_pad`]. The fill must then read its bytes again.
+    pub async fn shorten(&self, Hold { fill, .. }: &Hold<'_>, end: u64) -> Result<(), Impasse> {
+        let (ino, resizes) = (fill.ino, self.resizes(fill.ino));
+        if resizes.is_unanswered || self.growing_to(ino) > Some(end) || self.pages.fit(ino).min > end {
+            self.host.sleep(RETRY_PAUSE).await;
+            return Ok(());
+        }
+        fill.shown_max.set(0);
+        if !self.outlast_extension(ino, end).await {
+            return Err(Impasse::Deadlock);
+        }
+        self.await_imposed(ino, |entry| entry.size.last_shown > end).await;
+        self.outlast_timeout(ino).await;
+        let _voids_earlier_answers = self.device.expire_attrs(ino);
+        match self.guard.shorten(ino, end).await {
+            Shortening::Done => {
+                fill.size_max.set(end.max(fill.shown_max.get()));
+                self.ledger.borrow_mut().note_end(ino, fill.size_max.get());
+                Ok(())
+            }
+            // The kernel keeps no answer until a call that resizes the file has locked the pages past the new end.
+            Shortening::Ignored if resizes.count > 0 && self.resizes(ino) == resizes => {
+                Err(Impasse::Deadlock)
+            }
+            Shortening::Ignored | Shortening::Overtaken => Ok(()),
+            Shortening::Unreachable => Err(Impasse::Unreachable),
+        }
     }
 }

@@ -51,8 +51,13 @@ impl<T: PartialEq> Field<T> {
 
     fn show(&mut self, value: T) {
         if value != self.last_shown {
-            *self = Field { last_shown: value, changes: self.changes.wrapping_add(1), is_sure: false };
+            self.last_shown = value;
+            self.doubt();
         }
+    }
+
+    fn doubt(&mut self) {
+        (self.changes, self.is_sure) = (self.changes.wrapping_add(1), false);
     }
 
     fn confirm(&mut self, earlier: Self) {
@@ -172,10 +177,13 @@ impl Ledger {
             attr.size = newest.size;
         }
         // If it has shrunk again, a fill will find that out.
-        if let Some((_, size)) = self.grown.get(&attr.ino).filter(|&(at, _)| at >= began) {
-            attr.size = attr.size.max(size);
-        }
+        attr.size = attr.size.max(self.growth_since(attr.ino, began).unwrap_or(0));
         attr
+    }
+
+    /// The size in the last notice of growth, if that is no older than `since`.
+    pub fn growth_since(&self, ino: Ino, since: Instant) -> Option<u64> {
+        self.grown.get(&ino).filter(|&(at, _)| at >= since).map(|(_, size)| size)
     }
 
     pub fn note_growth(&mut self, ino: Ino, size: u64, now: Instant) {
@@ -185,8 +193,19 @@ impl Ledger {
     pub fn extend(&mut self, ino: Ino, size: u64) {
         self.update(ino, |entry| {
             entry.size.last_shown = entry.size.last_shown.max(size);
-            entry.size_max = entry.size_max.max(size);
             entry.granted.iter_mut().for_each(|granted| granted.size = granted.size.max(size));
+        });
+    }
+
+    pub fn allow_size(&mut self, ino: Ino, size: u64) {
+        self.update(ino, |entry| entry.size_max = entry.size_max.max(size));
+    }
+
+    /// Not even a renewal that is under way makes the size sure again.
+    pub fn doubt_size(&mut self, ino: Ino) {
+        self.update(ino, |entry| {
+            entry.size.doubt();
+            entry.whole.doubt();
         });
     }
 

@@ -52,7 +52,7 @@ impl Copies {
     /// Before the answer that makes the kernel count a name off a file that may have others.
     pub async fn keep_linked(&self, ino: Ino) {
         let mut floor = self.links.borrow().floors.get(&ino).unwrap_or(0);
-        if floor < 2 && self.can_renew && self.device.has_inode(ino) {
+        if floor < 2 && self.device.has_inode(ino) {
             self.links.borrow_mut().raising.insert(ino);
             scopeguard::defer! {
                 self.links.borrow_mut().raising.remove(&ino);

@@ -31,7 +31,7 @@ impl Copies {
         // A node that only root has looked at should not have to start a guard.
         let is_untouched_top = attr.ino == Ino::ROOT && entry.whole.has_never_changed();
         let is_safe =
-            self.has(attr, Need::Everything) || is_out_of_reach || is_untouched_top || !self.can_renew;
+            self.has(attr, Need::Everything) || is_out_of_reach || is_untouched_top || !self.can_renew(attr);
         let may_grant = is_safe
             && self.is_quiet(&entry)
             && !self.is_contested(attr)
@@ -43,7 +43,7 @@ impl Copies {
     /// Whether the first rule has cost so many questions that the guard should bring the kernel's copy up to date.
     pub fn is_worth_renewing(&self, thread: u32, attr: &Attr) -> bool {
         let is_asked_often = |it: Entry| it.refusals >= REFUSALS_PER_RENEWAL && self.is_quiet(&it);
-        self.can_renew
+        self.can_renew(attr)
             && self.entry(attr.ino).is_some_and(is_asked_often)
             && !self.has(attr, Need::Everything)
             && !self.guard.has_thread(thread)
@@ -52,7 +52,7 @@ impl Copies {
     /// The second rule, for an answer to a question that goes without a timeout. `stat` still returns that answer.
     /// Such an answer may be out of date by the time that it is applied, so only the guard's are let through.
     pub fn void_if_unsafe(&self, thread: u32, attr: &Attr) {
-        if self.can_renew
+        if self.can_renew(attr)
             && self.grants.revoked_timeout(attr.ino).is_some()
             && (self.is_news(attr, SetAttr::default()) || !self.guard.has_thread(thread))
         {

@@ -6,18 +6,15 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use larkfs_base::Ino;
 
+use super::notice::{Notice, SLOW_TIME};
 use super::threads::Threads;
+use super::{PAGE_BYTES, WHOLE_FILE};
 
-pub(super) const WHOLE_FILE: Range<u64> = 0..1 << 63;
-const PAGE_BYTES: u64 = 4096;
 const PARTS: u64 = 4;
-const STUCK_TIME: Duration = Duration::from_millis(2);
 
 pub(super) fn drop_around_fills(
     threads: &Threads,
@@ -26,26 +23,23 @@ pub(super) fn drop_around_fills(
 ) {
     let start = |ino, range: Range<u64>| {
         while threads.are_all_busy() {
-            thread::sleep(STUCK_TIME);
+            thread::sleep(SLOW_TIME);
         }
-        let (running, ended) = mpsc::channel::<()>();
         let (drop_pages, its_range) = (drop_pages.clone(), range.clone());
-        threads.spawn(move || {
-            drop_pages(ino, its_range);
-            drop(running);
-        });
-        (ino, range, ended, Instant::now())
+        (ino, range, Notice::start(threads, move || drop_pages(ino, its_range)))
     };
     let mut notices: VecDeque<_> = files.into_iter().map(|ino| start(ino, WHOLE_FILE)).collect();
-    while let Some((ino, range, ended, began)) = notices.pop_front() {
-        let is_stuck =
-            ended.recv_timeout(STUCK_TIME.saturating_sub(began.elapsed())) == Err(RecvTimeoutError::Timeout);
-        let part = ((range.end - range.start) / PARTS).next_multiple_of(PAGE_BYTES);
-        if is_stuck && range.end - range.start > PAGE_BYTES {
+    let mut of_one_page = Vec::new();
+    while let Some((ino, range, notice)) = notices.pop_front() {
+        if range.end - range.start <= PAGE_BYTES {
+            of_one_page.push(notice);
+        } else if notice.is_slow() {
+            let part = ((range.end - range.start) / PARTS).next_multiple_of(PAGE_BYTES);
             let starts = range.clone().step_by(part as usize);
             notices.extend(starts.map(|from| start(ino, from..range.end.min(from + part))));
         }
     }
+    of_one_page.iter().for_each(Notice::await_end_or_page);
 }
 
 #[cfg(test)]
@@ -69,7 +63,7 @@ mod tests {
             }
         });
         while *cached.lock().unwrap() != being_filled {
-            thread::sleep(STUCK_TIME);
+            thread::sleep(SLOW_TIME);
         }
     }
 }

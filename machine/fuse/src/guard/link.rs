@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -19,7 +20,7 @@ use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
 
 use super::register::Register;
 use super::watchdog::Watchdog;
-use super::{ORDER_BYTES_MAX, Order};
+use super::{ORDER_BYTES_MAX, Order, Shortening, Watch};
 use crate::caller;
 use crate::wire::Device;
 
@@ -33,7 +34,7 @@ pub(crate) struct Guard {
     baton: Baton<()>,
     process: RefCell<Option<Process>>,
     next_start: Cell<Instant>,
-    watched: RefCell<BTreeSet<Ino>>,
+    watched: RefCell<BTreeMap<Ino, Watch>>,
     being_read: RefCell<BTreeSet<Ino>>,
     next_ticket: Cell<u64>,
     /// `None` if the process was out of descriptors.
@@ -43,9 +44,9 @@ pub(crate) struct Guard {
 struct Process {
     id: u32,
     line: Arc<Line>,
-    /// What it has been told. A new process is told everything again.
-    watched: BTreeSet<Ino>,
-    drop_at: Instant,
+    /// The watched files that it has yet to be told of. A new process is told everything again.
+    untold: BTreeSet<Ino>,
+    deadline: Instant,
     register: Register,
 }
 
@@ -71,67 +72,94 @@ impl Guard {
         }
     }
 
-    /// If the node dies before the file is closed, no read of it will seem to have met its end.
+    /// If the node dies or its lease lapses before the file is closed, no read of it will seem to have met its end.
     pub fn opened_for_reading(&self, ino: Ino) {
         self.being_read.borrow_mut().insert(ino);
         let _or_the_next_guard_is_told = self.attempt(|process| process.register.add(ino));
     }
 
-    pub fn closed(&self, ino: Ino) {
-        self.being_read.borrow_mut().remove(&ino);
+    /// Returns whether the file was open for reading.
+    pub fn closed(&self, ino: Ino) -> bool {
         self.process.borrow_mut().iter_mut().for_each(|process| process.register.remove(ino));
-        self.unwatch(ino);
+        self.being_read.borrow_mut().remove(&ino)
+    }
+
+    pub fn is_open_for_reading(&self, ino: Ino) -> bool {
+        self.being_read.borrow().contains(&ino)
+    }
+
+    pub fn files_open_for_reading(&self) -> Vec<Ino> {
+        self.being_read.borrow().iter().copied().collect()
+    }
+
+    pub fn has_readers(&self) -> bool {
+        !self.being_read.borrow().is_empty()
     }
 
     pub fn is_watching(&self, ino: Ino) -> bool {
-        self.watched.borrow().contains(&ino)
+        self.watched.borrow().contains_key(&ino)
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.watched.borrow().is_empty()
+    /// Once this ends, pages of `ino` that are filled before the deadline will not outlast the lease.
+    pub async fn watch(&self, ino: Ino, watch: Watch) {
+        if self.watched.borrow_mut().insert(ino, watch.clone()) != Some(watch) {
+            self.process.borrow_mut().iter_mut().for_each(|process| _ = process.untold.insert(ino));
+        }
+        self.insist(|process| process.tell(&self.watched.borrow())).await
     }
 
-    /// Once this ends, pages of `ino` that are filled before `drop_at` will not outlast the lease.
-    pub async fn watch(&self, ino: Ino, drop_at: Instant) {
-        self.watched.borrow_mut().insert(ino);
-        self.insist(|process| {
-            process.set_drop_time(drop_at.max(process.drop_at)).and_then(|()| process.watch(ino))
-        })
-        .await
-    }
-
-    fn unwatch(&self, ino: Ino) {
-        if self.watched.borrow_mut().remove(&ino)
+    pub fn unwatch(&self, ino: Ino) {
+        if self.watched.borrow_mut().remove(&ino).is_some()
             && let Some(process) = &mut *self.process.borrow_mut()
-            && process.line.send(&Order::Unwatch(ino)).is_ok()
         {
-            process.watched.remove(&ino);
+            process.untold.insert(ino);
+            let _or_it_is_told_later = process.tell(&self.watched.borrow());
         }
     }
 
-    pub async fn set_drop_time(&self, drop_at: Instant) {
+    /// Returns the deadline that has been sent, which was the latest at that instant.
+    pub async fn set_deadline(&self, latest: impl Fn() -> Instant) -> Instant {
         self.insist(|process| {
-            process.set_drop_time(drop_at)?;
-            self.watched.borrow().iter().try_for_each(|&ino| process.watch(ino))
+            process.tell(&self.watched.borrow())?;
+            let deadline = latest();
+            if process.deadline != deadline {
+                process.line.send(&Order::Deadline(deadline))?;
+                process.deadline = deadline;
+            }
+            Ok(deadline)
         })
         .await
     }
 
-    pub async fn drop_pages(&self, ino: Ino) {
-        self.see_done(|ticket| Order::DropPages { ticket, ino }).await;
+    /// Once this ends, the guard inflates no file until its deadline passes again.
+    pub async fn end_lapse(&self) {
+        self.see_done(|ticket| Order::EndLapse { ticket }).await;
     }
 
-    pub async fn grow(&self, ino: Ino, size: u64) {
-        self.see_done(|ticket| Order::Grow { ticket, ino, size }).await;
+    /// Also waits until none of the `readers` can still be using a page that was dropped.
+    pub async fn drop_pages(&self, ino: Ino, ranges: Vec<Range<u64>>, readers: Vec<u32>) {
+        self.see_done(|ticket| Order::DropPages {
+            ticket,
+            ino,
+            ranges: ranges.clone(),
+            readers: readers.clone(),
+        })
+        .await;
     }
 
-    /// Has the kernel's copy of an inode's attributes brought up to date.
-    pub async fn renew(&self, ino: Ino) {
-        self.see_done(|ticket| Order::Renew { ticket, mount: self.mount.clone().into(), ino }).await;
+    pub async fn raise_size(&self, ino: Ino, size: u64) {
+        self.see_done(|ticket| Order::RaiseSize { ticket, ino, size }).await;
     }
 
-    pub async fn shorten(&self, ino: Ino, size: u64) {
-        self.see_done(|ticket| Order::Shorten { ticket, mount: self.mount.clone().into(), ino, size }).await;
+    /// Has the kernel's copy of an inode's attributes brought up to date. Returns false if it cannot be found.
+    pub async fn renew(&self, ino: Ino) -> bool {
+        let order = |ticket| Order::Renew { ticket, mount: self.mount.clone().into(), ino };
+        codec::decode(&self.see_done(order).await).unwrap_or(false)
+    }
+
+    pub async fn shorten(&self, ino: Ino, size: u64) -> Shortening {
+        let order = |ticket| Order::Shorten { ticket, mount: self.mount.clone().into(), ino, size };
+        codec::decode(&self.see_done(order).await).unwrap_or(Shortening::Unreachable)
     }
 
     pub fn has_thread(&self, thread: u32) -> bool {
@@ -235,24 +263,19 @@ impl Guard {
             let _reaped = child.wait();
         })?;
         self.watchdog.iter().try_for_each(|watchdog| line.send(&Order::LookOut(watchdog.lookout())))?;
-        line.send(&Order::Register(register.descriptor()))?;
-        Ok(Process { id, line, watched: BTreeSet::new(), drop_at: Instant::default(), register })
+        line.send(&Order::Register { descriptor: register.descriptor(), mount: self.mount.clone().into() })?;
+        let untold = self.watched.borrow().keys().copied().collect();
+        Ok(Process { id, line, untold, deadline: Instant::default(), register })
     }
 }
 
 impl Process {
-    fn watch(&mut self, ino: Ino) -> io::Result<()> {
-        if !self.watched.contains(&ino) {
-            self.line.send(&Order::Watch(ino))?;
-            self.watched.insert(ino);
-        }
-        Ok(())
-    }
-
-    fn set_drop_time(&mut self, drop_at: Instant) -> io::Result<()> {
-        if self.drop_at != drop_at {
-            self.line.send(&Order::DropAt(drop_at))?;
-            self.drop_at = drop_at;
+    fn tell(&mut self, watched: &BTreeMap<Ino, Watch>) -> io::Result<()> {
+        while let Some(&ino) = self.untold.first() {
+            self.line.send(
+                &watched.get(&ino).map_or(Order::Unwatch(ino), |watch| Order::Watch(ino, watch.clone())),
+            )?;
+            self.untold.remove(&ino);
         }
         Ok(())
     }

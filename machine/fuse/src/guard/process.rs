@@ -1,8 +1,8 @@
 //! The guard's own end. Its standard input is the mount, and its standard output the node's socket.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -14,22 +14,28 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 use serde::Serialize;
 
 use super::directories::{walk, working_directories};
-use super::lapse::{WHOLE_FILE, drop_around_fills};
-use super::renewal::{renew, shorten};
+use super::drain::await_readers;
+use super::lapse::drop_around_fills;
+use super::notice::Notice;
+use super::renewal::{prepare, renew, shorten};
 use super::threads::Threads;
 use super::watchdog::Lookout;
-use super::{ORDER_BYTES_MAX, Order, register};
+use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, PAGE_BYTES, WHOLE_FILE, Watch, register};
 use crate::wire::Device;
 
 const NICE: i32 = -10;
-/// Far beyond the end of any real file.
-const ENDLESS_BYTES: u64 = 1 << 62;
+/// How long a reader that gets no core may hold up another node's change.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
+/// The same at a lapse, where the files must be inflated before the lease ends.
+const LAPSE_DRAIN_TIME_MAX: Duration = Duration::from_millis(100);
 
 struct Shared {
     device: Device,
     socket: OwnedFd,
     threads: Threads,
     lookout: OnceLock<Lookout>,
+    /// How many lapses the node has declared over. It is held while a file is being inflated.
+    lapses_ended: RwLock<u64>,
 }
 
 /// The whole life of a guard process: it returns once its node has ended.
@@ -41,6 +47,7 @@ pub fn guard() -> io::Result<()> {
         socket: io::stdout().as_fd().try_clone_to_owned()?,
         threads: Threads::default(),
         lookout: OnceLock::new(),
+        lapses_ended: RwLock::default(),
     });
     if rustix::net::sockopt::socket_type(&shared.socket) != Ok(rustix::net::SocketType::SEQPACKET) {
         return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
@@ -55,12 +62,13 @@ pub fn guard() -> io::Result<()> {
             refuser.device.reply(request.header.unique, Err(Errno::NOTCONN));
         }
     });
-    for ino in watched {
+    for &ino in watched.keys() {
         shared.device.drop_pages(ino, WHOLE_FILE);
     }
+    await_readers(watched.into_values().flat_map(|watch| watch.readers), LAPSE_DRAIN_TIME_MAX);
     // Each read must now ask, and so fail. Only after the pages have gone, or their padding would show.
     for ino in being_read {
-        shared.device.raise_size(ino, ENDLESS_BYTES);
+        shared.device.raise_size(ino, INFLATED_BYTES);
     }
     // A thread that is still in a notice needs the refuser too.
     while shared.threads.busy() > 0 {
@@ -86,55 +94,55 @@ fn come_first() {
 
 impl Shared {
     /// Returns the files that were being watched when the node ended, and those that were open for reading.
-    fn obey(self: &Arc<Self>) -> io::Result<(BTreeSet<Ino>, Vec<Ino>)> {
+    fn obey(self: &Arc<Self>) -> io::Result<(BTreeMap<Ino, Watch>, Vec<Ino>)> {
         let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK)?;
-        let (mut watched, mut drop_at, mut register) = (BTreeSet::new(), Instant::default(), None);
-        let mut packet = vec![0; ORDER_BYTES_MAX];
+        let (mut watched, mut register, mut packet) = (BTreeMap::new(), None, vec![0; ORDER_BYTES_MAX]);
+        // The files that were open for reading when the deadline passed. The node moves the deadline before it adds a
+        // file, and counts on every order that it has sent in time. So the orders are read after the list, all of them.
+        let mut lapsing = None;
         loop {
             let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
-            rustix::io::retry_on_intr(|| event::poll(&mut ready, None))?;
+            let patience = lapsing.is_some().then(Timespec::default);
+            if rustix::io::retry_on_intr(|| event::poll(&mut ready, patience.as_ref()))? == 0 {
+                self.lapse(watched.clone(), lapsing.take().unwrap_or_default());
+                continue;
+            }
             if rustix::io::read(&timer, &mut [0; 8]).is_ok() {
-                self.lapse(watched.clone());
+                lapsing = Some(register.map(register::read).unwrap_or_default());
                 continue;
             }
             let Ok(len @ 1..) = rustix::io::read(&self.socket, &mut packet) else {
                 return Ok((watched, register.map(register::read).unwrap_or_default()));
             };
             match codec::decode(&packet[..len]).map_err(io::Error::other)? {
-                Order::Register(descriptor) => register = Some(descriptor),
-                Order::DropAt(at) => {
-                    // Setting the timer would hide that it has just run out.
-                    if drop_at <= larkfs_runtime::now() {
-                        self.lapse(watched.clone());
-                    }
-                    drop_at = at;
+                Order::Register { descriptor, mount } => {
+                    register = Some(descriptor);
+                    self.threads.spawn(move || prepare(mount.as_ref()));
+                }
+                Order::Deadline(at) => {
+                    lapsing = None;
                     set_timer(&timer, at)?;
                 }
-                Order::Watch(ino) => {
-                    watched.insert(ino);
-                    if drop_at <= larkfs_runtime::now() {
-                        self.lapse(BTreeSet::from([ino]));
-                    }
+                Order::EndLapse { ticket } => {
+                    *self.lapses_ended.write().unwrap_or_else(PoisonError::into_inner) += 1;
+                    self.answer(ticket, ());
                 }
+                Order::Watch(ino, watch) => drop(watched.insert(ino, watch)),
                 Order::Unwatch(ino) => drop(watched.remove(&ino)),
-                Order::DropPages { ticket, ino } => {
-                    self.carry_out(ticket, move |device| device.drop_pages(ino, WHOLE_FILE))
+                Order::DropPages { ticket, ino, ranges, readers } => self.carry_out(ticket, move |device| {
+                    ranges.into_iter().for_each(|range| device.drop_pages(ino, range));
+                    await_readers(readers, DRAIN_TIME_MAX);
+                }),
+                Order::RaiseSize { ticket, ino, size } => {
+                    let shared = self.clone();
+                    self.carry_out(ticket, move |_| shared.raise_size(ino, size))
                 }
-                // A last page is padded with zeroes, which a larger size would turn into contents. One
-                // can be there from before the growth, and again if the file has shrunk since.
-                Order::Grow { ticket, ino, size } => self.carry_out(ticket, move |device| {
-                    device.drop_pages(ino, WHOLE_FILE);
-                    device.raise_size(ino, size);
-                    device.drop_pages(ino, WHOLE_FILE);
-                }),
-                Order::Renew { ticket, mount, ino } => self.carry_out(ticket, move |_| {
-                    let _inode_or_mount_is_gone = renew(mount.as_ref(), ino);
-                }),
+                Order::Renew { ticket, mount, ino } => {
+                    self.carry_out(ticket, move |_| renew(mount.as_ref(), ino).is_ok())
+                }
                 Order::Shorten { ticket, mount, ino, size } => {
                     let shared = self.clone();
-                    self.carry_out(ticket, move |_| {
-                        let _inode_or_mount_is_gone = shorten(&shared.threads, mount.as_ref(), ino, size);
-                    })
+                    self.carry_out(ticket, move |_| shorten(&shared.threads, mount.as_ref(), ino, size))
                 }
                 Order::LookOut(lookout) => {
                     let shared = self.clone();
@@ -161,17 +169,51 @@ impl Shared {
         work: impl FnOnce(&Device) -> T + Send + 'static,
     ) {
         let shared = self.clone();
+        self.threads.spawn(move || shared.answer(ticket, work(&shared.device)));
+    }
+
+    fn answer(&self, ticket: u64, result: impl Serialize) {
+        let _node_may_be_gone =
+            rustix::net::send(&self.socket, &codec::encode(&(ticket, result)), SendFlags::NOSIGNAL);
+    }
+
+    /// The kernel raises the size before it locks the new last page, so there is no need to wait for that page.
+    fn raise_size(self: &Arc<Self>, ino: Ino, size: u64) {
+        let _voids_smaller_answers = self.device.expire_attrs(ino);
+        let shared = self.clone();
+        Notice::start(&self.threads, move || shared.device.raise_size(ino, size)).await_end_or_page();
+    }
+
+    /// Drops the pages, and then inflates the files. In the other order, the padding of their last pages would show.
+    fn lapse(self: &Arc<Self>, watched: BTreeMap<Ino, Watch>, being_read: Vec<Ino>) {
+        let lapse = *self.lapses_ended.read().unwrap_or_else(PoisonError::into_inner);
+        let (with_pages, without): (Vec<_>, Vec<_>) =
+            being_read.into_iter().partition(|ino| watched.contains_key(ino));
+        let shared = self.clone();
+        self.threads.spawn(move || without.into_iter().for_each(|ino| shared.inflate(ino, lapse)));
+        let (shared, dropper) = (self.clone(), self.clone());
         self.threads.spawn(move || {
-            let answer = codec::encode(&(ticket, work(&shared.device)));
-            let _node_may_be_gone = rustix::net::send(&shared.socket, &answer, SendFlags::NOSIGNAL);
+            let drop_pages = move |ino, range| dropper.device.drop_pages(ino, range);
+            drop_around_fills(&shared.threads, watched.keys().copied(), drop_pages);
+            await_readers(watched.values().flat_map(|watch| watch.readers.clone()), LAPSE_DRAIN_TIME_MAX);
+            for ino in with_pages {
+                let (inflater, writable_end) = (shared.clone(), watched[&ino].writable_end);
+                match writable_end {
+                    // A dirty page stays until the node has taken its bytes.
+                    Some(page) => shared.threads.spawn(move || {
+                        inflater.device.drop_pages(ino, page..page + PAGE_BYTES);
+                        inflater.inflate(ino, lapse);
+                    }),
+                    None => inflater.inflate(ino, lapse),
+                }
+            }
         });
     }
 
-    fn lapse(self: &Arc<Self>, files: BTreeSet<Ino>) {
-        if !files.is_empty() {
-            let (shared, dropper) = (self.clone(), self.clone());
-            let drop_pages = move |ino, range| dropper.device.drop_pages(ino, range);
-            self.threads.spawn(move || drop_around_fills(&shared.threads, files, drop_pages));
+    fn inflate(self: &Arc<Self>, ino: Ino, lapse: u64) {
+        let ended = self.lapses_ended.read().unwrap_or_else(PoisonError::into_inner);
+        if *ended == lapse {
+            self.raise_size(ino, INFLATED_BYTES);
         }
     }
 }

@@ -1,18 +1,26 @@
 //! Asking for an inode's attributes through the mount, until the kernel keeps an answer.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use larkfs_base::Ino;
-use rustix::fs::{self, AtFlags, FileType, StatxFlags};
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, StatxFlags};
+use rustix::thread::{CapabilitySet, capabilities};
+use serde::{Deserialize, Serialize};
 
+use super::notice::Notice;
 use super::threads::Threads;
 
+/// The hidden directory at the top of the mount (see `calls/by_number.rs`). No real name is as long.
+pub(crate) const BY_NUMBER_NAME: [u8; 256] = [b'#'; 256];
+/// Far more of the guard's answers than other calls can overtake in a row, with writes held back.
+const ANSWERS_MAX: u32 = 32;
 /// The kernel keeps no answer at all while the file is being truncated.
 const RETRY_PAUSE: Duration = Duration::from_micros(100);
 
@@ -28,35 +36,71 @@ struct Seen {
     times: [(i64, u32); 2],
 }
 
-pub(super) fn renew(mount: &Path, ino: Ino) -> io::Result<()> {
-    ask_until_kept(&open_by_number(mount, ino)?)
+/// How an attempt to lower the kernel's size of a file has ended.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Shortening {
+    /// The size is no larger than was asked for, or is that of a later answer.
+    Done,
+    /// The kernel has kept none of many answers.
+    Ignored,
+    /// The kernel has kept a smaller size, but that has been raised again.
+    Overtaken,
+    Unreachable,
 }
 
-/// Returns once the kernel takes the file to be no longer than `size`, or has kept a later answer.
-pub(super) fn shorten(threads: &Threads, mount: &Path, ino: Ino, size: u64) -> io::Result<()> {
-    let inode = Arc::new(open_by_number(mount, ino)?);
-    let is_short = || io::Result::Ok(look(&inode, KERNELS_COPY)?.size <= size);
-    if is_short()? {
-        return Ok(());
+pub(crate) fn is_privileged() -> bool {
+    capabilities(None).is_ok_and(|ours| ours.effective.contains(CapabilitySet::DAC_READ_SEARCH))
+}
+
+/// Has the kernel cache the hidden directory, before any caller can be waiting for that.
+pub(super) fn prepare(mount: &Path) {
+    if !is_privileged() {
+        let _or_it_is_found_later = mount.join(OsStr::from_bytes(&BY_NUMBER_NAME)).metadata();
+    }
+}
+
+pub(super) fn renew(mount: &Path, ino: Ino) -> io::Result<()> {
+    let inode = find(mount, ino)?;
+    while !is_kept(&inode)? {
+        thread::sleep(RETRY_PAUSE);
+    }
+    Ok(())
+}
+
+pub(super) fn shorten(threads: &Threads, mount: &Path, ino: Ino, size: u64) -> Shortening {
+    let Ok(inode) = find(mount, ino).map(Arc::new) else { return Shortening::Unreachable };
+    let is_short = || look(&inode, KERNELS_COPY).is_ok_and(|seen| seen.size <= size);
+    if is_short() {
+        return Shortening::Done;
     }
     // Whoever brings a new size sets it, and then waits for the very fill that is waiting for us.
-    let has_ended = Arc::new(AtomicBool::new(false));
-    let (asked, ended) = (inode.clone(), has_ended.clone());
-    threads.spawn(move || {
-        let _inode_or_mount_is_gone = ask_until_kept(&asked);
-        ended.store(true, Ordering::Relaxed);
+    let (asked, (report, outcome)) = (inode.clone(), mpsc::channel());
+    let asking = Notice::start(threads, move || {
+        let first_decisive = (0..ANSWERS_MAX).find_map(|_| match is_kept(&asked) {
+            Ok(true) => Some(Shortening::Done),
+            Ok(false) => {
+                thread::sleep(RETRY_PAUSE);
+                None
+            }
+            Err(_) => Some(Shortening::Unreachable),
+        });
+        let _nobody_may_be_waiting = report.send(first_decisive.unwrap_or(Shortening::Ignored));
     });
-    while !is_short()? && !has_ended.load(Ordering::Relaxed) {
-        thread::sleep(RETRY_PAUSE);
-    }
-    Ok(())
+    asking.await_end_or_page();
+    if is_short() { Shortening::Done } else { outcome.try_recv().unwrap_or(Shortening::Overtaken) }
 }
 
-fn ask_until_kept(inode: &OwnedFd) -> io::Result<()> {
-    while look(inode, NODES_ANSWER)? != look(inode, KERNELS_COPY)? {
-        thread::sleep(RETRY_PAUSE);
+/// Asks the node once, and says whether the kernel's copy then agrees with the answer.
+fn is_kept(inode: &OwnedFd) -> io::Result<bool> {
+    Ok(look(inode, NODES_ANSWER)? == look(inode, KERNELS_COPY)?)
+}
+
+fn find(mount: &Path, ino: Ino) -> io::Result<OwnedFd> {
+    if is_privileged() {
+        return open_by_number(mount, ino);
     }
-    Ok(())
+    let path = mount.join(OsStr::from_bytes(&BY_NUMBER_NAME)).join(ino.0.to_string());
+    Ok(fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
 }
 
 fn look(inode: &OwnedFd, at: AtFlags) -> io::Result<Seen> {

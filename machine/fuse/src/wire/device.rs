@@ -5,7 +5,7 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
-use larkfs_base::{Ino, Instant, Rope};
+use larkfs_base::{Ino, Instant};
 use rustix::buffer::spare_capacity;
 use rustix::event::{self, PollFd, PollFlags, Timespec};
 use rustix::io::{Errno, Result};
@@ -60,6 +60,7 @@ impl Device {
     pub fn reply(&self, unique: u64, reply: Result<Reply>) {
         let written = match reply {
             Err(errno) => self.write(unique, -errno.raw_os_error(), &Reply::default(), None),
+            Ok(reply) if reply.is_sent => Ok(()),
             Ok(mut reply) => match self.write(unique, 0, &reply, reply.write_by) {
                 Err(Errno::TIMEDOUT) => {
                     reply.zero_timeouts();
@@ -76,8 +77,8 @@ impl Device {
     }
 
     /// Fails with `TIMEDOUT`, and leaves the request open, if it is too late.
-    pub fn reply_by(&self, deadline: Instant, unique: u64, data: Rope) -> Result<()> {
-        self.write(unique, 0, &Reply::data(data), Some(deadline))
+    pub fn reply_by(&self, deadline: Instant, unique: u64, reply: &Reply) -> Result<()> {
+        self.write(unique, 0, reply, Some(reply.write_by.map_or(deadline, |own| own.min(deadline))))
     }
 
     /// Never blocks. Fails with `NOENT` if the kernel does not have the inode.

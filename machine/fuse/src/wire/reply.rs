@@ -14,6 +14,7 @@ pub(crate) struct Reply {
     /// The timeouts count from the moment of writing, and so are true only until then.
     pub(super) write_by: Option<Instant>,
     watched: Option<Arc<()>>,
+    pub(super) is_sent: bool,
 }
 
 impl Reply {
@@ -23,6 +24,11 @@ impl Reply {
 
     pub fn data(data: Rope) -> Reply {
         Reply { data, ..Reply::default() }
+    }
+
+    /// Stands for a reply that has been written already.
+    pub fn sent() -> Reply {
+        Reply { is_sent: true, ..Reply::default() }
     }
 
     pub fn len(&self) -> usize {

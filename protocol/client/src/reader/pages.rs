@@ -38,8 +38,13 @@ impl Reader {
             }
             let bytes = self.read_as(Destination::PageCache, &opened, offset, len).await?;
             if self.session.lend_pages(ino, since) {
+                let end = offset + bytes.len() as u64;
                 if bytes.len() < len {
-                    opened.file().kernel_size.update(|size| size.min(offset + bytes.len() as u64));
+                    opened.file().kernel_size.update(|size| size.min(end));
+                }
+                // The file's growth can be seen here before its recall comes.
+                if !bytes.is_empty() && self.files.is_behind(ino, end) {
+                    self.session.grow(ino, end);
                 }
                 return Ok(bytes);
             }

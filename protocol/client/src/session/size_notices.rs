@@ -52,15 +52,19 @@ impl Session {
         Stat { keep_until: is_current.then(|| self.lend(&Token::Inode(ino))).flatten(), ..stat }
     }
 
+    pub async fn follow_size(&self, ino: Ino) -> Result<()> {
+        if self.0.files.is_read(ino) {
+            self.grow(ino, self.confirm_open(&self.0.files.count_open(ino)).await?.size);
+            self.wait_for_pages(ino).await;
+        }
+        Ok(())
+    }
+
     /// Under a new lease, no manager knows what is open here.
     pub(super) fn follow_sizes_anew(&self) {
         for ino in self.0.files.all().iter().map(|file| file.ino).filter(|&ino| self.0.files.is_read(ino)) {
-            let (session, open) = (self.clone(), self.0.files.count_open(ino));
-            self.host().spawn(async move {
-                if let Ok(attr) = session.confirm_open(&open).await {
-                    session.grow(ino, attr.size);
-                }
-            });
+            let session = self.clone();
+            self.host().spawn(async move { _ = session.follow_size(ino).await });
         }
     }
 }

@@ -1,0 +1,80 @@
+# Copies that stopped short, and zeroes that nobody wrote
+
+**Problem.** `sendfile`, `splice`, `copy_file_range` and mappings go by the kernel's size of a file, and ask nobody. On a stopped or cut-off node they
+ended at the old size, with success. And with no fault at all they could show the zeroes that pad a last page. Both were documented gaps, and the second
+was thought rare. It was not: `zeroes.py` got thousands of calls with zeroes in two seconds. Figures are from Linux 7.3, on a very busy host.
+
+## A node that hears no recall
+| Option | |
+|---|---|
+| Refuse fills for `sendfile` | It breaks web servers, and at the old end the kernel asks for no fill |
+| Raise the size by one byte at a lapse | A copy that starts past the old end, or a mapping, still fails |
+| Abort the connection | It drops no page, and ends every program |
+| **Raise it enormously, and lower it again afterwards** | Chosen (`lapses.rs`) |
+
+[mount.md](mount.md) rejected this because only a short read could lower the size again. Since then the guard has learnt to make the kernel keep an
+answer, and a short fill waits for that. The guard inflates files in silence. It reads all its orders before it acts, so the node can tell from its own
+clock whether it may have. Answers that would undo the inflation, or show it to `lseek`, are written before the guard's deadline or made again.
+
+The price is paid by appenders. The kernel takes an append's offset from the inflated size. We recognise that offset and place the bytes at the end, but
+the descriptor's position is then near 2^63, and `ulimit -f` refuses the write. The guard could prevent that by holding the inode's lock, but it cannot
+reach an inode while the node is stopped. Leaving such files alone would have let copies of them stop short.
+
+A dirty last page cannot be dropped without the node. Inflating its file would show the padding even if nobody had changed the file, so that file waits.
+
+## Zeroes
+We first made one change: a short fill no longer gives way by showing its padding. Drops go round the held fill, which reads its bytes again afterwards.
+Then we ran appends, truncations, `utime` and `stat` from three nodes against three senders, and traced each failure. Every one was a new way:
+
+| The kernel | So |
+|---|---|
+| Clears the rest of the new last page when it takes a smaller size, while a pipe may hold that page | An answer that disagrees with the cached pages is voided until they are dropped (`pages.rs`) |
+| Does that clearing *after* it has set the size, with no lock, and may wait in between for a fill that by then holds new bytes | Nothing raises the size until that caller has finished (`pages/trims.rs`) |
+| Raises the size after a `write` only once it has dropped the written pages, so a writer that is blocked has not finished | A fill waits for that writer, or fails if the writer waits for the fill (`copies/extensions.rs`) |
+| Clears the last page from *its own* old size when `SETATTR` or `fallocate` extends a file (newer kernels) | No fill brings bytes past the kernel's size, and the answer to a change waits for notices of growth |
+| Lets `sendfile` keep a padded page while it sleeps on the next one | A fill past a padded page is answered at once |
+| Reads the size a few instructions after it has found the page | Before a padded page's file grows, its readers must each have slept or run (`guard/drain.rs`) |
+
+Calls with zeroes in 8 to 20 s of that load: 6,303 after the first change, then 698, 2,642, 7,708, 1 and 0. The load varied, and one bad page is seen by
+thousands of calls, so only the last figure means much.
+
+Our wrong turns:
+- We let a fill cut back a notice of growth that had become too large. That was needless once the notice no longer waited for its page.
+- We took a guard thread in state `D` to be waiting for a page. A new thread is also in that state while it gets its memory.
+- We removed the guard's shortcut to attributes (`peek`), and had to put it back: growth waits for a caller, that for a fill, and the fill for the guard.
+- We removed the drop that used to follow each notice of growth. A slow notice could then land after a later truncation, unknown to the ledger, and
+  `overtaken.py` failed (19 of 6,445 turns). The ledger now doubts the size after such a notice (0 of 6,624).
+- We used to give the answer to a truncation the size of the last notice. If that notice was obsolete, the kernel waited for a fill that could not be answered.
+
+Where the kernel waits for a fill that cannot be answered safely, the fill fails with `EINTR`. The kernel tries a failed read-ahead again by itself.
+
+The drain follows the processes that have opened the file or asked for a page, and their descendants. Looking at every thread of the machine would be exact,
+but costs tens of milliseconds for each append. It gives up after a second, or any user could stall other machines with a thread that never runs.
+Linux 6.12.124 has the real cure, which this 7.3 lacks: `splice` from a direct-I/O file leaves the page cache alone.
+
+## A node that is not root
+Its guard cannot open an inode by number, so it had none of this. [kernel-copies.md](kernel-copies.md) rejected a secret name, which would take the top
+directory's lock and would move directories. A secret *directory*, which the kernel keeps and which holds only files, has neither fault
+(`calls/by_number.rs`). Its name is longer than any real one. The rights of directories remain a gap on such a node.
+
+## What Linux does not allow
+**Node and guard both killed.** Notices need a descriptor of the connection, and the last one has gone. We killed both under two programs that had a page
+mapped, and tried as root to make `sendfile` stop returning that page:
+
+| Tried | Result |
+|---|---|
+| Opening the file again through `/proc` | `ENOTCONN` |
+| `POSIX_FADV_DONTNEED`, `MADV_PAGEOUT` | The page stays, because it is mapped |
+| `umount -fl` | The page stays |
+| A new `mmap` of the program's own descriptor | The page goes |
+
+A restarted node could do the last by taking descriptors out of other processes, but a mapping needs no descriptor, and seconds would have passed by then.
+
+**Both frozen, or the machine asleep** (reasoned). A load from a mapped page runs no kernel code, and pages have no timeout, so only a running process can
+take them away. On waking, programs and the guard are thawed together. Dropping the pages before sleep does not help unless refills wait, and a thread that
+waits for FUSE cannot be frozen, so the machine would refuse to sleep.
+
+**Killing a program inside `mmap`.** Its stack is `fuse_file_mmap`, `invalidate_inode_pages2_range`, `folio_wait_bit_common`, and it was still there 3 s after
+`SIGKILL`. Only ending the other program's fill frees the page. If we fail that fill, the other program asks again at once and locks the page again; after
+the third failure it gets `SIGBUS`. We will not crash a render in order to kill something else. The wait belongs to direct-I/O handles only, so it will go
+for files that are read through the page cache.

@@ -1,0 +1,85 @@
+//! Requests that fill the kernel's page cache.
+
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use larkfs_client::Handle;
+use rustix::io::Errno;
+
+use super::Server;
+use crate::copies::Impasse;
+use crate::wire::abi::ReadIn;
+use crate::wire::{Reply, Request};
+
+impl Server {
+    /// A fill that lies wholly past a padded page is answered at once, as empty. Its reader may have taken that padded
+    /// page too, and would keep it for as long as it waits, out of sight of the guard that has to wait for it.
+    pub(super) async fn fill_pages(&self, request: &Request, read: ReadIn) {
+        let ino = request.ino();
+        self.copies.heard_from(ino, request.header.pid);
+        let _unanswered = self.pages.begin_fill(ino);
+        loop {
+            let is_past_end = || self.copies.is_no_longer_than(ino, read.offset, None);
+            let past_end = pin!(self.pages.await_padding_before(ino, read.offset, is_past_end));
+            if let Either::Right(_) = select(past_end, pin!(self.fill_from_file(request, read))).await {
+                return;
+            }
+            let deadline = self.lapses.fill_deadline().await;
+            if !self.lapses.is_inflated(ino) && is_past_end() {
+                self.pages.admit_fill(ino, read.offset..u64::MAX, read.offset);
+                // No token covers these zeroes.
+                self.pages.begin_drop(ino);
+                if self.reply_by(deadline, request.header.unique, Reply::default()).await.is_none() {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// A failed fill can crash the program that touched the page, so this waits out a lapse.
+    async fn fill_from_file(&self, request: &Request, read: ReadIn) {
+        let (unique, ino) = (request.header.unique, request.ino());
+        let asked = read.offset..read.offset.saturating_add(read.size.into());
+        let (mut held, mut raised_to, mut is_unreachable) = (None, 0, false);
+        loop {
+            if self.lapses.is_inflated(ino) {
+                // Deflating the file may wait for its pages to be dropped.
+                let _held = self.pages.hold(ino, asked.clone());
+                self.lapses.await_deflation(ino).await;
+            }
+            let deadline = self.lapses.fill_deadline().await;
+            self.pages.watch(ino, request.header.pid).await;
+            let data = match self.client.fill_pages(Handle(read.fh), read.offset, read.size as usize).await {
+                Ok(data) => data,
+                Err(error) => return self.reply(unique, Err(error.into())),
+            };
+            let end = read.offset + data.len() as u64;
+            if self.lapses.is_inflated(ino) {
+                continue;
+            }
+            let hold = || self.copies.hold_fill(ino, asked.clone());
+            if let Some(size) = self.copies.growing_to(ino).filter(|_| end > raised_to) {
+                // No page may have contents past the kernel's size. Newer kernels clear them when a call extends the file.
+                held.get_or_insert_with(hold);
+                self.copies.await_growth(ino).await;
+                raised_to = size;
+            } else if end < asked.end && !is_unreachable && !self.copies.may_pad(ino, end, held.as_ref()) {
+                match self.copies.shorten(held.get_or_insert_with(hold), end).await {
+                    Ok(()) => {}
+                    // The mount has been detached. The kernel then nearly always takes the end from the fill.
+                    Err(Impasse::Unreachable) if !self.lapses.has_inflated_any() => is_unreachable = true,
+                    Err(Impasse::Unreachable) => return self.reply(unique, Err(Errno::IO.into())),
+                    Err(Impasse::Deadlock) => {
+                        self.host.meters().add("mount_fills_failed", 1);
+                        return self.reply(unique, Err(Errno::INTR.into()));
+                    }
+                }
+            } else if self.pages.admit_fill(ino, asked.clone(), end) {
+                held = None;
+                if self.reply_by(deadline, unique, Reply::data(data)).await.is_none() {
+                    return;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Notices of growth, and what else is known to be changing the kernel's size of a file.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkfs_base::{Ino, Instant};
+use larkfs_client::Attr;
+use larkfs_host::Signal;
+
+use super::{Copies, HOLD_MAX, Need};
+
+/// A file may never stop growing. The answer then takes the size of the last notice, which is safe but slower.
+const FETCHES_MAX: usize = 3;
+/// A notice can be waiting for a dirty page, and that page for the very truncation that is to be answered.
+const FETCH_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// A notice of growth that the kernel has not finished with.
+struct Growth {
+    ino: Ino,
+    size: u64,
+    /// False while it waits for callers that may themselves be waiting for a fill.
+    is_due: Cell<bool>,
+}
+
+/// A file's calls during which the kernel keeps no answer about it. It lets only one run at a time.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Resizes {
+    pub count: u64,
+    pub is_unanswered: bool,
+}
+
+/// What is changing the kernel's sizes.
+#[derive(Default)]
+pub(super) struct SizeChanges {
+    growths: RefCell<Vec<Rc<Growth>>>,
+    grown: Signal,
+    resizes: RefCell<BTreeMap<Ino, Resizes>>,
+}
+
+impl Copies {
+    /// Makes the kernel take a file to be at least `size` long. If it has shrunk again, a fill will find that out.
+    pub async fn grow(&self, ino: Ino, size: u64) {
+        let (SizeChanges { growths, grown, .. }, growth) =
+            (&self.size_changes, Rc::new(Growth { ino, size, is_due: false.into() }));
+        growths.borrow_mut().push(growth.clone());
+        scopeguard::defer! {
+            growths.borrow_mut().retain(|other| !Rc::ptr_eq(other, &growth));
+            grown.notify();
+        }
+        let limit = self.host.now() + HOLD_MAX;
+        loop {
+            self.pages.await_trims(ino, size).await;
+            growth.is_due.set(true);
+            self.pages.drop_padding(ino, size).await;
+            // Smaller answers to questions are void from now on, but the answer to a change cannot be.
+            if !self.pages.is_being_trimmed(ino, size) || self.host.now() > limit {
+                break;
+            }
+            growth.is_due.set(false);
+            grown.notify();
+        }
+        self.ledger.borrow_mut().note_growth(ino, size, self.host.now());
+        self.allow_size(ino, size);
+        self.await_imposed(ino, |entry| entry.size.last_shown < size).await;
+        self.extended(ino, size);
+        self.host.meters().add("mount_sizes_raised", 1);
+        self.guard.raise_size(ino, size).await;
+        // A truncation that has been answered meanwhile may have reached the kernel before the notice, or after it.
+        if self.entry(ino).is_some_and(|entry| entry.size.last_shown < size) {
+            self.ledger.borrow_mut().doubt_size(ino);
+        }
+        self.allow_size(ino, size);
+    }
+
+    /// For the answer to a change that `began` then. A notice since then may be older or newer than the change, so the
+    /// attributes are fetched again, which also waits for that notice. Returns them with the time from which they date.
+    pub(super) async fn with_latest_size(&self, mut attr: Attr, mut began: Instant) -> (Attr, Instant) {
+        for _ in 0..FETCHES_MAX {
+            let now = self.host.now();
+            if self.ledger.borrow().growth_since(attr.ino, began).is_none() {
+                break;
+            }
+            match self.host.timeout(FETCH_TIME_MAX, self.client.getattr(attr.ino)).await {
+                Ok(Ok(stat)) => (attr, began) = (stat.attr, now),
+                Ok(Err(_)) | Err(_) => break,
+            }
+        }
+        (attr, began)
+    }
+
+    /// The largest size to which a notice is raising the file.
+    pub fn growing_to(&self, ino: Ino) -> Option<u64> {
+        self.size_changes
+            .growths
+            .borrow()
+            .iter()
+            .filter(|it| it.ino == ino && it.is_due.get())
+            .map(|it| it.size)
+            .max()
+    }
+
+    /// Waits for the file's notices that are under way now.
+    pub async fn await_growth(&self, ino: Ino) {
+        let SizeChanges { growths, grown, .. } = &self.size_changes;
+        let begun: Vec<_> = growths.borrow().iter().filter(|it| it.ino == ino).map(Rc::downgrade).collect();
+        grown
+            .wait_until(|| begun.iter().all(|growth| growth.upgrade().is_none_or(|it| !it.is_due.get())))
+            .await;
+    }
+
+    /// Whether a notice or a write is about to raise the kernel's size past `size`.
+    pub fn is_outgrown(&self, ino: Ino, size: u64) -> bool {
+        self.growing_to(ino) > Some(size) || self.is_extending(ino, size)
+    }
+
+    /// Whether the kernel's size could change if it kept `attr`.
+    pub fn may_resize(&self, attr: &Attr) -> bool {
+        !self.has(attr, Need::Size) || self.extensions.borrow().contains_key(&attr.ino)
+    }
+
+    /// Once it is certain that the kernel will raise the size.
+    pub fn extended(&self, ino: Ino, size: u64) {
+        self.ledger.borrow_mut().extend(ino, size);
+        self.allow_size(ino, size);
+    }
+
+    /// After something may have set the kernel's size to anything.
+    pub fn doubt_size(&self, ino: Ino) {
+        self.ledger.borrow_mut().doubt_size(ino);
+        self.allow_size(ino, u64::MAX);
+    }
+
+    pub(super) fn allow_size(&self, ino: Ino, size: u64) {
+        self.ledger.borrow_mut().allow_size(ino, size);
+        self.note_size_for_fills(ino, size);
+    }
+
+    pub(super) fn note_size_for_fills(&self, ino: Ino, size: u64) {
+        self.fills.borrow().iter().filter(|fill| fill.ino == ino).for_each(|fill| fill.note_size(size));
+    }
+
+    /// Lasts until the result is dropped.
+    pub fn begin_resizing(&self, ino: Ino) -> impl Drop {
+        let resizes = &self.size_changes.resizes;
+        let Resizes { count, .. } = self.resizes(ino);
+        resizes.borrow_mut().insert(ino, Resizes { count: count + 1, is_unanswered: true });
+        scopeguard::guard((), move |()| match self.pages.is_open(ino) {
+            true => _ = resizes.borrow_mut().insert(ino, Resizes { count: count + 1, is_unanswered: false }),
+            false => _ = resizes.borrow_mut().remove(&ino),
+        })
+    }
+
+    pub(super) fn resizes(&self, ino: Ino) -> Resizes {
+        self.size_changes.resizes.borrow().get(&ino).copied().unwrap_or_default()
+    }
+
+    /// After the file's last handle has been closed.
+    pub fn closed(&self, ino: Ino) {
+        self.extensions.borrow_mut().remove(&ino);
+        if !self.resizes(ino).is_unanswered {
+            self.size_changes.resizes.borrow_mut().remove(&ino);
+        }
+    }
+}

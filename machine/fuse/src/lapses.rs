@@ -1,0 +1,206 @@
+//! What happens to open files when the lease is about to lapse, and how that is undone.
+//!
+//! No recall reaches a node that is stopped or cut off, and the kernel asks nobody about a cached page or about the
+//! end of a file. So the guard has a deadline, which each renewal of the lease moves on. If the deadline passes, the
+//! guard drops all pages, and *inflates* every file that is open for reading to [`INFLATED_BYTES`]. Every copy and
+//! mapping then has to ask for a page, and waits.
+//!
+//! The guard does not report that. It reads all its orders before it acts on a deadline, so the node can tell by its
+//! own clock which files may have been inflated. Their size stays as it is until their managers again send notices
+//! of growth, and is then put right.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use larkfs_base::{Ino, Instant, lease_times};
+use larkfs_client::Client;
+use larkfs_host::{Budget, Host, Signal, Task};
+use larkfs_map::View;
+
+use crate::copies::Copies;
+use crate::guard::{Guard, INFLATED_BYTES};
+
+/// The time that a caller has to take in an answer which inflation would spoil.
+const DELIVERY_TIME: Duration =
+    lease_times::KERNEL_GRANT_LEFT_MIN.saturating_sub(lease_times::KERNEL_DROP_LEAD);
+/// Far more than can be appended to a file while the kernel takes it to be inflated.
+const APPENDED_BYTES_MAX: u64 = 1 << 40;
+/// Each takes one of the guard's threads.
+const RENEWALS_AT_ONCE_MAX: usize = 8;
+
+/// The guard's deadline, and the files that it may have inflated.
+pub(crate) struct Lapses {
+    host: Host,
+    view: View,
+    client: Client,
+    guard: Rc<Guard>,
+    copies: Rc<Copies>,
+    /// The last that the guard has been sent.
+    deadline: Cell<Instant>,
+    /// The last deadline that was found to have passed.
+    missed: Cell<Instant>,
+    /// The files whose size must be left alone, each with the deadline that it last missed.
+    inflated: RefCell<BTreeMap<Ino, Instant>>,
+    has_inflated_any: Cell<bool>,
+    deflated: Signal,
+    renewals: Budget,
+    /// Tells the guard of each renewal of the lease, while any file is open for reading.
+    herald: RefCell<Option<Task>>,
+}
+
+impl Lapses {
+    pub fn new(view: &View, client: &Client, guard: Rc<Guard>, copies: Rc<Copies>) -> Rc<Lapses> {
+        Rc::new(Lapses {
+            host: view.host().clone(),
+            view: view.clone(),
+            client: client.clone(),
+            guard,
+            copies,
+            deadline: Cell::default(),
+            missed: Cell::default(),
+            inflated: RefCell::default(),
+            has_inflated_any: Cell::new(false),
+            deflated: Signal::default(),
+            renewals: Budget::new(RENEWALS_AT_ONCE_MAX),
+            herald: RefCell::default(),
+        })
+    }
+
+    /// Whether [`Lapses::opened_for_reading`] would end at once.
+    pub fn has_time_left(&self) -> bool {
+        self.host.now() < self.next_deadline()
+    }
+
+    pub async fn opened_for_reading(self: &Rc<Self>, ino: Ino) {
+        self.await_lease(Duration::ZERO).await;
+        // Reads go on without a guard. The herald keeps trying.
+        let is_told = self.move_deadline().now_or_never().is_some();
+        self.guard.opened_for_reading(ino);
+        if !is_told && self.has_passed() {
+            self.note_inflated(ino);
+        }
+        self.herald.borrow_mut().get_or_insert_with(|| {
+            let lapses = self.clone();
+            self.host.spawn_scoped(async move {
+                loop {
+                    let changed = lapses.view.lease_changed().notified();
+                    lapses.move_deadline().await;
+                    changed.await;
+                }
+            })
+        });
+    }
+
+    /// After the file's last handle has been closed.
+    pub fn closed(self: &Rc<Self>, ino: Ino) {
+        if self.guard.closed(ino) && self.has_passed() {
+            self.note_inflated(ino);
+        }
+        if !self.guard.has_readers() {
+            self.herald.take();
+        }
+    }
+
+    /// Waits until pages may be filled, and says by when that must be done.
+    pub async fn fill_deadline(self: &Rc<Self>) -> Instant {
+        self.await_lease(Duration::ZERO).await;
+        self.move_deadline().await;
+        self.deadline.get()
+    }
+
+    /// Waits until the kernel may be given a size of `ino`. If inflation could follow, says by when to give it.
+    pub async fn size_deadline(self: &Rc<Self>, ino: Ino) -> Option<Instant> {
+        loop {
+            self.await_deflation(ino).await;
+            if !self.guard.is_open_for_reading(ino) {
+                return None;
+            }
+            self.await_lease(DELIVERY_TIME).await;
+            self.move_deadline().await;
+            if !self.is_inflated(ino) {
+                return Some(before(self.deadline.get(), DELIVERY_TIME));
+            }
+        }
+    }
+
+    pub async fn await_deflation(self: &Rc<Self>, ino: Ino) {
+        self.deflated.wait_until(|| !self.is_inflated(ino)).await;
+    }
+
+    pub fn is_inflated(self: &Rc<Self>, ino: Ino) -> bool {
+        self.look_at_clock();
+        self.inflated.borrow().contains_key(&ino)
+    }
+
+    /// Whether the kernel has worked out a write's offset from an inflated size. Only an append does that.
+    pub fn is_inflated_end(self: &Rc<Self>, offset: u64) -> bool {
+        (INFLATED_BYTES..INFLATED_BYTES + APPENDED_BYTES_MAX).contains(&offset) && self.has_inflated_any()
+    }
+
+    pub fn has_inflated_any(self: &Rc<Self>) -> bool {
+        self.look_at_clock();
+        self.has_inflated_any.get()
+    }
+
+    fn next_deadline(&self) -> Instant {
+        let lease = self.view.lease();
+        lease.map(|lease| before(lease.valid_until, lease_times::KERNEL_DROP_LEAD)).unwrap_or_default()
+    }
+
+    async fn await_lease(&self, margin: Duration) {
+        self.view.lease_changed().wait_until(|| self.host.now() + margin < self.next_deadline()).await;
+    }
+
+    async fn move_deadline(self: &Rc<Self>) {
+        let sent = self.guard.set_deadline(|| self.next_deadline()).await;
+        // The order was in time only if the old deadline has still not passed.
+        self.look_at_clock();
+        self.deadline.set(sent);
+    }
+
+    fn has_passed(&self) -> bool {
+        self.host.now() >= self.deadline.get()
+    }
+
+    fn look_at_clock(self: &Rc<Self>) {
+        if self.has_passed() && self.missed.replace(self.deadline.get()) != self.deadline.get() {
+            self.guard.files_open_for_reading().into_iter().for_each(|ino| self.note_inflated(ino));
+        }
+    }
+
+    fn note_inflated(self: &Rc<Self>, ino: Ino) {
+        self.has_inflated_any.set(true);
+        self.copies.doubt_size(ino);
+        if self.inflated.borrow_mut().insert(ino, self.deadline.get()).is_none() {
+            self.host.meters().add("mount_files_inflated", 1);
+            self.host.spawn(self.clone().deflate(ino));
+        }
+    }
+
+    async fn deflate(self: Rc<Self>, ino: Ino) {
+        let missed = || self.inflated.borrow().get(&ino).copied();
+        loop {
+            self.await_lease(Duration::ZERO).await;
+            self.move_deadline().await;
+            let last_missed = missed();
+            let _file_may_be_gone = self.client.follow_size(ino).await;
+            self.guard.end_lapse().await;
+            self.look_at_clock();
+            if missed() == last_missed && !self.has_passed() {
+                break;
+            }
+        }
+        self.copies.doubt_size(ino);
+        self.inflated.borrow_mut().remove(&ino);
+        self.deflated.notify();
+        let _turn = self.renewals.take(1).await;
+        self.copies.renew_if_cached(ino).await;
+    }
+}
+
+fn before(instant: Instant, time: Duration) -> Instant {
+    Instant(instant.0.saturating_sub(time.as_nanos() as u64))
+}
