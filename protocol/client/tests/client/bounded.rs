@@ -81,7 +81,7 @@ fn a_file_of_many_pieces_is_read_overwritten_and_patched() {
 }
 
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes a minute or two"]
 fn so_is_a_file_of_a_million_pieces() {
     overwrite_scattered_file(1_000_000);
 }

@@ -27,6 +27,8 @@ const FETCH_BYTES_MAX: usize = 2 * MIB;
 const READ_AHEAD_ROWS_MIN: usize = 64;
 const READ_AHEAD_ROWS_MAX: usize = 1024;
 const READ_AHEAD_BYTES_MAX: usize = 128 * KIB;
+/// Fetched rows catch up with the writes made meanwhile in steps this large. Small steps might never catch up.
+const REPLAYED_WRITES_PER_STEP: usize = 65_536;
 
 /// A table's cache, and the readers that wait for it to be filled.
 #[derive(Default)]
@@ -224,10 +226,16 @@ impl State {
             }
         };
         // After a slow read there may be many. More can arrive at each pause, but none after the last.
+        let mut replayed = 0;
         for index in 0.. {
             let Some(batch) = applied_meanwhile.borrow().get(index).cloned() else { break };
-            host.charge(Work::RecordsRead(batch.writes().map(|write| fetched.write(write)).count()));
-            host.give_way().await;
+            let writes = batch.writes().map(|write| fetched.write(write)).count();
+            host.charge(Work::Items(writes));
+            replayed += writes;
+            if replayed >= REPLAYED_WRITES_PER_STEP {
+                replayed = 0;
+                host.give_way().await;
+            }
         }
         cache.rows.borrow_mut().absorb(fetched);
         tables.trim_caches();
