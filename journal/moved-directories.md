@@ -56,8 +56,10 @@ directories involved, and the queue drains.
 A node stays on a roll for 60 s after it has found a directory there. The guard reads `/proc/*/cwd` every 25 s, and the node looks up the names
 above each working directory again. `idle.py` moves directories after 460 s of rest.
 
-Two nodes that each move a directory which the other has would wait for each other: each repair needs the mutex that its own node's rename holds. So a node with
-a change of its own under way keeps the other waiting only if a working directory is affected, and for 2 s at most.
+Two nodes that each move a directory which the other has would wait for each other: each repair needs the mutex that its own node's rename holds. I first let
+that wait run to its limit of 2 s whenever a working directory was affected, thinking it rare. Three nodes that shuffled seven directories, with programs working in them, hit the
+limit in a third of their moves, and single calls took over 4 s. Waiting cannot help there, as one side must give way in the end. A node that is itself moving a directory now keeps
+the other waiting for 100 ms at most, and only for a working directory.
 
 ## Results
 | | Before | After |
@@ -73,6 +75,8 @@ of them has just died. If that shows at 600 nodes, the manager could leave out t
 
 ## What is left
 - A node that is stopped or cut off cannot be told, and `getcwd` asks nobody. It gives the old path until a moment after the node is back.
+- A lookup of the old name, between the move and its repair, makes the kernel unhash the dentry. `getcwd` then gives `ENOENT` until the repair ends (3 of 783 calls in that
+  shuffle). Every true answer to such a lookup unhashes it, and the two errors that do not (`EINTR`, `ENOMEM`) reach the program.
 - Only root can read a stack. Another node holds every caller for at most a second, and then gives `ESTALE`. With each node in a process namespace of its own, where it
   sees no caller at all, four scenarios without lock contention and one with little passed. Of two with heavy contention, one got `ESTALE` and the other a late `getcwd`.
   We did not run a node as an ordinary user, because the host's `/dev/fuse` is closed to them. Without `CAP_DAC_READ_SEARCH`, all nine passed.

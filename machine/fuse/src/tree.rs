@@ -43,6 +43,8 @@ const _: () =
     assert!(CONFIRMATION_AGE_MAX.as_secs() + SURVEY_PERIOD.as_secs() < MOVES_ANNOUNCED_FOR.as_secs());
 /// How long another node's `rename` is kept waiting for a repair. The repair goes on afterwards.
 const ANNOUNCEMENT_HOLD_MAX: Duration = Duration::from_secs(2);
+/// The same, while this node is moving a directory itself.
+const MUTUAL_WAIT_MAX: Duration = Duration::from_millis(100);
 const ANNOUNCEMENT_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The kernel's tree of directories, and the repairs to it that are under way.
@@ -59,7 +61,7 @@ pub(crate) struct Tree {
     repair_ended: Signal,
     /// When each directory was last announced. An answer that was on its way then is out of date.
     announced: RefCell<Recent<Ino, Instant>>,
-    /// This node's renames and removals that are waiting for their managers.
+    /// This node's moves and removals of directories that are waiting for their managers, and so for other nodes.
     own_changes: Cell<usize>,
     is_surveying: Cell<bool>,
 }
@@ -160,10 +162,12 @@ impl Tree {
         self.table.borrow_mut().drop_references(ino, references);
     }
 
-    /// Counts a rename or removal as waiting for its manager, until the result is dropped.
-    pub fn begin_own_change(&self) -> impl Drop {
-        self.own_changes.update(|changes| changes + 1);
-        scopeguard::guard((), |()| self.own_changes.update(|changes| changes - 1))
+    /// If the name is a directory's, counts its move or removal as under way until the result is dropped.
+    pub fn begin_own_change(&self, of: &Location) -> impl Drop + use<'_> {
+        let has_double = || self.repairs.borrow().values().any(|it| it.destination.as_ref() == Some(of));
+        let count = usize::from(self.table.borrow().occupant(of).is_some() || has_double());
+        self.own_changes.update(|changes| changes + count);
+        scopeguard::guard((), move |()| self.own_changes.update(|changes| changes - count))
     }
 
     /// The kernel is about to carry out a rename that was made on this node.
@@ -194,12 +198,12 @@ impl Tree {
         self.suspect(ino, moved_to);
         let Some(began) = self.repairs.borrow().get(&ino).map(|repair| repair.began) else { return };
         let needed_repair = async {
-            // A change of this node's holds locks that the repair needs, and may itself be waiting for the other
-            // node's repair. Only `getcwd` needs the repair to end now, so the wait is kept only for its sake.
+            // A move by this node holds locks that the repair needs, and may itself be waiting for the other node's
+            // repair. One of the two must then give way. Only `getcwd` is worth a short wait to see whether it is so.
             while self.host.timeout(ANNOUNCEMENT_LOOK_INTERVAL, self.until_repaired(ino)).await.is_err() {
                 if self.own_changes.get() > 0 {
                     if self.has_working_directory_in(ino).await {
-                        self.until_repaired(ino).await;
+                        let _or_give_way = self.host.timeout(MUTUAL_WAIT_MAX, self.until_repaired(ino)).await;
                     }
                     return;
                 }

@@ -157,10 +157,11 @@ impl Server {
         let name = request.name()?;
         self.require_removable(request.header, request.ino(), &name).await?;
         let (reply, victim) = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
-        let _changing = self.tree.begin_own_change();
         if request.header.opcode == op::RMDIR {
-            self.client.rmdir(request.ino(), &name).await?;
-            self.tree.removed(&Location { parent: request.ino(), name });
+            let location = Location { parent: request.ino(), name };
+            let _changing = self.tree.begin_own_change(&location);
+            self.client.rmdir(location.parent, &location.name).await?;
+            self.tree.removed(&location);
         } else {
             self.end_unlink(victim, self.client.unlink_and_count(request.ino(), &name).await?).await;
         }
@@ -200,7 +201,8 @@ impl Server {
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
         let (reply, victim) = self.begin_unlink(request.header.pid, to);
         let seen = self.moves.borrow().inode_at(from);
-        let _changing = self.tree.begin_own_change();
+        let source = Location { parent: request.ino(), name: name.clone() };
+        let _changing = self.tree.begin_own_change(&source);
         let replaced =
             self.client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
         self.end_unlink(victim, replaced).await;
@@ -215,10 +217,7 @@ impl Server {
         }
         self.moves.borrow_mut().renamed(request.header.pid, from, to);
         // If the new parent is a double, the kernel's tree has the directory below that, and needs a repair.
-        self.tree.renamed(
-            &Location { parent: request.ino(), name: name.clone() },
-            &Location { parent: kernels_new_dir, name: new_name.clone() },
-        );
+        self.tree.renamed(&source, &Location { parent: kernels_new_dir, name: new_name.clone() });
         self.grants.renamed(request.ino(), &name, new_dir, &new_name).await;
         Ok(reply)
     }
