@@ -198,4 +198,30 @@ def a_tree_that_is_shuffled_on_all_nodes_looks_the_same_on_each(*dirs):
             equal(os.getcwd(), str(dirs[looker] / path(seen)))
 
 
+@root_scenario
+def three_nodes_shuffle_the_directories_that_their_programs_work_in(*dirs):
+    names, choose = list("01234"), random.SystemRandom().choice
+    make_tree(dirs[0], *names)
+    held = [{name: os.open(dir / name, os.O_PATH) for name in [*names, "."]} for dir in dirs[:3]]
+
+    def move(held, home):
+        os.chdir(held[home])
+        for _ in range(25):
+            name, parent = choose(names), choose([*names, "."])
+            try:
+                os.rename(f"../{name}", name, src_dir_fd=held[name], dst_dir_fd=held[parent])
+            except OSError as error:
+                # Into itself, or after another node has moved it.
+                assert error.errno in (errno.EINVAL, errno.ENOENT), error
+            equal(label("."), home)
+
+    together(move, held, names)
+    paths = {path.parent.name: path.parent.relative_to(dirs[3]) for path in dirs[3].rglob("label")}
+    for dir, descriptors in zip(dirs, held):
+        for name in names:
+            with working_in(descriptors[name]):
+                equal(os.stat("..").st_ino, (dirs[3] / paths[name].parent).stat().st_ino)
+                eventually(lambda: os.readlink("/proc/self/cwd") == str(dir / paths[name]))
+
+
 main()

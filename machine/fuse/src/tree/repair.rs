@@ -204,6 +204,7 @@ impl Tree {
         let (mut start, mut names) = (location.parent, vec![location.name.clone()]);
         let mut passed = BTreeSet::new();
         while !self.can_start_at(start) {
+            self.host.give_way().await;
             let above = self.locate(start).await.filter(|_| passed.insert(start)).ok_or(Errno::NOENT)?;
             start = above.parent;
             names.push(above.name);
@@ -251,6 +252,7 @@ impl Tree {
         scopeguard::defer!(self.client.releasedir(handle));
         let mut offset = 0;
         loop {
+            self.host.give_way().await;
             let entries = self.client.readdir(handle, offset, LISTED_AT_ONCE).await.ok()?;
             offset = entries.last()?.next;
             if let Some(found) = entries.into_iter().find(|it| it.entry.ino == ino && &*it.name != b"..") {

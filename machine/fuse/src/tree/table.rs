@@ -10,6 +10,9 @@ use larkfs_base::{Bytes, Ino, Instant, LeaseId};
 
 use crate::delivery::Delivery;
 
+/// `getcwd` gives no path of more names than this. Deeper programs find theirs by way of `..`, a step at a time.
+const LINEAGE_MAX: usize = libc::PATH_MAX as usize / 2;
+
 /// A name in a directory.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Location {
@@ -89,7 +92,7 @@ impl Table {
         let entry = |ino| Some((ino, self.get(ino)?));
         // Entries that are being repaired can form a loop for a moment.
         std::iter::successors(entry(ino), move |(_, below)| entry(below.location.parent))
-            .take(self.directories.len())
+            .take(LINEAGE_MAX.min(self.directories.len()))
     }
 
     /// Counts an answer that names the directory. The kernel puts a directory that is new to it at `location`.

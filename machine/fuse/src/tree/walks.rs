@@ -5,6 +5,7 @@
 //! answer is held. The kernel also asks while it has directories locked, and the repair may need those very locks.
 //! Only the caller's kernel stack tells the two apart.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -85,6 +86,10 @@ impl Tree {
 
     fn holds(&self, thread: u32, dir: Ino) -> Vec<Hold> {
         let (table, repairs, now) = (self.table.borrow(), self.repairs.borrow(), self.host.now());
+        if repairs.is_empty() {
+            return Vec::new();
+        }
+        let lineage: BTreeSet<Ino> = table.lineage(dir).map(|(above, _)| above).collect();
         let is_retrying = repairs.values().any(|repair| {
             repair.retrying_threads.contains(&thread)
                 && repair.destination.as_ref().is_some_and(|it| it.parent == dir)
@@ -97,7 +102,7 @@ impl Tree {
             } else if repair.crowded.contains(&dir) {
                 Some(now + COURTESY_MAX)
             } else if repair.destination.as_ref().is_some_and(|it| it.parent == dir)
-                || table.lineage(dir).any(|(above, _)| above == repaired)
+                || lineage.contains(&repaired)
             {
                 Some(repair.began + COURTESY_MAX)
             } else {
