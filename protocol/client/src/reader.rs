@@ -245,7 +245,10 @@ impl Reader {
             let Found::Scan(scan) = self.session.ask(query).await.outcome? else {
                 return Err(Refusal::Invalid.into());
             };
-            for (part, extents) in scan.parts {
+            let is_asked_for = |part: &Range<u64>| {
+                range.start <= part.start && part.start < part.end && part.end <= range.end
+            };
+            for (part, extents) in scan.parts.into_iter().filter(|(part, _)| is_asked_for(part)) {
                 plan.paint(part.clone(), None);
                 plan.add_extents(&extents, part);
             }
