@@ -140,7 +140,10 @@ impl Local {
         let is_seated = seat.follow(&map, self.view.me(), now);
         if is_seated {
             seat.file(node, request.report);
-            request.ailment.into_iter().for_each(|ailment| seat.note_symptom(node, ailment, now));
+            match request.ailment {
+                Some(ailment) => seat.note_symptom(node, ailment, now),
+                None => drop(seat.symptoms.borrow_mut().remove(&node)),
+            }
         }
         let deltas = self.atlas.datagram_after(request.map_version);
         let stays_behind = deltas.is_empty() && request.map_version < map.version;

@@ -129,7 +129,7 @@ impl Manager {
         };
         loop {
             self.view.map_changed().wait_until(is_due).await;
-            let _or_ask_again = self.view.petition(&Petition::EndLease(lease)).await;
+            let _or_ask_again = self.view.petition(&Petition::EndLeaseIfStillSick(lease)).await;
             self.host().sleep(EVICTION_PAUSE).await;
         }
     }

@@ -13,9 +13,11 @@ const RULING_TIME_MAX: Duration = Duration::from_secs(2);
 /// Each may be made twice, or late, without harm.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Petition {
-    /// Its holder renews it, but answers no recall, not even by way of the council; or its link is sick, and
-    /// others wait for its tokens or locks.
+    /// Its holder renews it, but answers no recall, not even by way of the council.
     EndLease(LeaseId),
+    /// Its holder is quarantined for a sick link, and others wait for its tokens or locks. A quarantine outlasts its
+    /// cause, so this is granted only while the holder still reports the symptom.
+    EndLeaseIfStillSick(LeaseId),
     /// The slot's node has all that it should hold, as listed under `version` of the group.
     SlotFilled { group: GroupId, version: u64, slot: usize },
     /// Moves a node's duties to others, or stops doing so.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use larkfs_base::{GroupId, NodeId};
-use larkfs_map::{Ailment, Edit, LeaseState, Petition, Readability, Ruling, Standing};
+use larkfs_map::{Edit, LeaseState, Petition, Readability, Ruling, Standing};
 
 use super::Chair;
 use super::losses::{may_have_lost_data, stop_waiting_for, suspect_groups, write_off};
@@ -12,9 +12,16 @@ use crate::placement::{NODES_MIN, groups, shards};
 
 impl Chair {
     pub(super) async fn rule_on(self: Rc<Self>, petitioner: NodeId, petition: Petition) -> Option<Ruling> {
-        let symptom = self.local.seat.symptoms(self.local.host().now()).remove(&petitioner);
-        if matches!(petition, Petition::EndLease(_)) && symptom.is_some_and(Ailment::is_of_link) {
-            return Some(Ruling::Denied("to a node whose link is sick, healthy nodes look deaf".into()));
+        let symptoms = self.local.seat.symptoms(self.local.host().now());
+        let has_sick_link = |node| symptoms.get(&node).is_some_and(|ailment| ailment.is_of_link());
+        match petition {
+            Petition::EndLease(_) | Petition::EndLeaseIfStillSick(_) if has_sick_link(petitioner) => {
+                return Some(Ruling::Denied("to a node whose link is sick, healthy nodes look deaf".into()));
+            }
+            Petition::EndLeaseIfStillSick(lease) if !has_sick_link(lease.node) => {
+                return Some(Ruling::Denied("its link works again".into()));
+            }
+            _ => {}
         }
         let edits_shards = matches!(petition, Petition::WriteOff(_));
         let outcome = decide(&mut self.draft.borrow_mut(), petition);
@@ -28,7 +35,7 @@ impl Chair {
 
 fn decide(draft: &mut Draft, petition: Petition) -> Result<(), String> {
     match petition {
-        Petition::EndLease(lease) => {
+        Petition::EndLease(lease) | Petition::EndLeaseIfStillSick(lease) => {
             if draft.map().is_live(lease) {
                 tracing::warn!(%lease, "ending the lease of a node that does not answer its managers");
                 draft.edit_member(lease.node, |member| member.lease_state = LeaseState::Ending);

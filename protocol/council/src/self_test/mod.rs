@@ -51,6 +51,8 @@ impl Local {
         }
         self.self_test.changed.notify();
         let Some(ailment) = finding else {
+            // Until the council has heard, it may end this node's lease for the sake of those who wait for it.
+            self.renewal.prompt();
             return tracing::info!("this node has passed its self-test again");
         };
         tracing::error!("this node is sick: {ailment}");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Ino, MIB};
-use larkfs_client::{Kind, NewInode, Place};
+use larkfs_client::{Access, Kind, Lock, LockFamily, LockOwner, Lookup, NewInode, Place};
 use larkfs_node::{Node, Verdict};
 use larkfs_world::{Computer, DiskFaults, DiskHang, LinkFault};
 
@@ -147,6 +147,36 @@ fn a_node_that_keeps_crashing_is_named_replaced_and_taken_back() {
         studio.wait_until_ok(victim, seconds(60.0));
         assert!(has_slots(&studio, victim));
     }
+}
+
+#[test]
+fn a_node_whose_link_has_healed_keeps_its_locks_though_it_is_still_in_quarantine() {
+    let (studio, manager) = studio_and_manager(21);
+    let [holder, waiter] = [1, 2].map(|step| (manager + step) % NODES);
+    let lock_on = |index: usize| {
+        let fs = studio.node(index).client();
+        studio.computers[index].spawn(async move {
+            let Ok(Lookup::Found(file)) = fs.lookup(Ino::ROOT, b"first 0").await else {
+                panic!("it is gone")
+            };
+            let handle = fs.open(file.stat.attr.ino, Access::Write).await.unwrap();
+            let owner = LockOwner { family: LockFamily::Flock, id: 1 };
+            fs.lock(handle, Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 }, true).await.unwrap();
+        })
+    };
+    studio.finish(lock_on(holder));
+    let id = studio.id(holder);
+    let is_quarantined = || studio.map(manager).ailment_of(id).is_some();
+    sicken_link(LinkFault::BlocksConnections)(&studio.computers[holder]);
+    assert!(studio.run_until(seconds(30.0), is_quarantined));
+    studio.computers[holder].heal_link();
+    // The node must pass two tests in a row before it knows that it has healed.
+    studio.run_for(seconds(3.0));
+    let waiting = lock_on(waiter);
+    studio.run_for(seconds(2.0));
+    assert!(is_quarantined());
+    studio.run_for(seconds(10.0));
+    assert!(!waiting.is_ready(), "the lock was taken from its holder");
 }
 
 #[test]
