@@ -39,6 +39,10 @@ fewer for its size. So its moves cannot chase each other, and in the end some gr
 there is, from 1.3 GiB. On the simulator's disks it is 256 KiB, so there the rule covers only the shorter segments, and the seeds have to show the rest.
 Something else that fills a disk, or metadata that grows, can take the lent room too.
 
+Seed 7510215 of `sim --nodes 3 --stragglers 3000` met that gap. Three full disks held a damaged fragment of 1 MiB, and mending it meant writing a second copy before
+the first was erased. Nothing could be moved, so the damage stayed. Erasing the damaged copy first would have made room, but a crash in between would lose its good blocks.
+So a disk with no room for a second copy now writes over the first. That is safe through a power cut, because the new bytes differ from the old only where those are damaged.
+
 | Option | Why not |
 |---|---|
 | Admit only what fits without one node | That is 92.5% at 24 nodes, but 80% at six, where users are promised 92%. At 600 the reserve is already fifteen nodes' worth. |
@@ -135,6 +139,7 @@ Our simulated test passed from the second row on. On real mounts a busy director
 
 **What is left.** The lists are in the manager's memory. A shard whose manager has changed keeps all its earlier files, and so do those that the dead node managed: 1/N of them,
 but perhaps the very one with the churn. Curing that would take a Raft entry for each open. So the drills still accept "full" after a loss.
+(That was later cured without one: see [open-lists.md](open-lists.md).)
 
 ## The long calls on full disks
 The drills showed calls of 18 to 32 s "when a node was paused". The pause had nothing to do with it. That workload offers more than the disks hold. Nearly all

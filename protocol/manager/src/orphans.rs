@@ -57,7 +57,8 @@ impl Manager {
             self.host().sleep(GRACE).await;
 
             self.orphans.unclaimed.replace(round.iter().copied().collect());
-            let enrolments = self.applied(|state| state.enrolments()).await;
+            let mut enrolments = self.applied(|state| state.enrolments()).await;
+            enrolments.retain(|enrolment| enrolment.presence != Presence::Left);
             self.ask_last_claimants(&enrolments, &round).await;
             self.ask_possible_openers(&enrolments).await;
             self.reap_unclaimed().await?;
@@ -82,7 +83,7 @@ impl Manager {
         let directories: Vec<Ino> =
             attrs.iter().filter(|it| it.kind == Kind::Directory).map(|it| it.ino).collect();
         let mut questions = Vec::new();
-        for &enrolment in enrolments.iter().filter(|it| it.presence != Presence::Left) {
+        for &enrolment in enrolments {
             self.host().give_way().await;
             let mut possible = self.openers.among(enrolment.lease.node, &orphans);
             possible.extend(&directories);

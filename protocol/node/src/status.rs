@@ -26,7 +26,7 @@ pub struct Status {
     pub shards: usize,
     pub shards_managed: u32,
     pub groups: usize,
-    /// Of all disks, parity included.
+    /// Of the disks of the nodes that are up, parity included.
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     /// The part of what is used that the cleaner can win back.

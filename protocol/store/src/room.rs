@@ -135,7 +135,12 @@ impl Store {
         let Room { configured_bytes, metadata_bytes, disk_allows_metadata_bytes, .. } = &self.0.room;
         let headroom_bytes = configured_bytes / 1000 * HEADROOM_PERMILLE;
         let bytes = bytes + headroom_bytes.clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES_MAX);
-        if metadata_bytes.replace(bytes).max(bytes) > metadata_allowance_bytes(*configured_bytes) {
+        let earlier_bytes = metadata_bytes.replace(bytes);
+        if earlier_bytes == 0 {
+            // The disk was measured with this metadata on it already.
+            disk_allows_metadata_bytes.update(|allowed| allowed.saturating_add(bytes));
+        }
+        if earlier_bytes.max(bytes) > metadata_allowance_bytes(*configured_bytes) {
             self.0.view.update_report(|report| report.space = self.space());
             self.give_back_freed_space();
         }

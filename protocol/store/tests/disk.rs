@@ -355,3 +355,15 @@ fn a_damaged_fragment_is_mended_on_a_disk_with_no_room_for_a_second_copy() {
         });
     }
 }
+
+/// Otherwise every node would refuse new files for a few seconds after a power cut.
+#[test]
+fn metadata_that_was_on_the_disk_at_the_start_is_not_counted_against_its_free_space() {
+    let world = World::new(1);
+    let computer = world.add_computer();
+    computer.disk().mount().open("raft.db").unwrap().write_at(0, &[&vec![1; 12 * MIB]]).unwrap();
+    computer.disk().set_capacity(CAPACITY);
+    let (_, store) = open(&computer);
+    let room = computer.run(async move { store.share_with_metadata(12 * MIB as u64) });
+    assert!((3 * MIB as u64..4 * MIB as u64).contains(&room.on_disk_bytes), "{room:?}");
+}

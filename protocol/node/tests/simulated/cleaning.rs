@@ -416,3 +416,18 @@ fn the_cleaner_comes_to_rest_on_a_file_of_very_many_small_pieces() {
     studio.run_for(seconds(60.0));
     assert_eq!(studio.count("cleaner_segments_compacted"), compacted);
 }
+
+#[test]
+fn a_deleted_file_is_not_kept_for_a_node_that_closed_it_just_before_a_clean_stop() {
+    let studio = Studio::up(12, 6);
+    studio.save(0, "scene", MIB);
+    let root = studio.map(0).shard(Ino::ROOT.shard()).unwrap().replicas[0].node;
+    let reader = (1..6).find(|&index| studio.id(index) != root).unwrap();
+    let file = on(&studio, reader, async |client| open(&client, "scene", Access::Read).await);
+    unlink(&studio, 0, "scene");
+    studio.run_for(seconds(3.2));
+    on(&studio, reader, async move |client| client.release(file));
+    studio.stop(reader);
+    studio.run_for(seconds(10.0));
+    assert_eq!(used_bytes(&studio), 0);
+}
