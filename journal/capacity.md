@@ -44,9 +44,13 @@ redb reuses free pages, but shortens its file only if the free pages are at the 
 ## Results
 Fourteen real nodes with a `capacity` of 100 MiB, on disks of 200 MiB, while eight programs make files of 4 KiB in one directory: all get `ENOSPC` after 11,196 files.
 The five replicas then take 92 MiB each, and status says `full`. Small saves work in 97 of 100 other directories.
+`rm -r` then works, and gives all the room back. (It took 105 s in a debug build, on a host whose load was about 200.)
 
 ## What is left
 - The copy needs room. A shard that has filled its nodes gives its room back to large files only when nearly all of it is deleted. Small files can use the freed pages at once.
 - A snapshot needs room beside the table that it replaces. A replica that has none stays behind until the shard is smaller or the disk emptier, and the council does not move it for that.
+  Status says so. `sim --heavy` meets this on disks of 8 MiB that metadata has filled, in about one cramped seed of forty. There are two cures, and neither is built. Counting the largest table twice
+  would always leave room, but halves what one directory can hold. Or the leader could remove the replica from the group and add it again, so that it drops its old table first.
+- The headroom is an estimate. In one of those seeds, a disk of 8 MiB with 4 MiB on top held about 1 MiB more than that.
 - The council places replicas by number and not by room. So one very small node limits the shards that it has a replica of.
 - Locks are granted without a check for room, because reading under a lock must go on. They are bounded for each file.

@@ -54,6 +54,25 @@ One `ENOSPC` used to excuse every save in a run. Now only a save that is itself 
 |---|---|
 | Open lists and borrowing; a waiting save is fully urgent after 2.5 s | at least 13 |
 | Fully urgent after 1.5 s, so that a failover and a wait for room fit in 5 s | 2 |
+| With metadata counted; a save waits for the cleaner only if the garbage would make room for it too | 4 |
+| A save's patience counts from the start of its wait, and not from when the data stopped fitting | 2 |
+
+Each row has other histories, so the last three do not differ by more than chance. A larger sweep of the last row failed 3 seeds of 640. Those that we traced took 5.0 to 6.2 s,
+on clusters that were refusing other saves at the time. Each was a wait for room followed by a wait for the dead node's lease, or one call that saves twice.
+
+## On real processes
+Twelve nodes of 192 MiB, in memory, on a host whose load was about 200. All files are in one directory, and the victim has listed and opened every one. Four other nodes then replace each
+file twice, by rename. The new code was a debug build, so its times are upper bounds. One run each.
+
+| Case | Saves that failed | Slowest |
+|---|---|---|
+| Before: 88% full, files of 2 MiB, the manager is killed | 1,378 of 1,480 | |
+| The same, now | 0 of 1,462 | 1.8 s |
+| 88%, a reader is paused, and given up on after 12 s; its open file is readable afterwards | 0 of 1,462 | 2.0 s |
+| 85%, files of 200 KiB, the manager is killed, and given up on after 12 s | 0 of 14,520 | 2.1 s |
+
+The readers' opens cost no replicated write, which `churn.rs` also holds. Those on the manager's own node cost one each, since this shard held the whole cluster's data.
+An open and a first read took 3.2 ms there, and 1.8 ms on another node. We have not measured the peak on crowded disks again.
 
 ## What is left
 - Below 40% full nothing is cut down. A cluster that goes from there to nearly full within the ten minutes can still be held up by a dead node's files.

@@ -116,8 +116,9 @@ impl Database {
         Ok(Database(Arc::new(OpenDatabase { inner, pages, file_bytes: AtomicU64::new(0) })))
     }
 
-    pub fn pages(&self) -> Pages {
-        self.0.pages.clone()
+    /// See [`Pages::verify`].
+    pub fn verify_pages(&self, group: usize) -> std::io::Result<bool> {
+        self.0.pages.verify(group)
     }
 
     /// What the file took of the disk after the last commit. This does not block.

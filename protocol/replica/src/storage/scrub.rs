@@ -65,8 +65,8 @@ impl Store {
             }
         }
         for group in 0.. {
-            let pages = self.database.borrow().pages();
-            if !self.host.blocking(Lane::Upkeep, move || pages.verify(group)).await? {
+            let database = self.database.borrow().clone();
+            if !self.host.blocking(Lane::Upkeep, move || database.verify_pages(group)).await? {
                 break;
             }
             self.host.sleep(STEP_PAUSE).await;

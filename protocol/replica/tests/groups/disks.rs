@@ -230,3 +230,23 @@ fn the_database_gives_back_the_room_of_deleted_rows_through_writes_and_power_cut
     }
     assert_eq!(compacted_before_the_cut, [false, true].into());
 }
+
+/// Found by the simulator: a step of the scrub read the old file just after it had been closed, which halted the node.
+#[test]
+fn a_scrub_under_way_survives_the_compaction_of_the_database() {
+    let cluster = Cluster::with_shard(1, 1);
+    cluster.computers[0].set_disk_latency(ms(30));
+    cluster.on(0, |replicas| replicas.scrub_every(ms(20)));
+    for _round in 0..10 {
+        let compactions = cluster.count(0, "replica_compactions");
+        let mut deletes = Batch::default();
+        for row in 0..30 {
+            cluster.write(SHARD, batch([row], [row; 100_000]));
+            deletes.delete([row]);
+        }
+        cluster.write(SHARD, deletes);
+        cluster.wait(ms(90_000), || cluster.count(0, "replica_compactions") > compactions);
+        cluster.world.run_for(ms(100));
+        assert_eq!(cluster.computers[0].halted(), None);
+    }
+}
