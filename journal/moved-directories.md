@@ -64,7 +64,7 @@ the other waiting for 100 ms at most, and only for a working directory.
 ## Results
 | | Before | After |
 |---|---|---|
-| Scenarios of `moves.py` that fail, of 9 | 8 | 0 |
+| Scenarios of `moves.py` that fail, of the first 9 | 8 | 0 |
 | Opens that give `ESTALE` amid unrelated renames, of 200 | 20 | 0 |
 | Renaming again after 62 s | `ESTALE` | works |
 | Moving a directory that another node works in, median | 3 to 6 ms | 10 to 17 ms |
@@ -80,5 +80,6 @@ of them has just died. If that shows at 600 nodes, the manager could leave out t
 - Only root can read a stack. Another node holds every caller for at most a second, and then gives `ESTALE`. With each node in a process namespace of its own, where it
   sees no caller at all, four scenarios without lock contention and one with little passed. Of two with heavy contention, one got `ESTALE` and the other a late `getcwd`.
   We did not run a node as an ordinary user, because the host's `/dev/fuse` is closed to them. Without `CAP_DAC_READ_SEARCH`, all nine passed.
+- When a `rename` is killed while it waits, the kernel unhashes the directory by itself. `getcwd` inside it fails until the name is next looked up. This is reasoned.
 - A path through two directories whose moves were both missed can still give `ESTALE`, if the kernel finds a lock taken at each. This is reasoned.
 - The stack's function names are not a stable interface. `moves.py` would be the first to fail if they changed.

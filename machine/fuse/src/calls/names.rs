@@ -36,8 +36,7 @@ impl Server {
                 return Ok(reply);
             };
             // After each wait, what was found may have been recalled.
-            if self.copies.is_raising_links(attr.ino) {
-                self.copies.await_raised_links(thread, attr.ino).await;
+            if self.copies.await_raised_links(thread, attr.ino).await {
                 continue;
             }
             let is_directory = attr.kind == Kind::Directory;

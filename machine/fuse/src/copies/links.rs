@@ -68,14 +68,17 @@ impl Copies {
         attr.nlink + u32::from(self.is_raising_links(attr.ino) && self.guard.has_thread(thread))
     }
 
-    pub fn is_raising_links(&self, ino: Ino) -> bool {
+    fn is_raising_links(&self, ino: Ino) -> bool {
         self.links.borrow().raising.contains(&ino)
     }
 
-    /// Other questions about the file wait here, because voiding their answers would void the guard's too.
-    pub async fn await_raised_links(&self, thread: u32, ino: Ino) {
-        if self.is_raising_links(ino) && !self.guard.has_thread(thread) {
+    /// Other questions about the file wait here, because voiding their answers would void the guard's too. Returns
+    /// whether the thread had to wait.
+    pub async fn await_raised_links(&self, thread: u32, ino: Ino) -> bool {
+        let must_wait = self.is_raising_links(ino) && !self.guard.has_thread(thread);
+        if must_wait {
             self.renewed.wait_until(|| !self.is_raising_links(ino)).await;
         }
+        must_wait
     }
 }
