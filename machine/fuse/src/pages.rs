@@ -288,8 +288,7 @@ impl Pages {
 
     /// Waits until no page is padded before `size`.
     pub async fn drop_padding(self: &Rc<Self>, ino: Ino, size: u64) {
-        let Some(file) = self.file(ino) else { return };
-        while file.whole_fit().max < size {
+        while let Some(file) = self.file(ino).filter(|file| file.whole_fit().max < size) {
             if file.fit.get().max < size {
                 self.begin_drop(ino);
             }
