@@ -322,6 +322,14 @@ impl Client {
         self.0.metadata.peek(ino).await
     }
 
+    /// The kernel writes no dirty page of a file while it waits for the answer to a truncation, and so cannot drop
+    /// one. Until the result is dropped, nothing waits for that for long.
+    pub fn begin_truncating(&self, ino: Ino) -> impl Drop + use<> {
+        let open = self.0.files.count_open(ino);
+        open.file.truncations.update(|count| count + 1);
+        scopeguard::guard(open, |open| open.file.truncations.update(|count| count - 1))
+    }
+
     /// For a kernel that may have seen the file shorter than it was when the handle was opened.
     pub async fn show_size(&self, handle: Handle) -> Result<()> {
         self.0.session.show_size(handle).await

@@ -73,6 +73,7 @@ impl Server {
         let (given, began): (SetattrIn, _) = (request.record()?, self.host.now());
         let has = |field| given.valid & field != 0;
         let _resizing = has(set::SIZE).then(|| self.copies.begin_resizing(request.ino()));
+        let _truncating = has(set::SIZE).then(|| self.client.begin_truncating(request.ino()));
         self.require_may_set(request.header, &given).await?;
         // For "now", the kernel fills in its own clock.
         let change = SetAttr {
