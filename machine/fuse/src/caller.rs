@@ -93,6 +93,12 @@ pub(crate) async fn phase(host: &Host, thread: u32) -> Phase {
     }
 }
 
+/// For a thread that is blocked. False only if the kernel names the function that waits, and that is about something else.
+pub(crate) fn may_wait_for_pages(thread: u32) -> bool {
+    let waiter = read(thread, "wchan").filter(|name| name.len() > 1);
+    waiter.is_none_or(|name| ["folio", "page", "mapping"].iter().any(|word| name.contains(word)))
+}
+
 /// All the threads of a thread's process.
 pub(crate) fn siblings(thread: u32) -> Vec<u32> {
     let entries = fs::read_dir(format!("/proc/{thread}/task")).into_iter().flatten().flatten();

@@ -29,7 +29,7 @@ use self::fills::HeldFill;
 pub(crate) use self::fills::Impasse;
 use self::ledger::{Entry, Ledger, Rights, Whole};
 use self::links::LinkCounts;
-use self::sizes::SizeChanges;
+use self::sizes::{FETCH_TIME_MAX, SizeChanges};
 use crate::delivery::Delivery;
 use crate::grants::Grants;
 use crate::guard::Guard;
@@ -200,27 +200,36 @@ impl Copies {
         thread: u32,
         reply: &mut Reply,
     ) -> Attr {
-        let (attr, since) = self.with_latest_size(attr, began).await;
-        let up_to_date = || self.ledger.borrow().brought_up_to_date(attr, since);
-        if self.is_news(&up_to_date(), change) {
-            self.outlast_timeout(attr.ino).await;
-        }
-        let mut prepared_for = None;
-        while let size = up_to_date().size
-            && prepared_for.replace(size) != Some(size)
-        {
-            if change.size.is_some() && self.pages.would_cut_page(attr.ino, size) {
-                self.pages.drop_new_last_page(attr.ino, size).await;
+        let (ino, limit) = (attr.ino, self.host.now() + HOLD_MAX);
+        let growth_limit = if change.size.is_some() { self.host.now() + FETCH_TIME_MAX } else { limit };
+        let may_wait = || self.host.now() < growth_limit;
+        let (mut attr, mut since, mut prepared_for) = (attr, began, None);
+        loop {
+            // Only a notice may raise the size over contents. For this answer, newer kernels would clear them.
+            while self.has_growth(ino) && may_wait() {
+                self.host.sleep(RETRY_PAUSE).await;
             }
-            self.pages.await_trims(attr.ino, size).await;
+            (attr, since) = self.with_latest_size(attr, since).await;
+            attr = self.ledger.borrow().brought_up_to_date(attr, since);
+            let is_prepared = prepared_for.replace(attr.size) == Some(attr.size);
+            if (is_prepared && !(self.has_growth(ino) && may_wait())) || self.host.now() > limit {
+                break;
+            }
+            if self.is_news(&attr, change) {
+                self.outlast_timeout(ino).await;
+            }
+            if change.size.is_some() && self.pages.would_cut_page(ino, attr.size) {
+                self.pages.drop_new_last_page(ino, attr.size).await;
+            }
+            self.pages.await_trims(ino, attr.size).await;
         }
-        let (mut attr, delivery) = (up_to_date(), self.grants.follow(thread, reply));
+        let delivery = self.grants.follow(thread, reply);
         self.note(&attr);
         // Pages that disagree are newer than the answer, or else a notice will follow their drop. A truncation has
         // begun to drop the pages from before it, and must keep its size.
         let fit = self.pages.fit(attr.ino);
         attr.size = match change.size {
-            Some(_) => attr.size.min(self.pages.latest_fit(attr.ino).max),
+            Some(size) => attr.size.min(fit.max.max(size)).min(self.pages.latest_fit(ino).max),
             None => attr.size.max(fit.min).min(fit.max),
         };
         self.pages.note_answer(attr.ino, attr.size, thread, reply);

@@ -75,10 +75,16 @@ impl Delivery {
         self.taken_by().is_some()
     }
 
-    /// As [`Delivery::is_taken`], but no time for which the thread has been blocked counts.
-    pub fn is_taken_and_unblocked(&self) -> bool {
-        self.blocked_since.set(None);
-        self.is_taken()
+    /// Whether the caller has finished the work on cached pages that follows the reply. While `fills_are_unanswered`,
+    /// it may be waiting for one of those for any length of time.
+    pub fn is_done_with_pages(&self, fills_are_unanswered: bool) -> bool {
+        if fills_are_unanswered {
+            self.blocked_since.set(None);
+        }
+        if !self.is_taken() && self.was_blocked() && !caller::may_wait_for_pages(self.thread) {
+            self.note_taken(larkfs_runtime::now());
+        }
+        self.taken_by().is_some()
     }
 
     /// For the answer to a change, which reaches its inode before the caller can sleep again.

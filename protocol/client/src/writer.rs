@@ -161,7 +161,10 @@ impl Writer {
             self.writable(handle)?;
             self.traffic.count("client_written_bytes", file.ino, data.len());
             let edit = Edit::Put(place, data.into());
-            file.kernel_size.update(|size| edit.size_after(size));
+            // The kernel counts an append from the size that it had when the call began, which may have been smaller.
+            if place != Place::End {
+                file.kernel_size.update(|size| edit.size_after(size));
+            }
             self.buffer(&file, edit, room, revoke);
         }
         Ok(())

@@ -76,10 +76,7 @@ impl Copies {
         let Some(Extension { delivery, .. }) = extensions.get(&ino).filter(|it| it.end > size) else {
             return false;
         };
-        let has_finished = match self.pages.has_unanswered_fills(ino) {
-            true => delivery.is_taken_and_unblocked(),
-            false => delivery.is_taken(),
-        };
+        let has_finished = delivery.is_done_with_pages(self.pages.has_unanswered_fills(ino));
         if has_finished {
             extensions.remove(&ino);
         }

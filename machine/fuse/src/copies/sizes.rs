@@ -14,7 +14,7 @@ use super::{Copies, HOLD_MAX, Need};
 /// A file may never stop growing. The answer then takes the size of the last notice, which is safe but slower.
 const FETCHES_MAX: usize = 3;
 /// A notice can be waiting for a dirty page, and that page for the very truncation that is to be answered.
-const FETCH_TIME_MAX: Duration = Duration::from_millis(250);
+pub(super) const FETCH_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// A notice of growth that the kernel has not finished with.
 struct Growth {
@@ -90,6 +90,10 @@ impl Copies {
         (attr, began)
     }
 
+    pub(super) fn has_growth(&self, ino: Ino) -> bool {
+        self.size_changes.growths.borrow().iter().any(|growth| growth.ino == ino)
+    }
+
     /// The largest size to which a notice is raising the file.
     pub fn growing_to(&self, ino: Ino) -> Option<u64> {
         self.size_changes
@@ -117,7 +121,9 @@ impl Copies {
 
     /// Whether the kernel's size could change if it kept `attr`.
     pub fn may_resize(&self, attr: &Attr) -> bool {
-        !self.has(attr, Need::Size) || self.extensions.borrow().contains_key(&attr.ino)
+        !self.has(attr, Need::Size)
+            || self.has_growth(attr.ino)
+            || self.extensions.borrow().contains_key(&attr.ino)
     }
 
     /// Once it is certain that the kernel will raise the size.

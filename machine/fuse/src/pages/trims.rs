@@ -36,10 +36,7 @@ impl Trims {
 
     /// The first offset below `size` from which a caller may still clear the file's pages.
     pub fn first_below(&self, size: u64) -> Option<u64> {
-        let has_finished = |delivery: &Delivery| match self.unanswered_fills.get() {
-            0 => delivery.is_taken(),
-            _ => delivery.is_taken_and_unblocked(),
-        };
+        let has_finished = |delivery: &Delivery| delivery.is_done_with_pages(self.unanswered_fills.get() > 0);
         let mut answers = self.answers.borrow_mut();
         answers.retain(|_, (from, delivery)| *from >= size || !has_finished(delivery));
         answers.values().map(|&(from, _)| from).filter(|&from| from < size).min()
