@@ -46,6 +46,9 @@ Fourteen real nodes with a `capacity` of 100 MiB, on disks of 200 MiB, while eig
 The five replicas then take 92 MiB each, and status says `full`. Small saves work in 97 of 100 other directories.
 `rm -r` then works, and gives all the room back. (It took 105 s in a debug build, on a host whose load was about 200.)
 
+`scripts/bench-space fill` on eight nodes of 256 MiB reached 87.1, 87.4, 92.1, 92.7 and 93.0%, beside 90.3, 92.0, 93.0 and 93.4% for the old code. In the low runs of both, one disk
+was under 80% used. We did not find out whether the new code makes that more likely.
+
 ## What is left
 - The copy needs room. A shard that has filled its nodes gives its room back to large files only when nearly all of it is deleted. Small files can use the freed pages at once.
 - A snapshot needs room beside the table that it replaces. A replica that has none stays behind until the shard is smaller or the disk emptier, and the council does not move it for that.

@@ -74,6 +74,9 @@ file twice, by rename. The new code was a debug build, so its times are upper bo
 The readers' opens cost no replicated write, which `churn.rs` also holds. Those on the manager's own node cost one each, since this shard held the whole cluster's data.
 An open and a first read took 3.2 ms there, and 1.8 ms on another node. We have not measured the peak on crowded disks again.
 
+The drills wait for "ok" again after a node has gone for good. The drill of twelve nodes with `--keep 500 --file-kib 4096` gets there on disks of 64 MiB. On its former 48 MiB it cannot,
+because it keeps about 490 MiB, and twelve such disks now offer users 456.
+
 ## What is left
 - Below 40% full nothing is cut down. A cluster that goes from there to nearly full within the ten minutes can still be held up by a dead node's files.
 - If a node and a shard's manager die within a few seconds of each other, the node's list is lost, and all the older files of that shard are kept.
