@@ -89,7 +89,9 @@ impl Hardware {
     pub(crate) fn finish_job(&self, core: &Rc<Core>, boot: u64, lane: Lane, job: Job) {
         let hang = self.sickness.borrow().hang;
         match (hang, lane) {
-            (None, _) | (_, Lane::Compute) | (Some(DiskHang::Writes), Lane::FragmentRead) => {
+            (None, _)
+            | (_, Lane::Compute)
+            | (Some(DiskHang::Writes), Lane::FragmentRead | Lane::MetadataRead) => {
                 self.input(core, boot, Input::Job(job))
             }
             _ => self.sickness.borrow_mut().hung_jobs.push((boot, job)),

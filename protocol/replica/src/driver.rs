@@ -183,7 +183,12 @@ impl Node {
 
     /// Whether this node's disk is slow, and slower than most. Where all are slow, moving a group only adds syncs.
     pub fn is_disk_slow(&self, now: Instant) -> bool {
-        self.store.wal.slowest_sync(now) > SLOW_SYNC.max(self.lags.peers_sync_time() * SLOW_SYNC_RATIO)
+        let slowest = self.store.wal.slowest_sync(now);
+        slowest > SLOW_SYNC && self.is_far_slower_than_peers(slowest)
+    }
+
+    pub fn is_far_slower_than_peers(&self, disk_wait: Duration) -> bool {
+        disk_wait > self.lags.peers_sync_time() * SLOW_SYNC_RATIO
     }
 
     /// What an election must allow for each of its syncs.

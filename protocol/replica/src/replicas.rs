@@ -147,6 +147,14 @@ impl Replicas {
         self.0.agenda.push(group, Input::Resign);
     }
 
+    /// Resigns from every group, because a read of metadata has `waited` so long. If the peers' disks are nearly as
+    /// slow, a successor would only have to begin that read again.
+    pub fn resign_unless_all_disks_are_slow(&self, waited: Duration) {
+        if self.0.is_far_slower_than_peers(waited) {
+            self.held().into_iter().for_each(|group| self.resign(group));
+        }
+    }
+
     /// Somebody could not reach the leader. It is checked on, and replaced only if it is silent.
     pub fn complain(&self, group: RaftGroup) {
         self.0.agenda.push(group, Input::Complaint);

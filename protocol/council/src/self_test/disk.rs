@@ -3,6 +3,9 @@
 //! A slow disk finishes its jobs late, and a hung one finishes none. The limits are generous, because saves and reads
 //! go round a bad disk long before it is declared sick. They count looks, and not time, so that a pause of the
 //! process does not count against the disk.
+//!
+//! Only a manager's reads of metadata have no way round. So when those stall, the node gives up its leaderships well
+//! before it calls its disk hung.
 
 use std::collections::VecDeque;
 use std::io;
@@ -15,14 +18,17 @@ use larkfs_map::Ailment;
 
 use crate::membership::Local;
 
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// The lanes whose jobs are short. A checkpoint, or opening a large store, may take minutes.
-const WATCHED_LANES: [Lane; 3] = [Lane::WriteAhead, Lane::FragmentWrite, Lane::FragmentRead];
+const WATCHED_LANES: [Lane; 4] =
+    [Lane::MetadataRead, Lane::WriteAhead, Lane::FragmentWrite, Lane::FragmentRead];
 /// A disk is hung if a lane has had work, and finished none, at this many looks in a row.
-const HUNG_LOOKS: u32 = 10;
+const HUNG_LOOKS: u32 = 20;
+/// Leaves two of the five seconds that a call may wait for the failover.
+const STALLED_READ_LOOKS: u32 = 6;
 /// A disk is failing if half of this many looks have found new errors, and until none has. One bad sector is mended
 /// after the first.
-const ERROR_LOOKS: usize = 10;
+const ERROR_LOOKS: usize = 20;
 /// A disk that has stored no fragment for this long is given something to write.
 const TEST_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 const TEST_FILE: &str = "self-test";
@@ -41,6 +47,9 @@ impl Local {
                 let jobs = host.unfinished_jobs(*lane);
                 let is_stuck = std::mem::replace(finished, jobs.start) == jobs.start && !jobs.is_empty();
                 *looks = if is_stuck { *looks + 1 } else { 0 };
+            }
+            if let [(Lane::MetadataRead, _, looks @ STALLED_READ_LOOKS..), ..] = lanes {
+                self.replicas.resign_unless_all_disks_are_slow(LOOK_INTERVAL * looks);
             }
             error_counts.pop_front();
             error_counts.push_back(host.meters().count(disk::ERRORS_METER));

@@ -293,3 +293,21 @@ fn a_sick_store_holds_up_no_save_or_read_for_half_a_second() {
         assert!(longest < seconds(0.5), "{fault:?}: {longest:?}");
     }
 }
+
+/// The manager has just taken its shards, so that it has none of their rows in memory.
+#[test]
+fn a_manager_that_cannot_read_its_metadata_gives_way_before_its_disk_is_called_hung() {
+    let (studio, victim) = studio_and_manager(9);
+    for file in 0..1500 {
+        studio.save((victim + 1) % NODES, &format!("{file:0>200}"), 1);
+    }
+    studio.stop(victim);
+    studio.finish(studio.start(victim, studio.through((victim + 1) % NODES))).unwrap();
+    studio.wait_until_ok(victim, seconds(30.0));
+    studio.computers[victim].hang_disk(DiskHang::Everything);
+    for file in (0..1500).step_by(100) {
+        let taken = studio.stopwatch();
+        studio.assert_holds((victim + 2) % NODES, &format!("{file:0>200}"), 1);
+        assert!(taken() < STALL_MAX, "{:?}", taken());
+    }
+}
