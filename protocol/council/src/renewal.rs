@@ -85,6 +85,8 @@ impl Local {
             view.set_lease(None);
             host.meters().add("council_leases_lost", 1);
             tracing::warn!(%lease, "the council has ended this node's lease; taking a new one");
+            // With a sick link it would only gather tokens, and keep the same callers waiting a second time.
+            self.self_test.until_link_is_sound().await;
 
             request =
                 Enrol { applicant: Applicant::Running(view.replica()), replaces: lease.epoch, ..request };

@@ -1,7 +1,7 @@
 //! Testing the node's disk, by watching the work that it does anyway.
 //!
-//! A slow disk finishes its jobs late, and a hung one finishes none. The limits are generous, because saves and reads
-//! go round a bad disk long before it is declared sick. They count looks, and not time, so that a pause of the
+//! A slow disk finishes its jobs late, and a hung one finishes none. The limits can be generous, because saves and reads
+//! go round a bad disk before it is declared sick. They count looks, and not time, so that a pause of the
 //! process does not count against the disk.
 //!
 //! Only a manager's reads of metadata have no way round. So when those stall, the node gives up its leaderships well
@@ -24,7 +24,7 @@ const WATCHED_LANES: [Lane; 4] =
     [Lane::MetadataRead, Lane::WriteAhead, Lane::FragmentWrite, Lane::FragmentRead];
 /// A disk is hung if a lane has had work, and finished none, at this many looks in a row.
 const HUNG_LOOKS: u32 = 20;
-/// Leaves two of the five seconds that a call may wait for the failover.
+/// This leaves two of the five seconds that a call may wait for the failover.
 const STALLED_READ_LOOKS: u32 = 6;
 /// A disk is failing if half of this many looks have found new errors, and until none has. One bad sector is mended
 /// after the first.
@@ -38,18 +38,20 @@ impl Local {
         let host = self.host();
         host.spawn(write_when_idle(host.clone()));
         // For each lane, the jobs that it has finished, and for how many looks it has finished no more.
-        let mut lanes = WATCHED_LANES.map(|lane| (lane, 0, 0));
+        let mut progress = [(0, 0); WATCHED_LANES.len()];
         let mut error_counts = VecDeque::from([0; ERROR_LOOKS + 1]);
         let mut is_failing = false;
         loop {
             host.sleep(LOOK_INTERVAL).await;
-            for (lane, finished, looks) in &mut lanes {
-                let jobs = host.unfinished_jobs(*lane);
+            let mut is_hung = false;
+            for (lane, (finished, looks)) in WATCHED_LANES.into_iter().zip(&mut progress) {
+                let jobs = host.unfinished_jobs(lane);
                 let is_stuck = std::mem::replace(finished, jobs.start) == jobs.start && !jobs.is_empty();
                 *looks = if is_stuck { *looks + 1 } else { 0 };
-            }
-            if let [(Lane::MetadataRead, _, looks @ STALLED_READ_LOOKS..), ..] = lanes {
-                self.replicas.resign_unless_all_disks_are_slow(LOOK_INTERVAL * looks);
+                is_hung |= *looks >= HUNG_LOOKS;
+                if lane == Lane::MetadataRead && *looks >= STALLED_READ_LOOKS {
+                    self.replicas.resign_unless_all_disks_are_slow(LOOK_INTERVAL * *looks);
+                }
             }
             error_counts.pop_front();
             error_counts.push_back(host.meters().count(disk::ERRORS_METER));
@@ -57,7 +59,6 @@ impl Local {
                 error_counts.make_contiguous().windows(2).filter(|pair| pair[0] < pair[1]).count();
             is_failing = bad_looks >= if is_failing { 1 } else { ERROR_LOOKS / 2 };
 
-            let is_hung = lanes.iter().any(|&(_, _, looks)| looks >= HUNG_LOOKS);
             let finding = is_hung.then_some(Ailment::HungDisk).or(is_failing.then_some(Ailment::FailingDisk));
             self.record_finding(&self.self_test.disk, finding).await;
         }

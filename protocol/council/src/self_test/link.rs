@@ -17,6 +17,7 @@ use futures::StreamExt;
 use futures::future::{Either, join, select};
 use futures::stream::FuturesUnordered;
 use larkfs_base::{KIB, NodeId};
+use larkfs_host::Lane;
 use larkfs_host::rpc::{CallError, Reflect, Rpc};
 use larkfs_map::Ailment;
 
@@ -146,6 +147,7 @@ async fn ask_witness(rpc: &Rpc, witness: NodeId, may_end_early: bool) -> Opinion
                 (0..PINGS_PER_ROUND)
                     .map(|_| async move { (round, rpc.ping(witness, ANSWER_TIME_MAX).await) }),
             );
+            let ordinary_thread_has_run = host.blocking(Lane::Compute, || ());
             let answers = async {
                 while let Some((round, is_answered)) = pings.next().await {
                     rounds.borrow_mut().answered[round] += u32::from(is_answered);
@@ -153,6 +155,8 @@ async fn ask_witness(rpc: &Rpc, witness: NodeId, may_end_early: bool) -> Opinion
             };
             let _the_rest_may_yet_come =
                 join(host.timeout(ROUND_INTERVAL, answers), host.sleep(ROUND_INTERVAL)).await;
+            // Connections are served by ordinary threads, which may be starved while this runs on an urgent one.
+            ordinary_thread_has_run.await;
             let allowance =
                 (rpc.reply_time() * REPLY_TIMES_ALLOWED).div_duration_f64(ROUND_INTERVAL) as usize;
             if let Some(opinion) = rounds.borrow().opinion(is_back.get(), may_end_early, allowance) {

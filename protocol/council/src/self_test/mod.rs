@@ -35,6 +35,10 @@ impl SelfTest {
     pub fn ailment(&self) -> Option<Ailment> {
         self.link.get().or(self.disk.get())
     }
+
+    pub async fn until_link_is_sound(&self) {
+        self.changed.wait_until(|| self.link.get().is_none()).await;
+    }
 }
 
 impl Local {

@@ -311,3 +311,39 @@ fn a_manager_that_cannot_read_its_metadata_gives_way_before_its_disk_is_called_h
         assert!(taken() < STALL_MAX, "{:?}", taken());
     }
 }
+
+/// Seen on real processes: each new lease was ended again, which also kept the node in quarantine.
+#[test]
+fn a_node_with_a_sick_link_loses_a_wanted_lock_once_and_keeps_the_next_after_it_has_healed() {
+    let (studio, victim) = studio_and_manager(10);
+    let lock_on = |index: usize| {
+        // Each time as another program, since one that has lost its lock is refused the next.
+        let (client, id) = (studio.node(index).client(), studio.world.events());
+        studio.computers[index].spawn(async move {
+            let Ok(Lookup::Found(found)) = client.lookup(Ino::ROOT, b"first 0").await else {
+                panic!("no file")
+            };
+            let file = client.open(found.stat.attr.ino, Access::Read).await.unwrap();
+            let owner = LockOwner { family: LockFamily::Flock, id };
+            let lock = Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 };
+            client.lock(file, lock, true).await.unwrap();
+            async move { client.unlock(file, owner, 0..u64::MAX).await.unwrap() }
+        })
+    };
+    let (other, _unlock) = ((victim + 1) % NODES, studio.finish(lock_on(victim)));
+    sicken_link(LinkFault::DropsLargePackets)(&studio.computers[victim]);
+    let (id, saving, taken) = (studio.id(victim), studio.saving(victim, "scene", MIB), studio.stopwatch());
+    let unlock = studio.finish(lock_on(other));
+    assert!(taken() < STALL_MAX, "{:?}", taken());
+    studio.finish(studio.computers[other].spawn(unlock));
+    assert!(!studio.run_until(seconds(10.0), || studio.running().all(|it| it.view().map().holds_lease(id))));
+
+    studio.computers[victim].heal_link();
+    studio.finish(saving);
+    studio.run_for(seconds(2.0));
+    let _unlock = studio.finish(lock_on(victim));
+    assert!(!studio.map(other).is_up(id));
+    let waiting = lock_on(other);
+    studio.wait_until_ok(other, seconds(30.0));
+    assert!(!waiting.is_ready() && studio.count("council_leases_lost") == 1);
+}
