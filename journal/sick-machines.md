@@ -90,6 +90,10 @@ The longest call on another node, with eight real nodes under the checker's load
 |---|---|---|---|---|---|---|
 | 0.8 s | 1.9 s | 3.7 s | 3.0 s | 4.2 s | 0.7 s | 1.9 s |
 
+With twelve nodes at a load of 300, one run had 5.4 s with large packets lost (cured above) and 5.1 s with a hung disk (not traced).
+After the cure, with the council's leader as the victim, the five sicknesses took 3.7, 2.9, 3.8, 1.7 and 2.5 s. Calls that needed nothing
+of the victim took up to 1.5 s on that host, where they took 0.7 s with no fault. In the simulator a sick store holds them for 25 ms.
+
 ## Left open
 - On disks that are overfull already, two or three seeds in 100 have a save that waits 5 to 9 s for room, with a sick node as with a dead one
   (`sim --cramped --lone-fault 14`, with and without `--sick`).

@@ -327,7 +327,7 @@ fn a_node_with_a_sick_link_loses_a_wanted_lock_once_and_keeps_the_next_after_it_
             let owner = LockOwner { family: LockFamily::Flock, id };
             let lock = Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 };
             client.lock(file, lock, true).await.unwrap();
-            async move { client.unlock(file, owner, 0..u64::MAX).await.unwrap() }
+            async move || client.unlock(file, owner, 0..u64::MAX).await.unwrap()
         })
     };
     let (other, _unlock) = ((victim + 1) % NODES, studio.finish(lock_on(victim)));
@@ -335,7 +335,7 @@ fn a_node_with_a_sick_link_loses_a_wanted_lock_once_and_keeps_the_next_after_it_
     let (id, saving, taken) = (studio.id(victim), studio.saving(victim, "scene", MIB), studio.stopwatch());
     let unlock = studio.finish(lock_on(other));
     assert!(taken() < STALL_MAX, "{:?}", taken());
-    studio.finish(studio.computers[other].spawn(unlock));
+    studio.finish(studio.computers[other].spawn(async move { unlock().await }));
     assert!(!studio.run_until(seconds(10.0), || studio.running().all(|it| it.view().map().holds_lease(id))));
 
     studio.computers[victim].heal_link();
