@@ -16,6 +16,7 @@ use larkfs_manager::Manager;
 use larkfs_map::Verification;
 use larkfs_meta::{Redirect, SegmentState, Verify};
 use larkfs_shard::LossSummary;
+use larkfs_store::Doubt;
 use rand::Rng;
 
 use crate::Cleaner;
@@ -96,7 +97,7 @@ impl Cleaner {
             let segments: Vec<Segment> =
                 usages.iter().map(|it| it.segment).filter(|&it| chosen(it)).collect();
             for some in segments.chunks(Verify::SEGMENTS_MAX) {
-                let states = self.verify(manager, some).await?;
+                let states = self.verify(manager, some, Doubt::Routine).await?;
                 is_decided &= states.values().all(|&state| state != SegmentState::Undecided);
             }
             let Some(last) = usages.get(USAGES_PER_STEP - 1) else { return Ok(is_decided) };
@@ -120,7 +121,7 @@ impl Cleaner {
             {
                 from = last.segment.id.successor();
                 let segments: Vec<Segment> = page.iter().map(|loss| loss.segment).collect();
-                let states = self.verify(manager, &segments).await?;
+                let states = self.verify(manager, &segments, Doubt::Real).await?;
                 let lost: Vec<Segment> =
                     segments.into_iter().filter(|it| states[&it.id] == SegmentState::Lost).collect();
                 self.salvage(manager, &lost).await;

@@ -12,10 +12,10 @@ use larkfs_base::{Segment, SegmentId};
 use larkfs_host::Class;
 use larkfs_log::Rewrite;
 use larkfs_manager::Manager;
-use larkfs_map::{ClusterMap, Readability};
+use larkfs_map::{ClusterMap, Readability, Slot};
 use larkfs_meta::{Redirect, SegmentState, Verify};
 use larkfs_shard::{Fate, Loss, LossKind, LossSummary, State};
-use larkfs_store::{Census, Depth, ask_holders, census, slot_of};
+use larkfs_store::{Census, Depth, Doubt, ask_holders, census, slot_of};
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
@@ -52,7 +52,7 @@ impl Cleaner {
         let live: Vec<Segment> = manager
             .applied(|state| ids.iter().filter_map(|&id| Some(state.usage(id)?.segment)).collect())
             .await;
-        let verified = self.verify(&manager, &live).await?;
+        let verified = self.verify(&manager, &live, Doubt::Real).await?;
         let state_of = |(id, fate)| match fate {
             Fate::Open => SegmentState::Uncommitted,
             Fate::Live | Fate::Dead => verified.get(id).copied().unwrap_or(SegmentState::Dead),
@@ -72,15 +72,17 @@ impl Cleaner {
     }
 
     /// Brings the shard's records of `segments` in line with what the stores have, and returns the state of each.
+    /// The doubt is real if somebody has failed to read them.
     pub(crate) async fn verify(
         &self,
         manager: &Manager,
         segments: &[Segment],
+        doubt: Doubt,
     ) -> Result<BTreeMap<SegmentId, SegmentState>, Redirect> {
         let known: BTreeMap<Segment, Loss> = manager
             .applied(|state| segments.iter().filter_map(|&it| Some((it, state.loss(it.id)?))).collect())
             .await;
-        let findings = self.examine(segments, &known).await;
+        let findings = self.examine(segments, &known, doubt).await;
         let map = self.0.view.map();
         let is_news = |state: State<'_>, (segment, &finding): (&Segment, &Finding)| {
             record_after(state, &map, segment.id, finding) != state.loss(segment.id)
@@ -112,6 +114,7 @@ impl Cleaner {
         &self,
         segments: &[Segment],
         known: &BTreeMap<Segment, Loss>,
+        doubt: Doubt,
     ) -> BTreeMap<Segment, Finding> {
         let view = &self.0.view;
         let mut findings = BTreeMap::new();
@@ -141,7 +144,7 @@ impl Cleaner {
         // The owners of the missing fragments may have given up, when less could be found than now.
         let readable = segments.iter().filter(|segment| findings[segment] == Finding::Readable);
         let fragments = readable.flat_map(|&segment| Fragment::all_of(segment));
-        fragments.filter(|&it| !at_holders.is_sound(it)).for_each(|it| self.remind_idle_owner(it));
+        fragments.filter(|&it| !at_holders.is_sound(it)).for_each(|it| self.remind_owner(it, doubt));
         findings
     }
 
@@ -163,12 +166,12 @@ impl Cleaner {
         }
     }
 
-    /// An owner that is still filling its slot will come to the fragment by itself.
-    fn remind_idle_owner(&self, fragment: Fragment) {
+    /// An owner that is still filling its slot will come to the fragment by itself, unless it has already given up.
+    fn remind_owner(&self, fragment: Fragment, doubt: Doubt) {
         let view = &self.0.view;
-        if slot_of(&view.map(), fragment)
-            .is_some_and(|it| it.previous.is_none() && view.is_responsive(it.node))
-        {
+        let is_worth_it =
+            |slot: Slot| (doubt == Doubt::Real || slot.previous.is_none()) && view.is_responsive(slot.node);
+        if slot_of(&view.map(), fragment).is_some_and(is_worth_it) {
             self.0.repair.remind_owner(fragment);
         }
     }
