@@ -29,7 +29,7 @@ Rot is judged block by block. Three fragments that are damaged in different bloc
 
 ## Stand-ins
 A wiped disk and an unmounted one look the same, so both give `lost` and `EIO`, and both heal if the disk returns. Two stand-ins may take duties
-at once, since parity covers their vanishing, and a cluster of three needs them. Any more wait for `lost-after`, and for as long as anything
+at once, since parity covers their vanishing, and a cluster of three needs them. Any more wait for five minutes, and for as long as anything
 is missing. We did not find a rule that is safe for ever: a stand-in that is never trusted is a machine that never serves. Treating all stand-ins as one
 zone would be, but after a fleet has been re-imaged that zone would be the whole fleet.
 
@@ -52,3 +52,5 @@ A shard with no survivor is not recovered: that needs a new shard under the old 
 - **A record that outlives its file can outlive the loss.** The simulator deleted a file while its disks were away, and the verdict stayed `lost` after they were back.
 - **Waiting for every member.** At first a loss was certain only if no member at all had gone down in the last hour, since any might hold a stray copy. In a large studio
   some machine always has. So each group now lists the nodes that lost a slot before it was copied from them, and only those and its holders are waited for.
+- **The hold on stand-ins had two gaps,** which the simulator met in one run of 350. It lasted `lost-after`, which may be seconds, and did not count "not yet verified" as doubt.
+  And it ended when the first machine changed back. Three stand-ins then took data, and vanished with it.

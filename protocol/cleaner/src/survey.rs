@@ -91,7 +91,12 @@ impl Survey {
         loop {
             let usages = manager.applied(|state| state.usages(from, USAGES_PER_STEP)).await;
             survey.segments += usages.len();
-            for &usage in &usages {
+            // A job with an unreadable victim would copy the other victims again and again, and never pay.
+            let readable = manager.applied(|state| {
+                let has_losses = state.loss_summary().has_records();
+                Vec::from_iter(usages.iter().filter(|it| !has_losses || state.loss(it.segment.id).is_none()))
+            });
+            for &usage in readable.await {
                 survey.disk_bytes += disk_bytes(usage.segment);
                 let need = least_disk_bytes(usage, full_width) / disk_bytes(usage.segment) as f64;
                 if need <= NEED_MAX {

@@ -174,7 +174,7 @@ impl Chair {
         let behind = self.local.seat.stores_behind.take();
         suspect_groups(draft, |_, _, group| behind.iter().any(|&node| groups::involves(group, node)));
         plans.readability.follow(draft, progress.verification, now);
-        plans.stand_ins.review(draft, lost_after, now);
+        plans.stand_ins.review(draft, now);
         let is_anyone_joining = welcome(draft, &self.local.seat.reports(), &plans.stand_ins.held_back);
         if is_anyone_joining {
             plans.note_join(now);

@@ -9,9 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkfs_base::{Instant, NodeId, PARITY_FRAGMENTS};
-use larkfs_map::{ClusterMap, LeaseState, Readability, Standing};
+use larkfs_map::{ClusterMap, LeaseState, Member, Readability, Standing};
 
 use crate::ledger::Draft;
+
+/// How long many machines that have changed disks together are given to change back, even if nothing is missing.
+const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The chair's view of the machines whose disks have changed.
 #[derive(Default)]
@@ -25,23 +28,31 @@ pub struct StandIns {
 }
 
 impl StandIns {
-    /// Many machines that have changed disks together get `patience` to change back, as an absent node gets to return.
-    pub fn review(&mut self, draft: &Draft, patience: Duration, now: Instant) {
+    pub fn review(&mut self, draft: &Draft, now: Instant) {
         let map = draft.map();
         // A node with a lower number than the one that it displaces is the real disk, which has come back.
-        let mut pairs = displaced(map);
-        pairs.retain(|old, new| old < new && !draft.dossier(*old).is_written_off);
-        let stand_ins: BTreeSet<NodeId> = pairs.values().copied().collect();
-        let are_many = stand_ins.len() > PARITY_FRAGMENTS;
-        self.many_since = are_many.then(|| self.many_since.unwrap_or(now));
-
-        let is_patient = self.many_since.is_some_and(|since| now - since < patience);
-        self.kept = pairs.into_keys().filter(|_| is_patient).collect();
-        let is_in_doubt =
-            map.readability > Readability::Unverified || !map.shards.iter().all(|it| map.has_quorum(it));
-        let must_wait = |node: &NodeId| {
-            (is_patient || are_many && is_in_doubt) && map.members[node].standing == Standing::Joining
+        let stand_in_for = |(&old, member): (&NodeId, &Member)| {
+            let is_later_disk =
+                |(_, new): &(_, &Member)| !new.is_forgotten && new.machine() == member.machine();
+            Some((old, *map.members.range(old..).skip(1).find(is_later_disk)?.0))
         };
+        let is_missing = |&(&node, member): &(&NodeId, &Member)| {
+            member.lease_state == LeaseState::Ended && !draft.dossier(node).is_written_off
+        };
+        let pairs: BTreeMap<NodeId, NodeId> =
+            map.members.iter().filter(is_missing).filter_map(stand_in_for).collect();
+        let stand_ins: BTreeSet<NodeId> = pairs.values().copied().collect();
+
+        // Machines change back one after another, so the hold outlasts the first of them.
+        let is_in_doubt =
+            map.readability != Readability::Readable || !map.shards.iter().all(|it| map.has_quorum(it));
+        let are_many =
+            stand_ins.len() > PARITY_FRAGMENTS || self.many_since.is_some() && !stand_ins.is_empty();
+        self.many_since = are_many.then(|| self.many_since.unwrap_or(now));
+        let is_holding = self.many_since.is_some_and(|since| now - since < PATIENCE || is_in_doubt);
+
+        self.kept = pairs.into_keys().filter(|_| is_holding).collect();
+        let must_wait = |node: &NodeId| is_holding && map.members[node].standing == Standing::Joining;
         self.held_back = stand_ins.into_iter().filter(must_wait).collect();
     }
 }
