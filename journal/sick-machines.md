@@ -94,6 +94,11 @@ With twelve nodes at a load of 300, one run had 5.4 s with large packets lost (c
 After the cure, with the council's leader as the victim, the five sicknesses took 3.7, 2.9, 3.8, 1.7 and 2.5 s. Calls that needed nothing
 of the victim took up to 1.5 s on that host, where they took 0.7 s with no fault. In the simulator a sick store holds them for 25 ms.
 
+## A lease ended after the link had healed
+At first any node that was in quarantine for its link lost its lease once somebody waited for its tokens or locks. But a quarantine lasts at least five seconds longer
+than its cause. With messages held up for as long as 3 s, two runs in 3,520 on three nodes ended the lease of a node that had already passed its self-test again. The chair now
+ends such a lease only while the node's latest renewal reports the symptom, and a node that passes sends a renewal at once.
+
 ## Left open
 - On disks that are overfull already, two or three seeds in 100 have a save that waits 5 to 9 s for room, with a sick node as with a dead one
   (`sim --cramped --lone-fault 14`, with and without `--sick`).
