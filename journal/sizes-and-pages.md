@@ -46,6 +46,27 @@ Our wrong turns:
   `overtaken.py` failed (19 of 6,445 turns). The ledger now doubts the size after such a notice (0 of 6,624).
 - We used to give the answer to a truncation the size of the last notice. If that notice was obsolete, the kernel waited for a fill that could not be answered.
 
+- We did all that on a crowded host. Eight quiet cores then showed a hang and four more ways to zeroes, each about once in a few thousand changes:
+  - A truncation waited for a dirty page after its own change had been made, while the kernel would not write that page until it was answered.
+  - The answer to `utime` raised the size ahead of the notice.
+  - The client took its own append to have raised the kernel's size, though the kernel counts from the size at the start of the call.
+  - The answer to a truncation took a later size, over a padded page that was still being dropped (reasoned, after one failure that we did not trace).
+  - A fill waited for a truncation, that for a caller, and the caller for the fill, until the one-second limit let the size rise.
+
+## What it costs
+Three runs each in turn, five nodes on eight quiet cores, a development build. Medians in ms:
+
+| | Before | After |
+|---|---|---|
+| A save of 10 MB in 8 KiB calls | 80, 79, 69 | 84, 75, 67 |
+| A save of 8 KiB | 5.4, 5.7, 5.4 | 6.5, 5.5, 6.1 |
+| Opening and reading it on another node | 0.37, 0.41, 0.39 | 0.41, 0.41, 0.37 |
+| Mapping 10 MB and touching every page | 11, 13, 12 | 14, 14, 14 |
+| An append and `fsync`, while another node sends the file without pause | 2.9, 3.1, 3.3 | **5.7, 6.2, 6.0** |
+
+The last row is the drain. In `storm.py`, where nine programs resize one mapped file at once, the longest call is now 0.5 to 1.5 s. Those waits come in
+steps of 250 ms, which is how long the node waits for a dirty page during a truncation.
+
 Where the kernel waits for a fill that cannot be answered safely, the fill fails with `EINTR`. The kernel tries a failed read-ahead again by itself.
 
 The drain follows the processes that have opened the file or asked for a page, and their descendants. Looking at every thread of the machine would be exact,

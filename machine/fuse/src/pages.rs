@@ -230,6 +230,11 @@ impl Pages {
         self.file(ino).is_some_and(|file| file.trims.unanswered_fills.get() > 0)
     }
 
+    /// Whether a caller that is clearing the end of the file is waiting for a page.
+    pub fn is_trim_blocked(&self, ino: Ino) -> bool {
+        self.file(ino).is_some_and(|file| file.trims.is_any_blocked())
+    }
+
     pub fn is_being_trimmed(&self, ino: Ino, size: u64) -> bool {
         self.file(ino).is_some_and(|file| file.trims.first_below(size).is_some())
     }

@@ -77,7 +77,9 @@ impl Copies {
     /// Takes one step towards [`Copies::may_pad`]. The fill must then read its bytes again.
     pub async fn shorten(&self, Hold { fill, .. }: &Hold<'_>, end: u64) -> Result<(), Impasse> {
         let (ino, resizes) = (fill.ino, self.resizes(fill.ino));
-        if resizes.is_unanswered || self.growing_to(ino) > Some(end) || self.pages.fit(ino).min > end {
+        // The kernel keeps no answer during a resize. But that may be waiting for a caller that waits for this fill.
+        let can_wait = resizes.is_unanswered && !self.pages.is_trim_blocked(ino);
+        if can_wait || self.growing_to(ino) > Some(end) || self.pages.fit(ino).min > end {
             self.host.sleep(RETRY_PAUSE).await;
             return Ok(());
         }

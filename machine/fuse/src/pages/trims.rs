@@ -34,6 +34,11 @@ impl Trims {
         self.answers.borrow_mut().remove(&thread);
     }
 
+    pub fn is_any_blocked(&self) -> bool {
+        self.first_below(u64::MAX);
+        self.answers.borrow().values().any(|(_, delivery)| delivery.was_blocked())
+    }
+
     /// The first offset below `size` from which a caller may still clear the file's pages.
     pub fn first_below(&self, size: u64) -> Option<u64> {
         let has_finished = |delivery: &Delivery| delivery.is_done_with_pages(self.unanswered_fills.get() > 0);
