@@ -45,6 +45,9 @@ and a scenario of 800 `chmod`s took 72 s in place of 13.
 A file that is not open is exempt from the first rule. Every other caller reaches it by a lookup of its own, which takes the kernel's lock. Without
 the exemption, a walk of more files than the ledger holds would call the guard for each.
 
+After the cure, the same aim gave no old size in 36,771 looks. `torn.py` holds it: its two aiming scenarios fail on the old program only when
+cores are idle, and its other two fail anywhere.
+
 ## What is left
 Only a directory's rights are followed, because its times and link count change with every entry. The kernel does not report `O_PATH` descriptors,
 so such a file counts as not open. A change or renewal that brings no new size or rights is applied at once, and can show an old time in the gap.
