@@ -24,7 +24,8 @@ test: lint
 	@scripts/setup tests
 	scripts/test
 
-# A million fsx operations, a million names in one directory, Blender, the larger models and the slow drills.
+# A million fsx operations, a million names in one directory, Blender, the larger models, the slow drills, and ten
+# million calls that are compared with a local directory.
 test-long: test-package
 	@scripts/setup long-tests
 	cargo build --release --workspace
@@ -32,6 +33,7 @@ test-long: test-package
 	cargo test --release -p larkfs-client --test client -- --ignored
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs-lab --test check -- --ignored
+	cargo test --release -p larkfs-lab --test differential -- --ignored --nocapture
 
 # Holds real processes to the promised waits while one node dies or is sick: 5 s for any call on another node, and
 # 500 ms more than usual for a call that needs nothing of the victim. The second run strikes the council's leader.
