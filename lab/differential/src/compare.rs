@@ -7,9 +7,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::fs::{FileType, Mode, OFlags};
 
 use crate::answer::{Answer, Ino, Status, Time};
+use crate::identity::Identity;
 use crate::oracle::Inode;
 use crate::state::State;
-use crate::step::{Call, Program};
+use crate::step::{ACCESS_ACL, Call, Program};
 
 /// The kernel stamps files with a clock that moves in ticks of up to 10 ms, and may miss a few on a busy host.
 const CLOCK_ERROR_MAX: Duration = Duration::from_millis(50);
@@ -90,7 +91,17 @@ pub fn has_one_right_answer(state: &State, program: Program, call: &Call) -> boo
     };
     let leads_to_idle_setgid =
         |at| state.resolve(program, at, true).is_some_and(|inode| has_idle_setgid(&inode));
+    // If two errors apply, either may be given: a directory can be both removed and closed to the caller.
+    let starts_from_removed =
+        call.locations().iter().any(|at| at.descriptor().is_none() && state.base(program, at).is_removed());
+    if call.shapes_paths() && starts_from_removed && holdings.identity != Identity::ROOT {
+        return false;
+    }
     match call {
+        // A tmpfs may clear the setgid bit here, and ext4 does not.
+        Call::RemoveXattr { at, name } if name == ACCESS_ACL => {
+            state.resolve(program, at, true).is_none_or(|inode| !inode.mode().contains(Mode::SGID))
+        }
         Call::Write { fd, .. } | Call::Allocate { fd, .. } | Call::Copy { to: fd, .. }
             if has_idle_setgid(&holdings.descriptors[fd].inode) =>
         {

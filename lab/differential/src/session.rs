@@ -160,7 +160,7 @@ impl Session<'_> {
         let start = |root| Worker::start(&self.rig.worker_arguments, &Setup { root, identity, umask });
         let on_oracle = start(self.state.oracle.path().to_owned())?;
         let on_mount = start(self.roots[usize::from(node.0)].clone())?;
-        self.state.start(program, node, identity.user, on_oracle.pid())?;
+        self.state.start(program, node, identity, on_oracle.pid())?;
         self.workers.insert(program, Twins { on_oracle, on_mount });
         Ok(())
     }

@@ -9,6 +9,7 @@ use rustix::fs::OFlags;
 
 use crate::answer::{Answer, Ino};
 use crate::error::Result;
+use crate::identity::Identity;
 use crate::oracle::{Inode, Oracle};
 use crate::step::{Call, Fd, Location, LockFamily, LockKind, Map, Node, Program, Sharing};
 
@@ -34,7 +35,7 @@ pub struct State {
 /// What one program holds.
 pub struct Holdings {
     pub node: Node,
-    pub user: u32,
+    pub identity: Identity,
     /// The process that makes the program's calls on the oracle.
     twin: u32,
     pub working_directory: Inode,
@@ -78,12 +79,12 @@ impl State {
         }
     }
 
-    pub fn start(&mut self, program: Program, node: Node, user: u32, twin: u32) -> Result<()> {
+    pub fn start(&mut self, program: Program, node: Node, identity: Identity, twin: u32) -> Result<()> {
         let working_directory = self.oracle.root.duplicate()?;
         let (descriptors, mappings, successes) = Default::default();
         self.programs.insert(
             program,
-            Holdings { node, user, twin, working_directory, descriptors, mappings, successes },
+            Holdings { node, identity, twin, working_directory, descriptors, mappings, successes },
         );
         Ok(())
     }

@@ -10,6 +10,9 @@ use crate::identity::Identity;
 /// How many of the cluster's mounts are used.
 pub const MOUNTS: u8 = 3;
 
+/// The extended attribute that holds a file's ACL.
+pub const ACCESS_ACL: &str = "system.posix_acl_access";
+
 /// One of the nodes whose mounts are used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node(pub u8);

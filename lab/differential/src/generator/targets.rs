@@ -46,9 +46,11 @@ impl Generator {
     /// A descriptor of a file that its holder owns, for a call that only an owner may make.
     pub(super) fn own_descriptor(&mut self, state: &State) -> Option<(Program, Location)> {
         let mut own = Vec::new();
-        for (program, holdings) in self.callers(state).into_iter().filter(|(_, holdings)| holdings.user != 0)
+        for (program, holdings) in
+            self.callers(state).into_iter().filter(|(_, holdings)| holdings.identity.user != 0)
         {
-            let descriptors = holdings.descriptors.iter().filter(|(_, it)| it.inode.owner() == holdings.user);
+            let descriptors =
+                holdings.descriptors.iter().filter(|(_, it)| it.inode.owner() == holdings.identity.user);
             own.extend(descriptors.map(|(&fd, it)| (program, fd, it.inode.ino)));
         }
         self.favouring_recent(own, |it| it.2).map(|(program, fd, _)| (program, Location::of(fd)))

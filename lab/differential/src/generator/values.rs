@@ -4,12 +4,12 @@ use rustix::fs::OFlags;
 
 use super::Generator;
 use crate::identity::{Identity, Privilege, TEAM, USERS};
-use crate::step::{NewTime, Octal, OpenFlags, Pattern, Transfer, XattrValue};
+use crate::step::{ACCESS_ACL, NewTime, Octal, OpenFlags, Pattern, Transfer, XattrValue};
 
 pub const PAGE_BYTES: u64 = 4096;
 const HUGE_OFFSETS: [u64; 4] = [1 << 31, 1 << 32, 1 << 44, 1 << 62];
 
-pub const ACLS: [&str; 2] = ["system.posix_acl_access", "system.posix_acl_default"];
+pub const ACLS: [&str; 2] = [ACCESS_ACL, "system.posix_acl_default"];
 const CAPABILITIES: &str = "security.capability";
 pub const XATTRS: [&str; 5] = ["user.a", "user.b", "user.c", "trusted.a", CAPABILITIES];
 /// Revision 2 of the format, granting `CAP_NET_RAW`.
