@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{FileType, Mode, OFlags};
+use rustix::io::Errno;
 
 use crate::answer::{Answer, Ino, Status, Time};
-use crate::identity::Identity;
 use crate::oracle::Inode;
 use crate::state::State;
-use crate::step::{ACCESS_ACL, Call, Program};
+use crate::step::{ACCESS_ACL, Call, Location, Program};
 
 /// The kernel stamps files with a clock that moves in ticks of up to 10 ms, and may miss a few on a busy host.
 const CLOCK_ERROR_MAX: Duration = Duration::from_millis(50);
@@ -91,12 +91,6 @@ pub fn has_one_right_answer(state: &State, program: Program, call: &Call) -> boo
     };
     let leads_to_idle_setgid =
         |at| state.resolve(program, at, true).is_some_and(|inode| has_idle_setgid(&inode));
-    // If two errors apply, either may be given: a directory can be both removed and closed to the caller.
-    let starts_from_removed =
-        call.locations().iter().any(|at| at.descriptor().is_none() && state.base(program, at).is_removed());
-    if call.shapes_paths() && starts_from_removed && holdings.identity != Identity::ROOT {
-        return false;
-    }
     match call {
         // A tmpfs may clear the setgid bit here, and ext4 does not.
         Call::RemoveXattr { at, name } if name == ACCESS_ACL => {
@@ -117,9 +111,9 @@ pub fn has_one_right_answer(state: &State, program: Program, call: &Call) -> boo
         Call::Truncate { at, .. } | Call::ChangeOwner { at, .. } => !leads_to_idle_setgid(at),
         Call::Open { at, flags, .. } => !(flags.get().contains(OFlags::TRUNC) && leads_to_idle_setgid(at)),
         // Positions in a directory mean what the file system likes, and so do most transfers from one.
-        Call::Seek { fd, .. } | Call::ReadSparse(fd) | Call::Read { fd, .. } | Call::Map { fd, .. } => {
-            is_file(fd)
-        }
+        Call::Seek { fd, .. } | Call::Read { fd, .. } | Call::Map { fd, .. } => is_file(fd),
+        // Whether this reads anything, and so needs the right to, depends on where the holes are.
+        Call::ReadSparse(fd) => is_file(fd) && holdings.descriptors[fd].may_read(),
         // Bytes that are stored past the end of a file may or may not appear when the file grows.
         Call::Store { map, offset, data } => {
             let mapping = &holdings.mappings[map];
@@ -139,6 +133,23 @@ pub fn has_one_right_answer(state: &State, program: Program, call: &Call) -> boo
         }
         _ => true,
     }
+}
+
+/// If two errors apply, POSIX allows either. Making a name in a removed directory always fails, but the kernel checks
+/// the caller's rights and the kinds of file first unless it has removed the directory itself.
+pub fn is_other_applicable_error(
+    state: &State,
+    program: Program,
+    call: &Call,
+    expected: &Answer,
+    actual: &Answer,
+) -> bool {
+    let starts_from_removed =
+        |at: &&Location| at.descriptor().is_none() && state.base(program, at).is_removed();
+    *expected == Errno::NOENT.into()
+        && [Errno::ACCESS, Errno::PERM, Errno::NOTDIR, Errno::INVAL].map(Answer::from).contains(actual)
+        && call.shapes_paths()
+        && call.locations().iter().any(starts_from_removed)
 }
 
 pub fn now() -> Time {

@@ -22,6 +22,9 @@ const DIRECTORY_TIMES_LAG: Duration = Duration::from_secs(2);
 /// The documented moment, on a busy host. It covers the end of a lease, in case the closing node was paused.
 const LOCK_RELEASE_TIME_MAX: Duration = Duration::from_secs(10);
 
+/// The documented moment after a node is back, on a busy host. It includes getting a new lease.
+const CATCHING_UP_TIME_MAX: Duration = Duration::from_secs(5);
+
 /// A documented difference between larkfs and a local disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Difference {
@@ -44,11 +47,20 @@ pub enum Difference {
     LocksOfPausedNode,
     /// A lock call is repeated while a lock that went with a `close` is still in its way.
     LockReleasedByClose,
+    /// `getcwd` is repeated while it is wrong, just after its node was paused.
+    WorkingDirectoryAfterPause,
+    /// A call on a descriptor that only an owner may make is repeated while it is refused, just after its node was paused.
+    NewOwnerAfterPause,
 }
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 9] = [
+    const SENTENCES: [(Difference, &str); 11] = [
+        (Difference::WorkingDirectoryAfterPause, "`getcwd` gives the path from before a move."),
+        (
+            Difference::NewOwnerAfterPause,
+            "The new owner of an open file gets `EPERM` from `fchmod` and the like.",
+        ),
         (Difference::DirectoryLocks, "A lock on a directory holds only on its own machine"),
         (Difference::UnsavedWrites, "Other machines see a write once it is saved"),
         (
@@ -139,10 +151,27 @@ pub fn excuses(state: &State, program: Program, call: &Call, actual: &Answer) ->
 
 /// Why the mount should be asked again, if it should.
 pub fn delays(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
-    let (Call::Lock { fd, .. } | Call::TestLock { fd, .. }) = call else { return None };
+    let (Call::Lock { fd, .. } | Call::TestLock { fd, .. }) = call else {
+        let resumed_at = state.resumed_at.get(&state.programs[&program].node)?;
+        return lags_after_pause(call, actual).filter(|_| resumed_at.elapsed() < CATCHING_UP_TIME_MAX);
+    };
     let closed_at = state.closed_locked_at.get(&state.programs[&program].descriptors[fd].inode.ino)?;
     let is_blocked = [Errno::AGAIN.into(), Answer::Conflict(true)].contains(actual);
     (is_blocked && closed_at.elapsed() < LOCK_RELEASE_TIME_MAX).then_some(Difference::LockReleasedByClose)
+}
+
+/// The answers that the kernel gives without asking the node. Neither changes anything.
+pub fn lags_after_pause(call: &Call, actual: &Answer) -> Option<Difference> {
+    match call {
+        Call::WorkingDirectory => Some(Difference::WorkingDirectoryAfterPause),
+        Call::ChangeMode { at, .. }
+        | Call::ChangeOwner { at, .. }
+        | Call::SetTimes { at, .. }
+        | Call::SetXattr { at, .. }
+        | Call::RemoveXattr { at, .. } => (at.descriptor().is_some() && *actual == Errno::PERM.into())
+            .then_some(Difference::NewOwnerAfterPause),
+        _ => None,
+    }
 }
 
 /// Turns the oracle's status of a file into what a mount may show. `asked_at` is from before the mount was asked.

@@ -181,6 +181,7 @@ impl Session<'_> {
     fn resume(&mut self) -> Result<()> {
         if let Some(node) = self.paused.take() {
             self.rig.cluster.node(node.0.into())?.resume()?;
+            self.state.resumed_at.insert(node, Instant::now());
             self.record(Step::Resume, None);
         }
         Ok(())
@@ -213,6 +214,12 @@ impl Session<'_> {
         let mut expected = self.workers[&program].on_oracle.answer();
         let asked_at = compare::now();
         let mut actual = self.ask_mount(program, call)?;
+        if actual != expected
+            && differences::lags_after_pause(call, &actual).is_some()
+            && self.paused == Some(self.state.programs[&program].node)
+        {
+            self.resume()?;
+        }
         while actual != expected
             && let Some(difference) = differences::delays(&self.state, program, call, &actual)
         {
@@ -226,6 +233,9 @@ impl Session<'_> {
         {
             let used = differences::adjust(&self.state, &inode, expected, actual, asked_at);
             used.into_iter().for_each(|difference| self.tally.allow(difference));
+        }
+        if compare::is_other_applicable_error(&self.state, program, call, &expected, &actual) {
+            expected = actual.clone();
         }
         let excuse = differences::excuses(&self.state, program, call, &actual);
         self.state.finish(program, call, &subjects, &expected)?;

@@ -26,6 +26,8 @@ pub struct State {
     pub unlinked_at: BTreeMap<Ino, Instant>,
     /// When a descriptor was last closed that may have held a lock on each inode.
     pub closed_locked_at: BTreeMap<Ino, Instant>,
+    /// When each node was last resumed.
+    pub resumed_at: BTreeMap<Node, Instant>,
     /// The files that have ever had a writable mapping.
     pub mapped_for_writing: BTreeSet<Ino>,
     /// The files whose last write was made while another node had unsaved writes, which may be saved after it.
@@ -74,6 +76,7 @@ impl State {
             programs: BTreeMap::new(),
             unlinked_at: BTreeMap::new(),
             closed_locked_at: BTreeMap::new(),
+            resumed_at: BTreeMap::new(),
             mapped_for_writing: BTreeSet::new(),
             written_concurrently: BTreeSet::new(),
         }

@@ -14,7 +14,7 @@ pub const MOUNTS: u8 = 3;
 pub const ACCESS_ACL: &str = "system.posix_acl_access";
 
 /// One of the nodes whose mounts are used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Node(pub u8);
 
 /// A process on a mount, together with its twin on the oracle.
