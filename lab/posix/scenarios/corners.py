@@ -6,6 +6,7 @@ import mmap
 import os
 import signal
 import stat
+import time
 
 from scenario import *
 
@@ -194,6 +195,19 @@ def a_file_can_be_written_from_a_mapping_of_itself_or_read_into_one(a, b, *_):
         os.preadv(file.fileno(), [map], len(data))
         map.flush()
     equal((a / "f").read_bytes(), data * 2)
+
+
+@scenario
+def nothing_can_be_moved_into_a_directory_that_is_open_but_removed(a, b, *_):
+    (a / "outer/inner").mkdir(parents=True)
+    (a / "other").mkdir()
+    inner = os.open(a / "outer/inner", os.O_RDONLY)
+    (b / "outer/inner").rmdir()
+    (b / "outer").rmdir()
+    time.sleep(3)  # The outer directory, which nobody has open, is deleted for good meanwhile.
+    with fails("ENOENT"):
+        os.rename(a / "other", "other", dst_dir_fd=inner)
+    os.close(inner)
 
 
 @scenario

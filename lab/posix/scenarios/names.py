@@ -453,6 +453,24 @@ def only_its_owner_can_take_the_privileges_of_a_program_by_chown(a, *_):
     equal((a / "f").stat().st_mode & 0o7777, 0o755)
 
 
+@root_scenario
+def a_default_acl_from_outside_the_group_leaves_a_directory_its_setgid_bit(a, *_):
+    entries = [tag.to_bytes(2, "little") + b"\7\0" + b"\xff" * 4 for tag in (0x01, 0x04, 0x20)]
+    (a / "d").mkdir()
+    os.chown(a / "d", NOBODY, 0)
+    (a / "d").chmod(0o2775)
+    as_user(NOBODY, lambda: os.setxattr(a / "d", "system.posix_acl_default", b"\2\0\0\0" + b"".join(entries)))
+    equal((a / "d").stat().st_mode & 0o7777, 0o2775)
+
+
+@root_scenario
+def a_link_can_be_renamed_onto_itself_without_rights_after_a_look_at_another(a, *_):
+    (a / "d").mkdir(0o755)
+    (a / "d/one").touch()
+    os.link(a / "d/one", a / "d/two")
+    as_user(NOBODY, lambda: (os.stat(a / "d/two"), os.stat(a / "d/one"), os.rename(a / "d/two", a / "d/two")))
+
+
 @scenario
 def an_acl_that_is_not_there_can_be_removed(a, *_):
     os.removexattr(a, "system.posix_acl_default")

@@ -53,6 +53,8 @@ pub(crate) struct LastLookup {
     pub ino: Ino,
     /// What the kernel was given: the inode's own number, or a double's.
     pub number: Ino,
+    /// Whether the number was chosen for a `rename`.
+    pub is_for_rename: bool,
     pub at: Instant,
 }
 

@@ -122,14 +122,21 @@ impl Manager {
     }
 
     /// Refuses to move a directory into itself. No ancestor can change while the tree is held.
-    async fn check_outside(&self, mut dir: Ino, moved: Ino) -> Result<(), Failure> {
+    async fn check_outside(&self, new_dir: Ino, moved: Ino) -> Result<(), Failure> {
+        let mut dir = new_dir;
         for _ in 0..TREE_DEPTH_MAX {
             if dir == moved {
                 break;
             } else if dir == Ino::ROOT {
                 return Ok(());
             }
-            dir = self.peek_at(dir, None).await?.parent;
+            dir = match self.peek_at(dir, None).await {
+                // Only a directory that has been removed can have an ancestor that is gone.
+                Err(Failure::Obstacle(Obstacle::Refused(Refusal::Stale))) if dir != new_dir => {
+                    return Err(Refusal::NotFound.into());
+                }
+                peeked => peeked?.parent,
+            };
         }
         Err(Refusal::Invalid.into())
     }

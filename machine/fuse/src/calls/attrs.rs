@@ -150,7 +150,8 @@ impl Server {
         if name.starts_with(ACLS.as_bytes()) {
             self.require_owner(request.header, request.ino()).await?;
         }
-        if setxattr_flags & abi::SETXATTR_ACL_KILL_SGID != 0 {
+        // The kernel asks for this with a default ACL too, which has no bearing on the directory's own mode.
+        if setxattr_flags & abi::SETXATTR_ACL_KILL_SGID != 0 && name == ACCESS_ACL {
             self.drop_setgid(request.ino()).await?;
         }
         self.client.setxattr(request.ino(), &name, &value, mode).await?;

@@ -63,9 +63,10 @@ impl Server {
             }
             if may_have_moved || !is_directory && attr.nlink > 1 {
                 let (location, at) = (question.location.clone(), self.host.now());
-                self.moves
-                    .borrow_mut()
-                    .note_lookup(thread, LastLookup { location, ino: attr.ino, number, at });
+                self.moves.borrow_mut().note_lookup(
+                    thread,
+                    LastLookup { location, ino: attr.ino, number, is_for_rename: needs_double, at },
+                );
             }
             if number == attr.ino {
                 self.push_lookup(&mut reply, thread, &question, found);
@@ -82,9 +83,9 @@ impl Server {
     /// no permissions, so the second lookup must get the same number as the first.
     async fn number_in_rename(&self, thread: u32, location: &Location, attr: &Attr) -> Ino {
         let first = self.moves.borrow().last_lookup(thread, attr.ino, self.host.now());
-        if let Some(LastLookup { location: Location { parent, name }, number, .. }) = first {
+        if let Some(LastLookup { location: Location { parent, name }, number, is_for_rename, .. }) = first {
             let is_same_inode = match (parent, &name) == (location.parent, &location.name) {
-                true => number != attr.ino,
+                true => is_for_rename,
                 false => {
                     attr.kind != Kind::Directory
                         && attr.nlink > 1
