@@ -1,0 +1,71 @@
+# Comparing the mount with a local directory
+
+## The problem
+The simulator has no kernel, and the drills check the promises that somebody thought of writing a rule for. Each check from outside
+found another wrong answer in what the kernel does by itself: `..` after a move, `ESTALE` from a rename, `fchmod` by a former owner.
+We needed a judge that knows all of POSIX without being told. Linux's own file systems are such a judge.
+
+## The design, and what else we considered
+**One call at a time.** Then there is exactly one right answer, and no search for an order of events. Races stay with `lab/check` and
+`lab/posix`. Much that looked like a race was not one: `link` gave `ENOENT` after five calls in a row.
+
+**Twin processes in a `chroot`.** Each program is two processes with the same user, groups, capabilities and user namespace. Each has
+its directory as its root, so `..`, absolute symbolic links and `getcwd` need no translation. The namespace is entered first, because
+the kernel refuses to make one after `chroot`. A mount namespace with `pivot_root` would allow either order, but would pin every other
+mount on the host.
+
+**A fresh tmpfs as the oracle,** not a directory on the host's disk. It is the same on every host, never reuses an inode number, and can
+be mounted `nosuid,nodev,noatime`. The price is three oddities of tmpfs: it cannot zero a range, `truncate` to the same size keeps the
+times, and removing an ACL can clear the setgid bit. The first is emulated, and `compare.rs` leaves the other two calls out.
+
+**The generator looks only at the oracle.** So a seed gives the same calls for every version of larkfs, and at any speed.
+
+**The differences are applied while steps are run, not while they are generated.** For example, the session adds an `fsync` just before
+another node needs unsaved bytes. Had the generator added it, the shrinker would remove it and "find" a stale read in every trace.
+
+**Each seed leaves out whole topics** (swarm testing). Any `stat` refreshes the kernel's copy and hides a stale one. It also lets seeds get
+past a frequent bug to a rare one.
+
+**A cluster for each seed, in memory.** A pause would otherwise cost other seeds their locks. An idle cluster takes 2% of a core, so long
+gaps cost next to nothing when many seeds run side by side. A call costs about 1.3 ms of processor time over all processes.
+
+**Times.** A time that a program set must be equal. A time from the clock must not be earlier than the oracle's, which gets each call
+first. That catches an update that is missing.
+
+## On the program as it was before these cures
+All with `--calls 2000` or fewer. A seed that meets another bug first stops there, and on that program three seeds in four did.
+
+| Bug | Options | Seed | Calls |
+|---|---|---|---|
+| `..` leads to the old parent | `--longest-idle 5 --pause-rate 50` | 184, 153 | 158, 847 |
+| `getcwd` gives the old path | the same | 252 | 72 |
+| A moved directory gives `ESTALE` at once | the same | 34 | 251 |
+| It gives `ESTALE` only a minute later (the trace passes without its gaps) | `--longest-idle 100 --gap-rate 150 --pause-rate 0` | 1, 90 | 86, 770 |
+| A former owner in a user namespace can `fchmod` | `--longest-idle 5 --pause-rate 50` | 3607, 3123 | 615, 755 |
+| So can root without capabilities | the same | 359 | 856 |
+
+The former owner was the hard one. The first generator missed it in 2,700 pauses: an owner must hold a descriptor, root must give away that
+very file during the pause, and the owner's next call on it must be `fchmod`. Three general changes helped. A resumed node repeats some of
+its last successful calls, the others work on those calls' inodes meanwhile, and owners change their own files more often. Even so, seeds
+0 to 399 gave only the last row. Seeds 3607 and 3123 are two of ten that we chose because their profiles have namespaces, much `chmod` and
+`chown`, and none of the calls that other bugs got wrong.
+
+## What else it found, with no fault
+- `copy_file_range` into an `O_SYNC` descriptor was not saved, so other machines read old bytes.
+- `SEEK_DATA` skipped bytes that had been stored through a mapping, so `cp` copied zeroes.
+- `security.capability` survived a write. So could a setuid bit that another machine had just set, because the writer went by its own list
+  of such files. A writer holds no token, so only the manager can know: it now clears both as part of the commit (`meta/revocation.rs`).
+- `chown(-1, -1)` let anybody clear a setuid bit, and setting a default ACL could clear a directory's setgid bit.
+- After another node's `chgrp`, the owner's `fchown` to that same group gave `EPERM`.
+- Renames after another node's move gave `ESTALE`, `EACCES`, `ENOTDIR` or `EINVAL`. Renaming a file onto itself gave `EACCES`.
+- Buffered writes hid a later `ctime`. An absent ACL could not be removed. A removed directory listed `.` and `..`, and moving a directory
+  into it gave `ESTALE`. Root without capabilities could list `trusted.` attributes.
+
+Four differences were not in docs/semantics.md, and now are. A lock on a directory stays on its machine. A directory's size lags with its
+times. Both lag longer if its manager stops before it has told the holders; we saw 2.9 s on an overloaded host. A write keeps the setgid bit of
+a file that its group may not run, as FUSE defines it and as every file system did before Linux 6.2.
+
+## What it does not cover
+Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (they are released first), FIFOs, running programs, stores to
+private mappings, and writes that are saved only by the passing of time. On a host so busy that a node that was not paused loses its lease,
+the node also loses its locks, and the test rightly reports the `EIO` that follows.
