@@ -16,11 +16,12 @@ use super::{PAGE_BYTES, WHOLE_FILE};
 
 const PARTS: u64 = 4;
 
+/// Returns the notices for single pages, which may still be running, or be stuck at a fill.
 pub(super) fn drop_around_fills(
     threads: &Threads,
     files: impl IntoIterator<Item = Ino>,
     drop_pages: impl Fn(Ino, Range<u64>) + Clone + Send + 'static,
-) {
+) -> Vec<Notice> {
     let start = |ino, range: Range<u64>| {
         while threads.are_all_busy() {
             thread::sleep(SLOW_TIME);
@@ -39,7 +40,7 @@ pub(super) fn drop_around_fills(
             notices.extend(starts.map(|from| start(ino, from..range.end.min(from + part))));
         }
     }
-    of_one_page.iter().for_each(Notice::await_end_or_page);
+    of_one_page
 }
 
 #[cfg(test)]

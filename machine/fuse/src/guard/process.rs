@@ -194,7 +194,8 @@ impl Shared {
         let (shared, dropper) = (self.clone(), self.clone());
         self.threads.spawn(move || {
             let drop_pages = move |ino, range| dropper.device.drop_pages(ino, range);
-            drop_around_fills(&shared.threads, watched.keys().copied(), drop_pages);
+            let unfinished = drop_around_fills(&shared.threads, watched.keys().copied(), drop_pages);
+            unfinished.iter().for_each(|notice| notice.await_end_or_page());
             await_readers(watched.values().flat_map(|watch| watch.readers.clone()), LAPSE_DRAIN_TIME_MAX);
             for ino in with_pages {
                 let (inflater, writable_end) = (shared.clone(), watched[&ino].writable_end);
