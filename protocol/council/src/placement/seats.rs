@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use larkfs_base::{NodeId, ReplicaId};
-use larkfs_map::{ClusterMap, Standing};
+use larkfs_map::{ClusterMap, Member, Standing};
 
 use super::{Absences, NODES_MIN, replica_of, standing, voter_count, working_count};
 use crate::lease::majority_of;
@@ -74,8 +74,13 @@ fn candidate(map: &ClusterMap, others: &[NodeId], leaving: NodeId) -> Option<Nod
     let is_free =
         |node| node != leaving && !others.contains(&node) && standing(map, node) == Standing::Serving;
     let free = ranked().filter(|&(_, node)| is_free(node));
-    free.max_by_key(|&(rank, node)| (Reverse(crowding(map, others, node)), distance(rank), rank))
-        .map(|(_, node)| node)
+    // A machine that has come up with another disk may go back to its old one.
+    let changed: Vec<_> = map.members.values().filter(|it| it.is_forgotten).map(Member::machine).collect();
+    let is_settled = |node| !changed.contains(&map.members[&node].machine());
+    let merit = |&(rank, node): &(usize, NodeId)| {
+        (Reverse(crowding(map, others, node)), is_settled(node), distance(rank), rank)
+    };
+    free.max_by_key(merit).map(|(_, node)| node)
 }
 
 fn crowding(map: &ClusterMap, others: &[NodeId], node: NodeId) -> usize {

@@ -344,3 +344,18 @@ fn seats_do_not_gather_on_the_machines_that_are_rebooted_next() {
         assert!(outages * 100 <= waves * 6, "{outages} of {waves} waves, among {nodes} nodes");
     }
 }
+
+/// Seed 4009070: two stand-ins got both vacated seats, and vanished when their machines went back to their disks.
+#[test]
+fn a_machine_that_has_come_up_with_another_disk_is_the_last_to_get_a_seat() {
+    let mut map = settled(cluster_of(7));
+    let old = map.council.seats[1].node;
+    take_down(&mut map, old, Standing::Lost);
+    map.members.get_mut(&old).unwrap().is_forgotten = true;
+    add(&mut map, None, 100);
+    let Member { name, address, .. } = map.members[&old].clone();
+    let stand_in = map.members.get_mut(&NodeId(8)).unwrap();
+    (stand_in.name, stand_in.address) = (name, address);
+    let seats = seats::choose(&map, &Absences::default());
+    assert!(seats.len() == 5 && seats.iter().all(|seat| ![old, NodeId(8)].contains(&seat.node)), "{seats:?}");
+}
