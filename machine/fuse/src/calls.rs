@@ -101,6 +101,7 @@ impl Server {
     pub fn receive(self: &Rc<Self>, mut request: Request) {
         if begins_a_call(request.header.opcode) {
             self.grants.heard_from(request.header.pid);
+            self.copies.heard_from(request.ino(), request.header.pid);
         }
         let server = self.clone();
         match request.header.opcode {

@@ -83,6 +83,12 @@ impl Copies {
         !has_finished
     }
 
+    /// Whether a writer that has been answered is waiting for a page.
+    pub(super) fn is_extension_blocked(&self, ino: Ino) -> bool {
+        self.is_extending(ino, 0)
+            && self.extensions.borrow().get(&ino).is_some_and(|it| it.delivery.was_blocked())
+    }
+
     pub(super) async fn await_extension(&self, ino: Ino) {
         while self.is_extending(ino, 0) {
             self.host.sleep(RETRY_PAUSE).await;
@@ -93,8 +99,7 @@ impl Copies {
     pub(super) async fn outlast_extension(&self, ino: Ino, end: u64) -> bool {
         let mut blocked_looks = 0;
         while self.is_extending(ino, end) && blocked_looks < BLOCKED_LOOKS_MAX {
-            let is_blocked = self.extensions.borrow().get(&ino).is_some_and(|it| it.delivery.was_blocked());
-            blocked_looks = if is_blocked { blocked_looks + 1 } else { 0 };
+            blocked_looks = if self.is_extension_blocked(ino) { blocked_looks + 1 } else { 0 };
             self.host.sleep(RETRY_PAUSE).await;
         }
         !self.is_extending(ino, end)

@@ -15,6 +15,9 @@ use super::{Copies, RETRY_PAUSE};
 use crate::guard::Shortening;
 use crate::pages::HeldPages;
 
+/// About a second, after which a caller that is hidden from the node is taken to be waiting for the fill.
+const IGNORED_MAX: u32 = 100;
+
 /// Holds a fill until it is dropped. Writes to the file wait meanwhile, or they could void the guard's answers for ever.
 pub(crate) struct Hold<'a> {
     copies: &'a Copies,
@@ -36,6 +39,8 @@ pub(super) struct HeldFill {
     size_max: Cell<u64>,
     /// The largest size that the kernel has been given since the guard was last asked to look.
     shown_max: Cell<u64>,
+    /// How often the kernel has kept none of the guard's answers.
+    ignored: Cell<u32>,
 }
 
 impl HeldFill {
@@ -69,7 +74,12 @@ impl Copies {
 
     pub fn hold_fill(&self, ino: Ino, pages: Range<u64>) -> Hold<'_> {
         self.host.meters().add("mount_fills_held", 1);
-        let fill = Rc::new(HeldFill { ino, size_max: Cell::new(u64::MAX), shown_max: Cell::new(0) });
+        let fill = Rc::new(HeldFill {
+            ino,
+            size_max: Cell::new(u64::MAX),
+            shown_max: Cell::new(0),
+            ignored: Cell::new(0),
+        });
         self.fills.borrow_mut().push(fill.clone());
         Hold { copies: self, fill, _pages: self.pages.hold(ino, pages) }
     }
@@ -98,7 +108,9 @@ impl Copies {
             }
             // The kernel keeps no answer until a call that resizes the file has locked the pages past the new end.
             Shortening::Ignored if resizes.count > 0 && self.resizes(ino) == resizes => {
-                Err(Impasse::Deadlock)
+                fill.ignored.update(|times| times + 1);
+                let is_awaited = self.pages.is_trim_blocked(ino) || self.is_extension_blocked(ino);
+                if is_awaited || fill.ignored.get() > IGNORED_MAX { Err(Impasse::Deadlock) } else { Ok(()) }
             }
             Shortening::Ignored | Shortening::Overtaken => Ok(()),
             Shortening::Unreachable => Err(Impasse::Unreachable),
