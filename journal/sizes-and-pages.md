@@ -52,6 +52,8 @@ Our wrong turns:
   - The client took its own append to have raised the kernel's size, though the kernel counts from the size at the start of the call.
   - The answer to a truncation took a later size, over a padded page that was still being dropped (reasoned, after one failure that we did not trace).
   - A fill waited for a truncation, that for a caller, and the caller for the fill, until the one-second limit let the size rise.
+- Long storms found two more, each once in some thousands of rounds. A mapping of a file at rest failed, probably because its fill took a former writer for
+  one that was waiting for it; the cause is reasoned. And a truncation whose answer took over a second always missed its deadline, and was made again for ever.
 
 ## What it costs
 Three runs each in turn, five nodes on eight quiet cores, a development build. Medians in ms:

@@ -111,8 +111,9 @@ impl Lapses {
         self.deadline.get()
     }
 
-    /// Waits until the kernel may be given a size of `ino`. If inflation could follow, says by when to give it.
-    pub async fn size_deadline(self: &Rc<Self>, ino: Ino) -> Option<Instant> {
+    /// Waits until the kernel may be given a size of `ino`. If inflation could follow, returns a function that says by
+    /// when to give it. That time moves on with the lease, since making an answer can take longer than a lease lasts.
+    pub async fn size_deadline(self: &Rc<Self>, ino: Ino) -> Option<impl Fn() -> Instant + use<>> {
         loop {
             self.await_deflation(ino).await;
             if !self.guard.is_open_for_reading(ino) {
@@ -121,7 +122,11 @@ impl Lapses {
             self.await_lease(DELIVERY_TIME).await;
             self.move_deadline().await;
             if !self.is_inflated(ino) {
-                return Some(before(self.deadline.get(), DELIVERY_TIME));
+                let (lapses, missed) = (self.clone(), self.missed.get());
+                return Some(move || match lapses.missed.get() == missed {
+                    true => before(lapses.deadline.get(), DELIVERY_TIME),
+                    false => Instant::default(),
+                });
             }
         }
     }

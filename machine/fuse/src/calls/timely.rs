@@ -32,7 +32,8 @@ impl Server {
         answer: impl AsyncFn() -> Result<Reply>,
     ) -> Result<Reply> {
         while let Some(deadline) = self.lapses.size_deadline(ino).await {
-            let Some(_unwritten) = self.reply_by(deadline, caller.unique, answer().await?).await else {
+            let reply = answer().await?;
+            let Some(_unwritten) = self.reply_by(deadline(), caller.unique, reply).await else {
                 return Ok(Reply::sent());
             };
             self.copies.withdraw(ino);
