@@ -47,6 +47,23 @@ def drop_capabilities():
 
 
 @root_scenario
+def a_sticky_bit_from_another_machine_decides_who_may_label_a_directory(a, b, *_):
+    def label():
+        os.setxattr(held, "user.label", b"")
+
+    def be_refused():
+        with fails("EPERM"):
+            label()
+
+    (a / "d").mkdir()
+    held = os.open(b / "d", os.O_RDONLY)
+    for mode, attempt in [(0o777, label), (0o1777, be_refused), (0o777, label)]:
+        (a / "d").chmod(mode)
+        as_user(OWNER, attempt)
+    os.close(held)
+
+
+@root_scenario
 def trusted_attributes_are_not_listed_to_root_without_capabilities(a, *_):
     os.setxattr(a, "trusted.secret", b"")
     equal(os.listxattr(a), ["trusted.secret"])

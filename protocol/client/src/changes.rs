@@ -143,7 +143,7 @@ impl Changes {
             }
             // Later writes wait their turn, even if the caller has stopped waiting for this. They could not
             // undo a change of owner, which waits for other nodes to look at the file, as theirs do for us.
-            let _turn = if set.uid.or(set.gid).is_none() { Some(file.take_turn().await) } else { None };
+            let _turn = if set.must_reach_kernels() { None } else { Some(file.take_turn().await) };
             let order = Order::new(ino.shard(), Change::SetAttr { ino, set }, vec![Token::Inode(ino)]);
             let outcome = changes.session.submit(Order { only_under, ..order }).await.outcome;
             // A manager recalls no pages from the node that made the change.

@@ -59,7 +59,8 @@ impl Manager {
         // Copying tools name the owner that a file has already.
         if let (Ok(Done::Inode(attr)), Some(before)) = (&receipt, given)
             && !before.is_ok_and(|before| {
-                (before.uid, before.gid, before.version + 1) == (attr.uid, attr.gid, attr.version)
+                (before.uid, before.gid, before.mode, before.version + 1)
+                    == (attr.uid, attr.gid, attr.mode, attr.version)
             })
         {
             self.recall_owner(attr.ino, lease).await;
@@ -221,7 +222,7 @@ fn check_is_due(draft: &Draft<'_>, &Submit { lease, id, .. }: &Submit) -> Result
 
 fn given_away(change: &Change) -> Option<Ino> {
     match change {
-        Change::SetAttr { ino, set } => set.uid.or(set.gid).map(|_| *ino),
+        Change::SetAttr { ino, set } => set.must_reach_kernels().then_some(*ino),
         _ => None,
     }
 }

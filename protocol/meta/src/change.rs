@@ -111,6 +111,15 @@ pub struct SetAttr {
     pub mtime: Option<Timestamp>,
     /// Comes before the other changes. A directory loses nothing.
     pub revoke: Revocation,
+    /// Whether `mode` sets or clears a directory's sticky bit.
+    pub flips_sticky_bit: bool,
+}
+
+impl SetAttr {
+    /// Whether this changes something that a kernel judges calls by without asking, so that every node must be told.
+    pub fn must_reach_kernels(&self) -> bool {
+        self.uid.is_some() || self.gid.is_some() || self.flips_sticky_bit
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -84,6 +84,7 @@ impl Server {
             atime: has(set::ATIME).then_some(Timestamp { seconds: given.atime, nanos: given.atimensec }),
             mtime: has(set::MTIME).then_some(Timestamp { seconds: given.mtime, nanos: given.mtimensec }),
             revoke: self.revocation_by_setattr(request.header, given.valid).await?,
+            flips_sticky_bit: has(set::MODE) && self.flips_sticky_bit(request.ino(), given.mode).await?,
         };
         let stat = match has(set::SIZE) && has(set::FH) {
             true => self.client.setattr_through(Handle(given.fh), change).await?,
@@ -97,6 +98,12 @@ impl Server {
             Ok(reply)
         };
         self.reply_with_size(request.header, request.ino(), answer).await
+    }
+
+    /// The kernel goes by its own copy of a directory's sticky bit when it decides who may set `user.` attributes.
+    async fn flips_sticky_bit(&self, ino: Ino, mode: u32) -> Result<bool> {
+        Ok(mode & libc::S_IFMT == libc::S_IFDIR
+            && (u32::from(self.client.getattr(ino).await?.attr.mode) ^ mode) & libc::S_ISVTX != 0)
     }
 
     async fn require_may_set(&self, caller: InHeader, given: &SetattrIn) -> Result<()> {
