@@ -215,11 +215,18 @@ pub fn adjust(
     used
 }
 
-/// The removed inodes from which the call starts, if the program holds them without having them open.
+/// The removed inodes from which the call starts, unless the program has them open and the path stays out of other removed directories.
 fn removed_bases<'a>(state: &'a State, program: Program, call: &'a Call) -> impl Iterator<Item = &'a Inode> {
     let descriptors = &state.programs[&program].descriptors;
     let is_open = move |at: &Location| at.base.is_some_and(|fd| !descriptors[&fd].is_path_only());
-    let unopened = call.locations().into_iter().filter(move |at| !is_open(at));
+    let climbs_into_removed = move |at: &Location| {
+        at.path.contains("..")
+            && state
+                .oracle
+                .resolve(state.base(program, at), "..", true)
+                .is_some_and(|parent| parent.is_removed())
+    };
+    let unopened = call.locations().into_iter().filter(move |at| !is_open(at) || climbs_into_removed(at));
     unopened.map(move |at| state.base(program, at)).filter(|base| base.is_removed())
 }
 
