@@ -56,14 +56,23 @@ its last successful calls, the others work on those calls' inodes meanwhile, and
 - `security.capability` survived a write. So could a setuid bit that another machine had just set, because the writer went by its own list
   of such files. A writer holds no token, so only the manager can know: it now clears both as part of the commit (`meta/revocation.rs`).
 - `chown(-1, -1)` let anybody clear a setuid bit, and setting a default ACL could clear a directory's setgid bit.
+- The kernel decided who may set `user.` attributes on a directory by a sticky bit that another node had changed.
 - After another node's `chgrp`, the owner's `fchown` to that same group gave `EPERM`.
 - Renames after another node's move gave `ESTALE`, `EACCES`, `ENOTDIR` or `EINVAL`. Renaming a file onto itself gave `EACCES`.
 - Buffered writes hid a later `ctime`. An absent ACL could not be removed. A removed directory listed `.` and `..`, and moving a directory
   into it gave `ESTALE`. Root without capabilities could list `trusted.` attributes.
 
-Four differences were not in docs/semantics.md, and now are. A lock on a directory stays on its machine. A directory's size lags with its
-times. Both lag longer if its manager stops before it has told the holders; we saw 2.9 s on an overloaded host. A write keeps the setgid bit of
+Five differences were not in docs/semantics.md, and now are. A lock on a directory stays on its machine. A directory's size lags with its
+times. Both lag longer if its manager stops before it has told the holders; we saw 2.9 s on an overloaded host. An open directory does not keep its removed parent. A write keeps the setgid bit of
 a file that its group may not run, as FUSE defines it and as every file system did before Linux 6.2.
+
+## Long runs
+The ten million calls of `make test-long` have not yet been run to the end: on eight busy cores the test makes about 2,500 calls a second.
+The longest run so far is seeds 0 to about 170 with `--calls 10000`, some 1.5 million calls. Four seeds failed: two for the sticky bit, one
+for a rename between two links of a file, and one for the removed parent. The first three were mended after that run.
+
+One failure is open. A node was paused for 2.7 s, went on under its old lease, and took a lock. The council ended that lease 1.9 s later, so a
+read under the new lock gave `EIO`. We saw it once, on an overloaded host, with `--seed 2027 --calls 10000 --longest-idle 15 --pause-rate 3`.
 
 ## What it does not cover
 Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (they are released first), FIFOs, running programs, stores to

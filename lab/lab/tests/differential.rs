@@ -15,7 +15,7 @@ fn mounts_answer_as_a_local_directory_does() {
 }
 
 #[test]
-#[ignore = "takes half an hour on eight cores"]
+#[ignore = "takes about an hour on eight cores"]
 fn mounts_answer_ten_million_calls_as_a_local_directory_does() {
     let jobs = 6 * std::thread::available_parallelism().map_or(1, usize::from).min(8);
     differential(&["--runs=400", "--calls=25000", &format!("--jobs={jobs}")]);

@@ -471,6 +471,16 @@ def a_link_can_be_renamed_onto_itself_without_rights_after_a_look_at_another(a, 
     as_user(NOBODY, lambda: (os.stat(a / "d/two"), os.stat(a / "d/one"), os.rename(a / "d/two", a / "d/two")))
 
 
+@root_scenario
+def a_new_link_can_be_renamed_onto_the_old_one_without_rights(a, *_):
+    (a / "d").mkdir(0o755)
+    (a / "d/old").touch()
+    (a / "d/old").stat()
+    os.link(a / "d/old", a / "d/new")
+    time.sleep(0.2)  # The kernel forgets the old name.
+    as_user(NOBODY, lambda: os.rename(a / "d/new", a / "d/old"))
+
+
 @scenario
 def an_acl_that_is_not_there_can_be_removed(a, *_):
     os.removexattr(a, "system.posix_acl_default")

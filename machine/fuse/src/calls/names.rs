@@ -42,7 +42,14 @@ impl Server {
             let is_directory = attr.kind == Kind::Directory;
             let may_have_moved = match is_directory {
                 true => is_in_double || self.tree.is_elsewhere(attr.ino, &question.location),
-                false => self.moves.borrow().has_other_name(place, &attr, arrival),
+                false => {
+                    let moves = self.moves.borrow();
+                    // A name under which the kernel was given only a double is not remembered as the file's.
+                    let follows_double = moves
+                        .last_lookup(thread, attr.ino, self.host.now())
+                        .is_some_and(|last| last.is_for_rename);
+                    follows_double || moves.has_other_name(place, &attr, arrival)
+                }
             };
             let is_renaming = if may_have_moved { caller::is_renaming(thread) } else { Some(false) };
             let needs_double = match (is_renaming, phase) {
