@@ -50,6 +50,8 @@ its last successful calls, the others work on those calls' inodes meanwhile, and
 0 to 399 gave only the last row. Seeds 3607 and 3123 are two of ten that we chose because their profiles have namespaces, much `chmod` and
 `chown`, and none of the calls that other bugs got wrong.
 
+Two planted bugs, `dirty-pages-dropped` and `unlock-too-much`, are each caught within the first eight seeds of 2,000 calls.
+
 ## What else it found, with no fault
 - `copy_file_range` into an `O_SYNC` descriptor was not saved, so other machines read old bytes.
 - `SEEK_DATA` skipped bytes that had been stored through a mapping, so `cp` copied zeroes.
@@ -68,10 +70,11 @@ a file that its group may not run, as FUSE defines it and as every file system d
 
 ## Long runs
 The ten million calls of `make test-long` have not yet been run to the end: on eight busy cores the test makes about 2,500 calls a second.
-The longest run so far is seeds 0 to about 170 with `--calls 10000`, some 1.5 million calls. Four seeds failed: two for the sticky bit, one
-for a rename between two links of a file, and one for the removed parent. The first three were mended after that run.
+The longest run so far had `--calls 10000` and seeds from 0: 198 seeds passed, with two million calls, 550 pauses and gaps of up to 343 s. Five
+failed. Two were the sticky bit and one a rename between two links of a file; these were mended after that run, and their traces pass. One was the
+removed parent. Seed 190 is open: `link` gave `EPERM` where the oracle succeeded.
 
-One failure is open. A node was paused for 2.7 s, went on under its old lease, and took a lock. The council ended that lease 1.9 s later, so a
+One more failure is open. A node was paused for 2.7 s, went on under its old lease, and took a lock. The council ended that lease 1.9 s later, so a
 read under the new lock gave `EIO`. We saw it once, on an overloaded host, with `--seed 2027 --calls 10000 --longest-idle 15 --pause-rate 3`.
 
 ## What it does not cover
