@@ -37,14 +37,14 @@ test-long: test-package
 
 # Holds real processes to the promised waits while one node dies or is sick: 5 s for any call on another node, and
 # 500 ms more than usual for a call that needs nothing of the victim. The second run strikes the council's leader.
-# It needs root and a quiet host with 16 cores or more, and takes about seven minutes once the programs are built.
-STALLS = target/release/larkfs-lab check --nodes=12 --workers=2 --pause-ms=30 --fault-seconds=6 \
+# It needs root and a quiet host with 16 cores or more, and takes about ten minutes once the programs are built.
+STALLS = target/release/larkfs-lab check --nodes=12 --workers=2 --pause-ms=30 --fault-seconds=7 \
 	--stall-seconds=5 --bystander-seconds=0.5
 SICK = lost-large-packets,lost-packets,no-tcp,hung-disk,crash-loop
 test-stalls: build
 	@scripts/setup tests
-	$(STALLS) --faults=calm,kill,clean-stop,pause,cut,disk-errors,truncated-database,clone,$(SICK)
-	$(STALLS) --faults=calm,cut,$(SICK) --at-leader
+	$(STALLS) --faults=calm,kill,clean-stop,pause,cut,power-loss,disk-errors,truncated-database,clone,$(SICK)
+	$(STALLS) --faults=calm,kill,cut,$(SICK) --at-leader
 
 # The package, on three containers that boot systemd. It needs root, and takes two minutes once the program is built.
 test-package: build

@@ -11,7 +11,7 @@ fn differential(options: &[&str]) {
 
 #[test]
 fn mounts_answer_as_a_local_directory_does() {
-    differential(&["--runs=8", "--jobs=4", "--calls=2000", "--longest-idle=4", "--pause-rate=2"]);
+    differential(&["--runs=12", "--jobs=4", "--calls=2000", "--longest-idle=4", "--pause-rate=2"]);
 }
 
 #[test]
