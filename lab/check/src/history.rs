@@ -322,6 +322,8 @@ pub enum OutageKind {
     Crash,
     /// It was paused, cut off or slowed, so it may have lost its locks.
     Absence,
+    /// Its disk hung or failed. Its own callers may have had to wait, but no error is excused.
+    SickDisk,
     /// The guard of its mount was frozen too, so its mapped pages may be stale meanwhile.
     GuardFrozen,
     /// The guard died too, so the mappings of that time may be stale for good.

@@ -35,7 +35,7 @@ impl Nemesis {
                 } else {
                     DiskHang::Everything
                 });
-                studio.note_outage(index, OutageKind::Absence, now, now + span);
+                studio.note_outage(index, OutageKind::SickDisk, now, now + span);
                 self.later(studio, span, move |_| computer.heal_disk());
             }
             Harm::FailingDisk => {
@@ -44,7 +44,7 @@ impl Nemesis {
                     true => DiskFaults { read_errors: 1.0, ..faults },
                     false => DiskFaults { write_errors: 1.0, ..faults },
                 });
-                studio.note_outage(index, OutageKind::Absence, now, now + span);
+                studio.note_outage(index, OutageKind::SickDisk, now, now + span);
                 self.later(studio, span, move |_| disk.set_faults(DiskFaults::default()));
             }
             Harm::BadSector => {

@@ -100,7 +100,7 @@ fn excuses(outage: &Outage, event: &Event, fault: &Fault) -> bool {
                 Call::Look { gaze: Gaze::Pages { opened_at, .. }, .. } => opened_at <= outage.until,
                 _ => event.began <= outage.until.saturating_add(OLD_DESCRIPTOR_TIME),
             },
-            (OutageKind::GuardFrozen | OutageKind::GuardKilled, _) => false,
+            (OutageKind::SickDisk | OutageKind::GuardFrozen | OutageKind::GuardKilled, _) => false,
             // Through a real mount, a lost lock is an I/O error.
             (_, Fault::LockLost | Fault::Other(_)) if is_under_lock => {
                 event.began <= outage.until.saturating_add(LOCK_NEWS_TIME)

@@ -81,7 +81,7 @@ pub(super) fn is_guarded(history: &History, touch: &Event, mapped_at: Nanos) -> 
     !earlier.any(|outage| match outage.kind {
         OutageKind::GuardFrozen => touch.began <= outage.until.saturating_add(GUARD_WAKING_TIME),
         OutageKind::GuardKilled => mapped_at <= outage.until,
-        OutageKind::Crash | OutageKind::Absence => false,
+        OutageKind::Crash | OutageKind::Absence | OutageKind::SickDisk => false,
     })
 }
 

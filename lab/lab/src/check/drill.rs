@@ -132,7 +132,8 @@ impl Drill {
         use OutageKind::*;
         match self {
             Calm | FullDisk | BitFlips | Clone => &[],
-            LostLargePackets | LostPackets | NoTcp | HungDisk => &[Absence],
+            LostLargePackets | LostPackets | NoTcp => &[Absence],
+            HungDisk => &[SickDisk],
             Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
             KillCallers => &[Absence, Crash],
             Suspend => &[Absence, GuardFrozen],
