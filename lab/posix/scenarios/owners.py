@@ -64,6 +64,29 @@ def a_sticky_bit_from_another_machine_decides_who_may_label_a_directory(a, b, *_
 
 
 @root_scenario
+def a_file_can_be_linked_by_descriptor_once_it_is_no_longer_setuid(a, b, *_):
+    def write(path):
+        as_user(OWNER, lambda: save(path, b"changed"))
+
+    def truncate(path):
+        as_user(OWNER, lambda: os.truncate(path, 1))
+
+    def link():
+        os.link(f"/proc/self/fd/{held}", b / f"{name}.link", src_dir_fd=held, follow_symlinks=True)
+
+    a.chmod(0o777)
+    for dir in a, b:
+        for number, clear in enumerate([write, truncate, lambda path: path.chmod(0o777)]):
+            name = f"{number}-{dir == a}"
+            (a / name).write_text("program")
+            (a / name).chmod(0o4777)
+            held = os.open(b / name, os.O_RDONLY)
+            clear(dir / name)
+            as_user(OWNER, link)
+            os.close(held)
+
+
+@root_scenario
 def trusted_attributes_are_not_listed_to_root_without_capabilities(a, *_):
     os.setxattr(a, "trusted.secret", b"")
     equal(os.listxattr(a), ["trusted.secret"])

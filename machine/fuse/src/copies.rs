@@ -124,6 +124,11 @@ impl Copies {
         (mode & libc::S_ISVTX as u16 != 0).then_some(uid)
     }
 
+    /// The mode that the kernel was last shown, if it has the inode.
+    pub fn shown_mode(&self, ino: Ino) -> Option<u16> {
+        Some(self.entry(ino)?.newest.rights.mode)
+    }
+
     /// Shows `attr`. Returns whether the caller would be misled if the kernel threw it away.
     pub fn could_mislead(&self, caller: InHeader, attr: &Attr, need: Need) -> bool {
         self.note(attr);

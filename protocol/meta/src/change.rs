@@ -111,14 +111,15 @@ pub struct SetAttr {
     pub mtime: Option<Timestamp>,
     /// Comes before the other changes. A directory loses nothing.
     pub revoke: Revocation,
-    /// Whether `mode` sets or clears a directory's sticky bit.
-    pub flips_sticky_bit: bool,
+    /// Whether the change sets or clears a directory's sticky bit, or makes a file a setuid or setgid program or no
+    /// longer one.
+    pub flips_special_bits: bool,
 }
 
 impl SetAttr {
     /// Whether this changes something that a kernel judges calls by without asking, so that every node must be told.
     pub fn must_reach_kernels(&self) -> bool {
-        self.uid.is_some() || self.gid.is_some() || self.flips_sticky_bit
+        self.uid.is_some() || self.gid.is_some() || self.flips_special_bits
     }
 }
 

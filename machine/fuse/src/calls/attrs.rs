@@ -3,11 +3,12 @@
 use std::cell::LazyCell;
 
 use larkfs_base::{Ino, Timestamp};
-use larkfs_client::{Attr, Error, Handle, Name, Refusal, SetAttr, Stat, XattrMode};
+use larkfs_client::{Attr, Error, Handle, Kind, Name, Refusal, Revocation, SetAttr, Stat, XattrMode};
 use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
 use super::Server;
+use super::privileges::has_set_ids;
 use super::records::permissions_of;
 use crate::copies::Need;
 use crate::credentials::is_capable;
@@ -84,8 +85,10 @@ impl Server {
             atime: has(set::ATIME).then_some(Timestamp { seconds: given.atime, nanos: given.atimensec }),
             mtime: has(set::MTIME).then_some(Timestamp { seconds: given.mtime, nanos: given.mtimensec }),
             revoke: self.revocation_by_setattr(request.header, given.valid).await?,
-            flips_sticky_bit: has(set::MODE) && self.flips_sticky_bit(request.ino(), given.mode).await?,
+            flips_special_bits: false,
         };
+        let change =
+            SetAttr { flips_special_bits: self.flips_special_bits(request.ino(), change).await?, ..change };
         let stat = match has(set::SIZE) && has(set::FH) {
             true => self.client.setattr_through(Handle(given.fh), change).await?,
             false => self.client.setattr(request.ino(), change).await?,
@@ -100,10 +103,20 @@ impl Server {
         self.reply_with_size(request.header, request.ino(), answer).await
     }
 
-    /// The kernel goes by its own copy of a directory's sticky bit when it decides who may set `user.` attributes.
-    async fn flips_sticky_bit(&self, ino: Ino, mode: u32) -> Result<bool> {
-        Ok(mode & libc::S_IFMT == libc::S_IFDIR
-            && (u32::from(self.client.getattr(ino).await?.attr.mode) ^ mode) & libc::S_ISVTX != 0)
+    /// The kernel goes by its own copy of a directory's sticky bit when it decides who may set `user.` attributes,
+    /// and by its copy of a file's setuid and setgid bits when it decides who may link the file by descriptor.
+    async fn flips_special_bits(&self, ino: Ino, change: SetAttr) -> Result<bool> {
+        if change.mode.is_none() && change.revoke != Revocation::Everything {
+            return Ok(false);
+        }
+        let old = self.client.getattr(ino).await?.attr;
+        Ok(match old.kind {
+            Kind::Directory => change.mode.is_some_and(|mode| (mode ^ old.mode) & libc::S_ISVTX as u16 != 0),
+            _ => {
+                let mode = change.mode.unwrap_or(change.revoke.apply_to(old.mode));
+                has_set_ids(&old) != has_set_ids(&Attr { mode, ..old })
+            }
+        })
     }
 
     async fn require_may_set(&self, caller: InHeader, given: &SetattrIn) -> Result<()> {

@@ -65,13 +65,14 @@ impl Server {
         if write_flags & abi::WRITE_CACHE != 0 {
             self.client.write_back(Handle(fh), offset, data).await?;
         } else {
+            let revoke = revocation(write_flags & abi::WRITE_KILL_SUIDGID != 0);
+            self.clear_set_ids(request.ino(), revoke).await?;
             self.copies.await_renewal(request.ino()).await;
             let end = offset.saturating_add(size.into());
             self.copies.begin_extending(request.ino(), end, request.header.pid, &mut reply).await;
             // The kernel's idea of where the file ends may be stale. It does not pass `RWF_APPEND` on.
             let appends = flags & libc::O_APPEND as u32 != 0 || self.lapses.is_inflated_end(offset);
             let place = if appends { Place::End } else { Place::At(offset) };
-            let revoke = revocation(write_flags & abi::WRITE_KILL_SUIDGID != 0);
             self.client.write_revoking(Handle(fh), place, data, revoke).await?;
             // Under direct I/O, the kernel sends no `fsync` for this. `O_SYNC` includes it.
             if flags & libc::O_DSYNC as u32 != 0 {
@@ -90,10 +91,11 @@ impl Server {
         let size = read.len() as u32;
         let mut reply = Reply::of(&Size { size, padding: 0 });
         if size > 0 {
+            let (target, revoke) = (Handle(fh_out), revocation_by(request.header));
+            self.clear_set_ids(Ino(nodeid_out), revoke).await?;
             let end = off_out.saturating_add(size.into());
             self.copies.begin_extending(Ino(nodeid_out), end, request.header.pid, &mut reply).await;
             let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;
-            let (target, revoke) = (Handle(fh_out), revocation_by(request.header));
             self.client.write_revoking(target, Place::At(off_out), data, revoke).await?;
             // Unlike a write's, this request does not carry the descriptor's flags.
             if self.synchronous.borrow().contains(&target) {
@@ -118,6 +120,7 @@ impl Server {
             revoke: revocation_by(request.header),
         };
         let (end, mut reply) = (offset.checked_add(length).ok_or(Errno::FBIG)?, Reply::default());
+        self.clear_set_ids(request.ino(), how.revoke).await?;
         if how.grow {
             self.copies.begin_extending(request.ino(), end, request.header.pid, &mut reply).await;
         }

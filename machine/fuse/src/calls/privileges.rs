@@ -52,6 +52,18 @@ impl Server {
         self.require_owner(caller, ino).await.map(|()| Revocation::Everything)
     }
 
+    /// Before a change to a file's contents. The commit would clear the setuid and setgid bits anyway, but no kernel
+    /// would hear of that, and each would go on refusing to link the file for anybody but its owner.
+    pub(super) async fn clear_set_ids(&self, ino: Ino, revoke: Revocation) -> Result<()> {
+        if self.copies.shown_mode(ino).is_some_and(|mode| revoke.apply_to(mode) != mode) {
+            self.client
+                .setattr(ino, SetAttr { revoke, flips_special_bits: true, ..SetAttr::default() })
+                .await?;
+            self.copies.renew_owner(ino).await;
+        }
+        Ok(())
+    }
+
     async fn is_changing_owner(&self, thread: u32) -> bool {
         loop {
             match caller::is_changing_owner(thread) {
