@@ -31,6 +31,7 @@ test-long: test-package
 	cargo build --release --workspace
 	cargo test --release -p larkfs-posix -- --ignored --nocapture
 	cargo test --release -p larkfs-client --test client -- --ignored
+	STORM_SECONDS=60 cargo test --release -p larkfs-posix --test scenarios storm -- --nocapture
 	cargo test --release -p larkfs-model -- --ignored --nocapture
 	cargo test --release -p larkfs-lab --test check -- --ignored
 	cargo test --release -p larkfs-lab --test differential -- --ignored --nocapture

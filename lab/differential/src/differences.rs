@@ -19,8 +19,6 @@ use crate::step::{Call, Fd, Location, LockKind, Node, Program, SeekTo};
 const REMOVAL_GRACE: Duration = Duration::from_secs(1);
 /// The documented second, and as much again for a busy host.
 const DIRECTORY_TIMES_LAG: Duration = Duration::from_secs(2);
-/// The promised limit on how long one node's failure holds up the others.
-const FAILOVER_TIME_MAX: Duration = Duration::from_secs(5);
 /// The documented moment, on a busy host. It covers the end of a lease, in case the closing node was paused.
 const LOCK_RELEASE_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -71,10 +69,7 @@ impl Difference {
         ),
         (Difference::AppendPosition, "The file position afterwards is this machine's guess."),
         (Difference::DirectorySize, "A directory's size is its number of entries"),
-        (
-            Difference::DirectoryTimes,
-            "A directory's times and size may lag by a second on other machines, or until its manager is replaced if that fails meanwhile.",
-        ),
+        (Difference::DirectoryTimes, "A directory's times and size may lag by a second on other machines."),
         (
             Difference::RemovedInode,
             "So does a program whose working directory, or `O_PATH` descriptor, was removed over a second ago",
@@ -192,13 +187,7 @@ pub fn adjust(
     if inode.kind == FileType::Directory {
         expected.size = inode.count_entries();
         used.push(Difference::DirectorySize);
-        let is_within =
-            |lag: Duration, time: Time| (0..lag.as_nanos() as i64).contains(&(time.0 - expected.changed.0));
-        let met_pause = state.pauses.iter().any(|&pause| is_within(DIRECTORY_TIMES_LAG, pause));
-        if is_within(
-            DIRECTORY_TIMES_LAG + if met_pause { FAILOVER_TIME_MAX } else { Duration::ZERO },
-            asked_at,
-        ) {
+        if asked_at.0 - expected.changed.0 < DIRECTORY_TIMES_LAG.as_nanos() as i64 {
             expected.size = actual.size;
             ignores_times = Some(Difference::DirectoryTimes);
         }

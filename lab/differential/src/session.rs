@@ -144,7 +144,6 @@ impl Session<'_> {
                 self.prepare(differences::before_pause(&self.state, node))?;
                 self.rig.cluster.node(node.0.into())?.pause(Scope::NodeOnly)?;
                 self.paused = Some(node);
-                self.state.pauses.push(compare::now());
                 self.tally.pauses += 1;
             }
             Step::Resume => return Ok(self.resume()?),

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use rustix::fs::OFlags;
 
-use crate::answer::{Answer, Ino, Time};
+use crate::answer::{Answer, Ino};
 use crate::error::Result;
 use crate::identity::Identity;
 use crate::oracle::{Inode, Oracle};
@@ -26,8 +26,6 @@ pub struct State {
     pub unlinked_at: BTreeMap<Ino, Instant>,
     /// When a descriptor was last closed that may have held a lock on each inode.
     pub closed_locked_at: BTreeMap<Ino, Instant>,
-    /// When each pause began, by the clock that stamps files.
-    pub pauses: Vec<Time>,
     /// When each node was last resumed.
     pub resumed_at: BTreeMap<Node, Instant>,
     /// The files that have ever had a writable mapping.
@@ -78,7 +76,6 @@ impl State {
             programs: BTreeMap::new(),
             unlinked_at: BTreeMap::new(),
             closed_locked_at: BTreeMap::new(),
-            pauses: Vec::new(),
             resumed_at: BTreeMap::new(),
             mapped_for_writing: BTreeSet::new(),
             written_concurrently: BTreeSet::new(),
