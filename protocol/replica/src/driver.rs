@@ -16,7 +16,7 @@ use larkfs_host::{Host, Signal};
 use crate::group::{Progress, Replica};
 use crate::lag::Lags;
 use crate::room::Rooms;
-use crate::snapshot::Snapshots;
+use crate::snapshot::{Outcome, Snapshots};
 use crate::storage::{Step, Store};
 use crate::wire::{Body, Floor, Letter, Mail};
 use crate::{Applied, Leader, RaftGroup};
@@ -51,7 +51,7 @@ pub enum Input {
     SnapshotSent {
         term: u64,
         to: ReplicaId,
-        index: Option<u64>,
+        outcome: Outcome,
     },
 }
 

@@ -161,8 +161,8 @@ impl Replica {
             Input::Abdicate => self.abdicate(),
             Input::Resign => self.resign(),
             Input::Checked { term, healthy } => self.take_check(term, healthy),
-            Input::SnapshotSent { term, to, index } if term == self.raft.term => {
-                self.take_snapshot_outcome(to, index)
+            Input::SnapshotSent { term, to, outcome } if term == self.raft.term => {
+                self.take_snapshot_outcome(to, outcome)
             }
             Input::Letter(..) | Input::SnapshotSent { .. } => {}
         }

@@ -63,19 +63,26 @@ struct Sending<'a> {
     is_busy: bool,
 }
 
-/// The end of a snapshot, with its index if it arrived.
-struct Finished(Option<u64>);
+/// How the sending of a snapshot ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    Arrived {
+        index: u64,
+    },
+    Failed,
+    /// The receiver must drop its copy of the group first, which it may do only while it is no member.
+    OldTableIsInTheWay,
+}
 
-/// Returns the index of the snapshot, if it arrived.
-pub async fn send(node: &Node, group: RaftGroup, term: u64, to: ReplicaId) -> Option<u64> {
+pub async fn send(node: &Node, group: RaftGroup, term: u64, to: ReplicaId) -> Outcome {
     let _turn = node.snapshots.sending.take(1).await;
-    let (picture, at, members) = take_picture(node, group)?;
+    let Some((picture, at, members)) = take_picture(node, group) else { return Outcome::Failed };
     let table_bytes = node.store.table_bytes_of(group);
     let transfer = node.host().random(|random| random.random());
     let chunk =
         Chunk { group, from: node.me, to, term, at, members, table_bytes, transfer, number: 0, last: false };
-    let Err(Finished(index)) = Sending { node, chunk, picture, is_busy: false }.run().await;
-    index
+    let Err(outcome) = Sending { node, chunk, picture, is_busy: false }.run().await;
+    outcome
 }
 
 fn take_picture(node: &Node, group: RaftGroup) -> Option<(Arc<Picture>, Position, Members)> {
@@ -85,50 +92,51 @@ fn take_picture(node: &Node, group: RaftGroup) -> Option<(Arc<Picture>, Position
 }
 
 impl Sending<'_> {
-    async fn run(mut self) -> Result<Infallible, Finished> {
+    async fn run(mut self) -> Result<Infallible, Outcome> {
         let (node, mut last_key) = (self.node, None);
         loop {
             let picture = self.picture.clone();
             let read = node.host().blocking(Lane::Upkeep, move || read_chunk(&picture, last_key)).await;
             let read = read.map_err(|error| node.store.tables.fail_database("reading metadata", &error));
-            let (body, read_up_to) = read.or(Err(Finished(None)))?;
+            let (body, read_up_to) = read.or(Err(Outcome::Failed))?;
             self.chunk.last = read_up_to.is_none();
             // A group is a replica short until this is done, and the first chunk is usually all of it. A busy
             // group's own entries would leave the background class next to nothing of the link.
             let class = if self.chunk.number == 0 || self.is_busy { Class::Read } else { Class::Background };
             self.send_chunk(class, body).await?;
-            let sent_up_to = read_up_to.ok_or(Finished(None))?;
+            let sent_up_to = read_up_to.ok_or(Outcome::Failed)?;
             self.renew_picture_if_overtaken(sent_up_to.clone()).await?;
             last_key = Some(sent_up_to);
         }
     }
 
-    async fn send_chunk(&mut self, class: Class, body: Bytes) -> Result<(), Finished> {
+    async fn send_chunk(&mut self, class: Class, body: Bytes) -> Result<(), Outcome> {
         let Sending { node, chunk, .. } = self;
         node.host().meters().add("replica_snapshot_sent_bytes", body.len() as u64);
         match node.rpc.call_with_body(chunk.to.node, class, &*chunk, body.into(), CHUNK_TIME_MAX).await {
             Ok((ChunkReply::More, _)) => chunk.number += 1,
-            Ok((ChunkReply::Done, _)) => return Err(Finished(Some(chunk.at.index))),
-            _ => return Err(Finished(None)),
+            Ok((ChunkReply::Done, _)) => return Err(Outcome::Arrived { index: chunk.at.index }),
+            Ok((ChunkReply::OldTableIsInTheWay, _)) => return Err(Outcome::OldTableIsInTheWay),
+            _ => return Err(Outcome::Failed),
         }
         Ok(())
     }
 
     /// Takes a new picture, and brings the keys that the receiver already has up to it.
-    async fn renew_picture_if_overtaken(&mut self, sent_up_to: Bytes) -> Result<(), Finished> {
+    async fn renew_picture_if_overtaken(&mut self, sent_up_to: Bytes) -> Result<(), Outcome> {
         let (node, group) = (self.node, self.chunk.group);
         // If the log no longer reaches back to the picture, the receiver could not follow on from it either.
-        let log = node.store.log(group).ok_or(Finished(None))?;
-        let entries = log.borrow().applied_since(self.chunk.at.index).ok_or(Finished(None))?;
+        let log = node.store.log(group).ok_or(Outcome::Failed)?;
+        let entries = log.borrow().applied_since(self.chunk.at.index).ok_or(Outcome::Failed)?;
         if entries.iter().map(Entry::weight).sum::<usize>() < OVERTAKEN_BYTES {
             return Ok(());
         }
         (self.picture, self.chunk.at, self.chunk.members) =
-            take_picture(node, group).ok_or(Finished(None))?;
+            take_picture(node, group).ok_or(Outcome::Failed)?;
         self.is_busy = true;
         node.host().meters().add("replica_snapshot_renewals", 1);
         let bodies = node.host().blocking(Lane::Upkeep, move || changes_up_to(entries, &sent_up_to)).await;
-        for body in bodies.or(Err(Finished(None)))? {
+        for body in bodies.or(Err(Outcome::Failed))? {
             // These stand in for entries, and must get as much of the link as those do, or they would fall behind.
             self.send_chunk(Class::Save, body).await?;
         }
@@ -180,10 +188,10 @@ pub fn serve(node: &Rc<Node>) {
 
 async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply, ChunkReply> {
     admit(node, &chunk)?;
-    if !has_room_for(node, &chunk) {
+    if let Err(refusal) = check_room(node, &chunk) {
         node.snapshots.receiving.borrow_mut().remove(&chunk.group);
         node.host().meters().add("replica_snapshots_refused_for_room", 1);
-        return Err(ChunkReply::Refused);
+        return Err(refusal);
     }
     let pairs = Packed::try_from(body.to_bytes()).map_err(|_| ChunkReply::Refused)?;
     let Chunk { group, transfer, number, .. } = chunk;
@@ -221,12 +229,19 @@ async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply
     Ok(ChunkReply::Done)
 }
 
-/// A replica that has no room for a snapshot beside its old table stays behind, until the group is smaller or the disk
-/// emptier. A snapshot of one chunk always fits in the headroom, and the cluster cannot do without its council.
-fn has_room_for(node: &Node, chunk: &Chunk) -> bool {
+/// A replica that has no room for a snapshot even without its old table stays behind, until the group is smaller or the
+/// disk emptier. A snapshot of one chunk always fits in the headroom, and the cluster cannot do without its council.
+fn check_room(node: &Node, chunk: &Chunk) -> Result<(), ChunkReply> {
     node.measure_room();
+    let room_bytes = node.rooms.own().in_capacity_bytes.saturating_add(node.store.reusable_bytes());
     let needed_bytes = if chunk.number == 0 { chunk.table_bytes } else { 0 };
-    chunk.last || chunk.group == RaftGroup::Council || needed_bytes < node.rooms.own().in_capacity_bytes
+    if chunk.last || chunk.group == RaftGroup::Council || needed_bytes < room_bytes {
+        Ok(())
+    } else if needed_bytes < room_bytes.saturating_add(node.store.table_bytes_of(chunk.group)) {
+        Err(ChunkReply::OldTableIsInTheWay)
+    } else {
+        Err(ChunkReply::Refused)
+    }
 }
 
 /// Whether the snapshot may replace what is here. If so, returns the ballot to go with it.

@@ -150,6 +150,8 @@ pub enum ChunkReply {
     /// The receiver now has the snapshot's entry, one way or another.
     Done,
     Refused,
+    /// The receiver has room for the snapshot in place of its old table, but not beside it.
+    OldTableIsInTheWay,
 }
 
 impl Request for Mail {

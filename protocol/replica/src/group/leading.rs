@@ -15,6 +15,7 @@ use super::Replica;
 use super::steering::Steering;
 use crate::driver::Input;
 use crate::members::{Change, raft_id, replica_id};
+use crate::snapshot::Outcome;
 use crate::storage::{Entry, Payload};
 use crate::{Leader, snapshot};
 
@@ -53,6 +54,8 @@ pub struct Follower {
     next_snapshot: Instant,
     /// It has installed a snapshot, and has not yet had all the entries since.
     is_catching_up: bool,
+    /// It needs a snapshot, and has room for one only if it drops its old table first.
+    pub must_start_afresh: bool,
     /// An index that it has yet to reach, and since when that has been committed at least.
     behind: Option<(u64, Instant)>,
 }
@@ -358,8 +361,8 @@ impl Replica {
         let is_free = |follower: &&mut Follower| follower.snapshot.is_none() && now >= follower.next_snapshot;
         let Some(follower) = self.follower(to).filter(is_free) else { return false };
         follower.snapshot = Some(node.host().clone().spawn_scoped(async move {
-            let index = snapshot::send(&node, group, term, to).await;
-            node.agenda.push(group, Input::SnapshotSent { term, to, index });
+            let outcome = snapshot::send(&node, group, term, to).await;
+            node.agenda.push(group, Input::SnapshotSent { term, to, outcome });
         }));
         if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(to)) {
             progress.become_snapshot(u64::MAX);
@@ -367,11 +370,13 @@ impl Replica {
         true
     }
 
-    pub(super) fn take_snapshot_outcome(&mut self, to: ReplicaId, index: Option<u64>) {
+    pub(super) fn take_snapshot_outcome(&mut self, to: ReplicaId, outcome: Outcome) {
         let now = self.now();
+        let index = if let Outcome::Arrived { index } = outcome { Some(index) } else { None };
         let Some(follower) = self.follower(to) else { return };
         (follower.snapshot, follower.next_snapshot) = (None, now + SNAPSHOT_GAP);
         follower.is_catching_up = index.is_some();
+        follower.must_start_afresh = outcome == Outcome::OldTableIsInTheWay;
         let progress = self.raft.mut_prs().get_mut(raft_id(to));
         let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Snapshot) else {
             return;

@@ -5,6 +5,8 @@
 //! One that is down leaves before. Its copy goes last of all: a replica learns
 //! that a change is committed only from later messages, so until a majority has synced an entry
 //! that follows the change, an election may still need the voter that left.
+//!
+//! A member that has no room for a snapshot beside its old table leaves by the same steps, and joins again with nothing.
 
 use std::time::Duration;
 
@@ -179,7 +181,12 @@ impl Replica {
         if let Some(&learner) = members.learners.iter().find(|learner| !wanted.contains(learner)) {
             return Plan::Do(Change::Remove(learner));
         }
-        let mut steps = Vec::new();
+        let must_start_afresh = |member: ReplicaId| {
+            let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&member));
+            follower.is_some_and(|it| it.must_start_afresh)
+        };
+        let mut steps: Vec<_> =
+            members.all().filter(|&it| must_start_afresh(it)).map(Change::Remove).collect();
         for &replica in wanted.iter().filter(|&&it| !members.voters.contains(&it) && self.node.is_live(it)) {
             if !members.contains(replica) {
                 return Plan::Do(Change::AddLearner(replica));
@@ -206,7 +213,8 @@ impl Replica {
             match change {
                 Change::Promote(learner) if !self.has_caught_up(learner, now) => false,
                 // Giving up a voter that answers must leave one to spare, unless all the rest answer.
-                Change::Remove(voter) if self.is_fresh(voter, now) => {
+                // One that can take no entries is no loss.
+                Change::Remove(voter) if self.is_fresh(voter, now) && !must_start_afresh(voter) => {
                     fresh > majority || fresh == voters.len()
                 }
                 _ => fresh >= majority,

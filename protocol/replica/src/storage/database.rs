@@ -30,6 +30,8 @@ pub const HEADS: TableDefinition<u32, &[u8]> = TableDefinition::new("heads");
 pub const ENTRIES: TableDefinition<(u32, u64), &[u8]> = TableDefinition::new("entries");
 /// The bytes of each group's table, by its [`TableId`]. Kept in step, because redb can tell only by reading them all.
 const SIZES: TableDefinition<u64, u64> = TableDefinition::new("sizes");
+/// The largest that the sum of [`SIZES`] has been in this file.
+const PEAK_SIZE: TableDefinition<(), u64> = TableDefinition::new("peak size");
 const COUNCIL_KEY: u32 = u32::MAX;
 
 type RowTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
@@ -52,6 +54,8 @@ struct OpenDatabase {
     pages: Pages,
     /// What the file took of the disk after the last commit.
     file_bytes: AtomicU64,
+    /// See [`Database::reusable_bytes`].
+    reusable_bytes: AtomicU64,
 }
 
 /// How far a compaction has got: the last table that it has begun to copy, and the last key that it has copied of it.
@@ -113,7 +117,8 @@ impl Database {
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(thorough)
             .create_with_backend(pages.clone())?;
-        Ok(Database(Arc::new(OpenDatabase { inner, pages, file_bytes: AtomicU64::new(0) })))
+        let (file_bytes, reusable_bytes) = Default::default();
+        Ok(Database(Arc::new(OpenDatabase { inner, pages, file_bytes, reusable_bytes })))
     }
 
     /// See [`Pages::verify`].
@@ -124,6 +129,12 @@ impl Database {
     /// What the file took of the disk after the last commit. This does not block.
     pub fn file_bytes(&self) -> u64 {
         self.0.file_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Roughly how many bytes of new rows fit into the pages that deleted rows have left, as of the last checkpoint.
+    /// This does not block.
+    pub fn reusable_bytes(&self) -> u64 {
+        self.0.reusable_bytes.load(Ordering::Relaxed)
     }
 
     pub fn load(&self) -> Result<Loaded, OpenError> {
@@ -158,8 +169,22 @@ impl Database {
         transaction.open_table(SUMMARY)?.insert((), &codec::encode(&checkpoint.summary)[..])?;
         Self::save_logs(&transaction, &checkpoint.logs)?;
         let sizes = Self::save_tables(&transaction, &checkpoint.writes, &checkpoint.dead_tables)?;
+        let row_bytes = sizes.values().sum();
+        let peak_bytes = Self::raise_peak_size(&transaction, row_bytes)?;
         self.commit(transaction)?;
+        // redb may have cut some of the free pages off the end of the file.
+        let reusable_bytes = peak_bytes.min(self.file_bytes()).saturating_sub(row_bytes);
+        self.0.reusable_bytes.store(reusable_bytes, Ordering::Relaxed);
         Ok((self.view()?, sizes))
+    }
+
+    fn raise_peak_size(transaction: &redb::WriteTransaction, row_bytes: u64) -> Result<u64, redb::Error> {
+        let mut table = transaction.open_table(PEAK_SIZE)?;
+        let peak_bytes = table.get(())?.map_or(0, |size| size.value());
+        if row_bytes > peak_bytes {
+            table.insert((), row_bytes)?;
+        }
+        Ok(peak_bytes.max(row_bytes))
     }
 
     fn commit(&self, mut transaction: redb::WriteTransaction) -> Result<(), redb::Error> {

@@ -76,6 +76,12 @@ impl Store {
         self.usage.file_bytes.get() + DISK_BYTES_PER_CHANGED_BYTE * changed_bytes
     }
 
+    /// Roughly how many bytes of new rows the database can take without growing.
+    pub fn reusable_bytes(&self) -> u64 {
+        // A compacted copy has no free pages, and gets every new row too.
+        if self.is_compacting() { 0 } else { self.database.borrow().reusable_bytes() }
+    }
+
     /// Roughly what a group's rows took of the disk at the last checkpoint.
     pub fn table_bytes_of(&self, group: RaftGroup) -> u64 {
         let table = self.log(group).and_then(|log| Some(log.borrow().state.as_ref()?.id()));

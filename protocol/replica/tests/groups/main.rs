@@ -8,3 +8,4 @@ mod lies;
 mod moves;
 mod probation;
 mod reading;
+mod room;

@@ -1,0 +1,64 @@
+//! Replicas that need a snapshot on a node with little room.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use larkfs_base::MIB;
+use larkfs_host::disk::MetadataRoom;
+use larkfs_replica::Batch;
+
+use crate::cluster::{Cluster, SHARD, batch, ms};
+
+const ROWS: u16 = 8000;
+const LAGGARD: usize = 2;
+/// Less than half of what the rows take.
+const SPARE_BYTES: u64 = 4 * MIB as u64;
+
+fn write_rows(cluster: &Cluster, rows: u16, byte: u8) {
+    (0..rows).for_each(|row| cluster.write(SHARD, batch(row.to_be_bytes(), [byte; 1000])));
+    cluster.world.run_for(ms(30_000));
+}
+
+/// Keeps the laggard down while `rows` are written, which is more than the log keeps, and restarts it with little room.
+/// Returns its capacity, and the most that its disk holds from then on.
+fn fall_behind(voters: usize, rows: u16) -> (Cluster, u64, Rc<Cell<u64>>) {
+    let mut cluster = Cluster::with_shard(voters, voters);
+    write_rows(&cluster, ROWS, 1);
+    let disk = cluster.computers[LAGGARD].disk().clone();
+    cluster.computers[LAGGARD].lose_power();
+    write_rows(&cluster, rows, 2);
+    let (capacity_bytes, peak_bytes) = (disk.used_bytes() + SPARE_BYTES, Rc::new(Cell::new(0)));
+    cluster.restart(LAGGARD);
+    let peak = peak_bytes.clone();
+    cluster.on(LAGGARD, move |replicas| {
+        replicas.share_disk(move |bytes| {
+            peak.set(peak.get().max(disk.used_bytes()));
+            MetadataRoom { in_capacity_bytes: capacity_bytes.saturating_sub(bytes), ..Default::default() }
+        })
+    });
+    (cluster, capacity_bytes, peak_bytes)
+}
+
+#[test]
+fn a_replica_with_no_room_for_two_tables_drops_the_old_one_and_catches_up_within_its_capacity() {
+    for voters in [3, 5] {
+        let (cluster, capacity_bytes, peak_bytes) = fall_behind(voters, ROWS);
+        cluster.settle(SHARD, ms(60_000));
+        assert!(cluster.count(LAGGARD, "replica_snapshots_refused_for_room") > 0);
+        assert!(peak_bytes.get() <= capacity_bytes, "{} of {capacity_bytes}", peak_bytes.get());
+    }
+}
+
+#[test]
+fn a_replica_with_no_room_for_the_new_table_keeps_the_old_one_and_catches_up_after_deletes() {
+    let (cluster, capacity_bytes, peak_bytes) = fall_behind(3, 3 * ROWS);
+    let old = cluster.state(LAGGARD, SHARD);
+    cluster.world.run_for(ms(30_000));
+    assert!(cluster.state(LAGGARD, SHARD) == old);
+
+    let mut deletes = Batch::default();
+    (ROWS..3 * ROWS).for_each(|row| deletes.delete(row.to_be_bytes()));
+    cluster.write(SHARD, deletes);
+    cluster.settle(SHARD, ms(60_000));
+    assert!(peak_bytes.get() <= capacity_bytes, "{} of {capacity_bytes}", peak_bytes.get());
+}
