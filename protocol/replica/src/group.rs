@@ -27,7 +27,7 @@ use crate::batch::Packed;
 use crate::driver::{Input, Node, Post};
 use crate::members::{Change, raft_id, replica_id};
 use crate::snapshot::OVERTAKEN_BYTES;
-use crate::storage::{Ballot, Entry, Payload, Position, SharedLog, Step};
+use crate::storage::{Ballot, DISK_BYTES_PER_CHANGED_BYTE, Entry, Payload, Position, SharedLog, Step};
 use crate::wire::{Body, Letter};
 use crate::{Leader, RaftGroup, Stamp};
 
@@ -381,7 +381,10 @@ impl Replica {
     fn trim(&mut self) {
         let node_bytes_max = self.node.store.usage.kept_entry_bytes_max();
         let kept_bytes = if self.is_catching_up_by_snapshot() {
-            KEPT_BYTES_DURING_SNAPSHOT.min(2 * node_bytes_max.max(OVERTAKEN_BYTES))
+            let wanted_bytes = KEPT_BYTES_DURING_SNAPSHOT.min(2 * node_bytes_max.max(OVERTAKEN_BYTES));
+            // Kept entries are saved with each checkpoint, so even a snapshot gets no more than there is room for.
+            let affordable_bytes = self.node.store.usage.room_bytes.get() / DISK_BYTES_PER_CHANGED_BYTE;
+            (wanted_bytes as u64).min(affordable_bytes).max(node_bytes_max as u64) as usize
         } else if self.node.log_bytes.get() > node_bytes_max {
             node_bytes_max / GROUPS_SHARING_A_FULL_NODE
         } else {

@@ -22,7 +22,8 @@ use crate::limits::{
 
 /// Metadata counts for this much more than it takes, because a delete or a checkpoint takes room before it frees any.
 const HEADROOM_PERMILLE: u64 = 4;
-const HEADROOM_BYTES_MIN: u64 = MIB as u64;
+/// Half is for the smallest checkpoints, and half for the fewest entries that the logs keep for replicas that lag.
+const HEADROOM_BYTES_MIN: u64 = 2 * MIB as u64;
 const HEADROOM_BYTES_MAX: u64 = 64 * MIB as u64;
 /// Left free on a disk that others fill, so that the Raft log can still grow. Less on a tiny disk.
 const DISK_MARGIN_BYTES: u64 = 512 * MIB as u64;

@@ -62,3 +62,29 @@ fn a_replica_with_no_room_for_the_new_table_keeps_the_old_one_and_catches_up_aft
     cluster.settle(SHARD, ms(60_000));
     assert!(peak_bytes.get() <= capacity_bytes, "{} of {capacity_bytes}", peak_bytes.get());
 }
+
+/// Found by the simulator: the entries that were kept for the receiver took the leader 4 MiB beyond its capacity.
+#[test]
+fn a_leader_with_no_room_keeps_few_entries_for_the_receiver_of_a_snapshot() {
+    let mut cluster = Cluster::with_shard(4, 3);
+    cluster.on(0, |replicas| {
+        replicas.share_disk(|_| MetadataRoom { in_capacity_bytes: 0, ..Default::default() })
+    });
+    let overwrite = |cluster: &Cluster| {
+        for byte in 0..40 {
+            cluster.write(SHARD, batch("large", [byte; 100_000]));
+            cluster.world.run_for(ms(50));
+        }
+    };
+    write_rows(&cluster, ROWS, 1);
+    overwrite(&cluster);
+    let disk = cluster.computers[0].disk().clone();
+    let before_bytes = disk.used_bytes();
+
+    cluster.computers[3].set_disk_latency(ms(50));
+    cluster.steer(SHARD, &[0, 1, 2, 3]);
+    overwrite(&cluster);
+    let grown_bytes = disk.used_bytes().saturating_sub(before_bytes);
+    assert!(grown_bytes < 2 * MIB as u64, "{grown_bytes} bytes are more than a node's least headroom");
+    cluster.settle(SHARD, ms(120_000));
+}
