@@ -312,9 +312,12 @@ fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
     let (end, mut last) = (studio.world.now() + STAGE_LIMIT, None::<Status>);
     while studio.world.now() < end {
         last = status(studio);
-        // "Full" outranks "degraded", so it must be the only concern.
+        // "Full" outranks "degraded", so a lack of room for users' data or metadata must be the only concern.
         let is_well = |status: &Status| {
-            let is_only_full = status.health == Health::Full && status.concerns.len() == 1;
+            let is_lack_of_room = |concern: &String| {
+                concern.starts_with("the cluster is full:") || concern.contains("no room for more metadata:")
+            };
+            let is_only_full = status.health == Health::Full && status.concerns.iter().all(is_lack_of_room);
             status.nodes_up == studio.up().len()
                 && (status.health == Health::Ok || is_only_full && studio.scenario.cramped)
         };
