@@ -49,11 +49,29 @@ The five replicas then take 92 MiB each, and status says `full`. Small saves wor
 `scripts/bench-space fill` on eight nodes of 256 MiB reached 87.1, 87.4, 92.1, 92.7 and 93.0%, beside 90.3, 92.0, 93.0 and 93.4% for the old code. In the low runs of both, one disk
 was under 80% used. We did not find out whether the new code makes that more likely.
 
+The deletes were later timed one by one, at a load of about 210 on 32 cores. In the full shard, 1,500 took 4.9 ms each at the median and 49 ms at most. In a directory with room they took
+4.0 and 26 ms. `rm -r` of the other 9,663 files took 40 s, which is 4.1 ms each. So that time was load and a debug build, and no stall.
+
+## A snapshot on a full disk
+A snapshot is written beside the table that it replaces. A lagging replica with no room for both stayed behind for ever. `sim --heavy` met this in about one cramped seed of forty.
+
+| Option | Verdict |
+|---|---|
+| Count the largest table twice | It halves what one directory can hold. |
+| The receiver drops its table by itself | It is a voter, and would forget entries that it has acknowledged. |
+| The receiver says that its table is in the way. The leader removes it from the group, dismisses it and adds it again | Chosen. Each step existed, and the replica was of no use to the majority anyway. |
+
+Dropping a table does not shorten the file, so the free pages must count as room too. redb tells their number only by reading every tree. So the database records the most that its rows have ever
+taken, and what they now take less is reusable. A replica keeps its old table if dropping that would not be enough.
+
+One seed also took a disk of 8 MiB, with 4 MiB on top, about 3 MiB beyond that. We suspected the receivers of snapshots, but a trace of each checkpoint showed a *sender*: its rows stayed at 5.2 MB, while its file
+grew from 10.1 to 14.6 MB. It kept up to 2 MiB of entries for the receiver whatever its room, and entries are saved with each checkpoint. Now it keeps at most a quarter of its room, or else the 256 KiB that any node may.
+Even that grew a file by 1.02 MiB, so the least headroom went from 1 MiB to 2.
+
 ## What is left
 - The copy needs room. A shard that has filled its nodes gives its room back to large files only when nearly all of it is deleted. Small files can use the freed pages at once.
-- A snapshot needs room beside the table that it replaces. A replica that has none stays behind until the shard is smaller or the disk emptier, and the council does not move it for that.
-  Status says so. `sim --heavy` meets this on disks of 8 MiB that metadata has filled, in about one cramped seed of forty. There are two cures, and neither is built. Counting the largest table twice
-  would always leave room, but halves what one directory can hold. Or the leader could remove the replica from the group and add it again, so that it drops its old table first.
-- The headroom is an estimate. In one of those seeds, a disk of 8 MiB with 4 MiB on top held about 1 MiB more than that.
+- A replica that has no room for a snapshot even without its old table stays behind until the shard is smaller or the disk emptier, and status says so. Neither does the council
+  choose another node, nor the cleaner move fragments away for it. The same holds for a newcomer, and status then says that manager duties are moving.
+- The headroom is an estimate, and the simulator has no rule that holds each disk to its capacity.
 - The council places replicas by number and not by room. So one very small node limits the shards that it has a replica of.
 - Locks are granted without a check for room, because reading under a lock must go on. They are bounded for each file.
