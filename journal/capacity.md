@@ -68,6 +68,9 @@ One seed also took a disk of 8 MiB, with 4 MiB on top, about 3 MiB beyond that. 
 grew from 10.1 to 14.6 MB. It kept up to 2 MiB of entries for the receiver whatever its room, and entries are saved with each checkpoint. Now it keeps at most a quarter of its room, or else the 256 KiB that any node may.
 Even that grew a file by 1.02 MiB, so the least headroom went from 1 MiB to 2.
 
+That was only the smaller cause. The test for it also passed without the change, so we made its receiver slower, and the leader's file grew by 13 MB either way. A snapshot's picture is a read transaction,
+and redb reuses no page that is freed while one is open. Giving up such a snapshot could starve the receiver. Instead, a leader with less than 64 MiB of room takes a new picture for each chunk and drops it before sending.
+
 ## What is left
 - The copy needs room. A shard that has filled its nodes gives its room back to large files only when nearly all of it is deleted. Small files can use the freed pages at once.
 - A replica that has no room for a snapshot even without its old table stays behind until the shard is smaller or the disk emptier, and status says so. Neither does the council

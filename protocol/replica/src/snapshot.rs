@@ -7,6 +7,9 @@
 //! A busy group can write more during the copy than any bounded log could keep for the receiver. So the leader
 //! renews its picture as it goes, and sends the changes to the keys that it has already sent. After each renewal
 //! the receiver's table equals the new picture up to the last key sent, and the log needs only the entries since.
+//!
+//! While a picture is held, the database cannot reuse the pages that later writes free. So a leader that is short of
+//! room holds a picture only while it reads a chunk, and renews the picture for the next.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -58,7 +61,8 @@ struct Sending<'a> {
     node: &'a Node,
     /// The header of the next chunk. Its position and members are those of `picture`.
     chunk: Chunk,
-    picture: Arc<Picture>,
+    /// `None` once it has been given up for lack of room.
+    picture: Option<Arc<Picture>>,
     /// Whether the group's writes have ever overtaken the picture.
     is_busy: bool,
 }
@@ -81,7 +85,7 @@ pub async fn send(node: &Node, group: RaftGroup, term: u64, to: ReplicaId) -> Ou
     let transfer = node.host().random(|random| random.random());
     let chunk =
         Chunk { group, from: node.me, to, term, at, members, table_bytes, transfer, number: 0, last: false };
-    let Err(outcome) = Sending { node, chunk, picture, is_busy: false }.run().await;
+    let Err(outcome) = Sending { node, chunk, picture: Some(picture), is_busy: false }.run().await;
     outcome
 }
 
@@ -95,18 +99,25 @@ impl Sending<'_> {
     async fn run(mut self) -> Result<Infallible, Outcome> {
         let (node, mut last_key) = (self.node, None);
         loop {
-            let picture = self.picture.clone();
+            let changes = match &last_key {
+                Some(sent_up_to) => self.renew_picture_if_needed(Bytes::clone(sent_up_to)).await?,
+                None => Vec::new(),
+            };
+            let picture = self.picture.take().ok_or(Outcome::Failed)?;
+            self.picture = (!node.store.usage.is_room_short()).then(|| picture.clone());
             let read = node.host().blocking(Lane::Upkeep, move || read_chunk(&picture, last_key)).await;
             let read = read.map_err(|error| node.store.tables.fail_database("reading metadata", &error));
             let (body, read_up_to) = read.or(Err(Outcome::Failed))?;
+            for body in changes {
+                // These stand in for entries, and must get as much of the link as those do, or they would fall behind.
+                self.send_chunk(Class::Save, body).await?;
+            }
             self.chunk.last = read_up_to.is_none();
             // A group is a replica short until this is done, and the first chunk is usually all of it. A busy
             // group's own entries would leave the background class next to nothing of the link.
             let class = if self.chunk.number == 0 || self.is_busy { Class::Read } else { Class::Background };
             self.send_chunk(class, body).await?;
-            let sent_up_to = read_up_to.ok_or(Outcome::Failed)?;
-            self.renew_picture_if_overtaken(sent_up_to.clone()).await?;
-            last_key = Some(sent_up_to);
+            last_key = Some(read_up_to.ok_or(Outcome::Failed)?);
         }
     }
 
@@ -122,25 +133,22 @@ impl Sending<'_> {
         Ok(())
     }
 
-    /// Takes a new picture, and brings the keys that the receiver already has up to it.
-    async fn renew_picture_if_overtaken(&mut self, sent_up_to: Bytes) -> Result<(), Outcome> {
+    /// Takes a new picture, and returns the chunks that bring the keys that the receiver already has up to it.
+    async fn renew_picture_if_needed(&mut self, sent_up_to: Bytes) -> Result<Vec<Bytes>, Outcome> {
         let (node, group) = (self.node, self.chunk.group);
         // If the log no longer reaches back to the picture, the receiver could not follow on from it either.
         let log = node.store.log(group).ok_or(Outcome::Failed)?;
         let entries = log.borrow().applied_since(self.chunk.at.index).ok_or(Outcome::Failed)?;
-        if entries.iter().map(Entry::weight).sum::<usize>() < OVERTAKEN_BYTES {
-            return Ok(());
+        let is_overtaken = entries.iter().map(Entry::weight).sum::<usize>() >= OVERTAKEN_BYTES;
+        if !is_overtaken && self.picture.is_some() {
+            return Ok(Vec::new());
         }
-        (self.picture, self.chunk.at, self.chunk.members) =
-            take_picture(node, group).ok_or(Outcome::Failed)?;
-        self.is_busy = true;
+        let (picture, at, members) = take_picture(node, group).ok_or(Outcome::Failed)?;
+        (self.picture, self.chunk.at, self.chunk.members) = (Some(picture), at, members);
+        self.is_busy |= is_overtaken;
         node.host().meters().add("replica_snapshot_renewals", 1);
         let bodies = node.host().blocking(Lane::Upkeep, move || changes_up_to(entries, &sent_up_to)).await;
-        for body in bodies.or(Err(Outcome::Failed))? {
-            // These stand in for entries, and must get as much of the link as those do, or they would fall behind.
-            self.send_chunk(Class::Save, body).await?;
-        }
-        Ok(())
+        bodies.or(Err(Outcome::Failed))
     }
 }
 

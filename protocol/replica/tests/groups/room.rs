@@ -63,9 +63,9 @@ fn a_replica_with_no_room_for_the_new_table_keeps_the_old_one_and_catches_up_aft
     assert!(peak_bytes.get() <= capacity_bytes, "{} of {capacity_bytes}", peak_bytes.get());
 }
 
-/// Found by the simulator: the entries that were kept for the receiver took the leader 4 MiB beyond its capacity.
+/// Found by the simulator: a picture and entries that were kept for a slow receiver took the leader beyond its capacity.
 #[test]
-fn a_leader_with_no_room_keeps_few_entries_for_the_receiver_of_a_snapshot() {
+fn a_leader_with_no_room_stays_within_its_headroom_while_it_sends_a_snapshot() {
     let mut cluster = Cluster::with_shard(4, 3);
     cluster.on(0, |replicas| {
         replicas.share_disk(|_| MetadataRoom { in_capacity_bytes: 0, ..Default::default() })
@@ -81,10 +81,11 @@ fn a_leader_with_no_room_keeps_few_entries_for_the_receiver_of_a_snapshot() {
     let disk = cluster.computers[0].disk().clone();
     let before_bytes = disk.used_bytes();
 
-    cluster.computers[3].set_disk_latency(ms(50));
+    cluster.computers[3].set_disk_latency(ms(1000));
     cluster.steer(SHARD, &[0, 1, 2, 3]);
     overwrite(&cluster);
     let grown_bytes = disk.used_bytes().saturating_sub(before_bytes);
     assert!(grown_bytes < 2 * MIB as u64, "{grown_bytes} bytes are more than a node's least headroom");
+    cluster.computers[3].set_disk_latency(ms(1));
     cluster.settle(SHARD, ms(120_000));
 }
