@@ -87,6 +87,57 @@ The new steps are in half of the seeds, and take an eighth of the drills' steps.
 | A slow hand-in of the last copy | The returning node is too small to get its slot back | The same assertions, and it still fails without the cure |
 | A founder with `--join` admits newcomers | Replaced by its opposite, minutes after it was written | Stricter: what it had demanded gave two nodes one number |
 
+### A fourth audit
+Somebody who wrote none of the changes read every change to a test from 7234451 to 5c875ce, as a whole and commit by commit, and ran nothing. No test that existed at 7234451
+had become weaker. The weaker and doubtful rows are about new tests or about documents; what was done about them follows the table.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The limit on stalls, in the simulator and the drills | One `ENOSPC` used to excuse every save of a run. Now only a save that was itself refused is excused. | It is stricter. |
+| The drills' wait for a repair | `wait_healthy` replaces `wait_redundant` everywhere, and does not accept "full". | It is stricter. The "ok" that 0fa4a12 gave up is back. |
+| The bounds that 1748c46 lowered | New cases demand 95% of a disk of 256 MiB, and 90% of unequal disks of 224 and 280 MiB. The small disks keep 85% and 80%. | It is stricter. Both bounds are back, on larger disks. |
+| `slow_disks_on_400_seeds` | It was added from an outside report. | It is the same line for line, and is not ignored. The patch's other test, on 96 nodes, was not added; it belongs with the work on packs. |
+| `a_loss_that_leaves_the_disks_94_percent_full_is_repaired` | It waited for "ok". It now demands "full" as the only concern where `df` shows 100%, and otherwise "ok" with no concern. The data must be safe. | It is as strict. The old test demanded a verdict that was better than the truth. The seeds, the workload and the 120 s are unchanged. |
+| `heirs_do_not_wait_for_ever_for_three_disks_that_were_replaced` | The unit test of a deleted function became a test of a whole cluster, in which every slot must be filled within 20 s. | It is as strict. The old test demanded the removal of nodes that may hold the last copy, which was a bug. |
+| `a_machine_that_is_off_is_not_given_up_because_another_was_handed_its_address` | It also checks which node took the old one's place. | It is stricter. |
+| The tests of a shard | The model of extents also checks the count of pieces, and an unlock must succeed. The test of a large hole follows renamed functions. | They are stricter or as strict. |
+| Three unit tests of the client, those of the kernel's ledger and of dropping pages, and several test rigs | They follow moves, renames, new fields and new arguments. The wait of 2 ms only has a new name. | They are as strict. |
+| `a_local_disk_breaks_no_promise`, `larkfs-lab check` and `scripts/scale` | A failure keeps its records and verdict. `scripts/scale` also fails if a recorder or an audit does. | They are as strict or stricter. No rule of the checker changed. |
+| `scripts/test` and the messages about skipped tests | Skipped tests are counted and listed. No older test is skipped on a new condition. | It is as strict. |
+| The simulated world | Work and reads of metadata now take time, and a turn of 50 ms fails the seed. Metadata reads do not follow a slow disk's latency, but they used to be free. | It is stricter. |
+| The simulator's scenarios | Sicknesses and the heavy user are options, so each older seed draws the same scenario. Some seeds gain a last stage with three empty disks. | It is stricter. |
+| That last stage | Since efba990, a third of its runs accept the loss instead of getting the disks back. Nothing is read back after that. | It adds a path, but judges that path only by status. |
+| The drills' check for forgotten promises | It leaves out a node whose database the new drill has truncated. | It is as strict, because that disk is not sound. |
+| The tiny bounds | The format changed, two deleted constants are gone, one was renamed, and many were added. No value that remains was raised. | It is stricter. |
+| The planted bugs | Thirteen were refitted to moved code with the same bugs, and three are new. `make lint` checks that they apply. | They are as strict. Applying does not show that each is still caught. |
+| The older scenarios in `lab/posix` | They only gained cases. | They are stricter. |
+| The test of cold metadata, and the tests of a death on full disks | The first has a larger shard, and the others gained saves in place. | They are stricter. |
+| The simulated disk that hangs only for writes | Since 04620fb it lets reads of metadata through, as it does reads of fragments. | This fault is milder, but true to a frozen file system. The other kind of hang still stops those reads, so the pair is as strict. |
+| Hung and failing disks, in the simulator and the drills | They are recorded as an absence, for which the checker excuses lost locks. | The excuse is too wide. The promises give up a lock only for a sick link, so a disk's sickness needs a kind of outage that excuses nothing. |
+| `make test-stalls` | Commit 866b5ff cut each fault from 7 s to 6 s, and dropped `power-loss` and the leader's `kill`. Its author gives time as the reason, and says that neither had failed. | It is weaker. The limits are unchanged, but two faults are no longer held to them. |
+| The short differential test | Commit 222ccbf cut it from twelve seeds to eight, and records no reason. | It is weaker. Nothing shows whether seeds 8 to 11 pass. |
+| Three scenarios in `moves.py` | Since bf14f5c they are skipped without root. The journal records `ESTALE` and a late `getcwd` on a node that cannot see its callers. | It is as strict for root, and weaker for others. The skips are counted and `docs/semantics.md` states the gap, but the README does not. |
+| The difference `DirectoryTimes` | Commit 3212e5c widened it from 2 s to 7 s after any node's pause, once a lag of 2.9 s had been seen. Any size and any times pass meanwhile, on the changing node too. | It is weaker, and it can hide a wrong answer. A limit was moved to fit a failure, and the kernel does not force this lag. |
+| The difference `UnsavedStores` | Stores are saved before they are needed. A file that ever had a writable shared mapping never has its modification and change times compared again. | The saving is right. The second part can hide a wrong time, even one that a program set, and the quoted sentence does not allow it. |
+| The difference `UnsavedWrites` | Writes are saved before they are needed. Since be3ef47, times are not compared after two nodes had unsaved writes at once, until a later write. | The saving is right. The second part can hide a time that a program set afterwards, and the quoted sentence does not allow it. |
+| The difference `WorkingDirectoryAfterPause` | Any wrong `getcwd` is repeated for up to 5 s after a pause. | It allows a stale answer that the kernel forces and the README states. It is wider than its sentence, which allows only the old path, but the answer must become right. |
+| The difference `NewOwnerAfterPause` | Only `EPERM` on a descriptor is repeated, for up to 5 s after a pause. | It allows a refusal that the kernel forces and the README states. A former owner's success still fails the test. |
+| The difference `LockReleasedByClose` | A refused lock is tried again for up to 10 s after a close. | It hides no wrong grant. It is generous for "a moment", and also applies on the closing node. |
+| The differences `AppendPosition`, `DirectorySize` and `RemovedInode` | They follow sentences that were in `docs/semantics.md` before. The size is still checked, and `ESTALE` passes only after a second. | They hide no undocumented answer. |
+| The differences `DirectoryLocks` and `LocksOfPausedNode` | Directories are locked on one node only, and locks are released before a pause. | They leave cases out, and accept no wrong answer. The kernel forces the first, and the README states it. |
+| The differential test's comparison of errors | Since 43b55d3, four other errors pass for `ENOENT` in a removed directory, with no check that they apply. | It is doubtful. It is better than leaving such calls out, but it is neither listed nor counted as a difference. |
+| The calls that the differential test leaves out | Removing the ACL of a setgid file, a truncation to the same size, and a sparse read without the right to read are not made. | They hide nothing on which local file systems agree. |
+| The promise about locks | A node whose link is sick may lose its locks when another node waits for it. | The promise is narrower. It follows from holding a sick machine to the 5 s of a dead one, and the loss is never silent. The page should say that a wait for any of that node's tokens costs all its locks. |
+| The promises about reads and errors | One version is promised for reads of up to 1,020 KiB. Lost data gives `EIO` sooner, and so does a request that crashes its managers. | They are narrower, deliberately. The row "No call fails" does not yet list these errors. |
+| The promise of 5 s on full disks | The warning about saves of 7 s is gone, and the one about deleted files is shorter. | The promise is wider than the evidence. The journal records saves of 5 to 9 s in two or three overfull seeds of 100. |
+| What `docs/semantics.md` excludes from the promises | It newly allows a size near 2^63 from `lseek`, `EINTR` or `SIGBUS` in a race of resizes, several lags of `getcwd`, and the longer lag of directories. It still allows zeroes for a starved thread or an unrelated process. | These are narrower in places, while several older gaps are closed. Issue 13 allows gaps that the kernel forces, but it says that zeroes with no fault must go, so that row is only partly cured. |
+
+- **Undone or tightened as the reviewer asked:** the wider allowance for a directory's times, the eight seeds, the shortened `make test-stalls`, and the excuse for a sick disk.
+  The documents now state the four things that they left out.
+- **The lag of a directory's times is therefore an open failure.** Only the manager knows that it owes the holders a recall, so if it stops within half a second of a change, they learn of
+  that change only from its successor. The differential test has met this twice, in some fourteen million calls.
+- **Not yet tightened:** the times after a writable mapping or concurrent writes, the retries of `getcwd`, the errors in a removed directory, and reading back after an accepted loss.
+
 ## Can they fail?
 `lab/sim/planted/run --mounts` plants 22 bugs, one at a time. These figures are from 344a5a1. The simulator stops at about ten failures,
 and uses only the options that each patch names; the first failing seed must pass without the bug.
@@ -241,8 +292,8 @@ later than the 2 s that the rule allowed. The rule now asks when the descriptor 
 | A clean stop | 0.23 s | 2.6 s |
 
 The longest calls on full disks are saves that wait for room, and then fail. On overloaded cores it is worse: in the checks of 344a5a1 and 7b4b877 a slow link held a call for up to 7.3 s, and
-a pause on full disks held a save for 5.8 s. A death on nearly full disks can also mean `ENOSPC` for ten minutes, as [docs/promises.md](../docs/promises.md) says. So after a node has gone for
-good, the drills accept "full" if it is the only concern.
+a pause on full disks held a save for 5.8 s. A death on nearly full disks could then also mean `ENOSPC` for ten minutes, and the drills
+accepted "full" after it. Neither is so any longer ([open-lists.md](open-lists.md)).
 
 **The fuzzers.** On 344a5a1, one seed of 1,000 met an assertion in the cleaner (1ed51c15). On 7b4b877 the same seeds, with 5.1 million mangled messages, met nothing. The others
 ran on 344a5a1 and found nothing: 2,000 seeds of Raft's messages, 50,000 mangled stores, and the records and ACLs.
@@ -267,8 +318,25 @@ Of 54,000 at `7194311`, two found healthy nodes losing their leases (45540cc), a
 The last run made 164 million calls under 863,638 faults. It ended 116,632 leases, gave up on 4.6 million Raft leaders, rebuilt 3.0 million
 fragments, and compacted 3.7 million segments.
 
-Two failures with other options are not cured, both on full disks of 8 MiB. `--seed 7510215 --nodes 3 --stragglers 3000` finds no room to mend one damaged fragment, and status
-says so. At `13fddee`, a save in `--seed 7400092 --lone-fault 8` took 5.02 s; that seed has another history now. Neither gave a wrong answer.
+Two failures with other options were not cured then, both on full disks of 8 MiB. `--seed 7510215 --nodes 3 --stragglers 3000` found no room to mend one damaged fragment;
+such a fragment is now mended in place. At `13fddee`, a save in `--seed 7400092 --lone-fault 8` took 5.02 s; that seed has another history now. Neither gave a wrong answer.
+
+### Sweeps after loss, sickness and capacity were added
+Both used a mix of options: the default, three nodes, stragglers, lone faults, sick machines and mangled messages.
+
+| Code | Seeds | Failed | What they were |
+|---|---|---|---|
+| e04d7a7 | 25,600 | 64 | About forty lost data when three machines got their real disks back. Others: a node halted when its scrub raced with a compaction, two healed nodes lost their leases, and two panics on mangled answers. All those were cured. The rest were on full disks. |
+| d1b445b | 15,520 | 13 | None gave a wrong answer. They are listed below, and are open. |
+
+- Six of 480 seeds with `--cramped --lone-fault 8`, and one with a hung disk, failed; the five that were looked at had a save of 5.2 to 6.1 s (3201187, 3201470, 3202280).
+- `--sick --seed 3401013`: the scrub does not read the store's table of cells. A bad sector there stayed unseen until a blackout with two others down, and reads then waited.
+- `--seed 4000061` and `--sick --seed 3401127`: after a loss was accepted, status went on counting a fragment or two as being rebuilt. Not traced.
+- `--seed 4104047`, and by its symptom `--nodes 3 --stragglers 3000 --seed 3112127`: two seats came back with empty disks, and a third then found its metadata damaged. Nothing can yet found a council again.
+- `--nodes 3 --stragglers 3000 --seed 3116105`: a node that no fault had struck lost a lock. Not traced; held-up connections can look like a sick link.
+
+The differential test ran at d1b445b on sixteen machines, with 25,000 calls a seed. 465 seeds passed, with 11.8 million calls, 2,853 pauses and gaps of up to 94 s. **Four failed**
+([differential.md](differential.md)), and 43 had not ended when the run was stopped after seven minutes.
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
