@@ -130,7 +130,7 @@ had become weaker. The weaker and doubtful rows are about new tests or about doc
 | The promise about locks | A node whose link is sick may lose its locks when another node waits for it. | The promise is narrower. It follows from holding a sick machine to the 5 s of a dead one, and the loss is never silent. The page should say that a wait for any of that node's tokens costs all its locks. |
 | The promises about reads and errors | One version is promised for reads of up to 1,020 KiB. Lost data gives `EIO` sooner, and so does a request that crashes its managers. | They are narrower, deliberately. The row "No call fails" does not yet list these errors. |
 | The promise of 5 s on full disks | The warning about saves of 7 s is gone, and the one about deleted files is shorter. | The promise is wider than the evidence. The journal records saves of 5 to 9 s in two or three overfull seeds of 100. |
-| What `docs/semantics.md` excludes from the promises | It newly allows a size near 2^63 from `lseek`, `EINTR` or `SIGBUS` in a race of resizes, several lags of `getcwd`, and the longer lag of directories. It still allows zeroes for a starved thread or an unrelated process. | These are narrower in places, while several older gaps are closed. Issue 13 allows gaps that the kernel forces, but it says that zeroes with no fault must go, so that row is only partly cured. |
+| What `docs/semantics.md` excludes from the promises | It newly allows a size near 2^63 from `lseek`, `EINTR` or `SIGBUS` in a race of resizes, several lags of `getcwd`, and the longer lag of directories. It still allows zeroes for a starved thread or an unrelated process. | These are narrower in places, while several older gaps are closed. Gaps that the kernel forces were allowed, but zeroes with no fault were meant to go altogether. |
 
 - **Undone or tightened as the reviewer asked:** the wider allowance for a directory's times, the eight seeds, the shortened `make test-stalls`, and the excuse for a sick disk.
   The documents now state the four things that they left out.
