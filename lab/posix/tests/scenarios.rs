@@ -58,6 +58,11 @@ fn no_copy_stops_short_during_a_lapse() {
 }
 
 #[test]
+fn a_node_with_thousands_of_mapped_files_recovers_from_a_pause() {
+    run("many_files");
+}
+
+#[test]
 fn padding_never_passes_for_contents() {
     run("zeroes");
 }

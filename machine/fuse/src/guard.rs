@@ -4,6 +4,7 @@
 //! that can block, for a thread that is blocked in one cannot be killed, and would keep a crashed node's
 //! ports and data directory for as long as the request that it waits for stays unanswered.
 
+mod batch;
 mod directories;
 mod drain;
 mod lapse;

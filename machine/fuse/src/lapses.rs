@@ -7,17 +7,17 @@
 //!
 //! The guard does not report that. It reads all its orders before it acts on a deadline, so the node can tell by its
 //! own clock which files may have been inflated. Their size stays as it is until their managers again send notices
-//! of growth, and is then put right.
+//! of growth, and is then put right. That is done for a few files at a time, and at once for any that a call waits for.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use larkfs_base::{Ino, Instant, lease_times};
 use larkfs_client::Client;
-use larkfs_host::{Budget, Host, Signal, Task};
+use larkfs_host::{Budget, Host, Permit, Signal, Task};
 use larkfs_map::View;
 
 use crate::copies::Copies;
@@ -30,6 +30,8 @@ const DELIVERY_TIME: Duration =
 const APPENDED_BYTES_MAX: u64 = 1 << 40;
 /// Each takes one of the guard's threads.
 const RENEWALS_AT_ONCE_MAX: usize = 8;
+/// Of the files that no call is waiting for.
+const DEFLATIONS_AT_ONCE_MAX: usize = 16;
 
 /// The guard's deadline, and the files that it may have inflated.
 pub(crate) struct Lapses {
@@ -44,6 +46,9 @@ pub(crate) struct Lapses {
     missed: Cell<Instant>,
     /// The files whose size must be left alone, each with the deadline that it last missed.
     inflated: RefCell<BTreeMap<Ino, Instant>>,
+    /// The inflated files whose deflation has not begun.
+    queued: RefCell<BTreeSet<Ino>>,
+    deflaters: Budget,
     has_inflated_any: Cell<bool>,
     deflated: Signal,
     renewals: Budget,
@@ -62,6 +67,8 @@ impl Lapses {
             deadline: Cell::default(),
             missed: Cell::default(),
             inflated: RefCell::default(),
+            queued: RefCell::default(),
+            deflaters: Budget::new(DEFLATIONS_AT_ONCE_MAX),
             has_inflated_any: Cell::new(false),
             deflated: Signal::default(),
             renewals: Budget::new(RENEWALS_AT_ONCE_MAX),
@@ -132,7 +139,12 @@ impl Lapses {
     }
 
     pub async fn await_deflation(self: &Rc<Self>, ino: Ino) {
-        self.deflated.wait_until(|| !self.is_inflated(ino)).await;
+        while self.is_inflated(ino) {
+            if self.queued.borrow_mut().remove(&ino) {
+                self.host.spawn(self.clone().deflate(ino));
+            }
+            self.deflated.notified().await;
+        }
     }
 
     pub fn is_inflated(self: &Rc<Self>, ino: Ino) -> bool {
@@ -181,7 +193,17 @@ impl Lapses {
         self.copies.doubt_size(ino);
         if self.inflated.borrow_mut().insert(ino, self.deadline.get()).is_none() {
             self.host.meters().add("mount_files_inflated", 1);
-            self.host.spawn(self.clone().deflate(ino));
+            self.queued.borrow_mut().insert(ino);
+            if let Some(permit) = self.deflaters.try_take(1) {
+                self.host.spawn(self.clone().deflate_queued(permit));
+            }
+        }
+    }
+
+    async fn deflate_queued(self: Rc<Self>, _permit: Permit) {
+        let next = || self.queued.borrow_mut().pop_first();
+        while let Some(ino) = next() {
+            self.clone().deflate(ino).await;
         }
     }
 
@@ -192,6 +214,10 @@ impl Lapses {
             self.move_deadline().await;
             let last_missed = missed();
             let _file_may_be_gone = self.client.follow_size(ino).await;
+            if self.has_passed() {
+                // Ending this newer lapse would leave other files uninflated.
+                continue;
+            }
             self.guard.end_lapse().await;
             self.look_at_clock();
             if missed() == last_missed && !self.has_passed() {
@@ -201,8 +227,13 @@ impl Lapses {
         self.copies.doubt_size(ino);
         self.inflated.borrow_mut().remove(&ino);
         self.deflated.notify();
-        let _turn = self.renewals.take(1).await;
-        self.copies.renew_if_cached(ino).await;
+        self.host.clone().spawn(async move {
+            let _turn = self.renewals.take(1).await;
+            // Otherwise the file has missed another deadline, and is renewed after that deflation.
+            if !self.is_inflated(ino) {
+                self.copies.renew_if_cached(ino).await;
+            }
+        });
     }
 }
 

@@ -10,11 +10,14 @@ use std::thread;
 
 use larkfs_base::Ino;
 
+use super::batch::{Batch, Progress};
 use super::notice::{Notice, SLOW_TIME};
 use super::threads::Threads;
 use super::{PAGE_BYTES, WHOLE_FILE};
 
 const PARTS: u64 = 4;
+/// The files are shared out among this many threads. Only those of a slow batch get a thread each.
+const BATCHES_MAX: usize = 64;
 
 /// Returns the notices for single pages, which may still be running, or be stuck at a fill.
 pub(super) fn drop_around_fills(
@@ -22,14 +25,29 @@ pub(super) fn drop_around_fills(
     files: impl IntoIterator<Item = Ino>,
     drop_pages: impl Fn(Ino, Range<u64>) + Clone + Send + 'static,
 ) -> Vec<Notice> {
-    let start = |ino, range: Range<u64>| {
+    let await_thread = || {
         while threads.are_all_busy() {
             thread::sleep(SLOW_TIME);
         }
+    };
+    let start_batch = |files: &[Ino]| {
+        await_thread();
+        let drop_pages = drop_pages.clone();
+        Batch::start(threads, files.iter().copied().collect(), move |ino| drop_pages(ino, WHOLE_FILE))
+    };
+    let start = |ino, range: Range<u64>| {
+        await_thread();
         let (drop_pages, its_range) = (drop_pages.clone(), range.clone());
         (ino, range, Notice::start(threads, move || drop_pages(ino, its_range)))
     };
-    let mut notices: VecDeque<_> = files.into_iter().map(|ino| start(ino, WHOLE_FILE)).collect();
+    let files = Vec::from_iter(files);
+    let batches: Vec<_> = files.chunks(files.len().div_ceil(BATCHES_MAX).max(1)).map(start_batch).collect();
+    let mut notices = VecDeque::new();
+    for batch in batches.into_iter().filter(|batch| batch.notice.is_slow()) {
+        let Progress { current, unsent } = batch.stop();
+        notices.extend(current.map(|ino| (ino, WHOLE_FILE, batch.notice)));
+        notices.extend(unsent.into_iter().map(|ino| start(ino, WHOLE_FILE)));
+    }
     let mut of_one_page = Vec::new();
     while let Some((ino, range, notice)) = notices.pop_front() {
         if range.end - range.start <= PAGE_BYTES {
@@ -66,5 +84,18 @@ mod tests {
         while *cached.lock().unwrap() != being_filled {
             thread::sleep(SLOW_TIME);
         }
+    }
+
+    #[test]
+    fn files_behind_one_that_is_being_filled_are_dropped_too() {
+        let cached = Arc::new(Mutex::new((0..1000).map(Ino).collect::<BTreeSet<_>>()));
+        let files = cached.clone();
+        drop_around_fills(&Threads::default(), (0..1000).map(Ino), move |ino, range| {
+            while ino == Ino(3) && range.contains(&0) {
+                thread::park();
+            }
+            files.lock().unwrap().remove(&ino);
+        });
+        assert!(cached.lock().unwrap().iter().all(|&ino| ino == Ino(3)));
     }
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::{io, thread};
 
 use futures::channel::oneshot;
 use larkfs_base::{Bytes, Ino, Instant, codec};
-use larkfs_host::Host;
+use larkfs_host::{Budget, Host};
 use larkfs_runtime::Baton;
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
@@ -26,6 +27,10 @@ use crate::wire::Device;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
+/// Each notice takes one of the guard's threads, and the end of a lease brings a notice for every open file.
+const NOTICES_AT_ONCE_MAX: usize = 32;
+/// A notice that takes longer no longer counts, because it may be waiting for a page that waits for a later notice.
+const NOTICE_TURN_TIME: Duration = Duration::from_millis(250);
 
 pub(crate) struct Guard {
     host: Host,
@@ -37,6 +42,7 @@ pub(crate) struct Guard {
     watched: RefCell<BTreeMap<Ino, Watch>>,
     being_read: RefCell<BTreeSet<Ino>>,
     next_ticket: Cell<u64>,
+    notices: Budget,
     /// `None` if the process was out of descriptors.
     pub watchdog: Option<Watchdog>,
 }
@@ -68,6 +74,7 @@ impl Guard {
             watched: RefCell::default(),
             being_read: RefCell::default(),
             next_ticket: Cell::default(),
+            notices: Budget::new(NOTICES_AT_ONCE_MAX),
             watchdog: Watchdog::new().ok(),
         }
     }
@@ -138,7 +145,7 @@ impl Guard {
 
     /// Also waits until none of the `readers` can still be using a page that was dropped.
     pub async fn drop_pages(&self, ino: Ino, ranges: Vec<Range<u64>>, readers: Vec<u32>) {
-        self.see_done(|ticket| Order::DropPages {
+        self.see_done_in_turn(|ticket| Order::DropPages {
             ticket,
             ino,
             ranges: ranges.clone(),
@@ -148,7 +155,7 @@ impl Guard {
     }
 
     pub async fn raise_size(&self, ino: Ino, size: u64) {
-        self.see_done(|ticket| Order::RaiseSize { ticket, ino, size }).await;
+        self.see_done_in_turn(|ticket| Order::RaiseSize { ticket, ino, size }).await;
     }
 
     /// Has the kernel's copy of an inode's attributes brought up to date. Returns false if it cannot be found.
@@ -188,6 +195,15 @@ impl Guard {
     pub async fn working_directories(&self) -> BTreeSet<Ino> {
         let order = |ticket| Order::FindWorkingDirectories { ticket, mount: self.mount.clone().into() };
         codec::decode(&self.see_done(order).await).unwrap_or_default()
+    }
+
+    async fn see_done_in_turn(&self, order: impl Fn(u64) -> Order) {
+        let turn = self.notices.take(1).await;
+        let mut done = pin!(self.see_done(order));
+        if self.host.timeout(NOTICE_TURN_TIME, &mut done).await.is_err() {
+            drop(turn);
+            done.await;
+        }
     }
 
     /// Returns the order's encoded result.

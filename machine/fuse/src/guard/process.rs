@@ -1,6 +1,6 @@
 //! The guard's own end. Its standard input is the mount, and its standard output the node's socket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
@@ -13,10 +13,10 @@ use rustix::net::SendFlags;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use serde::Serialize;
 
+use super::batch::send_each;
 use super::directories::{walk, working_directories};
 use super::drain::await_readers;
 use super::lapse::drop_around_fills;
-use super::notice::Notice;
 use super::renewal::{prepare, renew, shorten};
 use super::threads::Threads;
 use super::watchdog::Lookout;
@@ -28,13 +28,15 @@ const NICE: i32 = -10;
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 /// The same at a lapse, where the files must be inflated before the lease ends.
 const LAPSE_DRAIN_TIME_MAX: Duration = Duration::from_millis(100);
+/// The guard reads no order while the end of a lapse waits for a step of inflation.
+const INFLATIONS_PER_STEP_MAX: usize = 128;
 
 struct Shared {
     device: Device,
     socket: OwnedFd,
     threads: Threads,
     lookout: OnceLock<Lookout>,
-    /// How many lapses the node has declared over. It is held while a file is being inflated.
+    /// How many lapses the node has declared over. It is held while files are being inflated.
     lapses_ended: RwLock<u64>,
 }
 
@@ -135,7 +137,7 @@ impl Shared {
                 }),
                 Order::RaiseSize { ticket, ino, size } => {
                     let shared = self.clone();
-                    self.carry_out(ticket, move |_| shared.raise_size(ino, size))
+                    self.carry_out(ticket, move |_| shared.raise_sizes(&[ino], size))
                 }
                 Order::Renew { ticket, mount, ino } => {
                     self.carry_out(ticket, move |_| renew(mount.as_ref(), ino).is_ok())
@@ -178,10 +180,12 @@ impl Shared {
     }
 
     /// The kernel raises the size before it locks the new last page, so there is no need to wait for that page.
-    fn raise_size(self: &Arc<Self>, ino: Ino, size: u64) {
-        let _voids_smaller_answers = self.device.expire_attrs(ino);
+    fn raise_sizes(self: &Arc<Self>, files: &[Ino], size: u64) {
         let shared = self.clone();
-        Notice::start(&self.threads, move || shared.device.raise_size(ino, size)).await_end_or_page();
+        send_each(&self.threads, files.iter().copied().collect(), move |ino| {
+            let _voids_smaller_answers = shared.device.expire_attrs(ino);
+            shared.device.raise_size(ino, size);
+        });
     }
 
     /// Drops the pages, and then inflates the files. In the other order, the padding of their last pages would show.
@@ -190,31 +194,49 @@ impl Shared {
         let (with_pages, without): (Vec<_>, Vec<_>) =
             being_read.into_iter().partition(|ino| watched.contains_key(ino));
         let shared = self.clone();
-        self.threads.spawn(move || without.into_iter().for_each(|ino| shared.inflate(ino, lapse)));
+        self.threads.spawn(move || shared.inflate(&without, lapse));
         let (shared, dropper) = (self.clone(), self.clone());
         self.threads.spawn(move || {
             let drop_pages = move |ino, range| dropper.device.drop_pages(ino, range);
             let unfinished = drop_around_fills(&shared.threads, watched.keys().copied(), drop_pages);
             unfinished.iter().for_each(|notice| notice.await_end_or_page());
             await_readers(watched.values().flat_map(|watch| watch.readers.clone()), LAPSE_DRAIN_TIME_MAX);
-            for ino in with_pages {
-                let (inflater, writable_end) = (shared.clone(), watched[&ino].writable_end);
-                match writable_end {
-                    // A dirty page stays until the node has taken its bytes.
-                    Some(page) => shared.threads.spawn(move || {
-                        inflater.device.drop_pages(ino, page..page + PAGE_BYTES);
-                        inflater.inflate(ino, lapse);
-                    }),
-                    None => inflater.inflate(ino, lapse),
-                }
-            }
+            shared.inflate_unless_dirty(with_pages, watched, lapse);
         });
     }
 
-    fn inflate(self: &Arc<Self>, ino: Ino, lapse: u64) {
-        let ended = self.lapses_ended.read().unwrap_or_else(PoisonError::into_inner);
-        if *ended == lapse {
-            self.raise_size(ino, INFLATED_BYTES);
+    /// A dirty last page stays until the node has taken its bytes, so its file is inflated only then.
+    fn inflate_unless_dirty(
+        self: &Arc<Self>,
+        mut files: Vec<Ino>,
+        watched: BTreeMap<Ino, Watch>,
+        lapse: u64,
+    ) {
+        let writable = files.iter().copied().filter(|ino| watched[ino].writable_end.is_some()).collect();
+        let (dropper, watched) = (self.clone(), Arc::new(watched));
+        let drop_last_page = move |ino| {
+            if let Some(page) = watched[&ino].writable_end {
+                dropper.device.drop_pages(ino, page..page + PAGE_BYTES);
+            }
+        };
+        let dirty = BTreeSet::from_iter(send_each(&self.threads, writable, drop_last_page.clone()));
+        files.retain(|ino| !dirty.contains(ino));
+        self.inflate(&files, lapse);
+        for ino in dirty {
+            let (inflater, drop_last_page) = (self.clone(), drop_last_page.clone());
+            self.threads.spawn(move || {
+                drop_last_page(ino);
+                inflater.inflate(&[ino], lapse);
+            });
+        }
+    }
+
+    fn inflate(self: &Arc<Self>, files: &[Ino], lapse: u64) {
+        for step in files.chunks(INFLATIONS_PER_STEP_MAX) {
+            let ended = self.lapses_ended.read().unwrap_or_else(PoisonError::into_inner);
+            if *ended == lapse {
+                self.raise_sizes(step, INFLATED_BYTES);
+            }
         }
     }
 }

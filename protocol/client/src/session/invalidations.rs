@@ -4,7 +4,7 @@
 //! the kernel has finished, or another node's change could return while a program here still sees the old state.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,17 +29,20 @@ struct State {
     host: Host,
     files: OpenFiles,
     items: RefCell<BTreeMap<(ShardId, u64), Pending>>,
+    /// The numbers of the items that are about pages, so that a question about one file needs no search.
+    of_pages: RefCell<BTreeSet<(Ino, u64)>>,
     next: Cell<u64>,
     changed: Signal,
 }
 
 impl PendingInvalidations {
     pub fn new(host: &Host, files: &OpenFiles) -> PendingInvalidations {
-        let (items, next, changed) = Default::default();
+        let (items, of_pages, next, changed) = Default::default();
         PendingInvalidations(Rc::new(State {
             host: host.clone(),
             files: files.clone(),
             items,
+            of_pages,
             next,
             changed,
         }))
@@ -53,16 +56,20 @@ impl PendingInvalidations {
         let state = self.0.clone();
         let key = (shard, state.next.replace(state.next.get() + 1));
         state.items.borrow_mut().insert(key, (term, pages));
+        state.of_pages.borrow_mut().extend(pages.map(|ino| (ino, key.1)));
         state.changed.notify();
         self.0.host.spawn(async move {
             forgetting.await;
             state.items.borrow_mut().remove(&key);
+            if let Some(ino) = pages {
+                state.of_pages.borrow_mut().remove(&(ino, key.1));
+            }
             state.changed.notify();
         });
     }
 
     pub fn has_pages(&self, ino: Ino) -> bool {
-        self.any(ino.shard(), u64::MAX, |_, pages| pages == Some(ino))
+        self.has_pages_before(ino, u64::MAX)
     }
 
     pub fn has_any_in(&self, shard: ShardId) -> bool {
@@ -75,12 +82,28 @@ impl PendingInvalidations {
     /// them all by itself once the truncation has been answered. Waiting for those would be waiting for ourselves.
     pub async fn wait(&self, shard: ShardId, matters: impl Fn(Term, Option<Ino>) -> bool) {
         let before = self.0.next.get();
+        self.wait_while(|patient| {
+            self.any(shard, before, |term, pages| {
+                matters(term, pages) && (patient || !pages.is_some_and(|ino| self.0.files.is_truncating(ino)))
+            })
+        })
+        .await;
+    }
+
+    /// As [`PendingInvalidations::wait`], for the pages of one file.
+    pub async fn wait_for_pages(&self, ino: Ino) {
+        let before = self.0.next.get();
+        self.wait_while(|patient| {
+            self.has_pages_before(ino, before) && (patient || !self.0.files.is_truncating(ino))
+        })
+        .await;
+    }
+
+    /// `is_pending` is told whether files that are being truncated still count.
+    async fn wait_while(&self, is_pending: impl Fn(bool) -> bool) {
         let mut patient = true;
         loop {
-            let awaited = |term, pages: Option<Ino>| {
-                matters(term, pages) && (patient || !pages.is_some_and(|ino| self.0.files.is_truncating(ino)))
-            };
-            let done = self.0.changed.wait_until(|| !self.any(shard, before, awaited));
+            let done = self.0.changed.wait_until(|| !is_pending(patient));
             if self.0.host.timeout(TRUNCATION_PATIENCE, done).await.is_ok() {
                 return;
             }
@@ -94,6 +117,10 @@ impl PendingInvalidations {
 
     pub async fn wait_until_has_pages(&self, ino: Ino) {
         self.0.changed.wait_until(|| self.has_pages(ino)).await;
+    }
+
+    fn has_pages_before(&self, ino: Ino, before: u64) -> bool {
+        self.0.of_pages.borrow().range((ino, 0)..(ino, before)).next().is_some()
     }
 
     fn any(&self, shard: ShardId, before: u64, matters: impl Fn(Term, Option<Ino>) -> bool) -> bool {

@@ -192,7 +192,7 @@ impl Session {
 
     pub async fn wait_for_pages(&self, ino: Ino) {
         if self.0.invalidations.has_pages(ino) {
-            self.0.invalidations.wait(ino.shard(), |_, pages| pages == Some(ino)).await;
+            self.0.invalidations.wait_for_pages(ino).await;
         }
     }
 

@@ -5,10 +5,14 @@
 //! [`Token::Inode`] or [`Token::Size`]: whenever one goes back, the node says if it is still reading.
 
 use larkfs_base::Ino;
+use larkfs_host::Budget;
 use larkfs_meta::{Attr, Token};
 
 use super::Session;
 use crate::{Handle, Result, Stat};
+
+/// A node may have thousands of files open. Asking about them all at once would delay the renewal of its lease.
+const SIZES_FOLLOWED_AT_ONCE_MAX: usize = 64;
 
 impl Session {
     pub async fn show_size(&self, handle: Handle) -> Result<()> {
@@ -62,9 +66,16 @@ impl Session {
 
     /// Under a new lease, no manager knows what is open here.
     pub(super) fn follow_sizes_anew(&self) {
+        let (turns, lease) = (Budget::new(SIZES_FOLLOWED_AT_ONCE_MAX), self.0.lease.get());
         for ino in self.0.files.all().iter().map(|file| file.ino).filter(|&ino| self.0.files.is_read(ino)) {
-            let session = self.clone();
-            self.host().spawn(async move { _ = session.follow_size(ino).await });
+            let (session, turns) = (self.clone(), turns.clone());
+            self.host().spawn(async move {
+                let _turn = turns.take(1).await;
+                // The next lease starts again with every file.
+                if session.0.lease.get() == lease {
+                    let _file_may_be_gone = session.follow_size(ino).await;
+                }
+            });
         }
     }
 }

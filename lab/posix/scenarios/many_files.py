@@ -1,0 +1,57 @@
+"""A render node has thousands of textures mapped. A lapse of its lease must cost a bounded number of threads."""
+
+import mmap
+import resource
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from scenario import *
+
+FILES = 2000
+# The guard allows itself 256 at a lapse, and the node's orders take some more.
+GUARD_THREADS_MAX = 400
+
+
+def guard_of(node):
+    for children in Path(f"/proc/{node}/task").glob("*/children"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for child in children.read_text().split():
+                if b"guard" in Path(f"/proc/{child}/cmdline").read_bytes():
+                    return child
+    raise AssertionError("the node has no guard")
+
+
+@scenario
+def a_pause_with_thousands_of_mapped_files_leaves_nothing_stale(a, b, *_):
+    def count_threads(guard):
+        while not is_over.wait(0.005):
+            counts.append(len(os.listdir(f"/proc/{guard}/task")))
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda number: (a / str(number)).write_bytes(b"old"), range(FILES)))
+    files = [opened(b / str(number), "r+b" if number % 2 else "rb") for number in range(FILES)]
+    maps = [mmap.mmap(file.fileno(), 3, prot=mmap.PROT_READ) for file in files]
+    equal({map[:] for map in maps}, {b"old"})
+    changed, counts, is_over = (0, 1, FILES // 2, FILES - 2, FILES - 1), [], threading.Event()
+
+    with ThreadPoolExecutor(len(changed) + 1) as pool:
+        counter = pool.submit(count_threads, guard_of(fault("none", 1)))
+        try:
+            with down(1, by="pause"):
+                for number in changed:
+                    save(a / str(number), b"newer")
+                copies = [pool.submit(sent, files[number], 0) for number in changed]
+                time.sleep(0.5)
+            equal([copy.result() for copy in copies], [b"newer"] * len(changed))
+            for number, (file, map) in enumerate(zip(files, maps)):
+                contents = b"newer" if number in changed else b"old"
+                equal((number, map[:], sent(file, 0)), (number, contents[:3], contents))
+                map.close(), file.close()
+        finally:
+            is_over.set()
+    counter.result()
+    assert max(counts) <= GUARD_THREADS_MAX, f"the guard had {max(counts)} threads"
+
+
+main()

@@ -1,0 +1,60 @@
+//! Notices for many files on one thread. Starting a thread takes far longer than a notice that does not block.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use larkfs_base::Ino;
+
+use super::notice::Notice;
+use super::threads::Threads;
+
+/// A thread that sends a notice for each of some files in turn.
+pub(super) struct Batch {
+    pub notice: Notice,
+    progress: Arc<Mutex<Progress>>,
+}
+
+/// How far the thread of a batch has come.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The file whose notice is being sent.
+    pub current: Option<Ino>,
+    pub unsent: VecDeque<Ino>,
+}
+
+impl Batch {
+    pub fn start(threads: &Threads, unsent: VecDeque<Ino>, send: impl Fn(Ino) + Send + 'static) -> Batch {
+        let progress = Arc::new(Mutex::new(Progress { current: None, unsent }));
+        let shared = progress.clone();
+        let next = move || {
+            let mut progress = shared.lock().unwrap_or_else(PoisonError::into_inner);
+            progress.current = progress.unsent.pop_front();
+            progress.current
+        };
+        Batch { notice: Notice::start(threads, move || std::iter::from_fn(next).for_each(send)), progress }
+    }
+
+    /// The thread ends after its current notice. The unsent ones are left to the caller.
+    pub fn stop(&self) -> Progress {
+        std::mem::take(&mut self.progress.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
+
+/// Returns once each file's notice has ended or is waiting for a page, with the files of the second kind.
+pub(super) fn send_each(
+    threads: &Threads,
+    mut files: VecDeque<Ino>,
+    send: impl Fn(Ino) + Clone + Send + 'static,
+) -> Vec<Ino> {
+    let mut blocked = Vec::new();
+    while !files.is_empty() {
+        let batch = Batch::start(threads, files, send.clone());
+        batch.notice.await_end_or_page();
+        let Progress { current, unsent } = batch.stop();
+        // The thread may have gone on to another file just before it was stopped.
+        batch.notice.await_end_or_page();
+        blocked.extend(current.filter(|_| batch.notice.is_slow()));
+        files = unsent;
+    }
+    blocked
+}
