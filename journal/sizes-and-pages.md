@@ -75,6 +75,34 @@ The scenario that starves a sender passes without the drain too, so the need for
 but costs tens of milliseconds for each append. It gives up after a second, or any user could stall other machines with a thread that never runs.
 Linux 6.12.124 has the real cure, which this 7.3 lacks: `splice` from a direct-I/O file leaves the page cache alone.
 
+## Thousands of open files
+All of the above was tested with a few dozen files. An independent check then mapped 5,000 small files, as a render does with its textures, and paused the
+node once for 5 s. The node never recovered: its lease was ended 78 times in ten minutes, and its guard had 5,195 threads at raised priority. The work of
+recovery delayed the next renewal, and the lapse that followed began the same work again. We read the causes from the code, and did not measure them apart:
+
+| For every file at once | Now |
+|---|---|
+| The node had its pages dropped and its size raised, each on a new thread of the guard | 32 notices at a time |
+| The client asked its manager for its size, again under each new lease | 64 at a time, and only for the latest lease |
+| The mount deflated it | 16 at a time. A file that a call is waiting for goes at once |
+| Whenever one drop ended, every waiter searched all the drops of its shard | An index by file |
+| At the lapse, the guard started one thread to drop it and another to inflate it | One thread serves many files, and hands the rest on if it blocks (`guard/batch.rs`) |
+
+A fixed pool of threads would have been simpler, but can deadlock: a notice may wait for a page, and that page for a later notice. So a notice gives up its
+place after 250 ms, and keeps its thread. A longer recovery also makes it likelier that a deflation spans a second lapse, so a deflation no longer ends a
+lapse that is newer than itself.
+
+One run each, six nodes on eight cores of a busy host, a development build:
+
+| Mapped files | Copies were answered, after the resume | Most threads seen in the guard |
+|---|---|---|
+| 1,000, before | 14.9 s | 549 |
+| 1,000, after | 0.5 s | 228 |
+| 5,000, after | 1.2 s | 258 |
+
+The scenario is `many_files.py`. The guard's work at a lapse is still linear in the number of files, and has to fit between its deadline and the end of the
+lease. We have not looked for the number at which it no longer does.
+
 ## A node that is not root
 Its guard cannot open an inode by number, so it had none of this. [kernel-copies.md](kernel-copies.md) rejected a secret name, which would take the top
 directory's lock and would move directories. A secret *directory*, which the kernel keeps and which holds only files, has neither fault
