@@ -141,7 +141,7 @@ impl Cache {
         let class = urgency.class();
         let request = Read { fragment: chunk.fragment, blocks: chunk.blocks.clone() };
         for holder in self.holders_of(chunk.fragment)? {
-            let mut reply = rpc.call_with_body(holder, class, &request, Rope::new(), HOLDER_TIME_MAX).await;
+            let mut reply = self.call(holder, &request, urgency, HOLDER_TIME_MAX).await;
             let fellows = Fragment::all_of(chunk.fragment.segment).filter_map(|other| self.slot_of(other));
             let mut relays = fellows
                 .map(|slot| slot.node)

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use larkfs_base::{Instant, NodeId, PARITY_FRAGMENTS, Rope};
 use larkfs_host::rpc::{CallError, Request};
-use larkfs_map::Slot;
+use larkfs_map::{Ailment, Slot};
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Cache;
@@ -19,6 +19,9 @@ use crate::window::Seat;
 
 /// A silent node fails a call much sooner, and parity stands in for a slow one sooner still.
 pub const HOLDER_TIME_MAX: Duration = Duration::from_secs(10);
+/// A node with a sick link may answer probes and never send the bytes. The reader should then start again, because the
+/// data may have moved.
+const QUARANTINED_TIME_MAX: Duration = Duration::from_secs(1);
 pub const PEER_TIME_MAX: Duration = Duration::from_secs(5);
 const REPLY_TIMES_WAITED: u32 = 4;
 /// In times the [patience](Cache::patience_with_peers), which gives parity its chance first: all who wait behind a
@@ -242,7 +245,8 @@ impl Cache {
         Some((blocks, load))
     }
 
-    async fn call<R: Request>(
+    /// Gives up early on a node that is quarantined for its link, before the call or during it.
+    pub(crate) async fn call<R: Request>(
         &self,
         to: NodeId,
         request: &R,
@@ -250,7 +254,17 @@ impl Cache {
         limit: Duration,
     ) -> Result<(R::Reply, Rope), CallError> {
         self.host().meters().add("cache_requests", 1);
-        self.0.view.rpc().call_with_body(to, urgency.class(), request, Rope::new(), limit).await
+        let view = &self.0.view;
+        let reply = pin!(view.rpc().call_with_body(to, urgency.class(), request, Rope::new(), limit));
+        let give_up = pin!(async {
+            loop {
+                self.host().sleep(QUARANTINED_TIME_MAX).await;
+                if view.map().ailment_of(to).is_some_and(Ailment::is_of_link) {
+                    return Err(CallError::TimedOut);
+                }
+            }
+        });
+        select(reply, give_up).await.factor_first().0
     }
 
     /// The one way in for bytes from another node.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use larkfs_base::{GroupId, KIB, MIB, Rope};
 use larkfs_cache::ReadError;
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_map::{Edit, Slot};
+use larkfs_map::{Ailment, Condition, Edit, Member, Slot};
 use larkfs_store::Suspect;
 use larkfs_stripe::Fragment;
+use larkfs_world::LinkFault;
 use serde::{Deserialize, Serialize};
 
 use crate::studio::{File, STRIPE_WIDTH, Studio, id_of};
@@ -210,5 +211,26 @@ fn a_crowd_gets_right_bytes_whichever_two_nodes_fail_under_it() {
         }
         let took = studio.finish(loads.into_iter().flatten().collect());
         assert!(took < Duration::from_secs(5), "seed {seed} took {took:?}");
+    }
+}
+
+/// The other holders have deleted the segment, though too few to prove it gone. The read must fail soon, so that the
+/// client asks where the data has moved.
+#[test]
+fn a_read_does_not_wait_long_for_a_holder_that_is_quarantined_for_its_link() {
+    for is_known_beforehand in [true, false] {
+        let (studio, file) = studio();
+        (1..3).for_each(|index| studio.nodes[index].delete(file.fragment(index)));
+        let fault = Some(LinkFault::DropsLargePackets);
+        studio.nodes[0].computer.sicken_link(fault, fault);
+        let member = studio.nodes[READER].view.map().members[&id_of(0)].clone();
+        let member = Member { condition: Condition::Quarantined(Ailment::StalledConnections), ..member };
+        let load = studio.nodes[READER].start_loading(&[file]);
+        if !is_known_beforehand {
+            studio.world.run_for(Duration::from_millis(500));
+        }
+        studio.edit_map(READER..READER + 1, &Edit::Member(id_of(0), Some(member)));
+        studio.world.run_for(Duration::from_secs(3));
+        assert!(load.is_ready(), "known beforehand: {is_known_beforehand}");
     }
 }
