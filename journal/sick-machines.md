@@ -52,7 +52,7 @@ over a connection, and small pings by datagram. The message is longer than a jum
 - If over a tenth of the nodes fail at once, no more are quarantined.
 
 No node failed its test in these runs, on a host that was itself at a load of 200 on 32 cores: the peak on 16 nodes at 100 Mbit/s;
-72 foreign TCP flows into one node, and 32 out of another; 48 spinning programs on one node's only core. It has not been run at 1,000 real nodes.
+72 foreign TCP flows into one node, and 32 out of another; 48 spinning programs on one node's only core. At 1,000 real nodes on one host, healthy nodes do fail it ([quiet-host-stalls.md](quiet-host-stalls.md)).
 
 Once, at a load of 300, three healthy nodes of twelve did fail it for three seconds, amid calls of over 3 s on most nodes. I did not find what had
 stalled. Pings are counted on an urgent thread, and connections are served by ordinary ones, so each round now also waits for an ordinary thread to run.
