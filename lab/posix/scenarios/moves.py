@@ -87,6 +87,47 @@ def the_parent_of_a_held_directory_is_the_new_one(a, b, *_):
 
 
 @scenario
+def a_directory_that_is_moved_and_removed_during_a_pause_has_its_last_parent(a, b, *_):
+    make_tree(a, "wip", "final", "gone")
+    names = ["shot", "take", "orphan"]
+    for name in names:
+        (a / "wip" / name).mkdir()
+    # A removed directory lasts while a node with a lease has it open.
+    kept = [os.open(a / "wip" / name, os.O_RDONLY) for name in names]
+    take, orphan = os.open(b / "wip/take", os.O_RDONLY), os.open(b / "wip/orphan", os.O_RDONLY)
+    with working_in(b / "wip/shot"):
+        with down(1, by="pause"):
+            for name, parent in zip(names, ["final", "final", "gone"]):
+                (a / "wip" / name).rename(a / parent / name)
+                (a / parent / name).rmdir()
+            (a / "gone/label").unlink()
+            (a / "gone").rmdir()
+        equal((label(".."), label("..", take)), ("final", "final"))
+        with fails("ENOENT"):
+            os.getcwd()
+        with fails("ENOENT", "ESTALE"):
+            label("..", orphan)
+        equal(os.listdir(b / "final"), ["label"])
+    for descriptor in [*kept, take, orphan]:
+        os.close(descriptor)
+
+
+@root_scenario
+def getcwd_outlasts_a_failed_move_into_a_removed_directory(a, b, *_):
+    make_tree(a, "shot")
+    (a / "gone").mkdir()
+    gone = os.open(b / "gone", os.O_RDONLY)
+    (a / "gone").rmdir()
+    with working_in(b / "shot"):
+        for _ in range(20):
+            with fails("ENOENT"):
+                os.rename(b / "shot", "shot", dst_dir_fd=gone)
+            equal(os.getcwd(), str(b / "shot"))
+    os.rename("../shot", "../renamed", src_dir_fd=gone, dst_dir_fd=gone)
+    os.close(gone)
+
+
+@scenario
 def getcwd_follows_every_move_above_it(a, b, c, *_):
     make_tree(a, "0", "1", "0/film", "0/film/shot", "0/film/shot/take")
     with working_in(b / "0/film/shot/take"):

@@ -12,6 +12,7 @@
 //! - An answer to the kernel disagrees with the table. That covers announcements that the node has missed.
 //! - A name that is in use has not been confirmed lately. Confirming it keeps the announcements coming.
 
+mod removed;
 mod repair;
 mod table;
 mod walks;
@@ -59,6 +60,8 @@ pub(crate) struct Tree {
     table: RefCell<Table>,
     repairs: RefCell<BTreeMap<Ino, Repair>>,
     repair_ended: Signal,
+    /// The names that will lead the guard to a removed directory, once each.
+    placeholders: RefCell<BTreeMap<Location, Ino>>,
     /// When each directory was last announced. An answer that was on its way then is out of date.
     announced: RefCell<Recent<Ino, Instant>>,
     /// This node's moves and removals of directories that are waiting for their managers, and so for other nodes.
@@ -91,6 +94,7 @@ impl Tree {
             table: RefCell::default(),
             repairs: RefCell::default(),
             repair_ended: Signal::default(),
+            placeholders: RefCell::default(),
             announced: RefCell::default(),
             own_changes: Cell::new(0),
             is_surveying: Cell::new(false),

@@ -41,6 +41,7 @@ impl Server {
         self.grants.pass_gate(ino).await;
         self.copies.await_raised_links(caller.pid, ino).await;
         let mut stat = self.stat(ino).await?;
+        self.refuse_rename_into_removed(caller.pid, &stat.attr).await?;
         if self.tree.admit(caller.pid, &stat.attr).await? {
             stat = self.stat(ino).await?;
         }

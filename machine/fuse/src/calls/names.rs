@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Attr, Kind, Lookup, Named, NewInode, SetAttr, Stat, Unlinked};
+use larkfs_client::{Attr, Kind, Lookup, Name, Named, NewInode, SetAttr, Stat, Unlinked};
 use rustix::io::Errno;
 
 use super::Server;
@@ -28,6 +28,12 @@ impl Server {
         }
         let (place, arrival) = (Place::new(dir, &name), self.moves.borrow().arrival(self.host.now()));
         let question = self.tree.question(Location { parent: dir, name: name.clone() });
+        if name.len() > Name::BYTES_MAX && self.guard.has_thread(thread) {
+            let removed = self.tree.take_placeholder(&question.location).ok_or(Errno::NOENT)?;
+            let attr = self.client.getattr(removed).await?.attr;
+            self.tree.give_placeholder(removed, &question.location);
+            return Ok(Reply::of(&self.entry(&attr)));
+        }
         let (mut reply, mut phase) = (Reply::default(), None);
         loop {
             let mut found = self.client.lookup(dir, &name).await?;
@@ -191,6 +197,16 @@ impl Server {
         {
             self.copies.keep_linked(ino).await;
         }
+    }
+
+    /// Fails a `rename` into a removed directory while the kernel is checking the caller's right to that directory.
+    /// If the rename request itself failed with `ENOENT`, the kernel would drop the old name, and `getcwd` there would fail.
+    pub(super) async fn refuse_rename_into_removed(&self, thread: u32, attr: &Attr) -> Result<()> {
+        let is_refused = attr.kind == Kind::Directory
+            && attr.nlink == 0
+            && caller::phase(&self.host, thread).await == Phase::Other
+            && caller::is_renaming(thread) == Some(true);
+        if is_refused { Err(Errno::NOENT.into()) } else { Ok(()) }
     }
 
     pub(super) async fn rename(&self, mut request: Request) -> Result<Reply> {

@@ -133,7 +133,11 @@ impl Tree {
             return Attempt::Hindered;
         }
         let Some(location) = found else {
-            self.unname_removed(ino).await;
+            match self.move_to_last_parent(ino).await {
+                Ok(()) => self.unname_removed(ino).await,
+                Err(Errno::STALE) => return self.note_contention(ino),
+                Err(_) => return Attempt::Failed,
+            }
             return Attempt::Done;
         };
         if self.is_elsewhere(ino, &location) {
@@ -174,24 +178,8 @@ impl Tree {
         }
     }
 
-    /// Looking up the old name of a removed directory makes `getcwd` fail there, as it does on a local disk.
-    async fn unname_removed(&self, ino: Ino) {
-        let Some(location) = self.table.borrow().get(ino).map(|it| it.location.clone()) else { return };
-        self.await_answers(ino).await;
-        let _name_is_gone = match self.can_start_anywhere {
-            // The parent may have been removed too.
-            true => self.guard.walk(location.parent, vec![location.name]).await,
-            false => self.walk_to(&location).await,
-        };
-        let mut table = self.table.borrow_mut();
-        table.unname(ino);
-        if let Some(directory) = table.get_mut(ino) {
-            directory.state = State::Removed;
-        }
-    }
-
     /// An earlier answer that the kernel took in after the guard's would undo the repair.
-    async fn await_answers(&self, ino: Ino) {
+    pub(super) async fn await_answers(&self, ino: Ino) {
         let answers = self.table.borrow().get(ino).map(|it| it.answers.clone()).unwrap_or_default();
         while !answers.iter().filter_map(Weak::upgrade).all(|delivery| delivery.is_taken()) {
             self.host.sleep(RETRY_PAUSE).await;
@@ -200,7 +188,7 @@ impl Tree {
 
     /// Has the guard walk down to a name. Going from the top puts each directory on the way in its place first, so
     /// the kernel never sees a directory inside itself.
-    async fn walk_to(&self, location: &Location) -> Result<(), Errno> {
+    pub(super) async fn walk_to(&self, location: &Location) -> Result<(), Errno> {
         let (mut start, mut names) = (location.parent, vec![location.name.clone()]);
         let mut passed = BTreeSet::new();
         while !self.can_start_at(start) {
@@ -222,7 +210,7 @@ impl Tree {
     }
 
     /// The directory's true name, or `None` if it has been removed.
-    async fn locate(&self, ino: Ino) -> Option<Location> {
+    pub(super) async fn locate(&self, ino: Ino) -> Option<Location> {
         loop {
             let suspected = self.repairs.borrow().get(&ino).and_then(|repair| repair.destination.clone());
             let known = self.table.borrow().get(ino).map(|directory| directory.location.clone());

@@ -31,10 +31,11 @@ struct Hold {
 }
 
 impl Tree {
-    /// Whether the kernel may use these attributes without asking again.
+    /// Whether the kernel may use these attributes without asking again. It must ask before a rename into a removed directory.
     pub fn may_grant(&self, attr: &Attr) -> bool {
         attr.kind != Kind::Directory
-            || !self.has_wrong_parent(attr)
+            || attr.nlink > 0
+                && !self.has_wrong_parent(attr)
                 && self.repairs.borrow().iter().all(|(&ino, repair)| {
                     ino != attr.ino
                         && repair.destination.as_ref().is_none_or(|it| it.parent != attr.ino)
@@ -71,17 +72,17 @@ impl Tree {
             }
         }
         // The kernel then lets go of its locks, and walks once more.
+        let stays_put = matches!(state(), Some(State::Unreachable | State::Removed));
         let is_unrepaired = match phase {
-            Phase::Walking => state() == Some(State::Unreachable),
-            Phase::Hidden => state() == Some(State::Unreachable) || self.host.now() >= blind_limit,
+            Phase::Walking => stays_put,
+            Phase::Hidden => stays_put || self.host.now() >= blind_limit,
             Phase::Creating | Phase::Other => false,
         };
         if is_unrepaired && self.has_wrong_parent(attr) { Err(Errno::STALE.into()) } else { Ok(true) }
     }
 
-    fn has_wrong_parent(&self, attr: &Attr) -> bool {
-        attr.nlink > 0
-            && self.table.borrow().get(attr.ino).is_some_and(|it| it.location.parent != attr.parent)
+    pub(super) fn has_wrong_parent(&self, attr: &Attr) -> bool {
+        self.table.borrow().get(attr.ino).is_some_and(|it| it.location.parent != attr.parent)
     }
 
     fn holds(&self, thread: u32, dir: Ino) -> Vec<Hold> {
