@@ -77,6 +77,29 @@ removed parent. Seed 190 is open: `link` gave `EPERM` where the oracle succeeded
 One more failure is open. A node was paused for 2.7 s, went on under its old lease, and took a lock. The council ended that lease 1.9 s later, so a
 read under the new lock gave `EIO`. We saw it once, on an overloaded host, with `--seed 2027 --calls 10000 --longest-idle 15 --pause-rate 3`.
 
+## Three failures of a later long run
+Each now has a scenario that failed before its cure.
+
+| Seed | What went wrong | Cause | Cure |
+|---|---|---|---|
+| 10603 | `../f` was found in the wrong directory | The working directory was moved and then removed while its node was paused. Repairs skipped removed directories, because no name leads to them | The guard moves the directory to its last parent under a placeholder name, and then drops that name (`tree/removed.rs`) |
+| 10517 | A new owner got `EPERM` long after a pause | The descriptor was `O_PATH`, which the node never hears of, so only open files were renewed | Under each new lease the guard finds such descriptors, and working directories, in `/proc` (`copies/unopened.rs`) |
+| 11218 | `getcwd` gave `ENOENT`, with no fault | A move of that directory into a removed one had failed. When a rename request fails with `ENOENT`, the kernel drops the old name | The `ENOENT` now comes from the permission check just before that request |
+
+For seed 10603, failing every walk from such a directory with `ESTALE` would have been simpler, but a pause must not cost a right answer. That is now
+only the fallback, for a last parent that has been removed too. Our first version let the placeholder's second lookup fail with `ENAMETOOLONG`, and on Linux 7.3
+`getcwd` went on showing the placeholder. With `ENOENT` it does not.
+
+These cases are left, all reasoned and not tried:
+- `getcwd` can show the placeholder between the guard's two lookups.
+- The rename request can still fail with `ENOENT`: if the new parent is removed just after the check, or if the node cannot read the caller's stack.
+- An `O_PATH` descriptor in a process that the guard cannot see is not renewed. Nor does such a descriptor keep its node on a roll, so after minutes of rest
+  a new owner may get `EPERM` through it until the next `stat`, with no fault.
+
+After these cures, 23 of 24 new seeds passed (`--seed 20000 --calls 4000 --longest-idle 2 --pause-rate 10`). Seed 20020 is open: one node showed a directory's
+old size 2.1 s after a change. Another node had been paused just after that change, so this looks like the known lag when a manager stops before it has
+told the holders. We did not confirm that the paused node was the manager.
+
 ## What it does not cover
 Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (they are released first), FIFOs, running programs, stores to
 private mappings, and writes that are saved only by the passing of time. On a host so busy that a node that was not paused loses its lease,

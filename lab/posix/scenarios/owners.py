@@ -148,6 +148,25 @@ def a_new_owner_has_the_rights_soon_after_a_stopped_node_is_back(a, b, *_):
 
 
 @root_scenario
+def a_new_owner_of_what_is_held_but_not_open_has_the_rights_after_a_pause(a, b, *_):
+    AT_FDCWD, AT_EMPTY_PATH = -100, 0x1000
+
+    def may_change_group(held):
+        return libc.fchownat(held, b"", -1, OWNER, AT_EMPTY_PATH) == 0
+
+    (a / "file").touch()
+    (a / "dir").mkdir()
+    (a / "work").mkdir()
+    descriptors = [os.open(b / name, os.O_PATH) for name in ("file", "dir")]
+    os.chdir(b / "work")
+    with down(1, by="pause"):
+        for path in a.iterdir():
+            os.chown(path, OWNER, STRANGER)
+    as_user(OWNER, lambda: eventually(lambda: all(map(may_change_group, [*descriptors, AT_FDCWD]))))
+    os.chdir("/")
+
+
+@root_scenario
 def an_owner_may_name_the_group_that_another_node_has_given_the_file(a, b, *_):
     (a / "f").touch()
     file = os.open(b / "f", os.O_RDONLY)

@@ -79,6 +79,7 @@ impl Server {
         let pages = Pages::new(host, guard.clone());
         let copies =
             Rc::new(Copies::new(host, client, device.clone(), guard.clone(), grants.clone(), pages.clone()));
+        host.spawn(copies.clone().renew_unopened_after_each_lapse(view.clone()));
         Rc::new(Server {
             tree: Tree::new(view, client, device.clone(), guard.clone(), copies.is_privileged),
             lapses: Lapses::new(view, client, guard.clone(), copies.clone()),

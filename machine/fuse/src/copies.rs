@@ -13,6 +13,7 @@ mod ledger;
 mod links;
 mod sizes;
 mod timeouts;
+mod unopened;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

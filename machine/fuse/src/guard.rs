@@ -96,6 +96,11 @@ enum Order {
         ticket: u64,
         mount: OsString,
     },
+    /// The result is a set of inode numbers.
+    FindHeldUnopened {
+        ticket: u64,
+        mount: OsString,
+    },
     ExpireNames {
         ticket: u64,
         dir: Ino,

@@ -1,8 +1,10 @@
-//! What the guard does for the kernel's tree of directories: walking to a name, and finding the directories in use.
+//! What the guard does for the kernel's tree of directories: walking to a name, and finding the inodes in use.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use larkfs_base::{Bytes, Ino};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
@@ -22,17 +24,36 @@ pub(super) fn walk(mount: &Path, start: Ino, names: &[Bytes]) -> Result<()> {
 
 /// The directories of the mount that some visible process works in. Finding them sends no request to the node.
 pub(super) fn working_directories(mount: &Path) -> BTreeSet<Ino> {
+    inodes_on(mount, processes().map(|process| process.join("cwd")))
+}
+
+/// The working directories, and the inodes of the mount that some visible process has an `O_PATH` descriptor for.
+pub(super) fn held_unopened(mount: &Path) -> BTreeSet<Ino> {
+    // The mode of a descriptor's link says whether the descriptor can read or write. With `O_PATH` it can do neither.
+    let is_path_only =
+        |link: &PathBuf| link.symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IRWXU == 0);
+    let links =
+        |process: PathBuf| entries(process.join("fd")).filter(is_path_only).chain([process.join("cwd")]);
+    inodes_on(mount, processes().flat_map(links))
+}
+
+fn inodes_on(mount: &Path, links: impl Iterator<Item = PathBuf>) -> BTreeSet<Ino> {
     let identify = |path: &Path| {
         let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
         Some(((found.stx_dev_major, found.stx_dev_minor), Ino(found.stx_ino)))
     };
     let Some((our_device, _)) = identify(mount) else { return BTreeSet::new() };
-    fs::read_dir("/proc")
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter(|process| process.file_name().as_encoded_bytes().iter().all(u8::is_ascii_digit))
-        .filter_map(|process| identify(&process.path().join("cwd")))
+    links
+        .filter_map(|link| identify(&link))
         .filter_map(|(device, ino)| (device == our_device).then_some(ino))
         .collect()
+}
+
+fn processes() -> impl Iterator<Item = PathBuf> {
+    let is_number = |name: &OsStr| name.as_encoded_bytes().iter().all(u8::is_ascii_digit);
+    entries("/proc".into()).filter(move |path| path.file_name().is_some_and(is_number))
+}
+
+fn entries(dir: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
 }

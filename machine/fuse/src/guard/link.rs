@@ -206,6 +206,12 @@ impl Guard {
         }
     }
 
+    /// The inodes that processes hold without having opened them: by `O_PATH` descriptors, or as working directories.
+    pub async fn held_unopened(&self) -> BTreeSet<Ino> {
+        let order = |ticket| Order::FindHeldUnopened { ticket, mount: self.mount.clone().into() };
+        codec::decode(&self.see_done(order).await).unwrap_or_default()
+    }
+
     /// Returns the order's encoded result.
     async fn see_done(&self, order: impl Fn(u64) -> Order) -> Vec<u8> {
         loop {

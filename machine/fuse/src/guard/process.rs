@@ -14,7 +14,7 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 use serde::Serialize;
 
 use super::batch::send_each;
-use super::directories::{walk, working_directories};
+use super::directories::{held_unopened, walk, working_directories};
 use super::drain::await_readers;
 use super::lapse::drop_around_fills;
 use super::renewal::{prepare, renew, shorten};
@@ -155,6 +155,9 @@ impl Shared {
                 }),
                 Order::FindWorkingDirectories { ticket, mount } => {
                     self.carry_out(ticket, move |_| working_directories(mount.as_ref()))
+                }
+                Order::FindHeldUnopened { ticket, mount } => {
+                    self.carry_out(ticket, move |_| held_unopened(mount.as_ref()))
                 }
                 // The names run out by themselves.
                 Order::ExpireNames { .. } if self.threads.are_all_busy() => {}
