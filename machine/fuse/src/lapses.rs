@@ -152,7 +152,7 @@ impl Lapses {
         self.inflated.borrow().contains_key(&ino)
     }
 
-    /// Whether the kernel has worked out a write's offset from an inflated size. Only an append does that.
+    /// Whether an offset has been worked out from an inflated size. Only an append leads to one.
     pub fn is_inflated_end(self: &Rc<Self>, offset: u64) -> bool {
         (INFLATED_BYTES..INFLATED_BYTES + APPENDED_BYTES_MAX).contains(&offset) && self.has_inflated_any()
     }

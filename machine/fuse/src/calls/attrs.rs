@@ -74,6 +74,10 @@ impl Server {
     pub(super) async fn setattr(&self, mut request: Request) -> Result<Reply> {
         let (given, began): (SetattrIn, _) = (request.record()?, self.host.now());
         let has = |field| given.valid & field != 0;
+        if has(set::SIZE) && self.lapses.is_inflated_end(given.size) {
+            // The caller has taken this size from its position after an append. It was never the file's.
+            Err(Errno::IO)?;
+        }
         let _resizing = has(set::SIZE).then(|| self.copies.begin_resizing(request.ino()));
         let _truncating = has(set::SIZE).then(|| self.client.begin_truncating(request.ino()));
         self.require_may_set(request.header, &given).await?;
