@@ -18,8 +18,7 @@ use crate::Boot;
 use crate::keys::{Key, Keys};
 use crate::record::Cipher;
 
-/// Of everything that nodes say to one another. 3: soundings set fences, and stores answer a census.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = larkfs_base::codec::WIRE_VERSION;
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const MAGIC: &[u8; 6] = b"larkfs";

@@ -17,7 +17,6 @@ use crate::contacts::AddressBook;
 const FILE: &str = "identity";
 const DRAFT_FILE: &str = "identity.new";
 const MAGIC: [u8; 8] = *b"larkfsID";
-const FORMAT: u32 = 1;
 const FILE_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -73,14 +72,14 @@ impl Identity {
     }
 
     fn record(&self) -> Vec<u8> {
-        let fields = [&FORMAT.to_le_bytes()[..], &codec::encode(self)].concat();
+        let fields = [&codec::DISK_VERSION.to_le_bytes()[..], &codec::encode(self)].concat();
         [&MAGIC[..], &crc_fast::crc32_iscsi(&fields).to_le_bytes(), &fields].concat()
     }
 
     fn decode(file: &[u8]) -> Result<Identity, JoinError> {
         let (first, second) = file.split_at(file.len() / 2);
         let (format, fields) = checked(first).or_else(|| checked(second)).ok_or(JoinError::IdentityLost)?;
-        if format > FORMAT {
+        if format != codec::DISK_VERSION {
             return Err(JoinError::OtherFormat(format));
         }
         codec::decode(fields).map_err(|_| JoinError::IdentityLost)

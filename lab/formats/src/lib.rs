@@ -1,0 +1,32 @@
+//! Holds the wire and disk formats to their version numbers.
+//!
+//! Fields are encoded by position, so swapping two of them passes every other test, and then misreads old disks. The
+//! tests of this crate compare three things with what `recorded/` holds for the present versions:
+//!
+//! - the definition of every encoded type, which is read from the source so that a new type cannot be forgotten;
+//! - the bytes that the codec gives for each kind of value, which with the definitions fixes every encoding;
+//! - the disks of a small cluster, which must still start and give back their files. That covers the layouts that are
+//!   written by hand: keys, log frames, the store's cells, parity and checksums.
+//!
+//! After a deliberate change, raise the version in `protocol/base/src/codec.rs` and run the tests with
+//! `LARKFS_RECORD_FORMATS=1`. After a mere renaming, delete the recorded file instead of raising the version.
+
+mod definitions;
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+pub use definitions::{Definition, disk_definitions, wire_definitions};
+
+/// The contents of a file in `recorded/`. If asked to, this first makes a missing one. It never replaces one.
+pub fn recorded(name: &str, make: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
+    let path = workspace().join("lab/formats/recorded").join(name);
+    if !path.exists() && env::var_os("LARKFS_RECORD_FORMATS").is_some() {
+        fs::write(&path, make()).expect("the record is written");
+    }
+    fs::read(&path).unwrap_or_else(|error| panic!("{name}: {error}. Record it with LARKFS_RECORD_FORMATS=1."))
+}
+
+fn workspace() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
