@@ -103,6 +103,12 @@ One run each, six nodes on eight cores of a busy host, a development build:
 The scenario is `many_files.py`. The guard's work at a lapse is still linear in the number of files, and has to fit between its deadline and the end of the
 lease. We have not looked for the number at which it no longer does.
 
+**A gap that remains.** Going round a fill leaves a thread stuck at each level of the split and at each page of the fill, and the guard stops splitting at 256
+threads. With 4 programs waiting for fills on a paused node all was well. With 30 the splitting never ended, no file with pages was inflated, and a copy of
+an unrelated file stopped short. The guard now inflates each file as soon as that file's own pages are gone. But the files that have such fills can still
+keep their old size, and the pages behind the fill, until the node runs again (reasoned). So can any file, if over about 250 files have a fill or a dirty page.
+The cure is to learn where the fills are without spending threads, perhaps by letting the guard read the stopped node's requests.
+
 ## A node that is not root
 Its guard cannot open an inode by number, so it had none of this. [kernel-copies.md](kernel-copies.md) rejected a secret name, which would take the top
 directory's lock and would move directories. A secret *directory*, which the kernel keeps and which holds only files, has neither fault

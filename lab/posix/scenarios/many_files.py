@@ -54,4 +54,23 @@ def a_pause_with_thousands_of_mapped_files_leaves_nothing_stale(a, b, *_):
     assert max(counts) <= GUARD_THREADS_MAX, f"the guard had {max(counts)} threads"
 
 
+@scenario
+def many_unanswered_fills_do_not_let_a_copy_of_another_file_stop_short(a, b, *_):
+    size, count = 900_000, 30
+    for number in range(count):
+        (a / str(number)).write_bytes(b"1" * size)
+    (a / "grown").write_bytes(b"old")
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(count + 1) as pool:
+        grown, *files = [stack.enter_context(opened(b / str(name), "rb")) for name in ("grown", *range(count))]
+        equal(sent(grown, 0), b"old")
+        equal({sent(file, size - 1) for file in files}, {b"1"})
+        with down(1, by="pause"):
+            fills = [pool.submit(sent, file, 0) for file in files]
+            save(a / "grown", b"newer")
+            copy = pool.submit(sent, grown, 3)
+            time.sleep(0.5)
+        equal(copy.result(), b"er")
+        equal({len(fill.result()) for fill in fills}, {size})
+
+
 main()

@@ -1,7 +1,9 @@
 //! The guard's own end. Its standard input is the mount, and its standard output the node's socket.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -28,6 +30,8 @@ const NICE: i32 = -10;
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 /// The same at a lapse, where the files must be inflated before the lease ends.
 const LAPSE_DRAIN_TIME_MAX: Duration = Duration::from_millis(100);
+/// What is left for files whose pages go after that time has been spent on others.
+const LAPSE_DRAIN_TIME_MIN: Duration = Duration::from_millis(20);
 /// The guard reads no order while the end of a lapse waits for a step of inflation.
 const INFLATIONS_PER_STEP_MAX: usize = 128;
 
@@ -198,25 +202,57 @@ impl Shared {
             being_read.into_iter().partition(|ino| watched.contains_key(ino));
         let shared = self.clone();
         self.threads.spawn(move || shared.inflate(&without, lapse));
-        let (shared, dropper) = (self.clone(), self.clone());
-        self.threads.spawn(move || {
-            let drop_pages = move |ino, range| dropper.device.drop_pages(ino, range);
-            let unfinished = drop_around_fills(&shared.threads, watched.keys().copied(), drop_pages);
-            unfinished.iter().for_each(|notice| notice.await_end_or_page());
-            await_readers(watched.values().flat_map(|watch| watch.readers.clone()), LAPSE_DRAIN_TIME_MAX);
-            shared.inflate_unless_dirty(with_pages, watched, lapse);
-        });
+        let (report, dropped) = mpsc::channel();
+        let (shared, files) = (self.clone(), Vec::from_iter(watched.keys().copied()));
+        self.threads.spawn(move || shared.drop_pages_at_lapse(files, report));
+        let shared = self.clone();
+        self.threads
+            .spawn(move || shared.inflate_once_dropped(with_pages, dropped, &Arc::new(watched), lapse));
+    }
+
+    /// Reports each file as soon as its pages are gone, since going round the fills of other files may take long.
+    fn drop_pages_at_lapse(self: &Arc<Self>, files: Vec<Ino>, report: Sender<Ino>) {
+        let report = move |ino| _ = report.send(ino);
+        let (dropper, report_whole) = (self.clone(), report.clone());
+        let drop_pages = move |ino, range: Range<u64>| {
+            dropper.device.drop_pages(ino, range.clone());
+            if range == WHOLE_FILE {
+                report_whole(ino);
+            }
+        };
+        let unfinished = drop_around_fills(&self.threads, files.iter().copied(), drop_pages);
+        unfinished.iter().for_each(|notice| notice.await_end_or_page());
+        files.into_iter().for_each(report);
+    }
+
+    fn inflate_once_dropped(
+        self: &Arc<Self>,
+        files: Vec<Ino>,
+        dropped: Receiver<Ino>,
+        watched: &Arc<BTreeMap<Ino, Watch>>,
+        lapse: u64,
+    ) {
+        let (mut waiting, mut patience) = (BTreeSet::from_iter(files), LAPSE_DRAIN_TIME_MAX);
+        while !waiting.is_empty()
+            && let Ok(first) = dropped.recv()
+        {
+            let files: Vec<_> = dropped.try_iter().chain([first]).filter(|ino| waiting.remove(ino)).collect();
+            let began = std::time::Instant::now();
+            await_readers(files.iter().flat_map(|ino| watched[ino].readers.clone()), patience);
+            patience = patience.saturating_sub(began.elapsed()).max(LAPSE_DRAIN_TIME_MIN);
+            self.inflate_unless_dirty(files, watched.clone(), lapse);
+        }
     }
 
     /// A dirty last page stays until the node has taken its bytes, so its file is inflated only then.
     fn inflate_unless_dirty(
         self: &Arc<Self>,
         mut files: Vec<Ino>,
-        watched: BTreeMap<Ino, Watch>,
+        watched: Arc<BTreeMap<Ino, Watch>>,
         lapse: u64,
     ) {
         let writable = files.iter().copied().filter(|ino| watched[ino].writable_end.is_some()).collect();
-        let (dropper, watched) = (self.clone(), Arc::new(watched));
+        let dropper = self.clone();
         let drop_last_page = move |ino| {
             if let Some(page) = watched[&ino].writable_end {
                 dropper.device.drop_pages(ino, page..page + PAGE_BYTES);
