@@ -109,6 +109,24 @@ an unrelated file stopped short. The guard now inflates each file as soon as tha
 keep their old size, and the pages behind the fill, until the node runs again (reasoned). So can any file, if over about 250 files have a fill or a dirty page.
 The cure is to learn where the fills are without spending threads, perhaps by letting the guard read the stopped node's requests.
 
+## A reader that was taken for a caller that clears pages
+The same check saw every read of one growing file hang on a node that had been paused twice. We first blamed the guard's threads, but the hang outlived that cure.
+It was rare until we added programs that call `fstat` and then `mmap`, so we traced a fill that was stuck, and found a circle of three waits:
+
+1. A program that has been given a new size may still have to clear pages, so no larger size is given until it has moved on. A thread that waits for a page counted as not having moved on.
+2. This thread had moved on, and was waiting inside `mmap` for a page that was being filled.
+3. After the second lapse the file was inflated, so that fill was waiting for the kernel to take the true size, which had grown meanwhile.
+
+The node now reads the thread's kernel stack, and a thread that is reading or mapping pages has moved on. Four clusters each took about 21 pauses, with the same seeds before and after:
+
+| | Clusters in which calls hung | Slowest call |
+|---|---|---|
+| Before | 3 of 4: one for 28 s, and two until their programs were killed | Unbounded |
+| After | 0 of 4 | 3.4 to 3.8 s, which includes the pause |
+
+No scenario holds this cure yet, because we have not found a way to bring the circle about at will. It can still form (reasoned) if the thread really is waiting to clear pages,
+or if the node is not root and so cannot read stacks. Killing the waiting program ends it.
+
 ## A node that is not root
 Its guard cannot open an inode by number, so it had none of this. [kernel-copies.md](kernel-copies.md) rejected a secret name, which would take the top
 directory's lock and would move directories. A secret *directory*, which the kernel keeps and which holds only files, has neither fault
