@@ -338,6 +338,24 @@ Both used a mix of options: the default, three nodes, stragglers, lone faults, s
 The differential test ran at d1b445b on sixteen machines, with 25,000 calls a seed. 465 seeds passed, with 11.8 million calls, 2,853 pauses and gaps of up to 94 s. **Four failed**
 ([differential.md](differential.md)), and 43 had not ended when the run was stopped after seven minutes.
 
+### An independent check, at 4b5a929 and 7da96cd
+Somebody who wrote none of the code listed the promises, recorded clients under faults, and judged the records, on development builds and a very busy host.
+`larkfs-lab check` made 3.19 million calls under 113 faults, on 3, 8, 12 and 18 nodes. A second recorder, written for this check, added 579,000 calls under 114 faults.
+
+Saves, their order, right bytes, names, locks and permissions all held. So did deleted open files on disks that were 86% full, where the slowest save took 2.1 s.
+At a peak with a kill, the slowest save took 2.9 s. There were **six violations**:
+
+| | What was seen | Since then |
+|---|---|---|
+| 1 | Mappings on a paused node showed data up to seven saves old, in 163 looks, while its guard was out of threads. | Files without a waiting fill are now inflated at once. Those with one can still be stale, so it is only partly cured. |
+| 2 | After two pauses a second apart, every read of one growing file hung on that node for over a minute. | Its cause was found and cured, but a rarer form may remain ([sizes-and-pages.md](sizes-and-pages.md)). |
+| 3 | A node with 5,000 mapped files never recovered from one pause. | It recovers in 1.2 s ([sizes-and-pages.md](sizes-and-pages.md)). |
+| 4 | An append after a pause left the position near 2^63, and truncating there saved that size for the whole cluster. | Such a truncation is refused. The position is still wrong. |
+| 5 | One look through pages failed with `EINTR` on a healthy node. | It is open. |
+| 6 | Among three nodes, status did not name a node in a crash loop within 180 s. | It is open. |
+
+The check did not cover the package, the bound on a node's turns, `accept-loss`, the limits of 5 s and 500 ms, or a real loss of power. It has to be repeated after these cures.
+
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
 
