@@ -138,6 +138,25 @@ had become weaker. The weaker and doubtful rows are about new tests or about doc
   that change only from its successor. The differential test has met this twice, in some fourteen million calls.
 - **Not yet tightened:** the times after a writable mapping or concurrent writes, the retries of `getcwd`, the errors in a removed directory, and reading back after an accepted loss.
 
+### A fifth audit
+Another reviewer who wrote none of the changes read those from 5c875ce to 4cdb10d, and ran nothing. Changes that only add cases are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's check of healing | Since 51f7207 every concern must be a lack of room. Before, there had to be exactly one concern, of any kind. | It is as strict. The only new state that passes is two concerns that each passed alone. Four seeds pass only because of it. |
+| A sick disk, in the checker | It is a kind of outage of its own, for which `NoErrors` excuses no lost lock. | It is stricter, but incomplete. |
+| The differential test's seeds, its allowance for a directory's times, and `make test-stalls` | They are back as they were. | They are stricter, as the fourth audit asked. |
+| The difference `RemovedInode` | Since c13004e it excuses `ESTALE` through `..` into a removed parent, and most such calls are no longer made. | It is weaker, narrowly. An allowance and a sentence in the documents were added to fit a failing seed. |
+| The planted bug `kernel-keeps-rights` | Since a698a35 the differential test need not catch it. The drills still must. | It is weaker, and the commit did not say so. The differential test probably misses that bug in eight seeds. |
+| The test of a leader that is short of room | Its receiver is slower, and was then made fast before the end. | It is stricter on room, and was slightly weaker on completion. The receiver now stays as slow as it was at first, as the reviewer asked. |
+| The unit test of frames, and the wording of `docs/promises.md` | The first follows a renamed constant. The second lists the errors and the long saves. | The test is as strict. The wording is narrower, and true. |
+
+The reviewer asked for these too, and **they are not done yet**:
+- The rules for pages and for locks on ranges still treat a sick disk as an absence. So do the drill `stalled-disk` and the simulator's `SlowDisk`. No unit test shows that a lock lost on a sick disk is blamed.
+- `RemovedInode` should excuse only a path that begins with `..`, count its second from the parent's removal, and leave no calls out.
+- The differential test should again be required to catch `kernel-keeps-rights`.
+- After room has been made, the simulator should require that both concerns about room are gone.
+
 ## Can they fail?
 `lab/sim/planted/run --mounts` plants 22 bugs, one at a time. These figures are from 344a5a1. The simulator stops at about ten failures,
 and uses only the options that each patch names; the first failing seed must pass without the bug.

@@ -86,6 +86,6 @@ fn a_leader_with_no_room_stays_within_its_headroom_while_it_sends_a_snapshot() {
     overwrite(&cluster);
     let grown_bytes = disk.used_bytes().saturating_sub(before_bytes);
     assert!(grown_bytes < 2 * MIB as u64, "{grown_bytes} bytes are more than a node's least headroom");
-    cluster.computers[3].set_disk_latency(ms(1));
+    cluster.computers[3].set_disk_latency(ms(50));
     cluster.settle(SHARD, ms(120_000));
 }
