@@ -77,12 +77,12 @@ impl Manager {
         answer.tell(facts);
         match query {
             _ if found.is_err() => {}
-            Query::Inode { ino, purpose: Purpose::FillPages, .. } => answer.grant(Token::Pages(ino)),
+            Query::Inode { ino, purpose: Purpose::FillPages, .. } => _ = answer.grant(Token::Pages(ino)),
             Query::Inode { ino, purpose: Purpose::Open, .. } if answer.tokens.is_empty() => {
-                answer.grant(Token::Size(ino))
+                answer.grant(Token::Size(ino));
             }
-            Query::Lookup { dir, name } => answer.grant(Token::Name(dir, name)),
-            Query::List { dir, .. } => answer.grant(Token::Listing(dir)),
+            Query::Lookup { dir, name } => _ = answer.grant(Token::Name(dir, name)),
+            Query::List { dir, .. } => _ = answer.grant(Token::Listing(dir)),
             Query::Inode { .. } | Query::Scan { .. } | Query::TestLock { .. } => {}
         }
         answer.finish(found).await
@@ -133,7 +133,9 @@ impl Answering<'_> {
         for mut fact in facts {
             if let Fact::Inode(view) = &mut fact {
                 view.must_ask_to_open = !self.offer_right_to_open(&view.attr);
-                self.grant(Token::Inode(view.attr.ino));
+                if self.grant(Token::Inode(view.attr.ino)) && view.attr.kind == Kind::Directory {
+                    self.grant(Token::Times(view.attr.ino));
+                }
             }
             self.facts.push(fact);
         }
@@ -152,12 +154,14 @@ impl Answering<'_> {
         self.tell(facts);
     }
 
-    pub fn grant(&mut self, token: Token) {
+    /// Returns whether the token was granted.
+    pub fn grant(&mut self, token: Token) -> bool {
         let Answering { manager, lease, serial, .. } = *self;
-        if !manager.is_in_doubt(&token)
-            && manager.tokens.borrow_mut().try_grant(&token, lease, serial.count, manager.host().now())
-        {
+        let is_granted = !manager.is_in_doubt(&token)
+            && manager.tokens.borrow_mut().try_grant(&token, lease, serial.count, manager.host().now());
+        if is_granted {
             self.tokens.push(token);
         }
+        is_granted
     }
 }

@@ -94,7 +94,7 @@ impl Manager {
     }
 
     /// Calls `proposed` at the instant at which the change enters the log. The `submitter` amends
-    /// its own listings.
+    /// its own listings and directory times.
     pub(crate) async fn commit_then<T>(
         &self,
         now: Timestamp,
@@ -123,11 +123,8 @@ impl Manager {
                 continue;
             }
             withheld.extend(&effects.falsified);
-            let mut holders = self.tokens.borrow().holders(&effects.falsified);
-            holders.retain(|&lease, tokens| {
-                tokens.retain(|token| Some(lease) != submitter || !matches!(token, Token::Listing(_)));
-                !tokens.is_empty()
-            });
+            let holders =
+                self.tokens.borrow_mut().must_recall(&effects.falsified, submitter, self.host().now());
             if holders.is_empty() {
                 let budget = self.in_flight.budget_for(&batch);
                 let Some(_room) = room.or_else(|| budget.try_take(batch.len())) else {
@@ -139,9 +136,6 @@ impl Manager {
                 return Ok(planned);
             }
             drop(room);
-            for token in holders.values().flatten().collect::<BTreeSet<_>>() {
-                self.tokens.borrow_mut().note_recall(token, self.host().now());
-            }
             self.recall(holders).await;
         }
     }
@@ -187,10 +181,6 @@ impl Manager {
         self.leader.propose(batch).await.map_err(|_| Redirect::NotManager { hint: None })?;
         self.proposals.borrow_mut().end(number, &effects.falsified);
         self.proposal_applied.notify();
-        for &dir in &effects.stamped {
-            self.tokens.borrow_mut().note_lag(dir, self.next_serial().count);
-            self.times_lag.notify();
-        }
         if effects.orphaned {
             self.orphans.added.notify();
         }

@@ -51,13 +51,20 @@ impl Manager {
     pub(crate) fn is_in_doubt(&self, token: &Token) -> bool {
         let proposals = self.proposals.borrow();
         proposals.latest.get(token).is_some_and(|&number| number > proposals.applied)
-            || self.prepared.borrow().values().any(|effects| effects.falsified.contains(token))
+            || self.is_changed_by_intent(token)
+    }
+
+    pub(crate) fn is_changed_by_intent(&self, token: &Token) -> bool {
+        self.prepared.borrow().values().any(|effects| effects.falsified.contains(token))
     }
 
     /// Before the applied state is read.
     pub(crate) async fn await_certainty(&self, token: Token) {
         let latest = self.proposals.borrow().latest.get(&token).copied().unwrap_or(0);
-        self.await_intents(&[Token::Inode(token.ino()), token]).await;
+        // A directory's times are read with its inode. They may be a proposal behind, but not an intent, which can
+        // stand for seconds.
+        let subject = if let Token::Inode(ino) = token { Token::Times(ino) } else { token };
+        self.await_intents(&[Token::Inode(subject.ino()), subject]).await;
         self.proposal_applied.wait_until(|| self.proposals.borrow().applied >= latest).await;
     }
 

@@ -46,7 +46,9 @@ impl<'a> Facts<'a> {
 
     /// Adds an inode that was not asked for, if it is at hand and not in doubt.
     pub fn offer_inode(&mut self, ino: Ino, extents_max: usize) -> usize {
-        let at_hand = ino.shard() == self.manager.shard && !self.manager.is_in_doubt(&Token::Inode(ino));
+        let at_hand = ino.shard() == self.manager.shard
+            && !self.manager.is_in_doubt(&Token::Inode(ino))
+            && !self.manager.is_changed_by_intent(&Token::Times(ino));
         if at_hand { self.inode(ino, 0, extents_max).unwrap_or(0) } else { 0 }
     }
 

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `managers`, `manager` | taking up a shard, and what lives as long as the term |
 //! | `ask`, `facts`, `doubt`, `tokens` | answering reads, and remembering who relies on them |
+//! | `busy_directories` | which nodes are promised a directory's exact times |
 //! | `submit`, `commit`, `recall` | making a change exactly once, after its tokens are back |
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
@@ -21,6 +22,7 @@
 
 mod announce;
 mod ask;
+mod busy_directories;
 mod commit;
 mod coordinator;
 mod doubt;

@@ -58,7 +58,6 @@ pub struct Manager {
     pub(crate) unlocked: Signal,
     pub(crate) lock_waits: LockWaits,
     pub(crate) rewrite_logs: RefCell<RewriteLogs>,
-    pub(crate) times_lag: Signal,
     pub(crate) segments_changed: Signal,
     pub(crate) losses_changed: Signal,
 }
@@ -92,7 +91,6 @@ impl Manager {
             unlocked: Signal::default(),
             lock_waits: LockWaits::default(),
             rewrite_logs: RefCell::default(),
-            times_lag: Signal::default(),
             segments_changed: Signal::default(),
             losses_changed: Signal::default(),
         });
@@ -100,7 +98,6 @@ impl Manager {
         manager.spawn(manager.clone().rehearse_before_moving());
         manager.spawn(manager.clone().strike_ended_leases());
         manager.spawn(manager.clone().sweep_ended_holders());
-        manager.spawn(manager.clone().recall_lagging_times());
         manager.spawn(manager.clone().reap_orphans());
         manager.spawn(manager.clone().keep_lists_short());
         manager.spawn(manager.clone().follow_shortages());

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,8 +28,6 @@ const EVICTION_PAUSE: Duration = Duration::from_millis(250);
 const REPLY_TIMES_ALLOWED: u32 = 8;
 /// If more holders than this seem deaf, the fault is more likely ours.
 const DEAF_HOLDERS_MAX: usize = 2;
-/// How long changes to a directory's times gather before its holders are told.
-const TIMES_LAG: Duration = Duration::from_millis(500);
 
 impl Manager {
     pub(crate) async fn recall(&self, holders: Holders) {
@@ -168,15 +165,6 @@ impl Manager {
             self.leader.abdicate();
         } else if self.view.petition(&Petition::EndLease(lease)).await.is_ok() {
             tracing::warn!(shard = %self.shard, node = %lease.node, "a node answers no recall; ending its lease");
-        }
-    }
-
-    pub(crate) async fn recall_lagging_times(self: Rc<Self>) {
-        loop {
-            self.times_lag.wait_until(|| self.tokens.borrow().has_lag()).await;
-            self.host().sleep(TIMES_LAG).await;
-            let (manager, holders) = (self.clone(), self.tokens.borrow_mut().take_lagging());
-            self.spawn(async move { manager.recall(holders).await });
         }
     }
 }

@@ -27,7 +27,7 @@ impl Manager {
             self.tokens.borrow_mut().release(token.clone(), lease, serial.count);
         }
         self.host().charge(Work::RecordsRead(submit.surrendered.len() + submit.still_read.len()));
-        submit.still_read.iter().for_each(|&ino| answer.grant(Token::Size(ino)));
+        submit.still_read.iter().for_each(|&ino| _ = answer.grant(Token::Size(ino)));
         let Some(change) = &submit.change else { return answer.finish(Ok(Done::Applied)).await };
         self.host().meters().add("manager_changes", 1);
         let given = match given_away(change) {

@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use larkfs_base::{Ino, Instant, LeaseId, NodeId};
+use larkfs_base::{Instant, LeaseId, NodeId};
 use larkfs_meta::Token;
+
+use crate::busy_directories::BusyDirectories;
 
 /// For one shard. Past this, reads are answered without tokens.
 const GRANTS_MAX: usize = 500_000;
@@ -32,8 +34,7 @@ pub(crate) struct Tokens {
     changing: BTreeMap<Token, u32>,
     recalled: BTreeMap<Token, Recalled>,
     recalled_in_order: VecDeque<(Instant, Token)>,
-    /// Directories whose times are newer than the grants up to some count say.
-    lagging: BTreeMap<Ino, u64>,
+    busy_directories: BusyDirectories,
 }
 
 struct Recalled {
@@ -55,7 +56,10 @@ impl Recalled {
 
 impl Tokens {
     pub fn try_grant(&mut self, token: &Token, lease: LeaseId, count: u64, now: Instant) -> bool {
-        let restless = self.recalled.get_mut(token).is_some_and(|last| last.refuses(lease.node, now));
+        let restless = match *token {
+            Token::Times(dir) => self.busy_directories.is_busy_for(dir, lease.node, now),
+            _ => self.recalled.get_mut(token).is_some_and(|last| last.refuses(lease.node, now)),
+        };
         let withheld = restless || self.changing.contains_key(token) || self.grants.len() >= GRANTS_MAX;
         let granted = !withheld || matches!(token, Token::Pages(_) | Token::Size(_));
         if granted {
@@ -67,8 +71,9 @@ impl Tokens {
 
     /// Forgets a grant, unless it is later than `count`.
     pub fn release(&mut self, token: Token, lease: LeaseId, count: u64) {
-        // A holder that is still reading says so, and is granted this again.
         if let Token::Inode(ino) = token {
+            self.release(Token::Times(ino), lease, count);
+            // A holder that is still reading says so, and is granted this again.
             self.release(Token::Size(ino), lease, count);
         }
         let key = (token, lease);
@@ -106,6 +111,38 @@ impl Tokens {
         holders
     }
 
+    /// What a change must recall before it is proposed. Its `submitter` keeps what it can amend from the answer.
+    pub fn must_recall(
+        &mut self,
+        falsified: &BTreeSet<Token>,
+        submitter: Option<LeaseId>,
+        now: Instant,
+    ) -> Holders {
+        let mut holders = Holders::new();
+        for token in falsified {
+            let is_amended = matches!(token, Token::Listing(_) | Token::Times(_));
+            let leases = self.grants_of(token).map(|(lease, _)| lease);
+            let leases: Vec<_> = leases.filter(|&lease| !is_amended || Some(lease) != submitter).collect();
+            let recalled = if let Token::Times(dir) = *token {
+                let changer = submitter.map(|lease| lease.node);
+                self.busy_directories.note_change(dir, changer, !leases.is_empty(), now);
+                Token::Inode(dir)
+            } else {
+                if !leases.is_empty() {
+                    self.note_recall(token, now);
+                }
+                token.clone()
+            };
+            for lease in leases {
+                let tokens = holders.entry(lease).or_default();
+                if !tokens.contains(&recalled) {
+                    tokens.push(recalled.clone());
+                }
+            }
+        }
+        holders
+    }
+
     pub fn begin_change(&mut self, token: Token) {
         *self.changing.entry(token).or_default() += 1;
     }
@@ -121,7 +158,7 @@ impl Tokens {
     }
 
     /// Notes that a change has had to wait for this token to be recalled.
-    pub fn note_recall(&mut self, token: &Token, now: Instant) {
+    fn note_recall(&mut self, token: &Token, now: Instant) {
         while let Some((at, old)) = self.recalled_in_order.pop_front_if(|(at, _)| now - *at > RESTLESS_WITHIN)
         {
             if self.recalled.get(&old).is_some_and(|last| last.at == at) {
@@ -133,28 +170,6 @@ impl Tokens {
         self.recalled_in_order.push_back((now, token.clone()));
     }
 
-    /// Notes that a directory's times have changed after the grants up to `count`.
-    pub fn note_lag(&mut self, dir: Ino, count: u64) {
-        if self.grants_of(&Token::Inode(dir)).next().is_some() {
-            self.lagging.insert(dir, count);
-        }
-    }
-
-    pub fn has_lag(&self) -> bool {
-        !self.lagging.is_empty()
-    }
-
-    /// Those who hold old times of a directory.
-    pub fn take_lagging(&mut self) -> Holders {
-        let mut holders = Holders::new();
-        for (dir, count) in std::mem::take(&mut self.lagging) {
-            for (lease, _) in self.grants_of(&Token::Inode(dir)).filter(|&(_, granted)| granted <= count) {
-                holders.entry(lease).or_default().push(Token::Inode(dir));
-            }
-        }
-        holders
-    }
-
     fn grants_of(&self, token: &Token) -> impl Iterator<Item = (LeaseId, u64)> + use<'_> {
         let last = LeaseId { node: NodeId(u32::MAX), epoch: u64::MAX };
         let all = (token.clone(), LeaseId::default())..=(token.clone(), last);
@@ -164,6 +179,8 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
+    use larkfs_base::Ino;
+
     use super::*;
 
     const FILE: Token = Token::Inode(Ino(7));

@@ -24,7 +24,7 @@ pub struct Serial {
 /// Valid only under the lease that it was granted to, and in the term that granted it.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Token {
-    /// Attributes, extended attributes and the extent map. A directory's times may lag by a second.
+    /// Attributes, extended attributes and the extent map, except for what [`Token::Times`] covers.
     Inode(Ino),
     /// One name in a directory, or its absence.
     Name(Ino, Name),
@@ -43,12 +43,16 @@ pub enum Token {
     /// The name under which the kernel has a directory, and by which it answers `getcwd`. Everybody on the roll of
     /// the parent's shard is taken to hold it, and it is recalled just after the directory is moved or removed.
     Location(Ino),
+    /// A directory's times and size. It is granted only together with [`Token::Inode`], and is recalled by recalling
+    /// that. A node that lacks it may use the times for less than a second after it asked for them. A change that its
+    /// holder submits to the same shard does not recall it, because the answer brings the new times.
+    Times(Ino),
 }
 
 impl Token {
     pub fn ino(&self) -> Ino {
         match *self {
-            Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) => ino,
+            Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) | Token::Times(ino) => ino,
             Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) | Token::Location(ino) => ino,
         }
     }

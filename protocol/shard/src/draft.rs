@@ -105,8 +105,6 @@ pub struct Effects {
     pub falsified: BTreeSet<Token>,
     /// What it was planned on, and so must not be part of a prepared transaction.
     pub needed: BTreeSet<Token>,
-    /// Directories whose times it changes, which readers may learn of a little late.
-    pub stamped: BTreeSet<Ino>,
     /// It needs the shape of the directory tree to itself.
     pub holds_tree: bool,
     pub born: Option<Ino>,

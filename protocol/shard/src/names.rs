@@ -124,7 +124,7 @@ impl Draft<'_> {
             None => self.delete(keys::entry(dir, name)),
         }
         self.effects.falsified.insert(Token::Listing(dir));
-        self.effects.stamped.insert(dir);
+        self.effects.falsified.insert(Token::Times(dir));
         self.effects.adds_metadata |= expect.is_none();
 
         let subdirectories =

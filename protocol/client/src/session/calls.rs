@@ -213,7 +213,7 @@ impl Session {
         let mut search = self.0.router.search(shard);
         loop {
             let lease = self.wait_for_lease().await.id;
-            let ticket = self.0.tokens.borrow_mut().begin_call();
+            let ticket = self.0.tokens.borrow_mut().begin_call(self.host().now());
             scopeguard::defer!(self.0.tokens.borrow_mut().end_call(ticket));
             let answer = match search.attempt(|complaint| request(lease, complaint)).await {
                 Ok(answer) => answer,

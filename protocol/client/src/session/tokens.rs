@@ -4,12 +4,13 @@
 //! taken from any call that was in flight at that moment, which is stricter than comparing serials
 //! and needs remembering only until those calls end.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::rc::Rc;
+use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, MIB, ShardId};
-use larkfs_meta::{Answer, Data, Entry, Extent, Fact, InodeView, Name, Serial, Token};
+use larkfs_meta::{Answer, Data, Entry, Extent, Fact, InodeView, Kind, Name, Serial, Token};
 
 use super::token_map::TokenMap;
 
@@ -18,6 +19,9 @@ const TOKEN_BYTES: usize = 256;
 const WINDOWS_PER_INODE_MAX: usize = 256;
 /// A longer listing is read in pages each time, rather than push everything else out.
 const LISTING_BYTES_MAX: usize = CACHE_BYTES_MAX / 4;
+/// How long after asking for them a directory's times and size are used without [`Token::Times`]. They may lag by a
+/// second, and the rest of that allows for the kernel's copy.
+const DIRECTORY_TIMES_AGE_MAX: Duration = Duration::from_millis(750);
 
 /// Orders calls and lettings-go.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +49,7 @@ enum Known {
 
 struct Inode {
     latest: Rc<InodeView>,
+    usable_until: Instant,
     /// Of the latest version, newest first.
     windows: VecDeque<Rc<InodeView>>,
 }
@@ -70,7 +75,8 @@ pub(crate) struct Tokens {
     held: TokenMap<Held>,
     bytes: usize,
     last_ticket: Ticket,
-    calls: BTreeSet<Ticket>,
+    /// The calls in flight, and when each began.
+    calls: BTreeMap<Ticket, Instant>,
     /// The latest call that had begun when each token was let go of.
     let_go: BTreeMap<Token, Ticket>,
     let_go_order: VecDeque<(Ticket, Token)>,
@@ -81,15 +87,15 @@ pub(crate) struct Tokens {
 }
 
 impl Tokens {
-    pub fn begin_call(&mut self) -> Ticket {
+    pub fn begin_call(&mut self, now: Instant) -> Ticket {
         self.last_ticket.0 += 1;
-        self.calls.insert(self.last_ticket);
+        self.calls.insert(self.last_ticket, now);
         self.last_ticket
     }
 
     pub fn end_call(&mut self, ticket: Ticket) {
         self.calls.remove(&ticket);
-        let oldest = self.calls.first().copied().unwrap_or(Ticket(u64::MAX));
+        let oldest = self.calls.keys().next().copied().unwrap_or(Ticket(u64::MAX));
         while let Some((ticket, token)) = self.let_go_order.pop_front_if(|(ticket, _)| *ticket < oldest) {
             if self.let_go.get(&token) == Some(&ticket) {
                 self.let_go.remove(&token);
@@ -167,14 +173,22 @@ impl Tokens {
         let mut granted = answer.tokens.clone();
         granted.retain(|token| self.let_go.get(token).is_none_or(|&last| last < call));
         granted.sort();
-        for token in &granted {
+        for token in granted.iter().filter(|token| !matches!(token, Token::Times(_))) {
             self.hold(token.clone(), answer.serial, call, now);
         }
         for fact in &answer.facts {
             match fact {
                 Fact::Inode(view) => {
                     let token = Token::Inode(view.attr.ino);
-                    self.learn_inode(&token, view, granted.binary_search(&token).is_ok());
+                    let is_granted = |token| granted.binary_search(token).is_ok();
+                    let times = Token::Times(view.attr.ino);
+                    let usable_until = match view.attr.kind {
+                        Kind::Directory if !is_granted(&token) || !is_granted(&times) => {
+                            self.calls.get(&call).map_or(now, |&asked| asked + DIRECTORY_TIMES_AGE_MAX)
+                        }
+                        _ => Instant(u64::MAX),
+                    };
+                    self.learn_inode(&token, view, is_granted(&token), usable_until);
                     if let Some(held) = self.held.get_mut(&token).filter(|_| !view.must_ask_to_open) {
                         held.right_to_open = held.right_to_open.max(call);
                     }
@@ -202,11 +216,12 @@ impl Tokens {
     }
 
     /// A directory's times change under its token, so a later version counts even without a grant.
-    fn learn_inode(&mut self, token: &Token, view: &InodeView, granted: bool) {
+    fn learn_inode(&mut self, token: &Token, view: &InodeView, granted: bool, mut usable_until: Instant) {
         let Some(held) = self.held.get_mut(token) else { return };
         let mut windows = match &mut held.known {
             Known::Inode(known) if known.latest.attr.version > view.attr.version => return,
             Known::Inode(known) if known.latest.attr.version == view.attr.version => {
+                usable_until = usable_until.max(known.usable_until);
                 std::mem::take(&mut known.windows)
             }
             Known::Nothing if !granted => return,
@@ -219,7 +234,7 @@ impl Tokens {
         self.bytes -= held.bytes;
         held.bytes = TOKEN_BYTES + windows.iter().map(|window| weigh(window)).sum::<usize>();
         self.bytes += held.bytes;
-        held.known = Known::Inode(Inode { latest, windows });
+        held.known = Known::Inode(Inode { latest, usable_until, windows });
     }
 
     /// Adds a page that came with the listing's token, if it joins on to what is known.
@@ -251,6 +266,7 @@ impl Tokens {
     pub fn inode(&mut self, ino: Ino, offset: Option<u64>, now: Instant) -> Option<Rc<InodeView>> {
         let Known::Inode(inode) = &self.get(&Token::Inode(ino), now)?.known else { return None };
         match offset {
+            _ if now >= inode.usable_until => None,
             Some(offset) if offset < inode.latest.attr.size => {
                 inode.windows.iter().find(|window| window.mapped.contains(&offset)).cloned()
             }
@@ -320,7 +336,7 @@ impl Tokens {
         taken
     }
 
-    pub fn unused_for(&self, idle: std::time::Duration, now: Instant) -> Vec<Token> {
+    pub fn unused_for(&self, idle: Duration, now: Instant) -> Vec<Token> {
         self.held.iter().filter(|(_, held)| now - held.used >= idle).map(|(token, _)| token.clone()).collect()
     }
 

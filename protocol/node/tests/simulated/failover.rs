@@ -88,3 +88,60 @@ fn a_slow_manager_keeps_its_shard_until_a_dead_readers_lease_has_ended() {
     }
     assert_eq!(studio.count("replica_abdications_for_lag"), 1);
 }
+
+/// The manager used to tell the holders half a second after the change, and its successor only once it was elected.
+#[test]
+fn a_directorys_size_lags_by_less_than_a_second_whatever_fails_after_a_change() {
+    type Fault = fn(&Studio, usize, usize);
+    let faults: [Fault; 4] = [
+        |studio, manager, _| studio.lose_power(manager),
+        |studio, manager, _| studio.computers[manager].pause(),
+        |studio, manager, reader| studio.world.cut(&studio.computers[manager], &studio.computers[reader]),
+        |studio, _, reader| {
+            let others = studio.computers.iter().filter(|other| other.index() != reader);
+            others.for_each(|other| studio.world.cut(other, &studio.computers[reader]));
+        },
+    ];
+    // The first change finds the directory quiet, and the second finds it busy.
+    for (seed, (fault, changes)) in faults.into_iter().flat_map(|it| [(it, 1), (it, 2)]).enumerate() {
+        let studio = Studio::up(seed as u64, 5);
+        let manager = studio.index_of(studio.map(0).shards[0].replicas[0].node);
+        let (writer, reader) = ((manager + 1) % 5, (manager + 2) % 5);
+        let size_seen = || {
+            let client = studio.node(reader).client();
+            studio.computers[reader].spawn(async move { client.getattr(Ino::ROOT).await.unwrap().attr.size })
+        };
+        for change in 0..changes {
+            studio.run_for(seconds(1.0));
+            assert_eq!(studio.finish(size_seen()), change);
+            studio.save(writer, &change.to_string(), 1);
+        }
+        fault(&studio, manager, reader);
+        studio.run_for(seconds(0.9));
+        let seen = size_seen();
+        studio.run_for(seconds(0.1));
+        studio.world.heal();
+        assert_eq!(studio.finish(seen), changes, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_reader_of_a_busy_directory_is_recalled_once_and_its_death_holds_up_no_save() {
+    let studio = Studio::up(4, 8);
+    let replicas = studio.map(0).shards[0].replicas.clone();
+    let others: Vec<_> =
+        (0..8).filter(|&index| !replicas.contains(&studio.node(index).view().replica())).collect();
+    let (writer, reader, recalls) = (others[0], others[1], studio.count("manager_recalls"));
+    for file in 0..10 {
+        let client = studio.node(reader).client();
+        studio
+            .finish(studio.computers[reader].spawn(async move { client.getattr(Ino::ROOT).await.unwrap() }));
+        studio.save(writer, &file.to_string(), 1);
+        studio.run_for(seconds(0.4));
+    }
+    assert_eq!(studio.count("manager_recalls"), recalls + 1);
+    studio.lose_power(reader);
+    let taken = studio.stopwatch();
+    studio.save(writer, "last", 1);
+    assert!(taken() < seconds(0.1), "{:?}", taken());
+}
