@@ -136,8 +136,11 @@ impl Locks {
             self.check_owner(file, lock.owner)?;
             let order = Order::new(ino.shard(), Change::Lock { ino, lock: lock.clone() }, Vec::new());
             let done = self.session.submit(Order { only_under: Some(lease), ..order }).await.outcome?;
-            // A lock that was taken under a lease that has since ended went with it.
-            if done != Done::Withdrawn && self.session.lease() == Some(lease) {
+            // A lock goes with the lease that it was taken under, also if that is about to end for an earlier lapse.
+            if done != Done::Withdrawn
+                && self.session.view().confirm_lease(lease).await
+                && self.session.lease() == Some(lease)
+            {
                 return Ok(file.locks.borrow_mut().add(lease, handle, lock.owner, &lock.range));
             }
         }

@@ -32,6 +32,8 @@ pub struct Renewal {
     chair_heard: Cell<Option<Instant>>,
     /// The last round that another node has answered.
     timed: Cell<Instant>,
+    /// When the present lease was asked for. The seats count its first term from no earlier than this.
+    applied_at: Cell<Instant>,
 }
 
 impl Renewal {
@@ -41,6 +43,7 @@ impl Renewal {
             prompt: Signal::default(),
             chair_heard: Cell::new(None),
             timed: Cell::default(),
+            applied_at: Cell::default(),
         }
     }
 
@@ -72,6 +75,7 @@ impl Local {
     /// Holds `lease`, and each next one, for as long as it runs.
     pub async fn keep_leases(self: Rc<Self>, mut request: Enrol, mut chair: NodeId, mut lease: LeaseId) {
         let (host, view) = (self.host(), &self.view);
+        self.renewal.applied_at.set(host.now());
         loop {
             self.atlas.hear_of(lease.epoch, chair);
             self.renewal.holder.borrow_mut().begin(lease);
@@ -83,11 +87,13 @@ impl Local {
             // The kernel may have been told that it can cache until then.
             host.sleep_until(self.renewal.release().1).await;
             view.set_lease(None);
+            view.lease_resumed_at().set(None);
             host.meters().add("council_leases_lost", 1);
             tracing::warn!(%lease, "the council has ended this node's lease; taking a new one");
             // With a sick link it would only gather tokens, and keep the same callers waiting a second time.
             self.self_test.until_link_is_sound().await;
 
+            self.renewal.applied_at.set(host.now());
             request =
                 Enrol { applicant: Applicant::Running(view.replica()), replaces: lease.epoch, ..request };
             match enrol(host, &self.contacts, request.clone()).await {
@@ -193,6 +199,11 @@ impl Local {
             if self.view.lease().is_some_and(|lease| lease.valid_until <= now) {
                 tracing::debug!(round_trip = ?(now - answer.sent), "this node's lease had lapsed");
                 self.host().meters().add("council_lease_lapses", 1);
+            }
+            if self.view.lease().map_or(renewal.applied_at.get() + TERM_HELD, |lease| lease.valid_until)
+                <= now
+            {
+                self.view.lease_resumed_at().set(Some(now));
             }
             self.host().meters().observe("council_renewal_seconds", now - answer.sent);
             self.view.set_lease(Some(HeldLease { id, valid_until: holder.valid_until() }));

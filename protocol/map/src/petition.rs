@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::View;
 
 const RULING_TIME_MAX: Duration = Duration::from_secs(2);
+const CONFIRMATION_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Each may be made twice, or late, without harm.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub enum Petition {
     Forget(NodeId),
     /// Gives up on these nodes, and on all that are forgotten, even though data or metadata may be lost with them.
     WriteOff(Vec<NodeId>),
+    /// Its holder has resumed it after a lapse. Once this is granted, the lease will not be ended for that lapse.
+    ConfirmLease(LeaseId),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -50,6 +53,21 @@ pub enum PetitionError {
 }
 
 impl View {
+    /// Returns false once `lease` has ended, and true once it is sure to outlive every lapse that it has had.
+    ///
+    /// Seats resume a lapsed lease without asking the chair, which may already have heard them say that it had run out.
+    /// The lease is then valid for a moment, and is ended all the same. This asks nobody unless there was a lapse.
+    pub async fn confirm_lease(&self, lease: LeaseId) -> bool {
+        while self.wait_for_lease().await.id == lease {
+            let Some(resumed_at) = self.lease_resumed_at().get() else { return true };
+            match self.petition(&Petition::ConfirmLease(lease)).await {
+                Ok(()) => self.lease_resumed_at().update(|latest| latest.filter(|&at| at != resumed_at)),
+                Err(_) => self.host().sleep(CONFIRMATION_RETRY_PAUSE).await,
+            }
+        }
+        false
+    }
+
     /// Tries each seat of the council once.
     pub async fn petition(&self, petition: &Petition) -> Result<(), PetitionError> {
         let mut seats: Vec<NodeId> = self.map().council.seats.iter().map(|seat| seat.node).collect();

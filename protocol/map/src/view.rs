@@ -34,6 +34,7 @@ struct Shared {
     expired: RefCell<BTreeSet<LeaseId>>,
     lease: Cell<Option<HeldLease>>,
     lease_changed: Signal,
+    lease_resumed_at: Cell<Option<Instant>>,
     report: Cell<Report>,
     cluster_space: Cell<Space>,
     cluster_garbage: Cell<Garbage>,
@@ -53,6 +54,7 @@ impl View {
             expired: RefCell::default(),
             lease: Cell::new(None),
             lease_changed: Signal::default(),
+            lease_resumed_at: Cell::new(None),
             report: Cell::default(),
             cluster_space: Cell::default(),
             cluster_garbage: Cell::default(),
@@ -228,6 +230,11 @@ impl View {
     pub fn set_lease(&self, lease: Option<HeldLease>) {
         self.0.lease.set(lease);
         self.0.lease_changed.notify();
+    }
+
+    /// When the lease was last resumed after a lapse, unless [`View::confirm_lease`] has confirmed it since.
+    pub fn lease_resumed_at(&self) -> &Cell<Option<Instant>> {
+        &self.0.lease_resumed_at
     }
 
     pub fn set_cluster_space(&self, space: Space) {

@@ -73,6 +73,7 @@ impl Chair {
         if !self.is_undisputed(council.version) {
             return WATCH_PAUSE_MAX;
         }
+        let asked_at = self.local.host().now();
         let testimonies = self.hear(&council.seats, &request).await;
         if !self.is_undisputed(council.version) {
             return WATCH_PAUSE_MAX;
@@ -80,6 +81,9 @@ impl Chair {
 
         let (mut soonest, mut stepped) = (TERM, Vec::new());
         for (index, (&lease, state)) in request.leases.iter().zip(states).enumerate() {
+            if state == LeaseState::Live && self.confirmed_at.borrow().get(&lease.node) >= Some(&asked_at) {
+                continue;
+            }
             // After a power cut, the council may become steady only once the nodes that have moved are admitted.
             let is_contested = self.contested.borrow().get(&lease.node) == Some(&lease.epoch);
             let needs_no_grace = state == LeaseState::Ending || is_contested;

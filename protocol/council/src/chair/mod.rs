@@ -42,6 +42,8 @@ pub struct Chair {
     news: Signal,
     /// The epochs of leases whose nodes have asked for another from a new address.
     contested: RefCell<BTreeMap<NodeId, u64>>,
+    /// When each node last asked for its lease to be confirmed. What was said against the node before then is void.
+    confirmed_at: RefCell<BTreeMap<NodeId, Instant>>,
     plans: RefCell<Plans>,
     health: RefCell<Option<(Instant, u64, Health)>>,
 }
@@ -88,6 +90,7 @@ impl Chair {
             commit_done: Signal::default(),
             news: Signal::default(),
             contested: RefCell::default(),
+            confirmed_at: RefCell::default(),
             health: RefCell::default(),
         });
         local.chair.replace(Rc::downgrade(&chair));

@@ -7,12 +7,16 @@ use larkfs_map::{Edit, LeaseState, Petition, Readability, Ruling, Standing};
 
 use super::Chair;
 use super::losses::{may_have_lost_data, stop_waiting_for, suspect_groups, write_off};
+use crate::lease::TERM;
 use crate::ledger::Draft;
 use crate::placement::{NODES_MIN, groups, shards};
 
 impl Chair {
     pub(super) async fn rule_on(self: Rc<Self>, petitioner: NodeId, petition: Petition) -> Option<Ruling> {
-        let symptoms = self.local.seat.symptoms(self.local.host().now());
+        let now = self.local.host().now();
+        let has_just_resumed =
+            |node| self.confirmed_at.borrow().get(&node).is_some_and(|&at| now < at + TERM);
+        let symptoms = self.local.seat.symptoms(now);
         let has_sick_link = |node| symptoms.get(&node).is_some_and(|ailment| ailment.is_of_link());
         match petition {
             Petition::EndLease(_) | Petition::EndLeaseIfStillSick(_) if has_sick_link(petitioner) => {
@@ -20,6 +24,12 @@ impl Chair {
             }
             Petition::EndLeaseIfStillSick(lease) if !has_sick_link(lease.node) => {
                 return Some(Ruling::Denied("its link works again".into()));
+            }
+            Petition::EndLease(lease) if has_just_resumed(lease.node) => {
+                return Some(Ruling::Denied("it may have been away when it did not answer".into()));
+            }
+            Petition::ConfirmLease(lease) if self.draft.borrow().map().is_live(lease) => {
+                self.confirmed_at.borrow_mut().insert(lease.node, now);
             }
             _ => {}
         }
@@ -41,6 +51,9 @@ fn decide(draft: &mut Draft, petition: Petition) -> Result<(), String> {
                 draft.edit_member(lease.node, |member| member.lease_state = LeaseState::Ending);
             }
             Ok(())
+        }
+        Petition::ConfirmLease(lease) => {
+            draft.map().is_live(lease).then_some(()).ok_or_else(|| format!("{lease} is being ended"))
         }
         Petition::SlotFilled { group, version, slot } => fill(draft, group, version, slot),
         Petition::Drain { node, draining } => drain(draft, node, draining),

@@ -4,10 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_client::{Forgetting, Kernel, Name, SetAttr};
+use larkfs_client::{Forgetting, Kernel, Lock, LockFamily, LockOwner, Name, SetAttr};
 use larkfs_host::Signal;
 
-use crate::studio::{Studio, seconds};
+use crate::studio::{Studio, empty_file, seconds};
 
 fn lease(studio: &Studio, index: usize) -> LeaseId {
     studio.node(index).view().lease().unwrap().id
@@ -70,6 +70,37 @@ fn a_short_pause_only_suspends_a_lease() {
         studio.computers[index].resume();
         studio.run_for(seconds(8.0));
         assert_eq!(studio.node(index).view().valid_lease().map(|held| held.id), Some(before));
+    }
+}
+
+/// The seats resumed the lease while the chair was committing its end, and the lock went with it.
+#[test]
+fn a_lock_that_is_taken_after_a_pause_is_kept_however_long_the_pause_was() {
+    let studio = Studio::up(14, 6);
+    let seats = studio.seats(0);
+    // The race lasts as long as a commit of the council.
+    studio.computers.iter().for_each(|computer| computer.set_disk_latency(seconds(0.05)));
+    for round in 0..40 {
+        let index = [(0..6).find(|index| !seats.contains(index)).unwrap(), seats[0]][round % 2];
+        let (computer, client) = (&studio.computers[index], studio.node(index).client());
+        let (_, file) = studio.finish(computer.spawn(async move {
+            client.create(Ino::ROOT, round.to_string().as_bytes(), empty_file()).await.unwrap()
+        }));
+        let client = studio.node(index).client();
+        let lapse = studio.node(index).view().lease().unwrap().valid_until - computer.host().now();
+        computer.pause();
+        studio.run_for(lapse + seconds(0.01 * round as f64));
+        computer.resume();
+        let host = computer.host();
+        let read = studio.finish(computer.spawn(async move {
+            let owner = LockOwner { family: LockFamily::Flock, id: 1 };
+            client.lock(file, Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 }, false).await?;
+            host.sleep(seconds(8.0)).await;
+            let read = client.read(file, 0, 1).await.map(drop);
+            client.release(file);
+            read
+        }));
+        assert_eq!(read, Ok(()), "round {round}");
     }
 }
 
