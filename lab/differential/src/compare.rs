@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{FileType, Mode, OFlags};
-use rustix::io::Errno;
 
 use crate::answer::{Answer, Ino, Status, Time};
 use crate::oracle::Inode;
 use crate::state::State;
-use crate::step::{ACCESS_ACL, Call, Location, Program};
+use crate::step::{ACCESS_ACL, Call, Program};
 
 /// The kernel stamps files with a clock that moves in ticks of up to 10 ms, and may miss a few on a busy host.
 const CLOCK_ERROR_MAX: Duration = Duration::from_millis(50);
@@ -76,7 +75,7 @@ impl Comparer {
         let error = CLOCK_ERROR_MAX.as_nanos() as i64;
         match expected.0 < self.began.0 - error {
             true => expected == actual,
-            false => (expected.0 - error..=now().0 + error).contains(&actual.0),
+            false => is_clock_time_since(expected, actual),
         }
     }
 }
@@ -135,21 +134,10 @@ pub fn has_one_right_answer(state: &State, program: Program, call: &Call) -> boo
     }
 }
 
-/// If two errors apply, POSIX allows either. Making a name in a removed directory always fails, but the kernel checks
-/// the caller's rights and the kinds of file first unless it has removed the directory itself.
-pub fn is_other_applicable_error(
-    state: &State,
-    program: Program,
-    call: &Call,
-    expected: &Answer,
-    actual: &Answer,
-) -> bool {
-    let starts_from_removed =
-        |at: &&Location| at.descriptor().is_none() && state.base(program, at).is_removed();
-    *expected == Errno::NOENT.into()
-        && [Errno::ACCESS, Errno::PERM, Errno::NOTDIR, Errno::INVAL].map(Answer::from).contains(actual)
-        && call.shapes_paths()
-        && call.locations().iter().any(starts_from_removed)
+/// Whether a file system's clock can have shown `time` between `since` and now.
+pub fn is_clock_time_since(since: Time, time: Time) -> bool {
+    let error = CLOCK_ERROR_MAX.as_nanos() as i64;
+    (since.0 - error..=now().0 + error).contains(&time.0)
 }
 
 pub fn now() -> Time {

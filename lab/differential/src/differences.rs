@@ -7,13 +7,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rustix::fs::{FileType, OFlags};
+use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::answer::{Answer, Ino, Status, Time};
+use crate::compare;
+use crate::identity::Identity;
 use crate::oracle::Inode;
 use crate::state::{Descriptor, State, WHOLE_FILE};
-use crate::step::{Call, Fd, Location, LockKind, Node, Program, SeekTo};
+use crate::step::{Call, Fd, Location, LockKind, Node, Octal, Program, SeekTo};
 
 /// How long a removed inode that is not open must stay usable.
 const REMOVAL_GRACE: Duration = Duration::from_secs(1);
@@ -21,17 +23,19 @@ const REMOVAL_GRACE: Duration = Duration::from_secs(1);
 const DIRECTORY_TIMES_LAG: Duration = Duration::from_secs(2);
 /// The documented moment, on a busy host. It covers the end of a lease, in case the closing node was paused.
 const LOCK_RELEASE_TIME_MAX: Duration = Duration::from_secs(10);
-
 /// The documented moment after a node is back, on a busy host. It includes getting a new lease.
-const CATCHING_UP_TIME_MAX: Duration = Duration::from_secs(5);
+pub const CATCHING_UP_TIME_MAX: Duration = Duration::from_secs(5);
+/// The length of the name under which the guard puts a directory that was moved and then removed.
+const PLACEHOLDER_BYTES: usize = 256;
 
 /// A documented difference between larkfs and a local disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Difference {
     /// Writes are saved before another node's call depends on them. A file gets the time of the write that is saved
-    /// last, so its times are not compared after two nodes have had unsaved writes at once.
+    /// last, so after two nodes have had unsaved writes at once, it may have the time of either.
     UnsavedWrites,
-    /// Stores are saved before another node's call depends on them, and before their mapping goes.
+    /// Stores are saved before another node's call depends on them, and before their mapping goes. The file gets the time
+    /// at which they are written, which may be after a program has set its times.
     UnsavedStores,
     /// A descriptor's position is not used between an append and the next seek.
     AppendPosition,
@@ -41,13 +45,18 @@ pub enum Difference {
     DirectoryTimes,
     /// Calls that start from a removed inode that is not open may give `ESTALE`, so none that could change anything is made.
     RemovedInode,
+    /// A path that climbs from an open directory into its removed parent may give `ESTALE`. If the call has changed
+    /// something on the oracle, the two sides differ from then on, and the run ends.
+    RemovedParent,
+    /// Making a name in a removed directory may fail with another error that applies too.
+    ErrorInRemovedDirectory,
     /// Directories are locked on one node only.
     DirectoryLocks,
     /// A node's locks are released before it is paused.
     LocksOfPausedNode,
     /// A lock call is repeated while a lock that went with a `close` is still in its way.
     LockReleasedByClose,
-    /// `getcwd` is repeated while it is wrong, just after its node was paused.
+    /// `getcwd` is repeated while it gives a former path, just after its node was paused.
     WorkingDirectoryAfterPause,
     /// A call on a descriptor that only an owner may make is repeated while it is refused, just after its node was paused.
     NewOwnerAfterPause,
@@ -55,7 +64,12 @@ pub enum Difference {
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 11] = [
+    const SENTENCES: [(Difference, &str); 13] = [
+        (Difference::RemovedParent, "Nor does an open directory keep its removed parent."),
+        (
+            Difference::ErrorInRemovedDirectory,
+            "gives whichever other error applies too, and otherwise `ENOENT`",
+        ),
         (Difference::WorkingDirectoryAfterPause, "`getcwd` gives the path from before a move."),
         (
             Difference::NewOwnerAfterPause,
@@ -127,11 +141,7 @@ pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Differenc
         Call::Read { fd, offset: None, .. } | Call::Seek { fd, to: SeekTo::Current(_) } => {
             descriptors[fd].has_appended.then_some(Difference::AppendPosition)
         }
-        Call::Stat { .. }
-        | Call::Access { .. }
-        | Call::ReadLink(_)
-        | Call::GetXattr { .. }
-        | Call::ListXattrs(_) => None,
+        _ if call.only_looks() => None,
         Call::Lock { fd, .. } | Call::TestLock { fd, .. } => {
             let is_directory = descriptors[fd].inode.kind == FileType::Directory;
             (is_directory && state.programs[&program].node != Node(0)).then_some(Difference::DirectoryLocks)
@@ -145,15 +155,73 @@ pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Differenc
 /// Why the mount may give an answer that is not the oracle's, if it may.
 pub fn excuses(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
     let is_past_grace = |inode: &Inode| state.unlinked_at[&inode.ino].elapsed() > REMOVAL_GRACE;
-    (*actual == Errno::STALE.into() && removed_bases(state, program, call).any(is_past_grace))
-        .then_some(Difference::RemovedInode)
+    if *actual != Errno::STALE.into() {
+        None
+    } else if removed_bases(state, program, call).any(is_past_grace) {
+        Some(Difference::RemovedInode)
+    } else {
+        let mut parents = call.locations().into_iter().flat_map(|at| removed_parents(state, program, at));
+        parents.any(|parent| is_past_grace(&parent)).then_some(Difference::RemovedParent)
+    }
+}
+
+/// Whether `actual` is an error that applies to a call which must fail anyway, because it makes a name in a removed
+/// directory. `ask_oracle` makes a further call as the same program.
+pub fn is_error_in_removed_directory(
+    state: &State,
+    program: Program,
+    call: &Call,
+    actual: &Answer,
+    ask_oracle: impl Fn(&Call) -> Answer,
+) -> bool {
+    let (source, target) = match call {
+        Call::Link { from, to } | Call::Rename { from, to, .. } => (Some(from), to),
+        Call::Open { at, flags, .. } if flags.get().contains(OFlags::CREATE) => (None, at),
+        Call::MakeDirectory { at, .. } | Call::MakeNode { at, .. } | Call::Symlink { at, .. } => (None, at),
+        _ => return false,
+    };
+    let Some(directory) = state.resolve(program, &target.directory(), true).filter(Inode::is_removed) else {
+        return false;
+    };
+    let lacks = |at: Location, rights: Access| {
+        ask_oracle(&Call::Access { at, rights: Octal(rights.bits()) }) == Errno::ACCESS.into()
+    };
+    let cannot_change_names = |at: &Location| lacks(at.directory(), Access::WRITE_OK | Access::EXEC_OK);
+    let source_inode = source.and_then(|at| state.resolve(program, at, false));
+    let is_of_directory = source_inode.as_ref().is_some_and(|inode| inode.kind == FileType::Directory);
+    let is_root = state.programs[&program].identity == Identity::ROOT;
+    let is = |errno: Errno| *actual == errno.into();
+    match call {
+        _ if is(Errno::ACCESS) && cannot_change_names(target) => true,
+        // Links to the files of others, and device nodes, need privileges.
+        Call::Link { .. } => is(Errno::PERM) && (is_of_directory || !is_root),
+        Call::MakeNode { mode, .. } => {
+            is(Errno::PERM) && !is_root && FileType::from_raw_mode(mode.0) == FileType::CharacterDevice
+        }
+        Call::Rename { from, .. } => {
+            let is_in_sticky_directory = state
+                .resolve(program, &from.directory(), true)
+                .is_some_and(|it| it.mode().contains(Mode::SVTX));
+            let is_moved_into_itself =
+                source_inode.is_some_and(|it| state.oracle.is_below(&directory, it.ino));
+            is(Errno::ACCESS)
+                && (cannot_change_names(from) || is_of_directory && lacks(from.clone(), Access::WRITE_OK))
+                || is(Errno::PERM) && is_in_sticky_directory && !is_root
+                || is(Errno::NOTDIR)
+                    && !is_of_directory
+                    && [from, target].iter().any(|at| at.path.ends_with('/'))
+                || is(Errno::INVAL) && is_moved_into_itself
+        }
+        _ => false,
+    }
 }
 
 /// Why the mount should be asked again, if it should.
 pub fn delays(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
     let (Call::Lock { fd, .. } | Call::TestLock { fd, .. }) = call else {
         let resumed_at = state.resumed_at.get(&state.programs[&program].node)?;
-        return lags_after_pause(call, actual).filter(|_| resumed_at.elapsed() < CATCHING_UP_TIME_MAX);
+        return lags_after_pause(state, program, call, actual)
+            .filter(|_| resumed_at.elapsed() < CATCHING_UP_TIME_MAX);
     };
     let closed_at = state.closed_locked_at.get(&state.programs[&program].descriptors[fd].inode.ino)?;
     let is_blocked = [Errno::AGAIN.into(), Answer::Conflict(true)].contains(actual);
@@ -161,9 +229,17 @@ pub fn delays(state: &State, program: Program, call: &Call, actual: &Answer) -> 
 }
 
 /// The answers that the kernel gives without asking the node. Neither changes anything.
-pub fn lags_after_pause(call: &Call, actual: &Answer) -> Option<Difference> {
+pub fn lags_after_pause(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
     match call {
-        Call::WorkingDirectory => Some(Difference::WorkingDirectoryAfterPause),
+        Call::WorkingDirectory => {
+            let (Answer::Text(path), holdings) = (actual, &state.programs[&program]) else { return None };
+            let (directory, paused_at) = (&holdings.working_directory, *state.paused_at.get(&holdings.node)?);
+            let ends_in_placeholder =
+                path.rsplit('/').next().is_some_and(|name| name.len() == PLACEHOLDER_BYTES);
+            (state.oracle.was_reached_by(directory.ino, path, paused_at)
+                || directory.is_removed() && ends_in_placeholder)
+                .then_some(Difference::WorkingDirectoryAfterPause)
+        }
         Call::ChangeMode { at, .. }
         | Call::ChangeOwner { at, .. }
         | Call::SetTimes { at, .. }
@@ -191,11 +267,23 @@ pub fn adjust(
             expected.size = actual.size;
             ignores_times = Some(Difference::DirectoryTimes);
         }
-    } else if state.mapped_for_writing.contains(&inode.ino) {
-        // The file's times change when the kernel chooses to write a page, and on a tmpfs hardly ever.
+    } else if state.has_unsaved_stores(inode.ino) {
         ignores_times = Some(Difference::UnsavedStores);
-    } else if state.written_concurrently.contains(&inode.ino) {
-        ignores_times = Some(Difference::UnsavedWrites);
+    } else {
+        for (since, difference) in [
+            (state.stored_since.get(&inode.ino), Difference::UnsavedStores),
+            (state.written_concurrently_since.get(&inode.ino), Difference::UnsavedWrites),
+        ] {
+            let Some(&since) = since else { continue };
+            if compare::is_clock_time_since(since, actual.modified) {
+                expected.modified = actual.modified;
+            }
+            if difference == Difference::UnsavedWrites && compare::is_clock_time_since(since, actual.changed)
+            {
+                expected.changed = actual.changed;
+            }
+            used.push(difference);
+        }
     }
     if let Some(difference) = ignores_times {
         (expected.modified, expected.changed) = (actual.modified, actual.changed);
@@ -204,19 +292,19 @@ pub fn adjust(
     used
 }
 
-/// The removed inodes from which the call starts, unless the program has them open and the path stays out of other removed directories.
+/// The removed inodes from which the call starts, if the program holds them without having them open.
 fn removed_bases<'a>(state: &'a State, program: Program, call: &'a Call) -> impl Iterator<Item = &'a Inode> {
     let descriptors = &state.programs[&program].descriptors;
     let is_open = move |at: &Location| at.base.is_some_and(|fd| !descriptors[&fd].is_path_only());
-    let climbs_into_removed = move |at: &Location| {
-        at.path.contains("..")
-            && state
-                .oracle
-                .resolve(state.base(program, at), "..", true)
-                .is_some_and(|parent| parent.is_removed())
-    };
-    let unopened = call.locations().into_iter().filter(move |at| !is_open(at) || climbs_into_removed(at));
+    let unopened = call.locations().into_iter().filter(move |at| !is_open(at));
     unopened.map(move |at| state.base(program, at)).filter(|base| base.is_removed())
+}
+
+/// The removed directories that the `..` at the start of a path lead to.
+fn removed_parents(state: &State, program: Program, at: &Location) -> Vec<Inode> {
+    let leading = at.path.split('/').filter(|&name| name != ".").take_while(|&name| name == "..").count();
+    let parent = |levels| state.oracle.resolve(state.base(program, at), &vec![".."; levels].join("/"), true);
+    (1..=leading).map_while(parent).take_while(Inode::is_removed).collect()
 }
 
 /// The bytes on which the call's answer or effect depends. Writes to different bytes do not depend on each other.

@@ -3,10 +3,12 @@
 //! It is a fresh tmpfs, so that it behaves alike on every host, never reuses an inode number, and can have the
 //! options of a larkfs mount. Looking at it disturbs nothing in the mounts that are being tested.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::DirEntryExt;
 use std::path::Path;
+use std::time::Instant;
 
 use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::Errno;
@@ -21,6 +23,8 @@ pub struct Oracle {
     pub root: Inode,
     /// Every name, parents first, in an order that depends only on the names.
     pub names: Vec<Name>,
+    /// Each parent and name that a directory has had, with when the directory lost it, unless it still has it.
+    places: BTreeMap<Ino, BTreeMap<(Ino, String), Option<Instant>>>,
 }
 
 /// A file of any kind in the oracle, held so that it can be looked at even after it is removed.
@@ -40,7 +44,12 @@ pub struct Name {
 
 impl Oracle {
     pub fn mount(path: &Path) -> Result<Oracle> {
-        Ok(Oracle { tmpfs: Tmpfs::mount(path)?, root: Inode::open(path)?, names: Vec::new() })
+        Ok(Oracle {
+            tmpfs: Tmpfs::mount(path)?,
+            root: Inode::open(path)?,
+            names: Vec::new(),
+            places: BTreeMap::new(),
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -50,8 +59,11 @@ impl Oracle {
     /// Brings `names` up to date.
     pub fn survey(&mut self) -> Result<()> {
         self.names.clear();
-        let mut unread = vec![String::new()];
-        while let Some(directory) = unread.pop() {
+        for lost_at in self.places.values_mut().flat_map(BTreeMap::values_mut) {
+            lost_at.get_or_insert_with(Instant::now);
+        }
+        let mut unread = vec![(String::new(), self.root.ino)];
+        while let Some((directory, parent)) = unread.pop() {
             let first = self.names.len();
             for entry in fs::read_dir(self.path().join(directory.trim_start_matches('/')))? {
                 let entry = entry?;
@@ -61,13 +73,19 @@ impl Oracle {
                     kind if kind.is_symlink() => FileType::Symlink,
                     _ => FileType::Unknown,
                 };
-                let path = format!("{directory}/{}", entry.file_name().to_string_lossy());
-                self.names.push(Name { path, ino: Ino(entry.ino()), kind });
+                let (name, ino) = (entry.file_name().to_string_lossy().into_owned(), Ino(entry.ino()));
+                self.names.push(Name { path: format!("{directory}/{name}"), ino, kind });
+                if kind == FileType::Directory {
+                    self.places.entry(ino).or_default().insert((parent, name), None);
+                }
             }
             let added = &mut self.names[first..];
             added.sort_by(|a, b| a.path.cmp(&b.path));
             unread.extend(
-                added.iter().filter(|name| name.kind == FileType::Directory).map(|it| it.path.clone()),
+                added
+                    .iter()
+                    .filter(|name| name.kind == FileType::Directory)
+                    .map(|it| (it.path.clone(), it.ino)),
             );
         }
         Ok(())
@@ -79,6 +97,22 @@ impl Oracle {
             true => Some(""),
             false => self.names.iter().find(|name| name.ino == ino).map(|name| name.path.as_str()),
         }
+    }
+
+    /// Whether each step of an absolute path has been right at some time after `since`, so that it leads to `directory`.
+    pub fn was_reached_by(&self, directory: Ino, path: &str, since: Instant) -> bool {
+        let Some((above, last)) = path.trim_end_matches('/').rsplit_once('/') else {
+            return directory == self.root.ino && matches!(path, "" | "/");
+        };
+        self.places.get(&directory).into_iter().flatten().any(|((parent, name), lost_at)| {
+            name == last && lost_at.is_none_or(|at| at >= since) && self.was_reached_by(*parent, above, since)
+        })
+    }
+
+    /// Whether climbing from `directory`, which may be removed, leads to `ancestor`.
+    pub fn is_below(&self, directory: &Inode, ancestor: Ino) -> bool {
+        let parent = |it: &Inode| self.resolve(it, "..", true).filter(|_| it.ino != self.root.ino);
+        std::iter::successors(parent(directory), parent).any(|it| it.ino == ancestor)
     }
 
     /// Where `path` leads from the directory `base`, for a program that is confined to the oracle and may go anywhere.

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use larkfs_cluster::Scope;
+use rustix::io::Errno;
 
 use crate::answer::Answer;
 use crate::compare::{self, Comparer};
-use crate::differences::{self, Difference, Preparation};
+use crate::differences::{self, CATCHING_UP_TIME_MAX, Difference, Preparation};
 use crate::error::{Error, Result};
 use crate::failure::{CallDetails, Event, Failure, Mismatch};
 use crate::identity::Identity;
@@ -54,6 +55,8 @@ struct Twins {
 enum Stop {
     Mismatch(Box<Mismatch>),
     Error(Error),
+    /// A documented difference has left the oracle and the mounts with different contents.
+    Diverged,
 }
 
 impl<E: Into<Error>> From<E> for Stop {
@@ -114,7 +117,7 @@ impl Session<'_> {
         }
         self.resume()?;
         let failure = match progress {
-            Ok(()) => None,
+            Ok(()) | Err(Stop::Diverged) => None,
             Err(Stop::Mismatch(mismatch)) => {
                 Some(Failure { steps: self.steps, events: self.events, mismatch: *mismatch })
             }
@@ -144,6 +147,9 @@ impl Session<'_> {
                 self.prepare(differences::before_pause(&self.state, node))?;
                 self.rig.cluster.node(node.0.into())?.pause(Scope::NodeOnly)?;
                 self.paused = Some(node);
+                if self.state.resumed_at.get(&node).is_none_or(|at| at.elapsed() >= CATCHING_UP_TIME_MAX) {
+                    self.state.paused_at.insert(node, Instant::now());
+                }
                 self.tally.pauses += 1;
             }
             Step::Resume => return Ok(self.resume()?),
@@ -215,7 +221,7 @@ impl Session<'_> {
         let asked_at = compare::now();
         let mut actual = self.ask_mount(program, call)?;
         if actual != expected
-            && differences::lags_after_pause(call, &actual).is_some()
+            && differences::lags_after_pause(&self.state, program, call, &actual).is_some()
             && self.paused == Some(self.state.programs[&program].node)
         {
             self.resume()?;
@@ -234,7 +240,15 @@ impl Session<'_> {
             let used = differences::adjust(&self.state, &inode, expected, actual, asked_at);
             used.into_iter().for_each(|difference| self.tally.allow(difference));
         }
-        if compare::is_other_applicable_error(&self.state, program, call, &expected, &actual) {
+        let ask_oracle = |call: &Call| {
+            self.workers[&program].on_oracle.begin(call);
+            self.workers[&program].on_oracle.answer()
+        };
+        if expected == Errno::NOENT.into()
+            && actual != expected
+            && differences::is_error_in_removed_directory(&self.state, program, call, &actual, ask_oracle)
+        {
+            self.tally.allow(Difference::ErrorInRemovedDirectory);
             expected = actual.clone();
         }
         let excuse = differences::excuses(&self.state, program, call, &actual);
@@ -252,6 +266,9 @@ impl Session<'_> {
             match excuse {
                 Some(difference) => self.tally.allow(difference),
                 None => return Err(self.mismatch(program, call, subject, expected, actual)),
+            }
+            if expected.is_success() && !call.only_looks() {
+                return Err(Stop::Diverged);
             }
         }
         self.tally.refused += u64::from(!expected.is_success());

@@ -7,11 +7,12 @@ use std::time::Instant;
 
 use rustix::fs::OFlags;
 
-use crate::answer::{Answer, Ino};
+use crate::answer::{Answer, Ino, Time};
+use crate::compare;
 use crate::error::Result;
 use crate::identity::Identity;
 use crate::oracle::{Inode, Oracle};
-use crate::step::{Call, Fd, Location, LockFamily, LockKind, Map, Node, Program, Sharing};
+use crate::step::{Call, Fd, Location, LockFamily, LockKind, Map, NewTime, Node, Program, Sharing};
 
 /// Every byte of a file, and so its size too.
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -28,10 +29,16 @@ pub struct State {
     pub closed_locked_at: BTreeMap<Ino, Instant>,
     /// When each node was last resumed.
     pub resumed_at: BTreeMap<Node, Instant>,
-    /// The files that have ever had a writable mapping.
-    pub mapped_for_writing: BTreeSet<Ino>,
-    /// The files whose last write was made while another node had unsaved writes, which may be saved after it.
-    pub written_concurrently: BTreeSet<Ino>,
+    /// When each node was last paused while its kernel was up to date.
+    pub paused_at: BTreeMap<Node, Instant>,
+    /// The files with stores that may have been written since a program last set the modification time, and when the
+    /// last such store was made.
+    pub stored_since: BTreeMap<Ino, Time>,
+    /// The files whose last write was made while another node had unsaved writes, which may be saved after it, and
+    /// when the earliest of those was made.
+    pub written_concurrently_since: BTreeMap<Ino, Time>,
+    /// When the call in progress began.
+    call_began: Time,
 }
 
 /// What one program holds.
@@ -53,6 +60,7 @@ pub struct Descriptor {
     pub flags: OFlags,
     /// What has been written through it since it was last saved.
     pub unsaved: Vec<Range<u64>>,
+    last_written_at: Time,
     /// The kinds of lock that it may hold.
     pub locks: BTreeSet<LockFamily>,
     /// Whether its position was last set by an append.
@@ -77,8 +85,10 @@ impl State {
             unlinked_at: BTreeMap::new(),
             closed_locked_at: BTreeMap::new(),
             resumed_at: BTreeMap::new(),
-            mapped_for_writing: BTreeSet::new(),
-            written_concurrently: BTreeSet::new(),
+            paused_at: BTreeMap::new(),
+            stored_since: BTreeMap::new(),
+            written_concurrently_since: BTreeMap::new(),
+            call_began: compare::now(),
         }
     }
 
@@ -138,8 +148,14 @@ impl State {
         named.chain(held).chain(mapped).chain(cwd).collect()
     }
 
+    pub fn has_unsaved_stores(&self, ino: Ino) -> bool {
+        let mut mappings = self.programs.values().flat_map(|holdings| holdings.mappings.values());
+        mappings.any(|mapping| mapping.inode.ino == ino && mapping.has_unsaved_stores)
+    }
+
     /// Notes a call that is about to be made.
     pub fn begin(&mut self, program: Program, call: &Call) {
+        self.call_began = compare::now();
         if let Call::Unlink(at) | Call::RemoveDirectory(at) | Call::Rename { to: at, .. } = call
             && let Some(victim) = self.resolve(program, at, false)
         {
@@ -177,9 +193,6 @@ impl State {
                 let descriptor = holdings.descriptor(fd);
                 descriptor.was_mapped = true;
                 let inode = descriptor.inode.duplicate()?;
-                if sharing == Sharing::SharedWritable {
-                    self.mapped_for_writing.insert(inode.ino);
-                }
                 holdings
                     .mappings
                     .insert(map, Mapping { inode, offset, len, sharing, has_unsaved_stores: false });
@@ -187,13 +200,23 @@ impl State {
             (Call::Store { map, .. } | Call::SyncMap(map), _) => {
                 let is_store = matches!(call, Call::Store { .. });
                 holdings.mappings.entry(*map).and_modify(|mapping| mapping.has_unsaved_stores = is_store);
+                self.stored_since
+                    .extend(subjects.iter().filter(|_| is_store).map(|&ino| (ino, self.call_began)));
+            }
+            (Call::SetTimes { modified: NewTime::At { .. } | NewTime::Now, .. }, _) => {
+                for ino in subjects {
+                    self.written_concurrently_since.remove(ino);
+                    if !self.has_unsaved_stores(*ino) {
+                        self.stored_since.remove(ino);
+                    }
+                }
             }
             (Call::Unmap(map), _) => drop(holdings.mappings.remove(map)),
             (
                 &Call::Write { fd, offset, .. } | &Call::Copy { to: fd, to_offset: offset, .. },
                 &Answer::Number(len),
             ) => {
-                holdings.descriptor(fd).wrote(offset, len);
+                holdings.descriptor(fd).wrote(offset, len, self.call_began);
                 let (node, ino) = (holdings.node, holdings.descriptor(fd).inode.ino);
                 if len > 0 {
                     self.written(node, ino);
@@ -233,10 +256,11 @@ impl State {
 
     fn written(&mut self, node: Node, ino: Ino) {
         let others = self.programs.values().filter(|holdings| holdings.node != node);
-        let mut descriptors = others.flat_map(|holdings| holdings.descriptors.values());
-        match descriptors.any(|descriptor| descriptor.inode.ino == ino && !descriptor.unsaved.is_empty()) {
-            true => self.written_concurrently.insert(ino),
-            false => self.written_concurrently.remove(&ino),
+        let descriptors = others.flat_map(|holdings| holdings.descriptors.values());
+        let unsaved = descriptors.filter(|it| it.inode.ino == ino && !it.unsaved.is_empty());
+        match unsaved.map(|descriptor| descriptor.last_written_at.0).min() {
+            Some(earliest) => self.written_concurrently_since.insert(ino, Time(earliest)),
+            None => self.written_concurrently_since.remove(&ino),
         };
     }
 
@@ -263,7 +287,15 @@ impl Holdings {
 impl Descriptor {
     fn new(inode: Inode, flags: OFlags) -> Descriptor {
         let (unsaved, locks) = (Vec::new(), BTreeSet::new());
-        Descriptor { inode, flags, unsaved, locks, has_appended: false, was_mapped: false }
+        Descriptor {
+            inode,
+            flags,
+            unsaved,
+            last_written_at: Time(0),
+            locks,
+            has_appended: false,
+            was_mapped: false,
+        }
     }
 
     pub fn is_path_only(&self) -> bool {
@@ -283,9 +315,10 @@ impl Descriptor {
         offset.filter(|_| !self.flags.contains(OFlags::APPEND)).map_or(WHOLE_FILE, |start| start..start + len)
     }
 
-    fn wrote(&mut self, offset: Option<u64>, len: u64) {
+    fn wrote(&mut self, offset: Option<u64>, len: u64, at: Time) {
         self.has_appended |= offset.is_none() && self.flags.contains(OFlags::APPEND);
         if len > 0 && !self.flags.intersects(OFlags::SYNC) {
+            self.last_written_at = at;
             self.unsaved.push(self.range_written(offset, len));
         }
     }

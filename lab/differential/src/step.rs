@@ -325,6 +325,12 @@ impl Call {
     }
 
     /// The descriptors that must be open for the call.
+    /// Whether the call takes a path and changes nothing.
+    pub(crate) fn only_looks(&self) -> bool {
+        use Call::*;
+        matches!(self, Stat { .. } | Access { .. } | ReadLink(_) | GetXattr { .. } | ListXattrs(_))
+    }
+
     pub(crate) fn descriptors(&self) -> Vec<Fd> {
         match *self {
             Call::Copy { from, to, .. } => vec![from, to],
@@ -382,6 +388,12 @@ impl Location {
 
     pub(crate) fn path(path: impl Into<String>) -> Location {
         Location { base: None, path: path.into() }
+    }
+
+    /// The directory in which the path's last name is.
+    pub(crate) fn directory(&self) -> Location {
+        let before_last_name = self.path.trim_end_matches('/').trim_end_matches(|letter| letter != '/');
+        Location { base: self.base, path: format!("{before_last_name}.") }
     }
 
     /// The descriptor, if the location is the descriptor itself.
