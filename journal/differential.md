@@ -74,7 +74,7 @@ The longest run so far had `--calls 10000` and seeds from 0: 198 seeds passed, w
 failed. Two were the sticky bit and one a rename between two links of a file; these were mended after that run, and their traces pass. One was the
 removed parent. Seed 190 is open: `link` gave `EPERM` where the oracle succeeded.
 
-One more failure is open. A node was paused for 2.7 s, went on under its old lease, and took a lock. The council ended that lease 1.9 s later, so a
+One more failure has since been cured ([resumed-leases.md](resumed-leases.md)). A node was paused for 2.7 s, went on under its old lease, and took a lock. The council ended that lease 1.9 s later, so a
 read under the new lock gave `EIO`. We saw it once, on an overloaded host, with `--seed 2027 --calls 10000 --longest-idle 15 --pause-rate 3`.
 
 ## Three failures of a later long run
@@ -98,7 +98,19 @@ These cases are left, all reasoned and not tried:
 
 After these cures, 23 of 24 new seeds passed (`--seed 20000 --calls 4000 --longest-idle 2 --pause-rate 10`). Seed 20020 is open: one node showed a directory's
 old size 2.1 s after a change. Another node had been paused just after that change, so this looks like the known lag when a manager stops before it has
-told the holders. We did not confirm that the paused node was the manager.
+told the holders. We did not confirm that the paused node was the manager. That lag has since been cured ([directory-times.md](directory-times.md)).
+
+## Allowances that were too wide
+| Allowance | What passes now |
+|---|---|
+| `..` into a removed parent | Every such call is made. `ESTALE` passes only if the path begins by climbing into a directory that was removed over a second ago. |
+| Times after stores to a mapping | They go unchecked only while the node itself has unsaved stores. After that the modification time may be no earlier than the last store, until a program sets it. |
+| Times after concurrent writes | They may be no earlier than the earliest of those writes, until a program sets them or writes alone. |
+| `getcwd` after a pause | Only a path whose every step was right at some time since the pause is asked for again, or the placeholder of a removed directory. |
+| Another error in a removed directory | It is a listed difference. The oracle is asked whether the caller really lacks the rights. |
+
+The planted bug `kernel-keeps-rights` had come to be missed. The kernel keeps only attributes that have been quiet for 250 ms, and only for 50 ms, and random calls seldom changed those.
+Every run now ends by changing the modes of four files that another node keeps looking at. Five of the first eight seeds catch the bug. The calls before that are unchanged for every seed.
 
 ## What it does not cover
 Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (they are released first), FIFOs, running programs, stores to

@@ -14,6 +14,7 @@ use rustix::fs::{FileType, OFlags};
 
 use crate::answer::Ino;
 use crate::identity::Identity;
+use crate::oracle::Name;
 use crate::state::State;
 use crate::step::{Call, Fd, Location, MOUNTS, Node, Octal, OpenFlags, Program, Step};
 use profile::Profile;
@@ -40,6 +41,10 @@ const LAPSE_MILLIS: Range<u64> = 2_500..4_000;
 const RECOVERY_MILLIS: Range<u64> = 300..2_000;
 /// How many steps are made while a node is paused, and then mostly on that node.
 const PAUSE_STEPS: Range<u32> = 5..60;
+/// Long enough for the kernel to be allowed to keep attributes again after a change.
+const QUIET_MILLIS: Range<u64> = 300..400;
+const MODES_CHANGED_IN_USE: usize = 4;
+const LOOKS_BEFORE_CHANGE: usize = 10;
 
 /// What to generate. The same workload always gives the same steps.
 #[derive(Clone, Copy)]
@@ -181,6 +186,27 @@ impl Generator {
                     [stat, xattrs, Call::Open { fd, at, flags, mode: Octal(0) }, contents, Call::Close(fd)];
                 self.queue.extend(calls.map(|call| Step::Call(program, call)));
             }
+        }
+        self.change_modes_in_use(state);
+    }
+
+    /// The kernel keeps only attributes that have been quiet and are asked for again and again, and only for a moment.
+    /// Random calls seldom change those, so every run ends by doing that on purpose.
+    fn change_modes_in_use(&mut self, state: &State) {
+        let can_be_opened = |name: &&Name| matches!(name.kind, FileType::Directory | FileType::RegularFile);
+        let names =
+            self.rng.choose_multiple(state.oracle.names.iter().filter(can_be_opened), MODES_CHANGED_IN_USE);
+        self.idle(QUIET_MILLIS);
+        for Name { path, .. } in names {
+            let (fd, at, node) = (Fd(0), Location::path(path), self.rng.u8(..MOUNTS));
+            let (watcher, changer) = (Program(node), Program((node + 1) % MOUNTS));
+            let open =
+                Call::Open { fd, at: at.clone(), flags: OpenFlags::new(OFlags::RDONLY), mode: Octal(0) };
+            let look = Step::Call(watcher, Call::Stat { at: Location::of(fd), follow: true });
+            let change = Step::Call(changer, Call::ChangeMode { at, mode: Octal(self.rng.u32(..=0o777)) });
+            self.queue.push_back(Step::Call(watcher, open));
+            self.queue.extend(std::iter::repeat_n(look.clone(), LOOKS_BEFORE_CHANGE));
+            self.queue.extend([change, look, Step::Call(watcher, Call::Close(fd))]);
         }
     }
 
