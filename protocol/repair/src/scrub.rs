@@ -3,6 +3,7 @@
 //! A pass takes days, and a workstation may be switched off every night. So the scrub keeps its position in a
 //! small file, and goes on from there at the next start. The position is only a hint: the scrub goes round in a
 //! circle, so any starting point is right, and a file that cannot be read or written costs only repeated work.
+//! Each pass ends with the store's tables, which a start reads anyway.
 
 use std::io;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use crate::Repair;
 
 /// A small store is read more often than its period asks, since that costs next to nothing.
 const PAUSE_MAX: Duration = Duration::from_secs(30);
+/// The tables of a store of 2 TiB then take under half an hour, at about 1 MB/s.
+const TABLE_PAUSE: Duration = Duration::from_millis(100);
 const POSITION_FILE: &str = "scrub-position";
 /// Room for any encoded position. The file always has this size, so saving it needs no new space.
 const POSITION_FILE_BYTES: usize = 64;
@@ -52,6 +55,10 @@ impl Repair {
                 }
             }
             position = None;
+            for table in 0..store.table_count() {
+                store.scrub_table(table).await;
+                host.sleep(TABLE_PAUSE).await;
+            }
         }
     }
 

@@ -23,11 +23,12 @@ impl Repair {
         let (view, host) = (&self.0.view, self.0.view.host());
         // The slots of each group that was last found to have no strays here.
         let mut tidy = BTreeMap::new();
-        let missing = Missing::new(&self.0.view, 0);
+        // Fragments count as missing from when they are handed in until the next round has ended.
+        let mut _last_round;
         loop {
             let changed = view.map_changed().notified();
             host.sleep(GRACE).await;
-            let mut is_all_tidy = true;
+            let (mut is_all_tidy, missing) = (true, Missing::new(view, 0));
             for id in self.0.store.groups() {
                 let group = view.map().group(id).cloned();
                 if tidy.get(&id) == Some(&group) {
@@ -38,8 +39,8 @@ impl Repair {
                     false => is_all_tidy = false,
                 }
             }
+            _last_round = missing;
             if is_all_tidy {
-                missing.set(0);
                 changed.await;
             } else {
                 host.sleep(RETRY_PAUSE).await;
@@ -83,9 +84,9 @@ impl Repair {
         view.host().meters().add("repair_strays_dropped", strays.len() as u64);
         store.delete(strays).await;
 
-        if !lacking.is_empty() {
-            missing.set(lacking.len() as u64);
-        }
+        // A damaged copy cannot be handed in. Its owner rebuilds the fragment, or the manager records the loss.
+        let on_their_way = lacking.iter().filter(|&&fragment| !store.has_failed_a_read(fragment)).count();
+        missing.set(missing.get() + on_their_way as u64);
         lacking.iter().for_each(|&fragment| self.0.unclaimed.borrow()(fragment));
         for &fragment in &lacking {
             store.pay_for_upkeep(fragment.bytes()).await;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use larkfs_base::{MIB, Rope};
 use larkfs_host::disk::{self, File};
-use larkfs_host::{Lane, Signal};
+use larkfs_host::{Budget, Lane, Signal};
 use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 
 use crate::format::{self, EMPTY_CELL, Entry};
@@ -40,12 +40,24 @@ pub enum Change {
 
 type Answer = oneshot::Sender<Result<(), PutError>>;
 
-#[derive(Default)]
 pub struct Queue {
     waiting: RefCell<VecDeque<(Change, Answer)>>,
     /// The footprint of the puts that wait.
     bytes: Cell<u64>,
     grew: Signal,
+    /// Held by whoever writes cells: a batch, or the mending of a table.
+    pub turn: Budget,
+}
+
+impl Default for Queue {
+    fn default() -> Queue {
+        Queue {
+            waiting: RefCell::default(),
+            bytes: Cell::new(0),
+            grew: Signal::default(),
+            turn: Budget::new(1),
+        }
+    }
 }
 
 /// What a batch does to the file, in this order.
@@ -147,6 +159,7 @@ impl Store {
             let has_work =
                 || !queue.waiting.borrow().is_empty() || !erasures.is_empty() || self.is_too_warm();
             queue.grew.wait_until(has_work).await;
+            let turn = queue.turn.take(1).await;
             let (writes, answers) = self.plan(batch, std::mem::take(&mut erasures));
             let (file, disk) = (self.0.file.clone(), host.machine().disk());
             let perform = move || (writes.perform(&*file), disk.space(), writes);
@@ -155,6 +168,7 @@ impl Store {
             host.meters().observe("store_batch_time", host.now() - began);
 
             erasures = self.settle(writes, outcome.is_ok());
+            drop(turn);
             if let Ok(disk_space) = disk_space {
                 self.0.room.note_disk(disk_space, &self.0.index.borrow());
             }

@@ -34,6 +34,11 @@ impl Damage {
 }
 
 impl Store {
+    /// Whether a read of the fragment has failed, and the fragment has been neither verified nor replaced since.
+    pub fn has_failed_a_read(&self, fragment: Fragment) -> bool {
+        self.0.damage.includes(fragment)
+    }
+
     pub(crate) async fn holdings(self, Holds { fragments, depth }: Holds) -> Holdings {
         let mut held = Vec::new();
         for fragment in fragments.into_iter().filter(|&fragment| self.has(fragment)) {

@@ -23,6 +23,8 @@ pub const VERSION: u32 = 1;
 
 pub const ZONE_BYTES: u64 = 128 * MIB as u64;
 pub const TABLE_BYTES: usize = 128 * KIB;
+/// The unit in which a disk fails to read.
+pub const SECTOR_BYTES: usize = 4096;
 pub const CELL_BYTES: usize = 128;
 pub const CELLS_PER_ZONE: u32 = (TABLE_BYTES / CELL_BYTES) as u32;
 
@@ -65,6 +67,10 @@ pub fn encode_cell(value: &impl Serialize) -> Cell {
     let checksum = crc32c(&cell[CHECKSUM_BYTES..]);
     cell[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
     cell
+}
+
+pub fn label_cell() -> Cell {
+    encode_cell(&Label { magic: MAGIC, version: VERSION })
 }
 
 /// `None` if it is empty or damaged.

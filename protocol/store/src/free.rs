@@ -16,6 +16,10 @@ impl FreeRanges {
         self.bytes
     }
 
+    pub fn contains(&self, point: u64) -> bool {
+        self.ends.range(..=point).next_back().is_some_and(|(_, &end)| point < end)
+    }
+
     pub fn add(&mut self, mut range: Range<u64>) {
         if range.is_empty() {
             return;

@@ -136,6 +136,21 @@ impl Index {
         page
     }
 
+    /// At most `limit` fragments of any group, each with its place.
+    pub fn places(&self, after: Option<Fragment>, limit: usize) -> Vec<(Fragment, Place)> {
+        let start = after.map_or(Bound::Unbounded, |fragment| Bound::Excluded(Key::of(fragment)));
+        let page = self.fragments.range((start, Bound::Unbounded)).take(limit);
+        page.map(|(&key, stored)| (stored.fragment(key), stored.claim(key).place)).collect()
+    }
+
+    pub fn zones(&self) -> u32 {
+        self.zones
+    }
+
+    pub fn is_cell_free(&self, cell: u32) -> bool {
+        self.free_cells.contains(cell.into())
+    }
+
     pub fn groups(&self) -> Vec<GroupId> {
         let first_from = |group: u32| {
             let mut rest = self.fragments.range(Key(GroupId(group), SegmentId::default(), 0)..);

@@ -13,6 +13,7 @@
 //! | `pace` | the limit on the rate of upkeep |
 //! | `remind` | telling a slot's owner of a fragment that it may lack |
 //! | `damage` | which blocks of a fragment are bad |
+//! | `tables` | checking and mending the tables of cells |
 //! | `census` | asking every store before a segment is called lost |
 
 mod calls;
@@ -29,6 +30,7 @@ mod remind;
 mod room;
 mod sample;
 mod serve;
+mod tables;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

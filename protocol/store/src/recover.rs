@@ -10,11 +10,11 @@ use std::sync::Arc;
 use larkfs_host::disk::{Disk, File, read_with_retries};
 use larkfs_stripe::BLOCK_BYTES;
 
-use crate::format::{self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, TABLE_BYTES, ZONE_BYTES};
+use crate::format::{
+    self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, SECTOR_BYTES, TABLE_BYTES, ZONE_BYTES,
+};
 use crate::index::{Index, Place};
 
-/// The unit in which a disk fails to read.
-const SECTOR_BYTES: usize = 4096;
 /// With more in its tables the whole disk is failing, and the store is left as it is.
 const BAD_SECTORS_MAX: usize = 16;
 
@@ -62,8 +62,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     }
     // A missing or damaged label is written anew: every entry and block vouches for itself.
     if label.is_none_or(|label| label.magic != format::MAGIC) {
-        let label = Label { magic: format::MAGIC, version: format::VERSION };
-        file.write_at(0, &[&format::encode_cell(&label)])?;
+        file.write_at(0, &[&format::label_cell()])?;
     }
 
     // Newest first: where two entries disagree, the older one's erasure was lost.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkfs_base::{KIB, MIB, Segment};
 use larkfs_host::Class;
-use larkfs_map::Garbage;
+use larkfs_map::{Garbage, Slot};
 use larkfs_repair::fetch;
 use larkfs_stripe::Fragment;
 
@@ -100,6 +100,29 @@ fn a_lost_node_hands_in_the_only_copy_after_its_slot_was_called_filled() {
     assert_eq!(rig.nodes[1].store.space().used_bytes, 0);
 }
 
+/// Found by the simulator: after a loss was accepted, status went on counting such a copy as being rebuilt.
+#[test]
+fn a_copy_that_can_never_be_handed_in_does_not_count_as_being_rebuilt() {
+    for is_damaged in [true, false] {
+        let mut rig = Rig::roomy(3, 3);
+        rig.save(KIB);
+        rig.run_for(seconds(1));
+        (1..=3).for_each(|lost| rig.switch_off(lost));
+        (1..=3).for_each(|lost| rig.move_slot(lost, lost + 3));
+        rig.edit(|map| map.groups[0].slots.iter_mut().for_each(|slot| slot.previous = None));
+        rig.switch_on(1);
+        if is_damaged {
+            let file = rig.nodes[1].computer.disk().mount().open("fragments").unwrap();
+            file.write_at(128 * KIB as u64, &[b"rotten"]).unwrap();
+        } else {
+            rig.run_for(seconds(2));
+            rig.edit(|map| map.groups[0].slots[0].node = Slot::NOBODY);
+        }
+        rig.run_for(seconds(30));
+        assert_eq!(rig.nodes[1].view.report().fragments_missing, 0);
+    }
+}
+
 /// Found by the simulator with tiny bounds: only the next two owners were told, and the cluster said "ok".
 #[test]
 fn a_fragment_that_is_handed_in_sends_back_to_work_all_who_had_given_up() {
@@ -156,6 +179,31 @@ fn the_scrub_mends_a_bit_flipped_in_every_fragment_of_a_stripe() {
     assert_eq!(rig.sound_fragments(segment), 0);
     rig.run_for(seconds(60));
     rig.assert_whole(&[segment]);
+}
+
+/// Found by the simulator: the damage showed only at the next start, when two other nodes were down.
+#[test]
+fn the_scrub_mends_the_tables_that_only_a_start_would_read() {
+    let mut rig = Rig::roomy(3, 0);
+    let mut segments: Vec<Segment> = (0..80).map(|_| rig.save(KIB)).collect();
+    rig.run_for(seconds(1));
+    let disk = |index: usize| rig.nodes[index].computer.disk();
+    [0, 4 * KIB as u64].into_iter().for_each(|offset| disk(1).spoil_sector("fragments", offset));
+    for (index, damage) in [(2, &b"rotten"[..]), (3, &[0; 512])] {
+        let file = disk(index).mount().open("fragments").unwrap();
+        file.write_at(512, &[damage]).unwrap();
+        file.sync().unwrap();
+    }
+    for _ in 0..130 {
+        segments.push(rig.save(KIB));
+        rig.run_for(seconds(10));
+    }
+    (1..=3).for_each(|index| rig.switch_off(index));
+    for index in 1..=3 {
+        rig.switch_on(index);
+        assert!(segments.iter().all(|&segment| rig.sound_fragments(segment) == 1), "node {index}");
+        rig.switch_off(index);
+    }
 }
 
 #[test]
