@@ -29,9 +29,8 @@ Rot is judged block by block. Three fragments that are damaged in different bloc
 
 ## Stand-ins
 A wiped disk and an unmounted one look the same, so both give `lost` and `EIO`, and both heal if the disk returns. Two stand-ins may take duties
-at once, since parity covers their vanishing, and a cluster of three needs them. Any more wait for five minutes, and for as long as anything
-is missing. We did not find a rule that is safe for ever: a stand-in that is never trusted is a machine that never serves. Treating all stand-ins as one
-zone would be, but after a fleet has been re-imaged that zone would be the whole fleet.
+at once, since parity covers their vanishing, and a cluster of three needs them. Any more wait for the real disks or for an operator
+([stand-ins.md](stand-ins.md)).
 
 ## Accepting a loss
 Files are neither deleted nor filled with zeroes: a read must never return wrong bytes, and the rest of a damaged file may be worth having. The cleaner

@@ -87,6 +87,7 @@ pub enum Command {
     Fsck(Via),
     /// Name the files that have lost data. With --yes, accept the loss, so that the cluster carries on.
     ///
+    /// Machines that have come up with empty disks, and are held back, are then given duties.
     /// No file is deleted or changed: a read of a lost part goes on failing. Exits with 0 if nothing
     /// is lost or the loss is accepted, with 2 if a loss has yet to be accepted, and with 3 on an error.
     AcceptLoss {

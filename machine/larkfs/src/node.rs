@@ -4,6 +4,7 @@
 //! operator's command, or news from the node.
 
 mod answers;
+mod fstab;
 mod inbox;
 mod readiness;
 mod site;

@@ -178,8 +178,20 @@ impl Health {
         }
         if !progress.held_back.is_empty() {
             let nodes = names(map, &progress.held_back);
-            let reason = "get no duties yet, in case their old disks were only not mounted";
-            health.concerns.push(format!("machines that have come up with empty disks {reason}: {nodes}"));
+            health.concerns.push(format!(
+                "machines that have come up with empty disks get no duties yet, in case their old disks were only \
+                 not mounted: {nodes}. Mount those, or if they are gone, run `larkfs accept-loss --yes`"
+            ));
+        }
+        let left_behind: Vec<NodeId> =
+            map.members.keys().copied().filter(|&node| map.is_abandoned_stand_in(node)).collect();
+        if health.verdict >= Verdict::Unavailable && !left_behind.is_empty() {
+            health.concerns.push(format!(
+                "machines have gone back to earlier disks: {}. What was saved meanwhile is in the data directories \
+                 that they used then, perhaps hidden under the disks' mount points: start a node on each of those, \
+                 on another port or machine",
+                names(map, &left_behind)
+            ));
         }
         if progress.verification.accepted > 0 {
             let advice = "`larkfs fsck` names them, to be deleted or restored from a backup";

@@ -218,11 +218,15 @@ impl ClusterMap {
         self.is_expected(node) && !self.is_up(node)
     }
 
-    /// Whether some forgotten node has not come back. A stand-in does not count once its machine is up with the
-    /// disk that it had before, whose node has a lower number.
+    /// Whether some forgotten node has not come back, other than an abandoned stand-in.
     pub fn has_missing_disks(&self) -> bool {
-        self.members.iter().filter(|(_, member)| member.is_forgotten).any(|(&node, gone)| {
-            !self.members.range(..node).any(|(_, other)| other.is_up() && other.machine() == gone.machine())
+        self.members.iter().any(|(&node, member)| member.is_forgotten && !self.is_abandoned_stand_in(node))
+    }
+
+    /// Whether the node is forgotten, and its machine is up with a disk that it had before, whose node has a lower number.
+    pub fn is_abandoned_stand_in(&self, node: NodeId) -> bool {
+        self.members.get(&node).filter(|member| member.is_forgotten).is_some_and(|gone| {
+            self.members.range(..node).any(|(_, other)| other.is_up() && other.machine() == gone.machine())
         })
     }
 

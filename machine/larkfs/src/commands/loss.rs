@@ -41,7 +41,7 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
     // The check itself may have met a loss that nobody knew of.
     let mut status: Status = via.ask(Request::Status)?;
     let is_harmed = |status: &Status| matches!(status.health, Verdict::Lost | Verdict::Unavailable);
-    let accepted = is_confirmed && is_harmed(&status);
+    let accepted = is_confirmed && (is_harmed(&status) || has_waiting_stand_in(via, &nodes)?);
     if accepted {
         via.ask::<()>(Request::Petition(Petition::WriteOff(nodes.iter().map(|node| node.id).collect())))?;
         files = accept_and_name_files(via);
@@ -70,6 +70,13 @@ fn nodes_to_write_off(via: &Via, gone: &[String]) -> Result<Vec<NodeSummary>> {
     let mut nodes = members::survey(via)?;
     nodes.retain(|node| node.forgotten || named.contains(&node.id));
     Ok(nodes)
+}
+
+/// Whether the machine of one of the `old` nodes is up with another disk, which has been given no duties.
+fn has_waiting_stand_in(via: &Via, old: &[NodeSummary]) -> Result<bool> {
+    let replaces_old =
+        |new: &NodeSummary| old.iter().any(|old| (old.address, &old.name) == (new.address, &new.name));
+    Ok(members::survey(via)?.iter().any(|node| !node.forgotten && node.slots == 0 && replaces_old(node)))
 }
 
 fn unreadable_files(via: &Via) -> Result<Vec<Finding>> {
@@ -128,6 +135,7 @@ fn describe(report: &Report) -> String {
             "nothing was changed. If a missing disk still exists, start its node, and its data comes back.\n\
              Otherwise run this again with --yes, and name with --gone any node that is down for good"
         }
+        (true, false) if report.files.is_empty() && report.error.is_none() => "no file needs those disks",
         (true, false) => "the loss is accepted. Delete those files, or restore them from a backup",
         (true, true) => {
             "the loss so far is accepted, but some files still wait. Start the nodes that are down, or name them with --gone"

@@ -10,6 +10,7 @@ use larkfs_net::{Keys, Network, Threads};
 use larkfs_node::Config;
 use larkfs_runtime::DataDirectory;
 
+use super::fstab;
 use crate::control::Listener;
 use crate::options::NodeOptions;
 use crate::{address, key_file};
@@ -29,6 +30,7 @@ pub struct Site {
 impl Site {
     pub fn claim(options: &NodeOptions) -> Result<Site> {
         let keys = key_file::read(&options.key_file)?;
+        fstab::ensure_disk_is_mounted(&options.data)?;
         let shown = options.data.display();
         let disk = DataDirectory::open(&options.data)
             .with_context(|| format!("cannot use the data directory {shown}"))?;

@@ -139,7 +139,6 @@ impl Chair {
                 let plans = self.plans.borrow();
                 plans.finished_at == Some(self.local.atlas.version())
                     && plans.away_since.is_empty()
-                    && plans.stand_ins.kept.is_empty()
                     && self.local.view.map().readability == Readability::Readable
             };
             while host
@@ -174,7 +173,7 @@ impl Chair {
         let behind = self.local.seat.stores_behind.take();
         suspect_groups(draft, |_, _, group| behind.iter().any(|&node| groups::involves(group, node)));
         plans.readability.follow(draft, progress.verification, now);
-        plans.stand_ins.review(draft, now);
+        plans.stand_ins.review(draft);
         let is_anyone_joining = welcome(draft, &self.local.seat.reports(), &plans.stand_ins.held_back);
         if is_anyone_joining {
             plans.note_join(now);

@@ -2,25 +2,19 @@
 //!
 //! The old disk may have been wiped, or merely not mounted. So nobody waits for the old node, but the map keeps it for
 //! as long as it may be needed. The new node is its *stand-in*. If the machines go back to their real disks, all their
-//! stand-ins vanish at once. So where there are more stand-ins than there is parity, they get no duties for a while,
-//! nor for as long as any data is missing.
+//! stand-ins vanish at once. So where there are more stand-ins than there is parity, they get no duties until the real
+//! disks are back or an operator has written those off. No length of time shows that a disk will stay away.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use larkfs_base::{Instant, NodeId, PARITY_FRAGMENTS};
-use larkfs_map::{ClusterMap, LeaseState, Member, Readability, Standing};
+use larkfs_base::{NodeId, PARITY_FRAGMENTS};
+use larkfs_map::{ClusterMap, LeaseState, Member, Standing};
 
 use crate::ledger::Draft;
-
-/// How long many machines that have changed disks together are given to change back, even if nothing is missing.
-const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The chair's view of the machines whose disks have changed.
 #[derive(Default)]
 pub struct StandIns {
-    /// Since when there have been more stand-ins than there is parity.
-    many_since: Option<Instant>,
     /// The old nodes that must stay in the map, so that their stand-ins are still known as such.
     pub kept: BTreeSet<NodeId>,
     /// The stand-ins that must not be given duties yet.
@@ -28,7 +22,7 @@ pub struct StandIns {
 }
 
 impl StandIns {
-    pub fn review(&mut self, draft: &Draft, now: Instant) {
+    pub fn review(&mut self, draft: &Draft) {
         let map = draft.map();
         // A node with a lower number than the one that it displaces is the real disk, which has come back.
         let stand_in_for = |(&old, member): (&NodeId, &Member)| {
@@ -44,12 +38,7 @@ impl StandIns {
         let stand_ins: BTreeSet<NodeId> = pairs.values().copied().collect();
 
         // Machines change back one after another, so the hold outlasts the first of them.
-        let is_in_doubt =
-            map.readability != Readability::Readable || !map.shards.iter().all(|it| map.has_quorum(it));
-        let are_many =
-            stand_ins.len() > PARITY_FRAGMENTS || self.many_since.is_some() && !stand_ins.is_empty();
-        self.many_since = are_many.then(|| self.many_since.unwrap_or(now));
-        let is_holding = self.many_since.is_some_and(|since| now - since < PATIENCE || is_in_doubt);
+        let is_holding = stand_ins.len() > PARITY_FRAGMENTS || !self.kept.is_empty();
 
         self.kept = pairs.into_keys().filter(|_| is_holding).collect();
         let must_wait = |node: &NodeId| is_holding && map.members[node].standing == Standing::Joining;

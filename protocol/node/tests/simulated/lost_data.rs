@@ -30,6 +30,14 @@ impl Project {
         project
     }
 
+    fn save_more(&mut self, prefix: &str) {
+        for (number, len) in mixed_sizes().into_iter().enumerate() {
+            let name = format!("{prefix} {number}");
+            self.write(number % self.studio.computers.len(), &name, len);
+            self.files.push((name, len));
+        }
+    }
+
     fn write(&self, index: usize, name: &str, len: usize) {
         let (client, name) = (self.studio.node(index).client(), name.to_owned());
         self.studio.finish(self.studio.computers[index].spawn(async move {
@@ -222,6 +230,70 @@ fn machines_that_boot_once_without_their_data_disks_lose_nothing() {
         project.assert_no_better_than(Verdict::Lost, 0, pause);
         project.put_disks_back(&machines, &disks);
         studio.wait_until_ok(0, seconds(90.0));
+        assert_eq!(project.failing_reads(), [].into());
+    }
+}
+
+/// No group and no shard has all three machines, so nothing is missing while their disks are away.
+fn three_unrelated_machines(project: &Project) -> Vec<usize> {
+    let (studio, map) = (&project.studio, project.studio.map(0));
+    let are_unrelated = |three: &&[usize]| {
+        let ids = || three.iter().map(|&index| studio.id(index));
+        !map.shards.iter().any(|shard| ids().all(|node| shards::involves(shard, node)))
+            && !map.groups.iter().any(|group| ids().all(|node| group.may_depend_on(node)))
+    };
+    project.bystanders(usize::MAX).windows(3).find(are_unrelated).unwrap().into()
+}
+
+#[test]
+fn stand_ins_that_came_together_get_no_duties_until_the_old_disks_are_back_or_written_off() {
+    for do_disks_return in [true, false] {
+        let mut project = Project::save(14, 30, &mixed_sizes());
+        let machines = three_unrelated_machines(&project);
+        let disks = project.swap_disks(&machines);
+        project.studio.run_for(seconds(400.0));
+        project.save_more("meanwhile");
+        let status = project.studio.status(0);
+        assert_eq!(status.health, Verdict::Ok, "{status:#?}");
+        assert!(status.concerns.iter().any(|it| it.contains("no duties")), "{status:#?}");
+
+        match do_disks_return {
+            true => project.put_disks_back(&machines, &disks),
+            false => project.accept_loss(Vec::new()),
+        }
+        project.studio.run_for(seconds(10.0));
+        project.studio.wait_until_ok(0, seconds(90.0));
+        assert!(project.studio.map(0).members.values().all(|member| member.standing == Standing::Serving));
+        assert_eq!(project.failing_reads(), [].into());
+    }
+}
+
+/// One disk at a time cannot be told from a new image, so these stand-ins do get duties.
+#[test]
+fn what_was_saved_to_stand_ins_that_are_abandoned_together_returns_with_their_directories() {
+    for (seed, nodes) in [(15, 9), (16, 13)] {
+        let mut project = Project::save(seed, nodes, &mixed_sizes());
+        let machines = project.bystanders(3);
+        let swap_one = |&index: &usize| {
+            let disk = project.swap_disks(&[index]).remove(0);
+            project.studio.run_for(seconds(5.0));
+            project.studio.wait_until_ok(0, seconds(90.0));
+            disk
+        };
+        let disks: Vec<DiskImage> = machines.iter().map(swap_one).collect();
+        project.save_more("meanwhile");
+        machines.iter().for_each(|&index| project.studio.stop(index));
+        let hidden: Vec<DiskImage> =
+            machines.iter().map(|&index| project.studio.computers[index].disk().copy()).collect();
+        project.put_disks_back(&machines, &disks);
+        project.await_lost();
+        project.assert_no_better_than(Verdict::Lost, 0, 2.0 * LOST_AFTER.as_secs_f64());
+        let status = project.studio.status(0);
+        assert!(status.concerns.iter().any(|it| it.contains("gone back to earlier disks")), "{status:#?}");
+
+        let spares: Vec<usize> = hidden.iter().map(|_| project.studio.add_computer()).collect();
+        project.put_disks_back(&spares, &hidden);
+        project.studio.wait_until_ok(0, seconds(90.0));
         assert_eq!(project.failing_reads(), [].into());
     }
 }

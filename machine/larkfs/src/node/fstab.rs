@@ -1,0 +1,66 @@
+//! Refusing to start as a new node when the data directory is empty only because its disk is not mounted.
+//!
+//! The node would store the cluster's data in the bare mount point, and the real disk would hide that data as soon as
+//! it was mounted.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+
+pub fn ensure_disk_is_mounted(data: &Path) -> Result<()> {
+    let is_empty = fs::read_dir(data).map_or(true, |mut names| names.next().is_none());
+    if is_empty
+        && let (Ok(fstab), Ok(mounts)) =
+            (fs::read_to_string("/etc/fstab"), fs::read_to_string("/proc/self/mounts"))
+        && let Some(missing) = missing_mount(data, &fstab, &mounts)
+    {
+        bail!(
+            "the data directory {} is empty, and /etc/fstab lists a disk for {} that is not mounted: mount the \
+             disk, or take it out of /etc/fstab if it is gone for good",
+            data.display(),
+            missing.display()
+        );
+    }
+    Ok(())
+}
+
+/// A mount point at or above `data` that is in `fstab`, but not in `mounts`.
+fn missing_mount(data: &Path, fstab: &str, mounts: &str) -> Option<PathBuf> {
+    // The data directory itself may not exist yet.
+    let data = std::path::absolute(data).ok()?.ancestors().find_map(|path| path.canonicalize().ok())?;
+    let expected = mount_points(fstab).filter_map(|path| path.canonicalize().ok());
+    // The root is always mounted, but in a `chroot` the kernel may not list it.
+    let mut above_data = expected.filter(|path| data.starts_with(path) && path.parent().is_some());
+    above_data.find(|path| mount_points(mounts).all(|mounted| mounted != *path))
+}
+
+/// The second column of a table in the format of fstab(5).
+fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
+    let entries = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let columns = entries.filter_map(|line| line.split_whitespace().nth(1));
+    columns.map(|column| PathBuf::from(column.replace("\\040", " "))).filter(|path| path.is_absolute())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_listed_disk_above_the_data_directory_that_is_not_mounted_is_missed() {
+        let scratch = tempfile::tempdir().unwrap();
+        let root = scratch.path().canonicalize().unwrap();
+        let (disk, link) = (root.join("big disk"), root.join("link"));
+        fs::create_dir(&disk).unwrap();
+        std::os::unix::fs::symlink(&disk, &link).unwrap();
+        let entry = format!("UUID=1 {}/big\\040disk/ xfs nofail 0 2\n", root.display());
+        let fstab = format!("/dev/sda1 / ext4 defaults 0 1\n/dev/sda2 none swap sw 0 0\n{entry}");
+
+        for data in [disk.clone(), disk.join("larkfs/data"), link.join("data")] {
+            assert_eq!(missing_mount(&data, &fstab, ""), Some(disk.clone()));
+            assert_eq!(missing_mount(&data, &fstab, &entry), None);
+            assert_eq!(missing_mount(&data, &format!("#{entry}"), ""), None);
+        }
+        assert_eq!(missing_mount(&root.join("big disk 2"), &fstab, ""), None);
+    }
+}
