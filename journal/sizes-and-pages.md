@@ -18,7 +18,8 @@ clock whether it may have. Answers that would undo the inflation, or show it to 
 
 The price is paid by appenders. The kernel takes an append's offset from the inflated size. We recognise that offset and place the bytes at the end, but
 the descriptor's position is then near 2^63, and `ulimit -f` refuses the write. The guard could prevent that by holding the inode's lock, but it cannot
-reach an inode while the node is stopped. Leaving such files alone would have let copies of them stop short.
+reach an inode while the node is stopped. Leaving such files alone would have let copies of them stop short. The guard now opens them beforehand
+([guard-handles.md](guard-handles.md)).
 
 A dirty last page cannot be dropped without the node. Inflating its file would show the padding even if nobody had changed the file, so that file waits.
 
@@ -103,11 +104,10 @@ One run each, six nodes on eight cores of a busy host, a development build:
 The scenario is `many_files.py`. The guard's work at a lapse is still linear in the number of files, and has to fit between its deadline and the end of the
 lease. We have not looked for the number at which it no longer does.
 
-**A gap that remains.** Going round a fill leaves a thread stuck at each level of the split and at each page of the fill, and the guard stops splitting at 256
+**A gap that remained.** Going round a fill leaves a thread stuck at each level of the split and at each page of the fill, and the guard stops splitting at 256
 threads. With 4 programs waiting for fills on a paused node all was well. With 30 the splitting never ended, no file with pages was inflated, and a copy of
-an unrelated file stopped short. The guard now inflates each file as soon as that file's own pages are gone. But the files that have such fills can still
-keep their old size, and the pages behind the fill, until the node runs again (reasoned). So can any file, if over about 250 files have a fill or a dirty page.
-The cure is to learn where the fills are without spending threads, perhaps by letting the guard read the stopped node's requests.
+an unrelated file stopped short. The guard now inflates each file as soon as that file's own pages are gone. The files that have such fills were cured later
+([guard-handles.md](guard-handles.md)).
 
 ## A reader that was taken for a caller that clears pages
 The same check saw every read of one growing file hang on a node that had been paused twice. We first blamed the guard's threads, but the hang outlived that cure.

@@ -73,4 +73,29 @@ def many_unanswered_fills_do_not_let_a_copy_of_another_file_stop_short(a, b, *_)
         equal({len(fill.result()) for fill in fills}, {size})
 
 
+@scenario
+def pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale(a, b, *_):
+    size, count, dirty_pages = 400_000, 60, 600
+    for number in range(count):
+        (a / str(number)).write_bytes(b"1" * size)
+    (a / "dirty").write_bytes(b"1" * (2 * dirty_pages * mmap.PAGESIZE + 1))
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2 * count + 1) as pool:
+        files = [stack.enter_context(opened(b / str(number), "rb")) for number in range(count)]
+        equal({sent(file, size - 1) for file in files}, {b"1"})
+        dirty = stack.enter_context(opened(b / "dirty"))
+        map = stack.enter_context(mmap.mmap(dirty.fileno(), 0))
+        equal(map[-1:], b"1")
+        for page in range(dirty_pages):
+            map[2 * page * mmap.PAGESIZE] = ord("3")
+        ends = [(dirty, a / "dirty", len(map) - 1), *((file, a / str(number), size - 1) for number, file in enumerate(files))]
+        with down(1, by="pause"):
+            fills = [pool.submit(sent, file, 0) for file in files]
+            for _, path, last in ends:
+                save(path, b"22", last)
+            copies = [pool.submit(sent, file, last) for file, _, last in ends]
+            time.sleep(0.5)
+        equal([copy.result() for copy in copies], [b"22"] * len(ends))
+        equal({fill.result()[-2:] for fill in fills}, {b"22"})
+
+
 main()

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use larkfs_base::Ino;
 use larkfs_host::Host;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -132,6 +133,20 @@ pub(crate) fn is_being_killed(thread: u32) -> bool {
     let flags = |stat: String| stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse::<u64>().ok();
     !status.contains("\nVmSize:")
         && read(thread, "stat").and_then(flags).is_some_and(|flags| flags & PF_SIGNALED != 0)
+}
+
+/// Whether some thread of this machine has been killed inside a call on a descriptor of `ino`, and is still there.
+pub(crate) fn is_any_dying_in_call_on(ino: Ino) -> bool {
+    let is_in_call = |thread: u32| {
+        let call = read(thread, "syscall")?;
+        let descriptor = u32::from_str_radix(call.split(' ').nth(1)?.strip_prefix("0x")?, 16).ok()?;
+        let info = read(thread, &format!("fdinfo/{descriptor}"))?;
+        Some(info.lines().find_map(|line| line.strip_prefix("ino:"))?.trim().parse() == Ok(ino.0))
+    };
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let processes = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let mut dying = processes.filter(|&process| is_being_killed(process)).flat_map(siblings);
+    dying.any(|thread| is_in_call(thread) == Some(true))
 }
 
 pub(crate) fn read(thread: u32, file: &str) -> Option<String> {

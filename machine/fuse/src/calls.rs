@@ -1,5 +1,6 @@
 //! Each request becomes a task that calls the client. Its reply is written once the baton is let go.
 
+mod appends;
 mod attrs;
 mod by_number;
 mod create;
@@ -55,6 +56,8 @@ pub(crate) struct Server {
     client: Client,
     device: Arc<Device>,
     baton: Baton<()>,
+    /// Whether the kernel can be told to close a file without asking us. It learnt that just before `INIT_EXT`.
+    can_skip_flush: bool,
     /// The requests that could not be answered at once. The kernel allows one for each thread.
     waiting: RefCell<BTreeMap<u64, Rc<Patience>>>,
     /// The handles that were opened with `O_SYNC` or `O_DSYNC`.
@@ -93,6 +96,7 @@ impl Server {
             client: client.clone(),
             device,
             baton,
+            can_skip_flush: features & feature::INIT_EXT != 0,
             waiting: RefCell::default(),
             synchronous: RefCell::default(),
             pipes: RefCell::default(),

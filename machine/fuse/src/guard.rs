@@ -4,15 +4,18 @@
 //! that can block, for a thread that is blocked in one cannot be killed, and would keep a crashed node's
 //! ports and data directory for as long as the request that it waits for stays unanswered.
 
+mod appenders;
 mod batch;
 mod directories;
 mod drain;
+mod handles;
 mod lapse;
 mod link;
 mod notice;
 mod process;
 mod register;
 mod renewal;
+mod survey;
 mod threads;
 mod watchdog;
 
@@ -20,11 +23,13 @@ use std::ffi::OsString;
 use std::ops::Range;
 use std::os::fd::RawFd;
 
+pub(crate) use handles::HANDLE_FLAGS;
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
 pub use process::guard;
 pub(crate) use renewal::{BY_NUMBER_NAME, Shortening, is_privileged};
 use serde::{Deserialize, Serialize};
+pub use survey::survey_pages;
 
 const ORDER_BYTES_MAX: usize = 64 * KIB;
 pub(crate) const PAGE_BYTES: u64 = 4096;
@@ -56,8 +61,19 @@ enum Order {
     EndLapse {
         ticket: u64,
     },
-    Watch(Ino, Watch),
-    Unwatch(Ino),
+    /// Replaces what the guard knows of a file.
+    Describe {
+        ino: Ino,
+        /// `None` if the file has no pages.
+        watch: Option<Watch>,
+        /// Whether appenders must be kept waiting while the file is inflated.
+        has_appenders: bool,
+    },
+    /// Done once the guard has tried to open a file that has been described to it.
+    AwaitHandle {
+        ticket: u64,
+        ino: Ino,
+    },
     /// Then waits for the `readers`.
     DropPages {
         ticket: u64,

@@ -48,6 +48,8 @@ pub(crate) struct Lapses {
     inflated: RefCell<BTreeMap<Ino, Instant>>,
     /// The inflated files whose deflation has not begun.
     queued: RefCell<BTreeSet<Ino>>,
+    /// The files that may have been inflated, until the kernel is known to have taken their true size again.
+    unrestored: RefCell<BTreeSet<Ino>>,
     deflaters: Budget,
     has_inflated_any: Cell<bool>,
     deflated: Signal,
@@ -68,6 +70,7 @@ impl Lapses {
             missed: Cell::default(),
             inflated: RefCell::default(),
             queued: RefCell::default(),
+            unrestored: RefCell::default(),
             deflaters: Budget::new(DEFLATIONS_AT_ONCE_MAX),
             has_inflated_any: Cell::new(false),
             deflated: Signal::default(),
@@ -138,6 +141,40 @@ impl Lapses {
         }
     }
 
+    /// Whether the kernel may still have an inflated size for the file.
+    pub fn may_seem_inflated(self: &Rc<Self>, ino: Ino) -> bool {
+        self.look_at_clock();
+        self.unrestored.borrow().contains(&ino)
+    }
+
+    /// Until then, a caller that is answered has time to move on before the file is inflated.
+    pub fn true_size_deadline(self: &Rc<Self>, ino: Ino) -> Option<Instant> {
+        let deadline = before(self.deadline.get(), DELIVERY_TIME);
+        (!self.may_seem_inflated(ino) && self.host.now() < deadline).then_some(deadline)
+    }
+
+    /// Waits until the kernel has the file's true size, and the lease has some time left.
+    pub async fn await_true_size(self: &Rc<Self>, ino: Ino) {
+        loop {
+            self.size_deadline(ino).await;
+            if !self.may_seem_inflated(ino) {
+                return;
+            }
+            self.restore_size(ino).await;
+        }
+    }
+
+    /// Gives up if the file has missed another deadline, for its size is restored after that deflation.
+    async fn restore_size(self: &Rc<Self>, ino: Ino) {
+        while self.may_seem_inflated(ino) && !self.is_inflated(ino) {
+            let missed = self.missed.get();
+            self.copies.renew_if_cached(ino).await;
+            if !self.is_inflated(ino) && missed == self.missed.get() {
+                self.unrestored.borrow_mut().remove(&ino);
+            }
+        }
+    }
+
     pub async fn await_deflation(self: &Rc<Self>, ino: Ino) {
         while self.is_inflated(ino) {
             if self.queued.borrow_mut().remove(&ino) {
@@ -190,6 +227,7 @@ impl Lapses {
 
     fn note_inflated(self: &Rc<Self>, ino: Ino) {
         self.has_inflated_any.set(true);
+        self.unrestored.borrow_mut().insert(ino);
         self.copies.doubt_size(ino);
         if self.inflated.borrow_mut().insert(ino, self.deadline.get()).is_none() {
             self.host.meters().add("mount_files_inflated", 1);
@@ -229,10 +267,7 @@ impl Lapses {
         self.deflated.notify();
         self.host.clone().spawn(async move {
             let _turn = self.renewals.take(1).await;
-            // Otherwise the file has missed another deadline, and is renewed after that deflation.
-            if !self.is_inflated(ino) {
-                self.copies.renew_if_cached(ino).await;
-            }
+            self.restore_size(ino).await;
         });
     }
 }

@@ -28,5 +28,5 @@ mod tree;
 mod wire;
 
 pub use bridge::Bridge;
-pub use guard::guard;
+pub use guard::{guard, survey_pages};
 pub use mount::{Mount, MountError, check};

@@ -78,6 +78,9 @@ enum Command {
     /// Started by a node, to look after its mount.
     #[command(hide = true)]
     Guard,
+    /// Started by a guard, to find the pages that the kernel has of open files.
+    #[command(hide = true)]
+    SurveyPages,
 }
 
 fn main() -> ExitCode {
@@ -104,6 +107,7 @@ fn run(command: Command) -> Result<Exit> {
         Command::ProtectMountPoint(protect) => protect.run()?,
         Command::Manual { dir } => manual::write_all(Arguments::command(), &dir)?,
         Command::Guard => larkfs_fuse::guard()?,
+        Command::SurveyPages => larkfs_fuse::survey_pages()?,
     }
     Ok(Exit::Ok)
 }

@@ -8,6 +8,7 @@ use rustix::io::Errno;
 use super::Server;
 use super::privileges::{revocation, revocation_by};
 use crate::errno::Result;
+use crate::guard::HANDLE_FLAGS;
 use crate::wire::abi::{
     self, CopyFileRangeIn, FallocateIn, FlushIn, HandleIn, LseekIn, LseekOut, OpenIn, OpenOut, ReadIn, Size,
     WriteIn,
@@ -16,16 +17,32 @@ use crate::wire::{Reply, Request, WRITE_BYTES_MAX};
 
 /// `copy_file_range` may always copy less than it was asked to.
 const COPY_BYTES_MAX: usize = 8 * WRITE_BYTES_MAX;
+/// The client numbers its handles from one. The guard never reads or writes, so the client is not told of its handles.
+const GUARDS_HANDLE: u64 = 0;
 
 impl Server {
     pub(super) async fn open(&self, mut request: Request) -> Result<Reply> {
         let OpenIn { flags } = request.record()?;
+        if flags as i32 & HANDLE_FLAGS == HANDLE_FLAGS && self.guard.has_thread(request.header.pid) {
+            return self.open_for_guard();
+        }
         let handle = self.client.open(request.ino(), access_of(flags)).await?;
         let opened = self.opened(request.ino(), handle, flags, request.header.pid).await?;
+        self.guard.prepare_for_appenders(request.ino()).await;
         if !self.grants.has_attrs(request.ino()) {
             self.client.show_size(handle).await?;
         }
         Ok(Reply::of(&opened.claim()))
+    }
+
+    /// Without direct I/O, so that mapping the file drops no page. Without a flush, or a guard that is killed after
+    /// its node would wait for ever, for a request that only its own descriptor of the mount keeps alive.
+    fn open_for_guard(&self) -> Result<Reply> {
+        if !self.can_skip_flush {
+            return Err(Errno::OPNOTSUPP.into());
+        }
+        let open_flags = abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
+        Ok(Reply::of(&OpenOut { fh: GUARDS_HANDLE, open_flags, padding: 0 }))
     }
 
     pub(super) async fn opened(
@@ -45,6 +62,12 @@ impl Server {
             true => self.lapses.opened_for_reading(ino).await,
             false => self.client.make_write_only(handle)?,
         }
+        if for_writing && flags & libc::O_APPEND as u32 != 0 {
+            self.guard.set_appending(ino, handle, true);
+            if self.lapses.may_seem_inflated(ino) {
+                self.lapses.await_true_size(ino).await;
+            }
+        }
         if flags & libc::O_DSYNC as u32 != 0 {
             self.synchronous.borrow_mut().insert(handle);
         }
@@ -61,26 +84,44 @@ impl Server {
 
     pub(super) async fn write(&self, mut request: Request) -> Result<Reply> {
         let WriteIn { fh, offset, size, write_flags, flags, .. } = request.record()?;
-        let (data, mut reply) = (request.bytes(size as usize)?, Reply::of(&Size { size, padding: 0 }));
+        let (data, written) = (request.bytes(size as usize)?, Size { size, padding: 0 });
         if write_flags & abi::WRITE_CACHE != 0 {
             self.client.write_back(Handle(fh), offset, data).await?;
-        } else {
-            let revoke = revocation(write_flags & abi::WRITE_KILL_SUIDGID != 0);
-            self.clear_set_ids(request.ino(), revoke).await?;
-            self.copies.await_renewal(request.ino()).await;
-            let end = offset.saturating_add(size.into());
-            self.copies.begin_extending(request.ino(), end, request.header.pid, &mut reply).await;
-            // The kernel's idea of where the file ends may be stale. It does not pass `RWF_APPEND` on.
-            let appends = flags & libc::O_APPEND as u32 != 0 || self.lapses.is_inflated_end(offset);
-            let place = if appends { Place::End } else { Place::At(offset) };
-            self.client.write_revoking(Handle(fh), place, data, revoke).await?;
-            // Under direct I/O, the kernel sends no `fsync` for this. `O_SYNC` includes it.
-            if flags & libc::O_DSYNC as u32 != 0 {
-                self.client.fsync(Handle(fh)).await?;
-            }
-            self.copies.extended(request.ino(), end);
+            return Ok(Reply::of(&written));
         }
-        Ok(reply)
+        let (ino, end) = (request.ino(), offset.saturating_add(size.into()));
+        let revoke = revocation(write_flags & abi::WRITE_KILL_SUIDGID != 0);
+        self.clear_set_ids(ino, revoke).await?;
+        // The kernel's idea of where the file ends may be stale. It does not pass `RWF_APPEND` on.
+        let is_inflated_end = self.lapses.is_inflated_end(offset);
+        let appends = flags & libc::O_APPEND as u32 != 0 || is_inflated_end;
+        // `fcntl` can change the flag at any time.
+        self.guard.set_appending(ino, Handle(fh), appends);
+        self.guard.prepare_for_appenders(ino).await;
+        let begin_reply = async || {
+            let mut reply = Reply::of(&written);
+            self.copies.await_renewal(ino).await;
+            self.copies.begin_extending(ino, end, request.header.pid, &mut reply).await;
+            reply
+        };
+        let reply = begin_reply().await;
+        let place = if appends { Place::End } else { Place::At(offset) };
+        self.client.write_revoking(Handle(fh), place, data, revoke).await?;
+        // Under direct I/O, the kernel sends no `fsync` for this. `O_SYNC` includes it.
+        if flags & libc::O_DSYNC as u32 != 0 {
+            self.client.fsync(Handle(fh)).await?;
+        }
+        self.copies.extended(ino, end);
+        if is_inflated_end {
+            // The kernel raises its size to the end of this write, so the size can be put right only afterwards.
+            return Ok(reply);
+        }
+        let reply_again = async || {
+            let reply = begin_reply().await;
+            self.copies.extended(ino, end);
+            reply
+        };
+        Ok(self.reply_unless_inflated(request.header, reply, reply_again).await)
     }
 
     /// Left to itself, the kernel would copy through its page cache.
@@ -143,8 +184,11 @@ impl Server {
 
     pub(super) async fn fsync(&self, mut request: Request) -> Result<Reply> {
         let HandleIn { fh } = request.record()?;
+        if fh == GUARDS_HANDLE {
+            return Ok(self.keep_appenders_waiting(request.ino()).await);
+        }
         self.client.fsync(Handle(fh)).await?;
-        Ok(Reply::default())
+        Ok(self.reply_unless_inflated(request.header, Reply::default(), async || Reply::default()).await)
     }
 
     pub(super) async fn flush(&self, mut request: Request) -> Result<Reply> {
@@ -155,12 +199,15 @@ impl Server {
 
     pub(super) fn release(&self, mut request: Request) -> Result<Reply> {
         let HandleIn { fh } = request.record()?;
-        self.close(request.ino(), Handle(fh));
+        if fh != GUARDS_HANDLE {
+            self.close(request.ino(), Handle(fh));
+        }
         Ok(Reply::default())
     }
 
     fn close(&self, ino: Ino, handle: Handle) {
         self.client.release(handle);
+        self.guard.set_appending(ino, handle, false);
         self.synchronous.borrow_mut().remove(&handle);
         if self.pages.closed(ino) {
             self.lapses.closed(ino);

@@ -8,6 +8,9 @@ use larkfs_base::Ino;
 use super::notice::Notice;
 use super::threads::Threads;
 
+/// Dropping pages keeps a core busy, so more threads would not be faster.
+const BATCHES_MAX: usize = 16;
+
 /// A thread that sends a notice for each of some files in turn.
 pub(super) struct Batch {
     pub notice: Notice,
@@ -34,10 +37,34 @@ impl Batch {
         Batch { notice: Notice::start(threads, move || std::iter::from_fn(next).for_each(send)), progress }
     }
 
+    /// Shares the files out among a few batches.
+    pub fn start_all(
+        threads: &Threads,
+        files: &[Ino],
+        send: impl Fn(Ino) + Clone + Send + 'static,
+    ) -> Vec<Batch> {
+        let shares = files.chunks(files.len().div_ceil(BATCHES_MAX).max(1));
+        shares.map(|share| Batch::start(threads, share.iter().copied().collect(), send.clone())).collect()
+    }
+
     /// The thread ends after its current notice. The unsent ones are left to the caller.
     pub fn stop(&self) -> Progress {
         std::mem::take(&mut self.progress.lock().unwrap_or_else(PoisonError::into_inner))
     }
+}
+
+/// Sends notices until each batch has ended or is waiting for a page. Returns the files that may be unfinished.
+pub(super) fn send_until_blocked(
+    threads: &Threads,
+    files: &[Ino],
+    send: impl Fn(Ino) + Clone + Send + 'static,
+) -> Vec<Ino> {
+    let finish = |batch: Batch| {
+        batch.notice.await_end_or_page();
+        let Progress { current, unsent } = batch.stop();
+        current.into_iter().chain(unsent)
+    };
+    Batch::start_all(threads, files, send).into_iter().flat_map(finish).collect()
 }
 
 /// Returns once each file's notice has ended or is waiting for a page, with the files of the second kind.

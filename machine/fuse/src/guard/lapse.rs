@@ -1,23 +1,55 @@
 //! Dropping pages when the node will answer no fill.
 //!
-//! A notice works through a file from the front, and sticks at the first page that is being filled.
-//! That page holds nothing yet, but those behind it may. So a range whose notice is slow is split,
-//! and its parts are dropped side by side, until only the pages being filled are left.
+//! A notice works through a file from the front, and sticks at the first page that is being filled. That page holds
+//! nothing yet, but those behind it may. So the file is surveyed, and notices are sent for the pages that have contents.
+//!
+//! A few files cannot be surveyed. There, a range whose notice is slow is split, and its parts are dropped side by
+//! side, until only the pages being filled are left. That leaves a thread stuck at each of those pages.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::thread;
+use std::sync::mpsc;
 
 use larkfs_base::Ino;
 
-use super::batch::{Batch, Progress};
-use super::notice::{Notice, SLOW_TIME};
+use super::batch::{Batch, Progress, send_until_blocked};
+use super::notice::Notice;
+use super::survey::Survey;
 use super::threads::Threads;
 use super::{PAGE_BYTES, WHOLE_FILE};
 
 const PARTS: u64 = 4;
-/// The files are shared out among this many threads. Only those of a slow batch get a thread each.
-const BATCHES_MAX: usize = 64;
+
+/// Drops the clean pages that `survey` finds, and then calls `report` with whether the file has dirty ones.
+/// Returns the files that could not be surveyed.
+pub(super) fn drop_surveyed(
+    threads: &Threads,
+    mut files: Vec<Ino>,
+    survey: impl Fn(Ino) -> Option<Survey> + Clone + Send + 'static,
+    drop_pages: impl Fn(Ino, Range<u64>) + Clone + Send + 'static,
+    report: impl Fn(Ino, bool) + Clone + Send + 'static,
+) -> Vec<Ino> {
+    let ((note_unsurveyed, unsurveyed), (note_dirty, dirty)) = (mpsc::channel(), mpsc::channel());
+    let drop_dirty = drop_pages.clone();
+    let drop_clean = move |ino| {
+        let Some(Survey { clean, dirty }) = survey(ino) else {
+            let _caller_may_have_finished = note_unsurveyed.send(ino);
+            return;
+        };
+        clean.into_iter().for_each(|range| drop_pages(ino, range));
+        report(ino, !dirty.is_empty());
+        dirty.into_iter().for_each(|range| _ = note_dirty.send((ino, range)));
+    };
+    // A notice can still stick, if a page is made dirty or evicted just after the survey.
+    while !files.is_empty() {
+        threads.await_spare();
+        files = send_until_blocked(threads, &files, drop_clean.clone());
+    }
+    // A node that is only cut off still takes the bytes of dirty pages.
+    let dirty = Vec::from_iter(dirty.try_iter());
+    threads.spawn(move || dirty.into_iter().for_each(|(ino, range)| drop_dirty(ino, range)));
+    unsurveyed.try_iter().collect()
+}
 
 /// Returns the notices for single pages, which may still be running, or be stuck at a fill.
 pub(super) fn drop_around_fills(
@@ -25,23 +57,13 @@ pub(super) fn drop_around_fills(
     files: impl IntoIterator<Item = Ino>,
     drop_pages: impl Fn(Ino, Range<u64>) + Clone + Send + 'static,
 ) -> Vec<Notice> {
-    let await_thread = || {
-        while threads.are_all_busy() {
-            thread::sleep(SLOW_TIME);
-        }
-    };
-    let start_batch = |files: &[Ino]| {
-        await_thread();
-        let drop_pages = drop_pages.clone();
-        Batch::start(threads, files.iter().copied().collect(), move |ino| drop_pages(ino, WHOLE_FILE))
-    };
     let start = |ino, range: Range<u64>| {
-        await_thread();
+        threads.await_spare();
         let (drop_pages, its_range) = (drop_pages.clone(), range.clone());
         (ino, range, Notice::start(threads, move || drop_pages(ino, its_range)))
     };
-    let files = Vec::from_iter(files);
-    let batches: Vec<_> = files.chunks(files.len().div_ceil(BATCHES_MAX).max(1)).map(start_batch).collect();
+    let drop_whole = drop_pages.clone();
+    let batches = Batch::start_all(threads, &Vec::from_iter(files), move |ino| drop_whole(ino, WHOLE_FILE));
     let mut notices = VecDeque::new();
     for batch in batches.into_iter().filter(|batch| batch.notice.is_slow()) {
         let Progress { current, unsent } = batch.stop();
@@ -65,7 +87,9 @@ pub(super) fn drop_around_fills(
 mod tests {
     use std::collections::BTreeSet;
     use std::sync::{Arc, Mutex};
+    use std::thread;
 
+    use super::super::notice::SLOW_TIME;
     use super::*;
 
     #[test]

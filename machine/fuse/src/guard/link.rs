@@ -14,6 +14,7 @@ use std::{io, thread};
 
 use futures::channel::oneshot;
 use larkfs_base::{Bytes, Ino, Instant, codec};
+use larkfs_client::Handle;
 use larkfs_host::{Budget, Host};
 use larkfs_runtime::Baton;
 use rustix::io::Errno;
@@ -31,6 +32,8 @@ const RESTART_PAUSE: Duration = Duration::from_secs(1);
 const NOTICES_AT_ONCE_MAX: usize = 32;
 /// A notice that takes longer no longer counts, because it may be waiting for a page that waits for a later notice.
 const NOTICE_TURN_TIME: Duration = Duration::from_millis(250);
+/// A guard without privilege may have to wait for a directory whose holder waits for our caller.
+const OPENING_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Guard {
     host: Host,
@@ -41,6 +44,10 @@ pub(crate) struct Guard {
     next_start: Cell<Instant>,
     watched: RefCell<BTreeMap<Ino, Watch>>,
     being_read: RefCell<BTreeSet<Ino>>,
+    /// The handles that append to each file.
+    appenders: RefCell<BTreeMap<Ino, BTreeSet<Handle>>>,
+    /// The files whose appenders the guard has been given time to prepare for.
+    prepared: RefCell<BTreeSet<Ino>>,
     next_ticket: Cell<u64>,
     notices: Budget,
     /// `None` if the process was out of descriptors.
@@ -50,7 +57,7 @@ pub(crate) struct Guard {
 struct Process {
     id: u32,
     line: Arc<Line>,
-    /// The watched files that it has yet to be told of. A new process is told everything again.
+    /// The files whose description it has yet to be told of. A new process is told everything again.
     untold: BTreeSet<Ino>,
     deadline: Instant,
     register: Register,
@@ -73,6 +80,8 @@ impl Guard {
             next_start: Cell::default(),
             watched: RefCell::default(),
             being_read: RefCell::default(),
+            appenders: RefCell::default(),
+            prepared: RefCell::default(),
             next_ticket: Cell::default(),
             notices: Budget::new(NOTICES_AT_ONCE_MAX),
             watchdog: Watchdog::new().ok(),
@@ -81,8 +90,32 @@ impl Guard {
 
     /// If the node dies or its lease lapses before the file is closed, no read of it will seem to have met its end.
     pub fn opened_for_reading(&self, ino: Ino) {
-        self.being_read.borrow_mut().insert(ino);
+        let is_first = self.being_read.borrow_mut().insert(ino);
         let _or_the_next_guard_is_told = self.attempt(|process| process.register.add(ino));
+        if is_first && self.must_lock_out_appenders(ino) {
+            self.describe(ino);
+        }
+    }
+
+    /// Records whether a handle appends. Once it has been closed, it does not.
+    pub fn set_appending(&self, ino: Ino, handle: Handle, appends: bool) {
+        let before = self.must_lock_out_appenders(ino);
+        let mut appenders = self.appenders.borrow_mut();
+        if appends {
+            appenders.entry(ino).or_default().insert(handle);
+        } else if appenders.get_mut(&ino).is_some_and(|handles| handles.remove(&handle) && handles.is_empty())
+        {
+            appenders.remove(&ino);
+        }
+        drop(appenders);
+        if before != self.must_lock_out_appenders(ino) {
+            self.describe(ino);
+        }
+    }
+
+    /// Only a file that is open for reading is ever inflated.
+    pub fn must_lock_out_appenders(&self, ino: Ino) -> bool {
+        self.appenders.borrow().contains_key(&ino) && self.is_open_for_reading(ino)
     }
 
     /// Returns whether the file was open for reading.
@@ -112,22 +145,49 @@ impl Guard {
         if self.watched.borrow_mut().insert(ino, watch.clone()) != Some(watch) {
             self.process.borrow_mut().iter_mut().for_each(|process| _ = process.untold.insert(ino));
         }
-        self.insist(|process| process.tell(&self.watched.borrow())).await
+        self.insist(|process| self.tell(process)).await
     }
 
     pub fn unwatch(&self, ino: Ino) {
-        if self.watched.borrow_mut().remove(&ino).is_some()
-            && let Some(process) = &mut *self.process.borrow_mut()
-        {
-            process.untold.insert(ino);
-            let _or_it_is_told_later = process.tell(&self.watched.borrow());
+        if self.watched.borrow_mut().remove(&ino).is_some() {
+            self.describe(ino);
         }
+    }
+
+    /// Waits until the guard has the descriptor with which it would lock a file's appenders out.
+    pub async fn prepare_for_appenders(&self, ino: Ino) {
+        if self.must_lock_out_appenders(ino) && !self.prepared.borrow().contains(&ino) {
+            let opened = async {
+                self.insist(|process| self.tell(process)).await;
+                self.see_done(|ticket| Order::AwaitHandle { ticket, ino }).await
+            };
+            let _or_it_is_opened_later = self.host.timeout(OPENING_TIME_MAX, opened).await;
+            self.prepared.borrow_mut().extend(self.must_lock_out_appenders(ino).then_some(ino));
+        }
+    }
+
+    fn describe(&self, ino: Ino) {
+        self.prepared.borrow_mut().remove(&ino);
+        if let Some(process) = &mut *self.process.borrow_mut() {
+            process.untold.insert(ino);
+            let _or_it_is_told_later = self.tell(process);
+        }
+    }
+
+    fn tell(&self, process: &mut Process) -> io::Result<()> {
+        while let Some(&ino) = process.untold.first() {
+            let (watch, has_appenders) =
+                (self.watched.borrow().get(&ino).cloned(), self.must_lock_out_appenders(ino));
+            process.line.send(&Order::Describe { ino, watch, has_appenders })?;
+            process.untold.remove(&ino);
+        }
+        Ok(())
     }
 
     /// Returns the deadline that has been sent, which was the latest at that instant.
     pub async fn set_deadline(&self, latest: impl Fn() -> Instant) -> Instant {
         self.insist(|process| {
-            process.tell(&self.watched.borrow())?;
+            self.tell(process)?;
             let deadline = latest();
             if process.deadline != deadline {
                 process.line.send(&Order::Deadline(deadline))?;
@@ -286,20 +346,8 @@ impl Guard {
         })?;
         self.watchdog.iter().try_for_each(|watchdog| line.send(&Order::LookOut(watchdog.lookout())))?;
         line.send(&Order::Register { descriptor: register.descriptor(), mount: self.mount.clone().into() })?;
-        let untold = self.watched.borrow().keys().copied().collect();
+        let untold = self.watched.borrow().keys().chain(self.appenders.borrow().keys()).copied().collect();
         Ok(Process { id, line, untold, deadline: Instant::default(), register })
-    }
-}
-
-impl Process {
-    fn tell(&mut self, watched: &BTreeMap<Ino, Watch>) -> io::Result<()> {
-        while let Some(&ino) = self.untold.first() {
-            self.line.send(
-                &watched.get(&ino).map_or(Order::Unwatch(ino), |watch| Order::Watch(ino, watch.clone())),
-            )?;
-            self.untold.remove(&ino);
-        }
-        Ok(())
     }
 }
 

@@ -45,6 +45,15 @@ impl Notice {
         }
     }
 
+    /// Waits until the work has ended, or its thread is asleep in the given system call.
+    pub fn await_end_or_sleep_in(&self, call: libc::c_long) {
+        while call_asleep_in(self.thread.load(Ordering::Relaxed)) != Some(call) {
+            if self.ends_within(SLOW_TIME / 2) {
+                return;
+            }
+        }
+    }
+
     fn ends_within(&self, time: Duration) -> bool {
         self.ended.recv_timeout(time) != Err(RecvTimeoutError::Timeout)
     }
@@ -52,7 +61,10 @@ impl Notice {
 
 /// A new thread can also be blocked while it gets its memory, before it has begun its work.
 fn is_blocked_in_mount(thread: u32) -> bool {
-    let call = caller::read(thread, "syscall").and_then(|call| call.split(' ').next()?.parse().ok());
-    matches!(call, Some(libc::SYS_writev | libc::SYS_statx))
+    matches!(call_asleep_in(thread), Some(libc::SYS_writev | libc::SYS_statx))
         && matches!(caller::activity(thread), Activity::Blocked)
+}
+
+fn call_asleep_in(thread: u32) -> Option<libc::c_long> {
+    caller::read(thread, "syscall")?.split(' ').next()?.parse().ok()
 }

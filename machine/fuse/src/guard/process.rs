@@ -1,9 +1,9 @@
 //! The guard's own end. Its standard input is the mount, and its standard output the node's socket.
 
+mod inflation;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -18,11 +18,11 @@ use serde::Serialize;
 use super::batch::send_each;
 use super::directories::{held_unopened, walk, working_directories};
 use super::drain::await_readers;
-use super::lapse::drop_around_fills;
+use super::handles::Handles;
 use super::renewal::{prepare, renew, shorten};
 use super::threads::Threads;
 use super::watchdog::Lookout;
-use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, PAGE_BYTES, WHOLE_FILE, Watch, register};
+use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
 use crate::wire::Device;
 
 const NICE: i32 = -10;
@@ -30,16 +30,13 @@ const NICE: i32 = -10;
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 /// The same at a lapse, where the files must be inflated before the lease ends.
 const LAPSE_DRAIN_TIME_MAX: Duration = Duration::from_millis(100);
-/// What is left for files whose pages go after that time has been spent on others.
-const LAPSE_DRAIN_TIME_MIN: Duration = Duration::from_millis(20);
-/// The guard reads no order while the end of a lapse waits for a step of inflation.
-const INFLATIONS_PER_STEP_MAX: usize = 128;
 
 struct Shared {
     device: Device,
     socket: OwnedFd,
     threads: Threads,
     lookout: OnceLock<Lookout>,
+    handles: OnceLock<Arc<Handles>>,
     /// How many lapses the node has declared over. It is held while files are being inflated.
     lapses_ended: RwLock<u64>,
 }
@@ -53,6 +50,7 @@ pub fn guard() -> io::Result<()> {
         socket: io::stdout().as_fd().try_clone_to_owned()?,
         threads: Threads::default(),
         lookout: OnceLock::new(),
+        handles: OnceLock::new(),
         lapses_ended: RwLock::default(),
     });
     if rustix::net::sockopt::socket_type(&shared.socket) != Ok(rustix::net::SocketType::SEQPACKET) {
@@ -106,11 +104,12 @@ impl Shared {
         // The files that were open for reading when the deadline passed. The node moves the deadline before it adds a
         // file, and counts on every order that it has sent in time. So the orders are read after the list, all of them.
         let mut lapsing = None;
+        let mut appended = BTreeSet::new();
         loop {
             let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
             let patience = lapsing.is_some().then(Timespec::default);
             if rustix::io::retry_on_intr(|| event::poll(&mut ready, patience.as_ref()))? == 0 {
-                self.lapse(watched.clone(), lapsing.take().unwrap_or_default());
+                self.lapse(watched.clone(), appended.clone(), lapsing.take().unwrap_or_default());
                 continue;
             }
             if rustix::io::read(&timer, &mut [0; 8]).is_ok() {
@@ -123,6 +122,7 @@ impl Shared {
             match codec::decode(&packet[..len]).map_err(io::Error::other)? {
                 Order::Register { descriptor, mount } => {
                     register = Some(descriptor);
+                    self.handles.get_or_init(|| Handles::new(mount.clone().into()));
                     self.threads.spawn(move || prepare(mount.as_ref()));
                 }
                 Order::Deadline(at) => {
@@ -133,8 +133,20 @@ impl Shared {
                     *self.lapses_ended.write().unwrap_or_else(PoisonError::into_inner) += 1;
                     self.answer(ticket, ());
                 }
-                Order::Watch(ino, watch) => drop(watched.insert(ino, watch)),
-                Order::Unwatch(ino) => drop(watched.remove(&ino)),
+                Order::Describe { ino, watch, has_appenders } => {
+                    self.handles.get().inspect(|handles| match watch.is_some() || has_appenders {
+                        true => handles.hold(&self.threads, ino),
+                        false => handles.release(ino),
+                    });
+                    watched.remove(&ino);
+                    watched.extend(watch.map(|watch| (ino, watch)));
+                    appended.remove(&ino);
+                    appended.extend(has_appenders.then_some(ino));
+                }
+                Order::AwaitHandle { ticket, ino } => {
+                    let handles = self.handles.get().cloned();
+                    self.carry_out(ticket, move |_| _ = handles.inspect(|handles| handles.open(ino)));
+                }
                 Order::DropPages { ticket, ino, ranges, readers } => self.carry_out(ticket, move |device| {
                     ranges.into_iter().for_each(|range| device.drop_pages(ino, range));
                     await_readers(readers, DRAIN_TIME_MAX);
@@ -193,90 +205,6 @@ impl Shared {
             let _voids_smaller_answers = shared.device.expire_attrs(ino);
             shared.device.raise_size(ino, size);
         });
-    }
-
-    /// Drops the pages, and then inflates the files. In the other order, the padding of their last pages would show.
-    fn lapse(self: &Arc<Self>, watched: BTreeMap<Ino, Watch>, being_read: Vec<Ino>) {
-        let lapse = *self.lapses_ended.read().unwrap_or_else(PoisonError::into_inner);
-        let (with_pages, without): (Vec<_>, Vec<_>) =
-            being_read.into_iter().partition(|ino| watched.contains_key(ino));
-        let shared = self.clone();
-        self.threads.spawn(move || shared.inflate(&without, lapse));
-        let (report, dropped) = mpsc::channel();
-        let (shared, files) = (self.clone(), Vec::from_iter(watched.keys().copied()));
-        self.threads.spawn(move || shared.drop_pages_at_lapse(files, report));
-        let shared = self.clone();
-        self.threads
-            .spawn(move || shared.inflate_once_dropped(with_pages, dropped, &Arc::new(watched), lapse));
-    }
-
-    /// Reports each file as soon as its pages are gone, since going round the fills of other files may take long.
-    fn drop_pages_at_lapse(self: &Arc<Self>, files: Vec<Ino>, report: Sender<Ino>) {
-        let report = move |ino| _ = report.send(ino);
-        let (dropper, report_whole) = (self.clone(), report.clone());
-        let drop_pages = move |ino, range: Range<u64>| {
-            dropper.device.drop_pages(ino, range.clone());
-            if range == WHOLE_FILE {
-                report_whole(ino);
-            }
-        };
-        let unfinished = drop_around_fills(&self.threads, files.iter().copied(), drop_pages);
-        unfinished.iter().for_each(|notice| notice.await_end_or_page());
-        files.into_iter().for_each(report);
-    }
-
-    fn inflate_once_dropped(
-        self: &Arc<Self>,
-        files: Vec<Ino>,
-        dropped: Receiver<Ino>,
-        watched: &Arc<BTreeMap<Ino, Watch>>,
-        lapse: u64,
-    ) {
-        let (mut waiting, mut patience) = (BTreeSet::from_iter(files), LAPSE_DRAIN_TIME_MAX);
-        while !waiting.is_empty()
-            && let Ok(first) = dropped.recv()
-        {
-            let files: Vec<_> = dropped.try_iter().chain([first]).filter(|ino| waiting.remove(ino)).collect();
-            let began = std::time::Instant::now();
-            await_readers(files.iter().flat_map(|ino| watched[ino].readers.clone()), patience);
-            patience = patience.saturating_sub(began.elapsed()).max(LAPSE_DRAIN_TIME_MIN);
-            self.inflate_unless_dirty(files, watched.clone(), lapse);
-        }
-    }
-
-    /// A dirty last page stays until the node has taken its bytes, so its file is inflated only then.
-    fn inflate_unless_dirty(
-        self: &Arc<Self>,
-        mut files: Vec<Ino>,
-        watched: Arc<BTreeMap<Ino, Watch>>,
-        lapse: u64,
-    ) {
-        let writable = files.iter().copied().filter(|ino| watched[ino].writable_end.is_some()).collect();
-        let dropper = self.clone();
-        let drop_last_page = move |ino| {
-            if let Some(page) = watched[&ino].writable_end {
-                dropper.device.drop_pages(ino, page..page + PAGE_BYTES);
-            }
-        };
-        let dirty = BTreeSet::from_iter(send_each(&self.threads, writable, drop_last_page.clone()));
-        files.retain(|ino| !dirty.contains(ino));
-        self.inflate(&files, lapse);
-        for ino in dirty {
-            let (inflater, drop_last_page) = (self.clone(), drop_last_page.clone());
-            self.threads.spawn(move || {
-                drop_last_page(ino);
-                inflater.inflate(&[ino], lapse);
-            });
-        }
-    }
-
-    fn inflate(self: &Arc<Self>, files: &[Ino], lapse: u64) {
-        for step in files.chunks(INFLATIONS_PER_STEP_MAX) {
-            let ended = self.lapses_ended.read().unwrap_or_else(PoisonError::into_inner);
-            if *ended == lapse {
-                self.raise_sizes(step, INFLATED_BYTES);
-            }
-        }
     }
 }
 

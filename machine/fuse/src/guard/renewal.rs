@@ -95,7 +95,7 @@ fn is_kept(inode: &OwnedFd) -> io::Result<bool> {
     Ok(look(inode, NODES_ANSWER)? == look(inode, KERNELS_COPY)?)
 }
 
-fn find(mount: &Path, ino: Ino) -> io::Result<OwnedFd> {
+pub(super) fn find(mount: &Path, ino: Ino) -> io::Result<OwnedFd> {
     if is_privileged() {
         return open_by_number(mount, ino);
     }

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 const THREADS_MAX: usize = 256;
+const LOOK_INTERVAL: Duration = Duration::from_millis(2);
 const STACK_BYTES: usize = 64 * larkfs_base::KIB;
 
 #[derive(Default)]
@@ -16,6 +18,12 @@ impl Threads {
 
     pub fn are_all_busy(&self) -> bool {
         self.busy() >= THREADS_MAX
+    }
+
+    pub fn await_spare(&self) {
+        while self.are_all_busy() {
+            thread::sleep(LOOK_INTERVAL);
+        }
     }
 
     pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {

@@ -14,6 +14,7 @@ pub const NOTIFY_STORE: i32 = 4;
 pub const EXPIRE_ONLY: u32 = 1 << 0;
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
+pub const FOPEN_NOFLUSH: u32 = 1 << 5;
 pub const GETATTR_FH: u32 = 1 << 0;
 pub const READ_LOCKOWNER: u32 = 1 << 1;
 pub const WRITE_CACHE: u32 = 1 << 0;
