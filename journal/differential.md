@@ -112,6 +112,10 @@ told the holders. We did not confirm that the paused node was the manager. That 
 The planted bug `kernel-keeps-rights` had come to be missed. The kernel keeps only attributes that have been quiet for 250 ms, and only for 50 ms, and random calls seldom changed those.
 Every run now ends by changing the modes of four files that another node keeps looking at. Five of the first eight seeds catch the bug. The calls before that are unchanged for every seed.
 
+The first long run after these changes found one more wrong answer, in seed 503 of `--calls 3000 --longest-idle 4 --pause-rate 10`. A rename between two links of one file gave `EACCES`,
+where Linux does nothing and succeeds. The kernel had the first name cached, so the node took the second lookup for the first, and answered it with a double. The node now remembers
+which name the kernel may have kept.
+
 ## What it does not cover
 Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (they are released first), FIFOs, running programs, stores to
 private mappings, and writes that are saved only by the passing of time. On a host so busy that a node that was not paused loses its lease,

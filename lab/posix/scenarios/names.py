@@ -481,6 +481,17 @@ def a_new_link_can_be_renamed_onto_the_old_one_without_rights(a, *_):
     as_user(NOBODY, lambda: os.rename(a / "d/new", a / "d/old"))
 
 
+@root_scenario
+def a_link_that_the_kernel_has_cached_can_be_renamed_onto_another_without_rights(a, b, *_):
+    (a / "d").mkdir(0o755)
+    for number in range(20):
+        (a / f"d/one{number}").touch()
+        os.link(a / f"d/one{number}", a / f"d/two{number}")
+    for number in range(20):
+        (b / f"d/one{number}").stat()
+        as_user(NOBODY, lambda: os.rename(b / f"d/one{number}", b / f"d/two{number}"))
+
+
 @scenario
 def an_acl_that_is_not_there_can_be_removed(a, *_):
     os.removexattr(a, "system.posix_acl_default")

@@ -27,6 +27,8 @@ pub(crate) struct Moves {
     given: Recent<Ino, Given>,
     inodes: Recent<Place, Entry>,
     last_lookups: Recent<u32, LastLookup>,
+    /// For each file, the last name that the kernel was allowed to keep.
+    kept_names: Recent<Ino, Location>,
     originals: Recent<Ino, Ino>,
     doubles_made: u64,
 }
@@ -120,8 +122,17 @@ impl Moves {
         self.last_lookups.insert(thread, lookup);
     }
 
-    /// The lookup of a rename's first name, if that found `ino`. While one name of a file is recent, the kernel is
-    /// allowed to keep no other, so no other name can have been the first without a lookup.
+    pub fn note_kept_name(&mut self, ino: Ino, location: &Location) {
+        self.kept_names.insert(ino, location.clone());
+    }
+
+    /// The only name of a file that a rename can use without a lookup. While one name is recent, the kernel is allowed
+    /// to keep no other.
+    pub fn kept_name(&self, ino: Ino) -> Option<Location> {
+        self.kept_names.get(&ino)
+    }
+
+    /// The lookup of a rename's first name, if that found `ino`.
     pub fn last_lookup(&self, thread: u32, ino: Ino, now: Instant) -> Option<LastLookup> {
         self.last_lookups.get(&thread).filter(|last| last.ino == ino && now < last.at + RECENT)
     }

@@ -96,7 +96,9 @@ impl Server {
     /// no permissions, so the second lookup must get the same number as the first.
     async fn number_in_rename(&self, thread: u32, location: &Location, attr: &Attr) -> Ino {
         let first = self.moves.borrow().last_lookup(thread, attr.ino, self.host.now());
-        if let Some(LastLookup { location: Location { parent, name }, number, is_for_rename, .. }) = first {
+        let first = first.map(|last| (last.location, last.number, last.is_for_rename));
+        let kept = || self.moves.borrow().kept_name(attr.ino).map(|kept| (kept, attr.ino, false));
+        if let Some((Location { parent, name }, number, is_for_rename)) = first.or_else(kept) {
             let is_same_inode = match (parent, &name) == (location.parent, &location.name) {
                 true => is_for_rename,
                 false => {

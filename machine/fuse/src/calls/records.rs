@@ -64,6 +64,9 @@ impl Server {
             Lookup::Found(Named { stat, keep_until }) => {
                 let has_other_name =
                     self.moves.borrow_mut().given(Place::new(dir, name), &stat.attr, self.host.now());
+                if !has_other_name && stat.attr.kind != Kind::Directory {
+                    self.moves.borrow_mut().note_kept_name(stat.attr.ino, &question.location);
+                }
                 (
                     self.granted_entry(reply, thread, stat),
                     keep_until.filter(|_| is_in_place && !has_other_name),
