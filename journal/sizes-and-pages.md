@@ -124,8 +124,7 @@ The node now reads the thread's kernel stack, and a thread that is reading or ma
 | Before | 3 of 4: one for 28 s, and two until their programs were killed | Unbounded |
 | After | 0 of 4 | 3.4 to 3.8 s, which includes the pause |
 
-No scenario holds this cure yet, because we have not found a way to bring the circle about at will. It can still form (reasoned) if the thread really is waiting to clear pages,
-or if the node is not root and so cannot read stacks. Killing the waiting program ends it.
+That cure needed root and the kernel's function names, and left a rarer circle. It has been replaced: see [overtaken-trims.md](overtaken-trims.md).
 
 ## A node that is not root
 Its guard cannot open an inode by number, so it had none of this. [kernel-copies.md](kernel-copies.md) rejected a secret name, which would take the top

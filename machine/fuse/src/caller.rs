@@ -94,14 +94,10 @@ pub(crate) async fn phase(host: &Host, thread: u32) -> Phase {
     }
 }
 
-/// Whether a thread that is blocked may be waiting to clear pages. False only if the kernel names the function that
-/// waits, and that is about something else, or if the thread's stack shows that it has gone on to read or map pages.
-pub(crate) fn may_wait_to_clear_pages(thread: u32) -> bool {
-    let names_any = |text: &str, words: [&str; 3]| words.iter().any(|word| text.contains(word));
+/// For a thread that is blocked. False only if the kernel names the function that waits, and that is about something else.
+pub(crate) fn may_wait_for_pages(thread: u32) -> bool {
     let waiter = read(thread, "wchan").filter(|name| name.len() > 1);
-    waiter.is_none_or(|name| names_any(&name, ["folio", "page", "mapping"]))
-        && read(thread, "stack")
-            .is_none_or(|stack| !names_any(&stack, ["filemap_get_pages", "filemap_fault", "fuse_file_mmap"]))
+    waiter.is_none_or(|name| ["folio", "page", "mapping"].iter().any(|word| name.contains(word)))
 }
 
 /// All the threads of a thread's process.

@@ -81,7 +81,7 @@ impl Delivery {
         if fills_are_unanswered {
             self.blocked_since.set(None);
         }
-        if !self.is_taken() && self.was_blocked() && !caller::may_wait_to_clear_pages(self.thread) {
+        if !self.is_taken() && self.was_blocked() && !caller::may_wait_for_pages(self.thread) {
             self.note_taken(larkfs_runtime::now());
         }
         self.taken_by().is_some()

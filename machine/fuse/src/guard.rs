@@ -27,7 +27,7 @@ pub(crate) use handles::HANDLE_FLAGS;
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
 pub use process::guard;
-pub(crate) use renewal::{BY_NUMBER_NAME, Shortening, is_privileged};
+pub(crate) use renewal::{BY_NUMBER_NAME, LOCK_PROBE_XATTR, Shortening, is_privileged};
 use serde::{Deserialize, Serialize};
 pub use survey::survey_pages;
 
@@ -97,6 +97,12 @@ enum Order {
         mount: OsString,
         ino: Ino,
         size: u64,
+    },
+    /// Done once the guard has held the inode's lock, or is waiting for it.
+    TryInodeLock {
+        ticket: u64,
+        mount: OsString,
+        ino: Ino,
     },
     /// From now on, take back the node's grants whenever the node stops.
     LookOut(watchdog::Lookout),

@@ -214,10 +214,15 @@ impl Pages {
         self.fit(ino).contains(size) && !self.is_being_trimmed(ino, size)
     }
 
+    /// Whether the thread may take in an answer to a question that changes the kernel's size (see [`trims`]).
+    pub fn may_learn_size(&self, ino: Ino, thread: u32) -> bool {
+        !self.guard.is_open_for_reading(ino) || self.guard.has_thread(thread)
+    }
+
     /// For an answer that may change the kernel's size.
     pub fn note_answer(&self, ino: Ino, size: u64, thread: u32, reply: &mut Reply) {
         if let Some(file) = self.file(ino).filter(|_| self.guard.is_open_for_reading(ino)) {
-            file.trims.note(thread, size, Delivery::new(thread, reply));
+            file.trims.note(size, Delivery::new(thread, reply), !self.guard.has_thread(thread));
         }
     }
 
@@ -226,8 +231,22 @@ impl Pages {
         self.file(ino).inspect(|file| file.trims.heard_from(thread));
     }
 
-    pub fn has_unanswered_fills(&self, ino: Ino) -> bool {
-        self.file(ino).is_some_and(|file| file.trims.unanswered_fills.get() > 0)
+    pub fn note_locked_call(&self, ino: Ino) {
+        self.file(ino).inspect(|file| file.trims.note_locked_call());
+    }
+
+    /// The guard may have raised the kernel's size without waiting for any caller.
+    pub fn overtake_trims(&self, ino: Ino) {
+        self.file(ino).inspect(|file| file.trims.overtake(u64::MAX));
+    }
+
+    /// Whether a caller may still clear bytes below `size`, although the kernel's size may include them.
+    pub fn has_overtaken_trim(&self, ino: Ino, size: u64) -> bool {
+        self.file(ino).is_some_and(|file| file.trims.is_overtaken_below(size))
+    }
+
+    pub fn unanswered_fills(&self, ino: Ino) -> usize {
+        self.file(ino).map_or(0, |file| file.trims.unanswered_fills.get())
     }
 
     /// Whether a caller that is clearing the end of the file is waiting for a page.
@@ -246,6 +265,7 @@ impl Pages {
         let limit = self.host.now() + TRIM_TIME_MAX;
         while self.is_being_trimmed(ino, size) || file.whole_fit().trimmed < size {
             if self.host.now() > limit {
+                file.trims.overtake(size);
                 return self.host.spawn(self.clone().drop_after_trims(ino, size));
             }
             if file.fit.get().trimmed < size && !self.is_being_trimmed(ino, size) {

@@ -13,6 +13,7 @@ use super::records::permissions_of;
 use crate::copies::Need;
 use crate::credentials::is_capable;
 use crate::errno::Result;
+use crate::guard::LOCK_PROBE_XATTR;
 use crate::wire::abi::{self, AttrOut, GetattrIn, InHeader, SetattrIn, SetxattrIn, Size, StatfsOut, set};
 use crate::wire::{Reply, Request};
 
@@ -47,6 +48,12 @@ impl Server {
         }
         let need = if self.copies.could_mislead(caller, &stat.attr, need) {
             Some(need)
+        } else if self.guard.is_open_for_reading(ino)
+            && !self.lapses.is_inflated(ino)
+            && self.copies.could_mislead(caller, &stat.attr, Need::Size)
+        {
+            // The caller may not bring a new size itself, and its void answers could overtake the guard's for ever.
+            Some(Need::Size)
         } else {
             self.copies.is_worth_renewing(caller.pid, &stat.attr).then_some(Need::Everything)
         };
@@ -98,7 +105,7 @@ impl Server {
             true => self.client.setattr_through(Handle(given.fh), change).await?,
             false => self.client.setattr(request.ino(), change).await?,
         };
-        self.copies.note_locked_call(request.ino(), request.header.pid);
+        self.copies.note_locked_call(request.ino());
         let answer = async || {
             let mut reply = Reply::default();
             let attr = self.copies.impose(stat.attr, change, began, request.header.pid, &mut reply).await;
@@ -185,6 +192,10 @@ impl Server {
 
     pub(super) async fn removexattr(&self, mut request: Request) -> Result<Reply> {
         let name = request.name()?;
+        self.copies.note_locked_call(request.ino());
+        if name == LOCK_PROBE_XATTR.as_bytes() {
+            Err(Errno::NODATA)?;
+        }
         if name.starts_with(ACLS.as_bytes()) {
             self.require_owner(request.header, request.ino()).await?;
         }

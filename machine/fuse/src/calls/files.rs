@@ -90,6 +90,7 @@ impl Server {
             return Ok(Reply::of(&written));
         }
         let (ino, end) = (request.ino(), offset.saturating_add(size.into()));
+        self.copies.note_locked_call(ino);
         let revoke = revocation(write_flags & abi::WRITE_KILL_SUIDGID != 0);
         self.clear_set_ids(ino, revoke).await?;
         // The kernel's idea of where the file ends may be stale. It does not pass `RWF_APPEND` on.

@@ -58,26 +58,34 @@ impl Server {
                 continue;
             }
             let hold = || self.copies.hold_fill(ino, asked.clone());
-            if let Some(size) = self.copies.growing_to(ino).filter(|_| end > raised_to) {
+            let step = if let Some(size) = self.copies.growing_to(ino).filter(|_| end > raised_to) {
                 // No page may have contents past the kernel's size. Newer kernels clear them when a call extends the file.
                 held.get_or_insert_with(hold);
                 self.copies.await_growth(ino).await;
                 raised_to = size;
+                continue;
+            } else if self.pages.has_overtaken_trim(ino, end) {
+                self.copies.outlast_overtaken_trims(held.get_or_insert_with(hold), end).await
             } else if end < asked.end && !is_unreachable && !self.copies.may_pad(ino, end, held.as_ref()) {
-                match self.copies.shorten(held.get_or_insert_with(hold), end).await {
-                    Ok(()) => {}
-                    // The mount has been detached. The kernel then nearly always takes the end from the fill.
-                    Err(Impasse::Unreachable) if !self.lapses.has_inflated_any() => is_unreachable = true,
-                    Err(Impasse::Unreachable) => return self.reply(unique, Err(Errno::IO.into())),
-                    Err(Impasse::Deadlock) => {
-                        self.host.meters().add("mount_fills_failed", 1);
-                        return self.reply(unique, Err(Errno::INTR.into()));
+                self.copies.shorten(held.get_or_insert_with(hold), end).await
+            } else {
+                if self.pages.admit_fill(ino, asked.clone(), end) {
+                    held = None;
+                    if self.reply_by(deadline, unique, Reply::data(data)).await.is_none() {
+                        return;
                     }
                 }
-            } else if self.pages.admit_fill(ino, asked.clone(), end) {
-                held = None;
-                if self.reply_by(deadline, unique, Reply::data(data)).await.is_none() {
-                    return;
+                continue;
+            };
+            match step {
+                Ok(()) => {}
+                // The mount has been detached. The kernel then nearly always takes the end from the fill.
+                Err(Impasse::Unreachable) if !self.lapses.has_inflated_any() => is_unreachable = true,
+                Err(Impasse::Unreachable) => return self.reply(unique, Err(Errno::IO.into())),
+                Err(Impasse::Deadlock) if self.copies.is_false_deadlock(ino).await => {}
+                Err(Impasse::Deadlock) => {
+                    self.host.meters().add("mount_fills_failed", 1);
+                    return self.reply(unique, Err(Errno::INTR.into()));
                 }
             }
         }

@@ -157,7 +157,7 @@ impl Server {
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
         let (LinkIn { oldnodeid }, began) = (request.record()?, self.host.now());
         let linked = self.client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
-        self.copies.note_locked_call(Ino(oldnodeid), request.header.pid);
+        self.copies.note_locked_call(Ino(oldnodeid));
         let answer = async || {
             let (mut reply, attr, thread) = (Reply::default(), linked.stat.attr, request.header.pid);
             let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;

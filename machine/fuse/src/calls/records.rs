@@ -99,14 +99,16 @@ impl Server {
     fn grant_attrs(&self, Stat { attr, keep_until }: Stat, slot: Slot) -> u32 {
         let Attr { ino, size, .. } = attr;
         self.copies.heard_from(ino, slot.thread);
+        let may_resize = self.copies.may_resize(&attr);
         if self.lapses.is_inflated(ino)
             || self.copies.is_outgrown(ino, size)
             || !self.pages.make_room_for(ino, size)
+            || (may_resize && !self.pages.may_learn_size(ino, slot.thread))
         {
             let _voids_this_answer = self.device.expire_attrs(ino);
             return 0;
         }
-        if self.copies.may_resize(&attr) {
+        if may_resize {
             self.pages.note_answer(ino, size, slot.thread, slot.reply);
         }
         let keep_until = keep_until.filter(|_| {

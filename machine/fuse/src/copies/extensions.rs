@@ -14,8 +14,8 @@ use crate::wire::Reply;
 
 /// Soon enough that a thread which is blocked for another reason is rarely still taken for the writer.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// A writer that stays blocked for this long while a fill is held is waiting for that fill.
-const BLOCKED_LOOKS_MAX: u32 = 5;
+/// A caller that stays blocked for this long while a fill is held is waiting for that fill.
+pub(super) const BLOCKED_LOOKS_MAX: u32 = 5;
 
 /// The last call that may have extended an open file. The kernel lets only one such call run at a time.
 pub(super) struct Extension {
@@ -28,7 +28,7 @@ pub(super) struct Extension {
 impl Copies {
     /// Before a call that reaches to `end`, and that will be answered with `reply`.
     pub async fn begin_extending(self: &Rc<Self>, ino: Ino, end: u64, thread: u32, reply: &mut Reply) {
-        self.note_locked_call(ino, thread);
+        self.note_locked_call(ino);
         self.pages.await_trims(ino, end).await;
         let watched = self.extensions.borrow_mut().remove(&ino).map(|earlier| earlier.watched);
         let watched = watched.unwrap_or_else(|| self.watch_extensions(ino));
@@ -50,9 +50,9 @@ impl Copies {
         watched
     }
 
-    /// The thread holds the inode's lock, so every earlier write or change has been taken in.
-    pub fn note_locked_call(&self, ino: Ino, thread: u32) {
-        self.pages.heard_from(ino, thread);
+    /// A caller holds the inode's lock, so every earlier write or change has been taken in.
+    pub fn note_locked_call(&self, ino: Ino) {
+        self.pages.note_locked_call(ino);
         self.extensions.borrow().get(&ino).inspect(|it| it.delivery.note_taken(self.host.now()));
         for earlier in self.imposed.borrow().iter().filter(|it| it.ino == ino) {
             earlier.delivery.note_taken(self.host.now());
@@ -76,7 +76,7 @@ impl Copies {
         let Some(Extension { delivery, .. }) = extensions.get(&ino).filter(|it| it.end > size) else {
             return false;
         };
-        let has_finished = delivery.is_done_with_pages(self.pages.has_unanswered_fills(ino));
+        let has_finished = delivery.is_done_with_pages(self.pages.unanswered_fills(ino) > 0);
         if has_finished {
             extensions.remove(&ino);
         }

@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use larkfs_base::Ino;
 
+use super::extensions::BLOCKED_LOOKS_MAX;
 use super::{Copies, RETRY_PAUSE};
 use crate::guard::Shortening;
 use crate::pages::HeldPages;
@@ -82,6 +83,38 @@ impl Copies {
         });
         self.fills.borrow_mut().push(fill.clone());
         Hold { copies: self, fill, _pages: self.pages.hold(ino, pages) }
+    }
+
+    /// Waits for the callers that would clear a fill's bytes below `end` in sight of its readers. That follows only a
+    /// lapse or a long stall. The fill must then read its bytes again.
+    pub async fn outlast_overtaken_trims(
+        &self,
+        Hold { fill, .. }: &Hold<'_>,
+        end: u64,
+    ) -> Result<(), Impasse> {
+        let (ino, mut blocked_looks) = (fill.ino, 0);
+        // Until then, the caller may be waiting for some other fill, which will be answered.
+        let are_all_held = || {
+            self.fills.borrow().iter().filter(|it| it.ino == ino).count() >= self.pages.unanswered_fills(ino)
+        };
+        while self.pages.has_overtaken_trim(ino, end) {
+            blocked_looks =
+                if self.pages.is_trim_blocked(ino) && are_all_held() { blocked_looks + 1 } else { 0 };
+            if blocked_looks > BLOCKED_LOOKS_MAX {
+                return Err(Impasse::Deadlock);
+            }
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Checks an [`Impasse::Deadlock`]. A caller that has changed the file may have finished with that call, and be
+    /// waiting for the fill in its next one. Then the inode's lock is free, which the guard's attempt to take it shows.
+    pub async fn is_false_deadlock(&self, ino: Ino) -> bool {
+        let suspects = || (self.pages.is_trim_blocked(ino), self.is_extension_blocked(ino));
+        let before = suspects();
+        self.guard.try_inode_lock(ino).await;
+        suspects() != before
     }
 
     /// Takes one step towards [`Copies::may_pad`]. The fill must then read its bytes again.

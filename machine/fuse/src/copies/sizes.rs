@@ -136,6 +136,7 @@ impl Copies {
     pub fn doubt_size(&self, ino: Ino) {
         self.ledger.borrow_mut().doubt_size(ino);
         self.allow_size(ino, u64::MAX);
+        self.pages.overtake_trims(ino);
     }
 
     pub(super) fn allow_size(&self, ino: Ino, size: u64) {

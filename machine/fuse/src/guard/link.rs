@@ -229,6 +229,11 @@ impl Guard {
         codec::decode(&self.see_done(order).await).unwrap_or(Shortening::Unreachable)
     }
 
+    /// If the inode's lock is free, the guard has made a call under it by the time that this returns.
+    pub async fn try_inode_lock(&self, ino: Ino) {
+        self.see_done(|ticket| Order::TryInodeLock { ticket, mount: self.mount.clone().into(), ino }).await;
+    }
+
     pub fn has_thread(&self, thread: u32) -> bool {
         self.process.borrow().as_ref().is_some_and(|process| caller::belongs_to(thread, process.id))
     }

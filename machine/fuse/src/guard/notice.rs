@@ -61,7 +61,7 @@ impl Notice {
 
 /// A new thread can also be blocked while it gets its memory, before it has begun its work.
 fn is_blocked_in_mount(thread: u32) -> bool {
-    matches!(call_asleep_in(thread), Some(libc::SYS_writev | libc::SYS_statx))
+    matches!(call_asleep_in(thread), Some(libc::SYS_writev | libc::SYS_statx | libc::SYS_removexattr))
         && matches!(caller::activity(thread), Activity::Blocked)
 }
 

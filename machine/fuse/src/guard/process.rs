@@ -19,7 +19,7 @@ use super::batch::send_each;
 use super::directories::{held_unopened, walk, working_directories};
 use super::drain::await_readers;
 use super::handles::Handles;
-use super::renewal::{prepare, renew, shorten};
+use super::renewal::{prepare, renew, shorten, try_inode_lock};
 use super::threads::Threads;
 use super::watchdog::Lookout;
 use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
@@ -161,6 +161,10 @@ impl Shared {
                 Order::Shorten { ticket, mount, ino, size } => {
                     let shared = self.clone();
                     self.carry_out(ticket, move |_| shorten(&shared.threads, mount.as_ref(), ino, size))
+                }
+                Order::TryInodeLock { ticket, mount, ino } => {
+                    let shared = self.clone();
+                    self.carry_out(ticket, move |_| try_inode_lock(&shared.threads, mount.as_ref(), ino))
                 }
                 Order::LookOut(lookout) => {
                     let shared = self.clone();

@@ -19,6 +19,8 @@ use super::threads::Threads;
 
 /// The hidden directory at the top of the mount (see `calls/by_number.rs`). No real name is as long.
 pub(crate) const BY_NUMBER_NAME: [u8; 256] = [b'#'; 256];
+/// No file can have this extended attribute. The kernel checks no permission for its namespace.
+pub(crate) const LOCK_PROBE_XATTR: &str = "system.larkfs.lock_probe";
 /// Far more of the guard's answers than other calls can overtake in a row, with writes held back.
 const ANSWERS_MAX: u32 = 32;
 /// The kernel keeps no answer at all while the file is being truncated.
@@ -88,6 +90,15 @@ pub(super) fn shorten(threads: &Threads, mount: &Path, ino: Ino, size: u64) -> S
     });
     asking.await_end_or_page();
     if is_short() { Shortening::Done } else { outcome.try_recv().unwrap_or(Shortening::Overtaken) }
+}
+
+/// The kernel holds an inode's lock while it asks the node to remove an extended attribute.
+pub(super) fn try_inode_lock(threads: &Threads, mount: &Path, ino: Ino) {
+    let Ok(inode) = find(mount, ino) else { return };
+    let probe = move || {
+        let _always_fails = fs::removexattr(format!("/proc/self/fd/{}", inode.as_raw_fd()), LOCK_PROBE_XATTR);
+    };
+    Notice::start(threads, probe).await_end_or_page();
 }
 
 /// Asks the node once, and says whether the kernel's copy then agrees with the answer.

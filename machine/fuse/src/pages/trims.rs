@@ -3,17 +3,31 @@
 //! When an answer changes the kernel's size of a file, the caller goes on to clear the cached bytes past that size. It
 //! holds no lock in between, and may wait there for a core or for a fill. If the size were raised meanwhile, the caller
 //! would clear real contents, which would then be read as zeroes. So nothing raises the size until it has finished.
+//!
+//! The node cannot see whether a blocked thread is waiting to clear a page, or has gone on to read or map that page. So
+//! only two kinds of caller may take in a new size, and both can be followed. A thread of the guard does nothing else.
+//! A caller that changes the file holds the inode's lock until it has finished.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use crate::delivery::Delivery;
 
+/// One answer whose caller may not have finished.
+struct Trim {
+    /// The size that the answer has given.
+    size: u64,
+    delivery: Delivery,
+    holds_inode_lock: bool,
+    /// Whether the kernel's size may have been raised all the same, as it is at a lapse.
+    is_overtaken: bool,
+}
+
 /// The unfinished answers about one file.
 #[derive(Default)]
 pub(super) struct Trims {
-    /// By thread, with the size that each has given.
-    answers: RefCell<BTreeMap<u32, (u64, Delivery)>>,
+    /// By thread.
+    answers: RefCell<BTreeMap<u32, Trim>>,
     /// While there is one, a caller that is blocked may be waiting for it, for however long.
     pub unanswered_fills: Cell<usize>,
 }
@@ -22,11 +36,12 @@ pub(super) struct Trims {
 const UNCHECKED_MAX: usize = 64;
 
 impl Trims {
-    pub fn note(&self, thread: u32, size: u64, delivery: Delivery) {
+    pub fn note(&self, size: u64, delivery: Delivery, holds_inode_lock: bool) {
         if self.answers.borrow().len() >= UNCHECKED_MAX {
-            self.first_below(u64::MAX);
+            self.forget_finished(|_| true);
         }
-        self.answers.borrow_mut().insert(thread, (size, delivery));
+        let trim = Trim { size, delivery, holds_inode_lock, is_overtaken: false };
+        self.answers.borrow_mut().insert(trim.delivery.thread(), trim);
     }
 
     /// The thread has begun another call.
@@ -34,16 +49,36 @@ impl Trims {
         self.answers.borrow_mut().remove(&thread);
     }
 
+    /// Some thread holds the inode's lock, so the callers that held it earlier have finished.
+    pub fn note_locked_call(&self) {
+        self.answers.borrow_mut().retain(|_, trim| !(trim.holds_inode_lock && trim.delivery.is_written()));
+    }
+
+    /// The kernel's size may be raised to `size` without waiting for the callers.
+    pub fn overtake(&self, size: u64) {
+        self.answers.borrow_mut().values_mut().for_each(|trim| trim.is_overtaken |= trim.size < size);
+    }
+
+    /// Whether a caller may still clear bytes below `size` that readers would take for contents.
+    pub fn is_overtaken_below(&self, size: u64) -> bool {
+        self.forget_finished(|trim| trim.is_overtaken && trim.size < size);
+        self.answers.borrow().values().any(|trim| trim.is_overtaken && trim.size < size)
+    }
+
     pub fn is_any_blocked(&self) -> bool {
-        self.first_below(u64::MAX);
-        self.answers.borrow().values().any(|(_, delivery)| delivery.was_blocked())
+        self.forget_finished(|_| true);
+        self.answers.borrow().values().any(|trim| trim.delivery.was_blocked())
     }
 
     /// The first offset below `size` from which a caller may still clear the file's pages.
     pub fn first_below(&self, size: u64) -> Option<u64> {
-        let has_finished = |delivery: &Delivery| delivery.is_done_with_pages(self.unanswered_fills.get() > 0);
-        let mut answers = self.answers.borrow_mut();
-        answers.retain(|_, (from, delivery)| *from >= size || !has_finished(delivery));
-        answers.values().map(|&(from, _)| from).filter(|&from| from < size).min()
+        self.forget_finished(|trim| trim.size < size);
+        self.answers.borrow().values().map(|trim| trim.size).filter(|&from| from < size).min()
+    }
+
+    /// Looking at a thread is slow, so this looks only at the callers that `matter`.
+    fn forget_finished(&self, matter: impl Fn(&Trim) -> bool) {
+        let has_finished = |trim: &Trim| trim.delivery.is_done_with_pages(self.unanswered_fills.get() > 0);
+        self.answers.borrow_mut().retain(|_, trim| !(matter(trim) && has_finished(trim)));
     }
 }
