@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use larkfs_base::Ino;
 use larkfs_check::{Event, History, Promise, Report, check};
+use larkfs_client::Lookup;
 use larkfs_map::Petition;
 use larkfs_node::{DataState, Status, Verdict as Health};
+use larkfs_operator::{Condition, Place};
 use larkfs_world::DiskImage;
 use larkfs_world::TURN_MAX;
 
@@ -215,7 +218,32 @@ fn accept_loss(studio: &mut Studio) -> Result<(), String> {
             operator.accept_losses().await;
         }
     });
-    wait_for_health(studio, "accepting a loss")
+    wait_for_health(studio, "accepting a loss")?;
+    read_survivors(studio)
+}
+
+/// Every kept file that `larkfs fsck` does not name must still be there, and read right.
+fn read_survivors(studio: &mut Studio) -> Result<(), String> {
+    let index = studio.random.choice(studio.up()).ok_or("no node is up")?;
+    let (worker, station) = (studio.client(index).ok_or("no node is up")?, &studio.stations[index]);
+    let State::Up { node, .. } = &station.state else { unreachable!("it has a client") };
+    let node = node.clone();
+    let reading = station.computer.spawn(async move {
+        let Lookup::Found(kept) = node.client().lookup(Ino::ROOT, b"kept").await.ok()? else { return None };
+        let (mut lost, mut next) = (Vec::new(), Some(Place { dir: kept.stat.attr.ino, after: None }));
+        while let Some(place) = next {
+            let page = node.operator().check(place).await.ok()?;
+            let findings = page.findings.iter().filter(|finding| finding.condition == Condition::Lost);
+            lost.extend(
+                findings.map(|finding| String::from_utf8_lossy(finding.name.as_bytes()).into_owned()),
+            );
+            next = page.next;
+        }
+        worker.audit_keepsakes(&lost).await.ok()
+    });
+    studio.count("audits_after_an_accepted_loss", 1);
+    studio.tick_until(STAGE_LIMIT, |_| reading.is_ready());
+    reading.take().flatten().ok_or("the files that survived a loss could not be read".into())
 }
 
 fn status(studio: &mut Studio) -> Option<Status> {

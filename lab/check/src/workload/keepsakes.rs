@@ -56,9 +56,12 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         Ok(())
     }
 
-    pub(super) async fn audit_keepsakes(&self) -> Result<(), Fault> {
+    /// Reads every kept file, except those whose names in their directory are among `lost`.
+    pub async fn audit_keepsakes(&self, lost: &[String]) -> Result<(), Fault> {
         for mark in self.inventory().await? {
-            self.fetch(mark).await?;
+            if !lost.contains(&format!("{:x}", mark.0)) {
+                self.fetch(mark).await?;
+            }
         }
         Ok(())
     }

@@ -154,7 +154,7 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             self.audit_scenes().await?;
             self.audit_counters().await?;
             self.audit_labels().await?;
-            self.audit_keepsakes().await?;
+            self.audit_keepsakes(&[]).await?;
             if self.plan.mix[Plan::STENCILS] > 0 {
                 self.audit_stencils().await?;
             }
