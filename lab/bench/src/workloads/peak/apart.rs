@@ -2,21 +2,20 @@
 //!
 //! The parts agree on everything through notes in the file system itself, and start together by their
 //! wall clocks. Part 0 plans the run and prints the figures. A part that never reports must be one
-//! that `--victim-part` names.
+//! that `--victim-part` names. Its confirmed saves are checked afterwards, from its `--ledger`.
 
-use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::PoisonError;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
+use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 
-use super::artist::{SCENES_PER_WRITER, Scenes, save_first_versions, scene_name};
+use super::artist::save_first_versions;
 use super::figures::Figures;
-use super::{Options, Shape, fresh_packs, render};
+use super::scenes::{self, Contents, Scenes, read_ledger};
+use super::{Options, Shape, failures_of_reading_back, fresh_packs, render};
 use crate::crew::{Crew, Outcome, alone};
-use crate::data::Content;
 use crate::pack::{Pack, make_dirs, publish_share};
 use crate::report::Report;
 use crate::{Error, Result};
@@ -38,29 +37,52 @@ pub struct Apart {
     /// A new directory for the run, the same on every machine. It is left behind
     #[arg(long, default_value = "")]
     run_name: String,
-    /// A part that may die during the run
+    /// A part that may die during the run. The first of them makes the directory of the pack that everybody loads
     #[arg(long)]
     victim_part: Vec<usize>,
+    /// A file on a local disk, in which this part records each save that is confirmed
+    #[arg(long, requires = "part")]
+    ledger: Option<PathBuf>,
+    /// Instead of taking part, read back the saves that the ledger records
+    #[arg(long, requires = "ledger")]
+    check_ledger: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'static"))]
 struct Done {
     outcome: Option<Outcome>,
-    scenes: [Option<Content>; SCENES_PER_WRITER],
+    scenes: Contents,
+}
+
+/// The figures of `--check-ledger`.
+#[derive(Serialize)]
+struct Checked {
+    scenes_checked: usize,
+}
+
+impl fmt::Display for Checked {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{} scenes were read back", self.scenes_checked)
+    }
 }
 
 pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report> {
-    let Apart { parts, run_name, victim_part, .. } = &options.apart;
+    let Apart { parts, run_name, victim_part, ledger, check_ledger, .. } = &options.apart;
     let ([mount], true) = (mounts, part < *parts && *parts >= 2 && !victim_part.contains(&0)) else {
         return Err(Error::Usage("give one mount, a --part below --parts, and no victim in part 0".into()));
     };
     let (shape, dir) = (Shape::new(options, *parts), mount.join(run_name));
+    if let (true, Some(ledger)) = (check_ledger, ledger) {
+        let contents = read_ledger(ledger)?;
+        let summary = Checked { scenes_checked: contents.iter().flatten().count() };
+        return Ok(Report::new("peak", &summary, &read_back(&dir, [(part, contents)])));
+    }
     let packs = prepare(options, &shape, part, &dir)?;
     let start: SystemTime = read_note(&dir, "start")?;
     sleep(start.duration_since(SystemTime::now()).map_err(|_| Error::Failed("missed the start".into()))?);
 
-    let (mut crew, scenes) = (Crew::default(), Scenes::default());
+    let (mut crew, scenes) = (Crew::default(), Scenes::with_ledger(ledger.clone()));
     let (its_shape, habits) = (shape.clone(), options.habits);
     if shape.readers.contains(&part) {
         crew.spawn(dir.clone(), move |client| render::work(client, &packs, &its_shape, habits));
@@ -71,8 +93,17 @@ pub fn run(options: &Options, part: usize, mounts: &[PathBuf]) -> Result<Report>
         sleep(Duration::from_secs(shape.seconds.into()));
     }
     let outcome = crew.finish(|_| false).pop();
-    let done = Done { outcome, scenes: *scenes.lock().unwrap_or_else(PoisonError::into_inner) };
+    let done = Done { outcome, scenes: scenes.contents() };
     write_note(&dir, &format!("done-{part}"), &done)?;
+    // Reading back would take links and processors from those that are still at work.
+    if part == 0 {
+        survivors(options)
+            .iter()
+            .try_for_each(|part| read_note::<Done>(&dir, &format!("done-{part}")).map(drop))?;
+        write_note(&dir, "all-done", &())?;
+    }
+    read_note::<()>(&dir, "all-done")?;
+    write_note(&dir, &format!("checked-{part}"), &check_share(options, &shape, part, &dir)?)?;
     if part > 0 {
         return Ok(Report { table: format!("part {part} is done"), json: serde_json::Value::Null, ok: true });
     }
@@ -86,10 +117,16 @@ fn prepare(options: &Options, shape: &Shape, part: usize, dir: &Path) -> Result<
             |path: PathBuf| fs::create_dir(&path).map_err(|error| Error::Call { call: "mkdir", path, error });
         make(dir.into())?;
         shape.writers.clone().try_for_each(|writer| make(dir.join(format!("artist-{writer}"))))?;
-        make_dirs(&packs, dir)?;
+        make_dirs(&packs[1..], dir)?;
         write_note(dir, "packs", &packs)?;
     }
     let packs: Vec<Pack> = read_note(dir, "packs")?;
+    // In larkfs, a directory that is made by hand starts with its maker as its manager.
+    if part == options.apart.victim_part.first().copied().unwrap_or(0) {
+        make_dirs(&packs[..1], dir)?;
+        write_note(dir, "first-pack", &())?;
+    }
+    read_note::<()>(dir, "first-pack")?;
     let publishers: Vec<_> = (0..shape.mounts).filter(|part| !shape.readers.contains(part)).collect();
     if let Some(turn) = publishers.iter().position(|&publisher| publisher == part) {
         let mut crew = Crew::default();
@@ -109,19 +146,38 @@ fn prepare(options: &Options, shape: &Shape, part: usize, dir: &Path) -> Result<
     Ok(packs)
 }
 
+fn survivors(options: &Options) -> Vec<usize> {
+    (0..options.apart.parts).filter(|part| !options.apart.victim_part.contains(part)).collect()
+}
+
+/// Each writer's saves are read back by the surviving part that is halfway round the list from it. Returns the failures.
+fn check_share(options: &Options, shape: &Shape, part: usize, dir: &Path) -> Result<Vec<String>> {
+    let survivors = survivors(options);
+    let checkers = survivors.iter().cycle().skip(survivors.len() / 2);
+    let mut share = Vec::new();
+    for (&writer, &checker) in survivors.iter().zip(checkers) {
+        if checker == part && shape.writers.contains(&writer) {
+            share.push((writer, read_note::<Done>(dir, &format!("done-{writer}"))?.scenes));
+        }
+    }
+    Ok(read_back(dir, share))
+}
+
+fn read_back(dir: &Path, writers: impl IntoIterator<Item = (usize, Contents)>) -> Vec<String> {
+    let mut crew = Crew::default();
+    for (writer, contents) in writers {
+        crew.spawn(dir.into(), move |client| scenes::check(client, writer, contents));
+    }
+    failures_of_reading_back(crew)
+}
+
 fn gather(options: &Options, shape: Shape, dir: &Path) -> Result<Report> {
     let (mut outcomes, mut failures) = (Vec::new(), Vec::new());
-    for part in (0..shape.mounts).filter(|part| !options.apart.victim_part.contains(part)) {
-        let Done { outcome, scenes } = read_note(dir, &format!("done-{part}"))?;
+    for part in survivors(options) {
+        let Done { outcome, .. } = read_note(dir, &format!("done-{part}"))?;
         failures.extend(outcome.iter().flat_map(Outcome::failures).map(|why| format!("part {part}, {why}")));
         outcomes.extend(outcome);
-        for (scene, content) in scenes.into_iter().enumerate() {
-            let check =
-                |content| alone(dir.into(), move |client| client.load(&scene_name(part, scene), content));
-            failures.extend(
-                content.and_then(|content| check(content).err()).map(|why| format!("reading back, {why}")),
-            );
-        }
+        failures.extend(read_note::<Vec<String>>(dir, &format!("checked-{part}"))?);
     }
     let fault_at_s = options.fault.fault_at.map(|at| at.as_secs_f64());
     Ok(Report::new("peak", &Figures::new(shape, &outcomes, &[], fault_at_s), &failures))

@@ -1,19 +1,14 @@
 //! An artist, who saves a few scenes in turn, each in a way of its own.
 
-use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 use std::time::Duration;
 
+use super::scenes::{SCENES_PER_WRITER, Scenes, scene_name};
 use super::{REST_AFTER_FAILURE, Shape};
 use crate::client::{CALL_BYTES, Client};
 use crate::data::Content;
 use crate::saving::Saving;
 use crate::{Result, units};
-
-pub const SCENES_PER_WRITER: usize = Saving::MIX.len();
-
-/// What each of a writer's scenes holds; nothing while a save of it is unconfirmed.
-pub type Scenes = Arc<Mutex<[Option<Content>; SCENES_PER_WRITER]>>;
 
 /// Options that change when and how artists save.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -36,10 +31,6 @@ pub struct Habits {
     /// Close without an fsync
     #[arg(long)]
     pub no_fsync: bool,
-}
-
-pub fn scene_name(writer: usize, scene: usize) -> String {
-    format!("artist-{writer}/scene-{scene}")
 }
 
 impl Habits {
@@ -66,7 +57,11 @@ impl Habits {
 
     pub(super) fn work(self, client: &Client, writer: usize, scenes: &Scenes, shape: &Shape) {
         let mut bytes = Vec::new();
-        let note = |scene, content| scenes.lock().unwrap_or_else(PoisonError::into_inner)[scene] = content;
+        let note = |scene, content| {
+            if let Err(error) = scenes.note(scene, content) {
+                client.task("note", || Err(error));
+            }
+        };
         let turns = self.ways(shape.plain).into_iter().enumerate().cycle();
         // In the mix, writers do not all begin with the same way.
         let turns = turns.skip(if shape.plain { 0 } else { writer % SCENES_PER_WRITER });

@@ -9,16 +9,18 @@ mod apart;
 mod artist;
 mod figures;
 mod render;
+mod scenes;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::{Arc, PoisonError};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use serde::Serialize;
 
-use self::artist::{Scenes, save_first_versions, scene_name};
+use self::artist::save_first_versions;
+use self::scenes::Scenes;
 use crate::crew::{Crew, Outcome, alone};
 use crate::fault::{self, Armed};
 use crate::pack::{Pack, publish};
@@ -215,14 +217,13 @@ fn read_back(scratch: &Scratch, writers: &[(usize, Scenes)], survivors: &[usize]
     for (turn, (writer, scenes)) in writers.iter().cloned().enumerate() {
         let others: Vec<_> = survivors.iter().copied().filter(|&mount| mount != writer).collect();
         let checker = if others.is_empty() { writer } else { others[turn % others.len()] };
-        let saved = *scenes.lock().unwrap_or_else(PoisonError::into_inner);
-        crew.spawn(scratch.dir(checker), move |client| {
-            for (scene, content) in saved.into_iter().enumerate() {
-                content
-                    .map(|content| client.task("check", || client.load(&scene_name(writer, scene), content)));
-            }
-        });
+        let saved = scenes.contents();
+        crew.spawn(scratch.dir(checker), move |client| scenes::check(client, writer, saved));
     }
+    failures_of_reading_back(crew)
+}
+
+fn failures_of_reading_back(crew: Crew) -> Vec<String> {
     crew.finish(|_| false)
         .iter()
         .flat_map(Outcome::failures)

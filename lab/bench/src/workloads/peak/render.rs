@@ -5,7 +5,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::thread;
 
-use super::artist::{Habits, scene_name};
+use super::artist::Habits;
+use super::scenes::scene_name;
 use super::{LOAD, LOAD_SCENE, RELOAD, REST_AFTER_FAILURE, Shape};
 use crate::Result;
 use crate::client::{Client, close};
