@@ -71,6 +71,7 @@ The last row is the drain. In `storm.py`, where nine programs resize one mapped 
 steps of 250 ms, which is how long the node waits for a dirty page during a truncation.
 
 Where the kernel waits for a fill that cannot be answered safely, the fill fails with `EINTR`. The kernel tries a failed read-ahead again by itself.
+[resize-races.md](resize-races.md) has since removed most of those cases.
 
 The scenario that starves a sender passes without the drain too, so the need for it is reasoned. The drain follows the processes that have opened the file or asked for a page, and their descendants. Looking at every thread of the machine would be exact,
 but costs tens of milliseconds for each append. It gives up after a second, or any user could stall other machines with a thread that never runs.

@@ -68,6 +68,11 @@ fn padding_never_passes_for_contents() {
 }
 
 #[test]
+fn resizing_a_file_fails_no_copy_or_mapping() {
+    run("resizes");
+}
+
+#[test]
 fn a_node_without_privilege_keeps_its_files_right() {
     run_unprivileged(&["lapses", "zeroes", "unprivileged"]);
 }

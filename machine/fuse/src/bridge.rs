@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Client, Forgetting, Kernel, Name};
 use larkfs_host::Host;
@@ -94,6 +95,10 @@ impl Kernel for Ends {
         let moved_to =
             moved_to.map(|(parent, name)| Location { parent, name: Bytes::copy_from_slice(name.as_bytes()) });
         self.if_mounted(async move |server| server.tree.announce(dir, moved_to).await)
+    }
+
+    fn unfinished_resize(&self, ino: Ino) -> Option<LocalBoxFuture<'static, ()>> {
+        Some(self.server.get()?.copies.unfinished_resize(ino)?.boxed_local())
     }
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {

@@ -28,6 +28,12 @@ pub trait Kernel {
         future::ready(()).boxed_local()
     }
 
+    /// If the kernel is in the middle of a write or a resize of a file that is open for reading, returns a future that
+    /// ends with that call. Other nodes' truncations wait for it, but not for long.
+    fn unfinished_resize(&self, _ino: Ino) -> Option<LocalBoxFuture<'static, ()>> {
+        None
+    }
+
     /// Makes the kernel ask who owns an inode, if it has it. This waits for such a question to
     /// be answered, but not for long.
     fn renew_owner(&self, _ino: Ino) -> Forgetting {

@@ -17,6 +17,7 @@
 //! | `orphans`, `pending` | clearing away, a little at a time, what a removal, a truncation or an overwrite has left |
 //! | `scans` | one version of a long extent map, while it keeps changing |
 //! | `lock_waits` | waiting for locks, and detecting deadlocks |
+//! | `size_holds` | making a truncation wait for another node's kernel to finish a write or a resize |
 //! | `room` | refusing metadata for which a replica has no room |
 //! | `openers`, `saved_openers` | for whom a removed file must be kept |
 
@@ -40,6 +41,7 @@ mod roll;
 mod room;
 mod saved_openers;
 mod scans;
+mod size_holds;
 mod submit;
 mod tokens;
 

@@ -21,6 +21,7 @@ use crate::orphans::Orphans;
 use crate::room::Shortage;
 use crate::saved_openers::SavedOpeners;
 use crate::scans::RewriteLogs;
+use crate::size_holds::SizeHolds;
 use crate::tokens::Tokens;
 
 pub struct Manager {
@@ -57,6 +58,7 @@ pub struct Manager {
     pub(crate) unblocked: Signal,
     pub(crate) unlocked: Signal,
     pub(crate) lock_waits: LockWaits,
+    pub(crate) size_holds: SizeHolds,
     pub(crate) rewrite_logs: RefCell<RewriteLogs>,
     pub(crate) segments_changed: Signal,
     pub(crate) losses_changed: Signal,
@@ -90,6 +92,7 @@ impl Manager {
             unblocked: Signal::default(),
             unlocked: Signal::default(),
             lock_waits: LockWaits::default(),
+            size_holds: SizeHolds::default(),
             rewrite_logs: RefCell::default(),
             segments_changed: Signal::default(),
             losses_changed: Signal::default(),

@@ -24,7 +24,10 @@ impl Manager {
         let lease = submit.lease;
         let mut answer = self.answering(lease);
         for (token, serial) in submit.surrendered.iter().filter(|(_, serial)| serial.term == self.term()) {
-            self.tokens.borrow_mut().release(token.clone(), lease, serial.count);
+            match token {
+                Token::MinSize(ino) => self.size_holds.release(*ino, lease, serial.count),
+                _ => self.tokens.borrow_mut().release(token.clone(), lease, serial.count),
+            }
         }
         self.host().charge(Work::RecordsRead(submit.surrendered.len() + submit.still_read.len()));
         submit.still_read.iter().for_each(|&ino| _ = answer.grant(Token::Size(ino)));
@@ -34,7 +37,14 @@ impl Manager {
             Some(ino) => Some(self.applied(|state| state.attr(ino)).await),
             None => None,
         };
+        let turn = self.size_holds.admit(self.host(), &submit, change).await;
+        // The hold's time limit must also start if there is no answer.
+        let began = self.next_serial().count;
+        scopeguard::defer!(if let Some(ino) = submit.held_file() {
+            self.size_holds.note_answered(ino, lease, began, self.host().now());
+        });
         let receipt = self.settle(&submit, change).await?;
+        drop(turn);
 
         let written = receipt.as_ref().ok().and_then(|done| match done {
             Done::Inode(attr) if attr.kind == Kind::File && attr.ino.shard() == self.shard => Some(attr),
@@ -228,11 +238,7 @@ fn given_away(change: &Change) -> Option<Ino> {
 }
 
 fn may_change_contents(change: &Change) -> bool {
-    match change {
-        Change::Commit { .. } | Change::Withdraw => true,
-        Change::SetAttr { set, .. } => set.size.is_some(),
-        _ => false,
-    }
+    change.resized_file().is_some() || *change == Change::Withdraw
 }
 
 /// Tells the client what it would otherwise ask next.

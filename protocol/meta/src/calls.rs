@@ -101,7 +101,27 @@ pub struct Submit {
     pub still_read: Vec<Ino>,
     /// With `None`, it only surrenders tokens, and `id` is ignored.
     pub change: Option<Change>,
+    /// Whether a commit or a truncation takes [`Token::MinSize`].
+    pub holds_size: bool,
     pub complaint: bool,
+}
+
+impl Submit {
+    /// The file on which the change takes [`Token::MinSize`].
+    pub fn held_file(&self) -> Option<Ino> {
+        self.change.as_ref()?.resized_file().filter(|_| self.holds_size)
+    }
+}
+
+impl Change {
+    /// The file whose size this may change.
+    pub fn resized_file(&self) -> Option<Ino> {
+        match self {
+            Change::Commit { ino, .. } => Some(*ino),
+            Change::SetAttr { ino, set } => set.size.map(|_| *ino),
+            _ => None,
+        }
+    }
 }
 
 impl Request for Submit {

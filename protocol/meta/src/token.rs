@@ -47,12 +47,19 @@ pub enum Token {
     /// that. A node that lacks it may use the times for less than a second after it asked for them. A change that its
     /// holder submits to the same shard does not recall it, because the answer brings the new times.
     Times(Ino),
+    /// The file's size as a lower bound, while the node's kernel finishes a write or a resize. A change takes it by
+    /// [`Submit::holds_size`](crate::Submit::holds_size). It is never recalled: the node surrenders it, or it runs out.
+    MinSize(Ino),
 }
 
 impl Token {
     pub fn ino(&self) -> Ino {
         match *self {
-            Token::Inode(ino) | Token::Name(ino, _) | Token::Listing(ino) | Token::Times(ino) => ino,
+            Token::Inode(ino)
+            | Token::Name(ino, _)
+            | Token::Listing(ino)
+            | Token::MinSize(ino)
+            | Token::Times(ino) => ino,
             Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) | Token::Location(ino) => ino,
         }
     }

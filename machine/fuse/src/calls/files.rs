@@ -102,7 +102,7 @@ impl Server {
         let begin_reply = async || {
             let mut reply = Reply::of(&written);
             self.copies.await_renewal(ino).await;
-            self.copies.begin_extending(ino, end, request.header.pid, &mut reply).await;
+            self.copies.begin_extending(ino, offset..end, request.header.pid, &mut reply).await;
             reply
         };
         let reply = begin_reply().await;
@@ -136,7 +136,7 @@ impl Server {
             let (target, revoke) = (Handle(fh_out), revocation_by(request.header));
             self.clear_set_ids(Ino(nodeid_out), revoke).await?;
             let end = off_out.saturating_add(size.into());
-            self.copies.begin_extending(Ino(nodeid_out), end, request.header.pid, &mut reply).await;
+            self.copies.begin_extending(Ino(nodeid_out), off_out..end, request.header.pid, &mut reply).await;
             let data = self.host.blocking(Lane::Compute, move || Bytes::from(read.pieces().concat())).await;
             self.client.write_revoking(target, Place::At(off_out), data, revoke).await?;
             // Unlike a write's, this request does not carry the descriptor's flags.
@@ -164,7 +164,8 @@ impl Server {
         let (end, mut reply) = (offset.checked_add(length).ok_or(Errno::FBIG)?, Reply::default());
         self.clear_set_ids(request.ino(), how.revoke).await?;
         if how.grow {
-            self.copies.begin_extending(request.ino(), end, request.header.pid, &mut reply).await;
+            // The kernel also clears the pages from its old end of the file on.
+            self.copies.begin_extending(request.ino(), 0..end, request.header.pid, &mut reply).await;
         }
         self.client.fallocate(Handle(fh), offset..end, how).await?;
         if how.grow {

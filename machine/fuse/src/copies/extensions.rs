@@ -3,10 +3,11 @@
 //! The writer does that some time after it has been answered. It may first wait for a core, and newer kernels make it
 //! wait for every fill of the pages that it has written. Until then, nothing may rely on a smaller size.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::Ino;
+use larkfs_base::{Ino, Instant};
 
 use super::{Copies, RETRY_PAUSE};
 use crate::delivery::Delivery;
@@ -14,26 +15,36 @@ use crate::wire::Reply;
 
 /// Soon enough that a thread which is blocked for another reason is rarely still taken for the writer.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// A caller that stays blocked for this long while a fill is held is waiting for that fill.
-pub(super) const BLOCKED_LOOKS_MAX: u32 = 5;
 
 /// The last call that may have extended an open file. The kernel lets only one such call run at a time.
 pub(super) struct Extension {
+    /// The writer waits for the fills of these bytes.
+    start: u64,
     end: u64,
+    began: Instant,
     delivery: Delivery,
     /// A task looks at the writer for as long as this lives.
     watched: Rc<()>,
 }
 
 impl Copies {
-    /// Before a call that reaches to `end`, and that will be answered with `reply`.
-    pub async fn begin_extending(self: &Rc<Self>, ino: Ino, end: u64, thread: u32, reply: &mut Reply) {
+    /// Before a call that changes these bytes, and that will be answered with `reply`.
+    pub async fn begin_extending(
+        self: &Rc<Self>,
+        ino: Ino,
+        bytes: Range<u64>,
+        thread: u32,
+        reply: &mut Reply,
+    ) {
+        let Range { start, end } = bytes;
         self.note_locked_call(ino);
         self.pages.await_trims(ino, end).await;
         let watched = self.extensions.borrow_mut().remove(&ino).map(|earlier| earlier.watched);
         let watched = watched.unwrap_or_else(|| self.watch_extensions(ino));
         let delivery = Delivery::new(thread, reply);
-        self.extensions.borrow_mut().insert(ino, Extension { end, delivery, watched });
+        self.extensions
+            .borrow_mut()
+            .insert(ino, Extension { start, end, began: self.host.now(), delivery, watched });
         self.allow_size(ino, end);
         self.pages.drop_padding(ino, end).await;
     }
@@ -89,19 +100,19 @@ impl Copies {
             && self.extensions.borrow().get(&ino).is_some_and(|it| it.delivery.was_blocked())
     }
 
+    /// Whether the file's last write has changed any of these bytes.
+    pub(super) fn is_extension_within(&self, ino: Ino, bytes: &Range<u64>) -> bool {
+        self.extensions.borrow().get(&ino).is_some_and(|it| it.start < bytes.end && bytes.start < it.end)
+    }
+
     pub(super) async fn await_extension(&self, ino: Ino) {
         while self.is_extending(ino, 0) {
             self.host.sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// For a held fill that ends at `end`. Returns false if a writer that goes past that is waiting for the fill.
-    pub(super) async fn outlast_extension(&self, ino: Ino, end: u64) -> bool {
-        let mut blocked_looks = 0;
-        while self.is_extending(ino, end) && blocked_looks < BLOCKED_LOOKS_MAX {
-            blocked_looks = if self.is_extension_blocked(ino) { blocked_looks + 1 } else { 0 };
-            self.host.sleep(RETRY_PAUSE).await;
-        }
-        !self.is_extending(ino, end)
+    /// When the file's unfinished write began, which tells it from a later one.
+    pub(super) fn unfinished_extension(&self, ino: Ino) -> Option<Instant> {
+        self.is_extending(ino, 0).then(|| self.extensions.borrow().get(&ino).map(|it| it.began))?
     }
 }

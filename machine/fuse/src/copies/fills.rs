@@ -2,8 +2,11 @@
 //!
 //! The kernel pads a short fill with zeroes, and may ignore what the fill says of the size. The padding would then
 //! pass for contents. So the fill is answered only once the kernel's size is no larger, and nothing that would raise
-//! it is on its way. If this machine resizes or extends the file just as another shortens it, the kernel may wait for the
-//! fill before it takes the smaller size. Then the fill fails, which frees its pages, and its reader asks again.
+//! it is on its way.
+//!
+//! A write or a resize on this machine waits for the fill before it lets the kernel take a smaller size. So other
+//! machines do not shorten the file until such a call has finished ([`Copies::unfinished_resize`]). If the call itself
+//! leaves the kernel with too large a size, the fill has to fail. That frees its pages, and its reader asks again.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -11,13 +14,16 @@ use std::rc::Rc;
 
 use larkfs_base::Ino;
 
-use super::extensions::BLOCKED_LOOKS_MAX;
 use super::{Copies, RETRY_PAUSE};
 use crate::guard::Shortening;
 use crate::pages::HeldPages;
 
 /// About a second, after which a caller that is hidden from the node is taken to be waiting for the fill.
 const IGNORED_MAX: u32 = 100;
+/// A caller that is found blocked this often in a row, with the file read again each time, is waiting for the fill.
+const BLOCKED_LOOKS_MAX: u32 = 5;
+/// The same for a writer of other pages. It is nearly always waiting for another fill, which gives way first.
+const BLOCKED_ELSEWHERE_LOOKS_MAX: u32 = 500;
 
 /// Holds a fill until it is dropped. Writes to the file wait meanwhile, or they could void the guard's answers for ever.
 pub(crate) struct Hold<'a> {
@@ -36,15 +42,23 @@ impl Drop for Hold<'_> {
 /// A fill of pages that lie partly or wholly past the end of their file.
 pub(super) struct HeldFill {
     pub(super) ino: Ino,
+    pages: Range<u64>,
     /// The kernel's size is no larger, as far as this fill has found out.
     size_max: Cell<u64>,
     /// The largest size that the kernel has been given since the guard was last asked to look.
     shown_max: Cell<u64>,
     /// How often the kernel has kept none of the guard's answers.
     ignored: Cell<u32>,
+    blocked_looks: Cell<u32>,
 }
 
 impl HeldFill {
+    /// One look is not enough, because the fill may have found its end before the caller's change was made.
+    fn note_look(&self, is_caller_blocked: bool, looks_max: u32) -> Result<(), Impasse> {
+        self.blocked_looks.update(|looks| if is_caller_blocked { looks + 1 } else { 0 });
+        if self.blocked_looks.get() > looks_max { Err(Impasse::Deadlock) } else { Ok(()) }
+    }
+
     pub(super) fn note_size(&self, size: u64) {
         self.size_max.update(|max| max.max(size));
         self.shown_max.update(|max| max.max(size));
@@ -77,9 +91,11 @@ impl Copies {
         self.host.meters().add("mount_fills_held", 1);
         let fill = Rc::new(HeldFill {
             ino,
+            pages: pages.clone(),
             size_max: Cell::new(u64::MAX),
             shown_max: Cell::new(0),
             ignored: Cell::new(0),
+            blocked_looks: Cell::new(0),
         });
         self.fills.borrow_mut().push(fill.clone());
         Hold { copies: self, fill, _pages: self.pages.hold(ino, pages) }
@@ -127,8 +143,12 @@ impl Copies {
             return Ok(());
         }
         fill.shown_max.set(0);
-        if !self.outlast_extension(ino, end).await {
-            return Err(Impasse::Deadlock);
+        if self.is_extending(ino, end) {
+            let is_in_the_way = self.is_extension_within(ino, &fill.pages);
+            let looks_max = if is_in_the_way { BLOCKED_LOOKS_MAX } else { BLOCKED_ELSEWHERE_LOOKS_MAX };
+            fill.note_look(self.is_extension_blocked(ino), looks_max)?;
+            self.host.sleep(RETRY_PAUSE).await;
+            return Ok(());
         }
         self.await_imposed(ino, |entry| entry.size.last_shown > end).await;
         self.outlast_timeout(ino).await;
@@ -141,9 +161,12 @@ impl Copies {
             }
             // The kernel keeps no answer until a call that resizes the file has locked the pages past the new end.
             Shortening::Ignored if resizes.count > 0 && self.resizes(ino) == resizes => {
-                fill.ignored.update(|times| times + 1);
-                let is_awaited = self.pages.is_trim_blocked(ino) || self.is_extension_blocked(ino);
-                if is_awaited || fill.ignored.get() > IGNORED_MAX { Err(Impasse::Deadlock) } else { Ok(()) }
+                // A caller that is in sight and not blocked is only waiting for a core.
+                let is_in_sight = self.pages.is_being_trimmed(ino, u64::MAX) || self.is_extending(ino, 0);
+                fill.ignored.update(|times| if is_in_sight { 0 } else { times + 1 });
+                let is_blocked = self.pages.is_trim_blocked(ino) || self.is_extension_blocked(ino);
+                fill.note_look(is_blocked, BLOCKED_LOOKS_MAX)?;
+                if fill.ignored.get() > IGNORED_MAX { Err(Impasse::Deadlock) } else { Ok(()) }
             }
             Shortening::Ignored | Shortening::Overtaken => Ok(()),
             Shortening::Unreachable => Err(Impasse::Unreachable),

@@ -9,7 +9,7 @@ use larkfs_base::{Ino, Instant};
 use larkfs_client::Attr;
 use larkfs_host::Signal;
 
-use super::{Copies, HOLD_MAX, Need};
+use super::{Copies, HOLD_MAX, Need, RETRY_PAUSE};
 
 /// A file may never stop growing. The answer then takes the size of the last notice, which is safe but slower.
 const FETCHES_MAX: usize = 3;
@@ -156,6 +156,24 @@ impl Copies {
         scopeguard::guard((), move |()| match self.pages.is_open(ino) {
             true => _ = resizes.borrow_mut().insert(ino, Resizes { count: count + 1, is_unanswered: false }),
             false => _ = resizes.borrow_mut().remove(&ino),
+        })
+    }
+
+    /// See [`larkfs_client::Kernel::unfinished_resize`].
+    pub fn unfinished_resize(self: &Rc<Self>, ino: Ino) -> Option<impl Future<Output = ()> + use<>> {
+        let (copies, resizes) = (self.clone(), self.resizes(ino));
+        let extension = self.guard.is_open_for_reading(ino).then(|| self.unfinished_extension(ino))?;
+        (resizes.is_unanswered || extension.is_some()).then_some(async move {
+            // The kernel begins another resize only after it has finished this one.
+            let is_resizing = || {
+                let latest = copies.resizes(ino);
+                (resizes.is_unanswered && latest.count == resizes.count)
+                    && (latest.is_unanswered || copies.pages.is_being_trimmed(ino, u64::MAX))
+            };
+            let is_extending = || extension.is_some() && copies.unfinished_extension(ino) == extension;
+            while is_resizing() || is_extending() {
+                copies.host.sleep(RETRY_PAUSE).await;
+            }
         })
     }
 

@@ -124,12 +124,21 @@ impl Session {
         let Order { shard, change, touches, only_under } = order;
         let mut surrendered = self.let_go(touches);
         surrendered.retain(|(token, _)| token.ino().shard() == shard);
-        self.send(shard, surrendered, Some(change), only_under).await
+        let resize = change.resized_file().and_then(|ino| Some((ino, self.0.kernel.unfinished_resize(ino)?)));
+        let answer = self.send(shard, surrendered, Some(change), only_under, resize.is_some()).await;
+        if let Some((ino, finished)) = resize {
+            let (session, hold) = (self.clone(), (Token::MinSize(ino), answer.serial));
+            self.host().spawn(async move {
+                finished.await;
+                session.surrender(shard, vec![hold]).await;
+            });
+        }
+        answer
     }
 
     /// Tells the manager of tokens that have been let go of.
     pub(super) async fn surrender(&self, shard: ShardId, tokens: Vec<(Token, Serial)>) {
-        self.send(shard, tokens, None, None).await;
+        self.send(shard, tokens, None, None, false).await;
     }
 
     /// Gives the change its id once, and sends it until it is answered.
@@ -139,6 +148,7 @@ impl Session {
         surrendered: Vec<(Token, Serial)>,
         change: Option<Change>,
         only_under: Option<LeaseId>,
+        holds_size: bool,
     ) -> Answer<Done> {
         let _call = self.begin_call(shard, change == Some(Change::LeaveRoll)).await;
         self.0
@@ -162,6 +172,7 @@ impl Session {
                 Some(bound) if bound != lease => Some(Change::Withdraw),
                 _ => change.clone(),
             },
+            holds_size,
             complaint,
         };
         self.host().meters().add("client_submits", 1);

@@ -151,7 +151,7 @@ impl Session {
             Token::Name(dir, name) => kernel.forget_names(*dir, Some(name)),
             Token::Listing(dir) => kernel.forget_names(*dir, None),
             Token::Pages(ino) => kernel.drop_pages(*ino),
-            Token::Size(_) | Token::Owner(_) | Token::Location(_) | Token::Times(_) => {
+            Token::Size(_) | Token::Owner(_) | Token::Location(_) | Token::Times(_) | Token::MinSize(_) => {
                 unreachable!("nothing is lent under it")
             }
         }

@@ -1,6 +1,6 @@
 //! A kernel that keeps all that it is allowed to, and is slow to forget it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -23,11 +23,13 @@ pub struct Kept {
 pub struct KeepingKernel {
     host: Host,
     pub kept: Rc<RefCell<Kept>>,
+    /// If set, each change to a file belongs to a call that goes on for this long.
+    pub resize_time: Cell<Option<Duration>>,
 }
 
 impl KeepingKernel {
     pub fn new(host: Host) -> KeepingKernel {
-        KeepingKernel { host, kept: Rc::default() }
+        KeepingKernel { host, kept: Rc::default(), resize_time: Cell::default() }
     }
 
     pub fn keep_stat(&self, Stat { attr, keep_until }: Stat) {
@@ -61,6 +63,10 @@ impl Kernel for KeepingKernel {
         self.slowly(move |kept| {
             kept.names.retain(|key, _| key.0 != dir || name.as_ref().is_some_and(|name| *name != key.1))
         })
+    }
+
+    fn unfinished_resize(&self, _: Ino) -> Option<Forgetting> {
+        Some(self.host.sleep(self.resize_time.get()?).boxed_local())
     }
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {

@@ -10,3 +10,4 @@ mod overtaken;
 mod random;
 mod renames;
 mod situations;
+mod size_holds;
