@@ -43,6 +43,12 @@ fn one_sick_machine_stalls_no_other_for_over_five_seconds() {
 }
 
 #[test]
+fn one_fault_on_nearly_full_disks_stalls_no_save_for_over_five_seconds() {
+    let cramped = (3_201_470..).map(Scenario::draw).filter(|scenario| scenario.cramped);
+    hold_every_promise(cramped.take(4).map(|scenario| scenario.with_lone_fault(Duration::from_secs(8))));
+}
+
+#[test]
 fn a_sick_machine_among_other_faults_breaks_no_promise() {
     hold_every_promise((200..216).map(|seed| Scenario::draw(seed).with_added_sickness()));
 }

@@ -39,7 +39,9 @@ impl Cleaner {
             let undeleted = self.delete_everywhere(&dead).await;
             let deleted: Vec<_> = dead.iter().map(|it| it.id).filter(|id| !undeleted.contains(id)).collect();
             if deleted.is_empty() {
-                host.sleep(RETRY_PAUSE).await;
+                // A holder that has just died keeps these on the list, and must not hold up the next to die.
+                let _or_retry = host.timeout(RETRY_PAUSE, changed).await;
+                host.sleep(GATHERING_TIME).await;
                 continue;
             }
             manager.record(|draft| deleted.iter().for_each(|&id| draft.forget_dead(id))).await?;

@@ -162,7 +162,8 @@ impl Log {
                 Err(Unplaced::Full) => wait = Some(self.wait_for_room(data.len(), wait)?),
             }
             if failures > 0 {
-                host.sleep(host.jitter((PAUSE_MIN * (1 << failures.min(8))).min(PAUSE_MAX))).await;
+                let pause_max = if wait.is_some() { space::ROOM_POLL } else { PAUSE_MAX };
+                host.sleep(host.jitter((PAUSE_MIN * (1 << failures.min(8))).min(pause_max))).await;
             }
             failures += 1;
         }

@@ -10,10 +10,12 @@ use larkfs_map::Standing;
 
 use crate::{Log, SaveError, disk_bytes_for, full_width};
 
-const PATIENCE_FOR_WIDTH: Duration = Duration::from_secs(1);
+/// How often a save that waits for room looks again, at least.
+pub(crate) const ROOM_POLL: Duration = Duration::from_millis(100);
+const PATIENCE_FOR_WIDTH: Duration = Duration::from_millis(400);
 /// Within this time, files that have just been deleted are free.
 const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
-/// Long enough for a save to become as urgent as it gets, and to try a few times more.
+/// The same, if the deletes have to wait for the lease of a dead node to end.
 const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(2500);
 /// A single report that finds too little garbage fails no save, however long that has waited for the cleaner.
 const HOPELESS_TIME_MIN: Duration = Duration::from_millis(500);
@@ -22,8 +24,9 @@ const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
 const NEARLY_FULL_FREE_PERCENT: u64 = 8;
-/// By then a save that waits for the cleaner is as urgent as it gets.
-const SENIORITY_TIME: Duration = Duration::from_millis(1500);
+/// By then a save that waits for the cleaner is as urgent as it gets. It is short because a program's save may
+/// wait for several segments in a row, and for a failover in between.
+const SENIORITY_TIME: Duration = Duration::from_millis(600);
 /// Any more, and those that have waited would all rush at the same room and be refused.
 const URGENCY_MAX: f64 = 0.9;
 /// After this long with no save to test it, the cluster is no longer taken to be full.
