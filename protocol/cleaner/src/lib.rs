@@ -3,7 +3,7 @@
 //! A segment belongs to one shard, whose manager knows exactly what is live in it. So each manager deletes
 //! its own dead segments (`reap`), and chooses which of its partly dead ones to compact (`survey`,
 //! `compact`) and how many (`pressure`, `quota`), while any node may do the copying (`copy`).
-//! A repair that has no room, or no disk, has segments rewritten (`relieve`). Stores find what nobody
+//! A repair that has no room or no disk, or a replica that has no room, has segments rewritten (`relieve`). Stores find what nobody
 //! ever committed by asking the managers about what they hold (`sweep`, `fence`).
 //!
 //! Because a manager knows what is live, it is also the one that can tell a lost segment from a deleted one. It
@@ -82,6 +82,7 @@ impl Cleaner {
         cleaner.serve_verifications();
         view.host().spawn(cleaner.clone().pass_on_unrestorable());
         view.host().spawn(cleaner.clone().relieve());
+        view.host().spawn(cleaner.clone().make_way_for_metadata());
         view.host().spawn(cleaner.clone().sweep());
         view.host().spawn(cleaner.follow_managers());
     }

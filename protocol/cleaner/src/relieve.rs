@@ -1,4 +1,4 @@
-//! Making room for a repair, by moving segments off this node's disk.
+//! Making room for a repair or for a replica of metadata, by moving segments off this node's disk.
 //!
 //! The first choice is the segment that lacks a fragment, since there is then nothing left to repair. But any
 //! other will do. A copy that takes more space than its original is the last resort, and the only one for a
@@ -25,6 +25,9 @@ use crate::survey::disk_bytes;
 
 const CANDIDATES_PER_GROUP: usize = 4;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+/// About how long the fragments of a rewritten segment take to go.
+const REAPING_TIME: Duration = Duration::from_millis(300);
+const PAUSE_WITHOUT_ROOM_ELSEWHERE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct AskLiveSpans {
@@ -56,6 +59,27 @@ impl Cleaner {
                 host.sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
+    }
+
+    pub(crate) async fn make_way_for_metadata(self) {
+        let (view, store) = (&self.0.view, &self.0.store);
+        loop {
+            store.metadata_reserved().wait_until(|| store.is_in_the_way_of_metadata()).await;
+            let has_moved = self.move_segments_away(0).await
+                || self.move_segments_away(room_for_users(view, view.cluster_space(), 1.0)).await;
+            view.host().sleep(if has_moved { REAPING_TIME } else { PAUSE_WITHOUT_ROOM_ELSEWHERE }).await;
+        }
+    }
+
+    /// Rewrites a few segments on other nodes, each at most `growth_bytes` larger. Returns whether any has moved.
+    async fn move_segments_away(&self, growth_bytes: u64) -> bool {
+        let (mut has_moved, avoid) = (false, Some(self.0.view.me()));
+        for segment in self.draw_candidates() {
+            let disk_bytes_max = disk_bytes(segment) + growth_bytes;
+            has_moved |= self.0.store.is_in_the_way_of_metadata()
+                && self.rewrite(Rewrite { victims: vec![segment], disk_bytes_max, avoid }).await;
+        }
+        has_moved
     }
 
     async fn make_room_for(&self, wanted: Fragment) -> bool {

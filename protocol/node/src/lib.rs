@@ -76,6 +76,8 @@ impl Node {
         let store = Store::open(&view, capacity_bytes).await?;
         let sharer = store.clone();
         membership.replicas().share_disk(move |metadata_bytes| sharer.share_with_metadata(metadata_bytes));
+        let reserver = store.clone();
+        membership.replicas().reserve_room_with(move |bytes| reserver.reserve_for_metadata(bytes));
         store.limit_upkeep(config.background_rate);
         let repair = Repair::start(&view, &store, config.scrub_period);
         let log = Log::start(&view);

@@ -3,6 +3,7 @@
 //! Everything that happens to a group is put on the agenda. The driver works through all of it
 //! before it sends anything, so one pass gives one message for each peer and one frame of the log.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -81,6 +82,7 @@ impl Agenda {
 type Outbox = BTreeMap<(ReplicaId, Post), Vec<(RaftGroup, Letter)>>;
 type Liveness = dyn Fn(ReplicaId) -> bool;
 type RoomGauge = dyn Fn(u64) -> MetadataRoom;
+type RoomReserver = dyn Fn(u64) -> Box<dyn Any>;
 type OnApply = dyn Fn(Applied);
 type OnLeadership = dyn Fn(Leader);
 
@@ -96,6 +98,7 @@ pub struct Node {
     pub lags: Lags,
     pub rooms: Rooms,
     pub room_gauge: RefCell<Option<Box<RoomGauge>>>,
+    pub room_reserver: RefCell<Option<Box<RoomReserver>>>,
     /// Of the entries that all logs keep in memory.
     pub log_bytes: Cell<usize>,
     pub handing_over: Cell<bool>,
@@ -122,6 +125,7 @@ impl Drop for UntilCrash {
         drop((node.replicas.take(), node.liveness.take(), node.on_apply.take(), node.on_leadership.take()));
         node.written_off.take();
         drop(node.room_gauge.take());
+        drop(node.room_reserver.take());
     }
 }
 
@@ -138,6 +142,7 @@ impl Node {
             lags: Lags::default(),
             rooms: Rooms::default(),
             room_gauge: RefCell::default(),
+            room_reserver: RefCell::default(),
             log_bytes: Cell::new(0),
             handing_over: Cell::new(false),
             is_sick: Cell::new(false),

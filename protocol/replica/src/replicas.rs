@@ -80,6 +80,12 @@ impl Replicas {
         self.0.measure_room();
     }
 
+    /// `reserve` is told by how many bytes a snapshot will make the metadata grow. It should free that room, and keep it
+    /// until its result is dropped.
+    pub fn reserve_room_with<T: 'static>(&self, reserve: impl Fn(u64) -> T + 'static) {
+        self.0.room_reserver.replace(Some(Box::new(move |bytes| Box::new(reserve(bytes)))));
+    }
+
     /// Notified when the [laggards](Leader::laggards) of any group that this node leads have changed.
     pub fn laggards_changed(&self) -> &Signal {
         &self.0.laggards_changed

@@ -11,6 +11,7 @@
 //! While a picture is held, the database cannot reuse the pages that later writes free. So a leader that is short of
 //! room holds a picture only while it reads a chunk, and renews the picture for the next.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -37,15 +38,28 @@ pub const OVERTAKEN_BYTES: usize = 4 * CHUNK_BYTES;
 const CHANGES_CHUNK_BYTES: usize = 16 * CHUNK_BYTES;
 const CHUNK_TIME_MAX: Duration = Duration::from_secs(30);
 const SENDING_MAX: usize = 4;
+/// Room stays reserved for this long after a chunk, which is much longer than a leader waits before it tries again.
+const RESERVATION_TIME: Duration = Duration::from_secs(5);
 
 pub struct Snapshots {
     sending: Budget,
     receiving: RefCell<BTreeMap<RaftGroup, Receiving>>,
+    reservations: RefCell<BTreeMap<RaftGroup, Reservation>>,
+}
+
+/// Holds the room for the rest of one group's snapshot.
+struct Reservation {
+    _room: Box<dyn Any>,
+    _expiry: Task,
 }
 
 impl Default for Snapshots {
     fn default() -> Snapshots {
-        Snapshots { sending: Budget::new(SENDING_MAX), receiving: RefCell::default() }
+        Snapshots {
+            sending: Budget::new(SENDING_MAX),
+            receiving: RefCell::default(),
+            reservations: RefCell::default(),
+        }
     }
 }
 
@@ -196,6 +210,7 @@ pub fn serve(node: &Rc<Node>) {
 
 async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply, ChunkReply> {
     admit(node, &chunk)?;
+    reserve_room(node, &chunk);
     if let Err(refusal) = check_room(node, &chunk) {
         node.snapshots.receiving.borrow_mut().remove(&chunk.group);
         node.host().meters().add("replica_snapshots_refused_for_room", 1);
@@ -237,8 +252,28 @@ async fn receive(node: &Rc<Node>, chunk: Chunk, body: Rope) -> Result<ChunkReply
     Ok(ChunkReply::Done)
 }
 
-/// A replica that has no room for a snapshot even without its old table stays behind, until the group is smaller or the
-/// disk emptier. A snapshot of one chunk always fits in the headroom, and the cluster cannot do without its council.
+/// Claims the room that the rest of the snapshot needs, whether or not this chunk is refused. Fragments can live on any
+/// node, so they give way to a replica.
+fn reserve_room(node: &Rc<Node>, chunk: &Chunk) {
+    let (group, reservations) = (chunk.group, &node.snapshots.reservations);
+    reservations.borrow_mut().remove(&group);
+    let covered_bytes = (chunk.number.saturating_mul(CHUNK_BYTES as u64))
+        .saturating_add(node.store.reusable_bytes() + node.store.table_bytes_of(group));
+    if !chunk.last
+        && let bytes @ 1.. = chunk.table_bytes.saturating_sub(covered_bytes)
+        && let Some(reserve) = &*node.room_reserver.borrow()
+    {
+        let expiring = node.clone();
+        let _expiry = node.host().spawn_scoped(async move {
+            expiring.host().sleep(RESERVATION_TIME).await;
+            expiring.snapshots.reservations.borrow_mut().remove(&group);
+        });
+        reservations.borrow_mut().insert(group, Reservation { _room: reserve(bytes), _expiry });
+    }
+}
+
+/// A replica that has no room for a snapshot even without its old table stays behind, until fragments have been moved
+/// away or the group is smaller. A snapshot of one chunk always fits in the headroom, and the cluster cannot do without its council.
 fn check_room(node: &Node, chunk: &Chunk) -> Result<(), ChunkReply> {
     node.measure_room();
     let room_bytes = node.rooms.own().in_capacity_bytes.saturating_add(node.store.reusable_bytes());

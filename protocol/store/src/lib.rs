@@ -56,7 +56,7 @@ use crate::index::Index;
 pub use crate::limits::{admits_upkeep, garbage_covers_debts, room_for_upkeep, room_for_users};
 pub use crate::recover::OpenError;
 pub use crate::remind::{Doubt, Reminders};
-pub use crate::room::Owed;
+pub use crate::room::{MetadataReservation, Owed};
 pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.

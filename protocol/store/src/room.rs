@@ -4,14 +4,14 @@
 //! Small files live in their inodes, so metadata can outgrow that, and then counts as used.
 //!
 //! Room that a rebuild will need counts as used from when that is known. Otherwise a disk that has much to
-//! rebuild would look the emptiest, and writers would fill it first.
+//! rebuild would look the emptiest, and writers would fill it first. The same goes for a snapshot of metadata.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use larkfs_base::MIB;
-use larkfs_host::Lane;
 use larkfs_host::disk::{DiskSpace, MetadataRoom};
+use larkfs_host::{Lane, Signal};
 use larkfs_map::Space;
 
 use crate::Store;
@@ -42,6 +42,22 @@ pub struct Room {
     metadata_bytes: Cell<u64>,
     /// What that could grow to when the disk was last looked at.
     disk_allows_metadata_bytes: Cell<u64>,
+    /// The sum of all [`MetadataReservation`]s.
+    reserved_metadata_bytes: Cell<u64>,
+    metadata_reserved: Signal,
+}
+
+/// Keeps room for metadata that is yet to arrive, for as long as it lives.
+pub struct MetadataReservation {
+    store: Store,
+    bytes: u64,
+}
+
+impl Drop for MetadataReservation {
+    fn drop(&mut self) {
+        self.store.0.room.reserved_metadata_bytes.update(|reserved| reserved - self.bytes);
+        self.store.report_space();
+    }
 }
 
 /// Keeps room for fragments that are yet to be restored, for as long as it lives.
@@ -81,7 +97,13 @@ impl Room {
             freed_bytes: Cell::default(),
             metadata_bytes: Cell::new(0),
             disk_allows_metadata_bytes: Cell::new(u64::MAX),
+            reserved_metadata_bytes: Cell::new(0),
+            metadata_reserved: Signal::default(),
         }
+    }
+
+    fn expected_metadata_bytes(&self) -> u64 {
+        self.metadata_bytes.get() + self.reserved_metadata_bytes.get()
     }
 
     pub fn space(&self, index: &Index) -> Space {
@@ -89,7 +111,7 @@ impl Room {
         let reserve = reserve_bytes(capacity_bytes);
         let usable_bytes = hard_limit_bytes(capacity_bytes) - reserve;
         let metadata_bytes =
-            self.metadata_bytes.get().saturating_sub(metadata_allowance_bytes(capacity_bytes));
+            self.expected_metadata_bytes().saturating_sub(metadata_allowance_bytes(capacity_bytes));
         let owed_bytes = self.owed_bytes.get();
         let used_bytes = index.used_bytes() + owed_bytes + metadata_bytes;
         let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
@@ -117,7 +139,9 @@ impl Room {
     }
 
     pub fn note_disk(&self, disk: DiskSpace, index: &Index) {
-        let ours = index.used_bytes() + index.warm_bytes() + self.space(index).metadata_bytes;
+        let metadata_bytes =
+            self.space(index).metadata_bytes.saturating_sub(self.reserved_metadata_bytes.get());
+        let ours = index.used_bytes() + index.warm_bytes() + metadata_bytes;
         let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
         self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));
         let free_bytes = disk.free_bytes.saturating_sub(margin / 2);
@@ -150,6 +174,33 @@ impl Store {
                 .saturating_sub(bytes),
             on_disk_bytes: disk_allows_metadata_bytes.get().saturating_sub(bytes),
         }
+    }
+
+    /// Returns `None`, and keeps nothing, if the metadata would not fit even on a disk without fragments.
+    pub fn reserve_for_metadata(&self, bytes: u64) -> Option<MetadataReservation> {
+        let room = &self.0.room;
+        if room.expected_metadata_bytes().saturating_add(bytes)
+            >= metadata_limit_bytes(room.configured_bytes, 0)
+        {
+            return None;
+        }
+        room.reserved_metadata_bytes.update(|reserved| reserved + bytes);
+        room.metadata_reserved.notify();
+        self.report_space();
+        Some(MetadataReservation { store: self.clone(), bytes })
+    }
+
+    /// Whether fragments must leave this disk before the metadata that has reserved room can have it.
+    pub fn is_in_the_way_of_metadata(&self) -> bool {
+        let room = &self.0.room;
+        room.reserved_metadata_bytes.get() > 0
+            && room.expected_metadata_bytes()
+                >= metadata_limit_bytes(room.configured_bytes, self.stored_bytes())
+    }
+
+    /// Notified when room has been reserved for metadata.
+    pub fn metadata_reserved(&self) -> &Signal {
+        &self.0.room.metadata_reserved
     }
 
     /// What its fragments take.

@@ -187,3 +187,28 @@ fn a_small_node_that_was_away_during_a_flood_catches_up_only_once_it_has_room() 
     assert_eq!(studio.count("replica_snapshots_refused_for_room"), refused);
     studio.wait_until_ok(0, seconds(30.0));
 }
+
+#[test]
+fn fragments_make_way_for_a_replica_that_has_no_room_to_catch_up() {
+    let mut studio = small_studio(5, 4, 4 * CAPACITY_BYTES);
+    studio.capacity_bytes = CAPACITY_BYTES as u64;
+    drop(studio.add());
+    studio.wait_until_ok(0, seconds(60.0));
+    let mut frames = 0;
+    while studio.node(4).view().report().space.used_bytes < CAPACITY_BYTES as u64 / 2 {
+        studio.save(4, &format!("frame {frames}"), MIB);
+        frames += 1;
+    }
+    studio.lose_power(4);
+    let (disk, client) = (studio.computers[4].disk().clone(), studio.node(1).client());
+    studio.finish(studio.computers[1].spawn(async move {
+        for number in 0..CAPACITY_BYTES / 2 / (60 * KIB) {
+            make(&client, Ino::ROOT, &name(0, number), Filling::Attribute(60 * KIB)).await.unwrap();
+        }
+    }));
+    studio.restart(4);
+    assert!(!studio.run_until(seconds(20.0), || disk.used_bytes() > CAPACITY_BYTES as u64));
+    assert!(studio.count("replica_snapshots_refused_for_room") > 0);
+    studio.wait_until_ok(0, seconds(30.0));
+    (0..frames).for_each(|number| studio.assert_holds(1, &format!("frame {number}"), MIB));
+}
