@@ -45,7 +45,7 @@ pub struct Sim {
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "lone_fault")]
     stragglers: Option<u64>,
     /// Add a user who overwrites files of very many pieces, and lists files with very many attributes
-    #[arg(long, conflicts_with_all = ["cramped", "fuzz"])]
+    #[arg(long, conflicts_with = "fuzz")]
     heavy: bool,
     /// Mangle messages, and check only that no node panics
     #[arg(long)]

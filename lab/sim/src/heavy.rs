@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use larkfs_base::{Ino, MIB};
-use larkfs_client::{Access, Client, Error, Kind, Place, Result, XattrMode};
+use larkfs_client::{Access, Client, Error, Kind, Lookup, Place, Result, XattrMode};
 use larkfs_host::{Host, Task};
 
 use crate::mount::new_inode;
@@ -18,6 +18,7 @@ use crate::scenario::one_of;
 use crate::studio::{State, Studio};
 
 const CALLS_AT_ONCE: usize = 16;
+const LINKS_MAX: usize = 1023;
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
 /// The patches go into a table at the front of the image, this far apart.
 const PATCH_SPACING_BYTES: usize = 16;
@@ -53,6 +54,21 @@ impl HeavyRun {
         studio.count("heavy_writes_saved", self.user.saved.get() as u64);
         (has_finished && is_audited).then_some(()).ok_or("the heavy user's calls never ended".into())
     }
+}
+
+/// Deletes as much of the heavy user's files as exists.
+pub(crate) async fn delete_files(client: &Client) -> Result<()> {
+    if let Lookup::Found(_) = client.lookup(Ino::ROOT, b"image").await? {
+        client.unlink(Ino::ROOT, b"image").await?;
+    }
+    let Lookup::Found(tagged) = client.lookup(Ino::ROOT, b"tagged").await? else { return Ok(()) };
+    let dir = tagged.stat.attr.ino;
+    for name in (0..LINKS_MAX).map(|number| number.to_string()).chain(["file".into()]) {
+        if let Lookup::Found(_) = client.lookup(dir, name.as_bytes()).await? {
+            client.unlink(dir, name.as_bytes()).await?;
+        }
+    }
+    Ok(())
 }
 
 fn any_node(studio: &mut Studio) -> (Client, Host) {
@@ -103,7 +119,7 @@ impl HeavyUser {
             image: OnceCell::new(),
             saved: Cell::new(0),
             xattrs: one_of(random, &[(280, 250), (600, 12)]),
-            links: one_of(random, &[100, 1023]),
+            links: one_of(random, &[100, LINKS_MAX]),
             directory: OnceCell::new(),
             complaints: RefCell::default(),
         })

@@ -127,9 +127,7 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
         }
         studio.count("repairs_that_needed_room", 1);
         make_room(studio, &nemesis, released)?;
-        studio
-            .tick_until(released.saturating_sub(studio.world.now()), |studio| studio.fullness() < FULL / 2.0);
-        wait_for_health(studio, "freeing space")?;
+        wait_for_room_and_health(studio)?;
     }
 
     if studio.up().len() >= 5 && studio.random.bool() {
@@ -141,7 +139,8 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
         }
         lose_any_two(studio)
     } else if may_fill(&studio.scenario) {
-        make_room(studio, &nemesis, released)
+        make_room(studio, &nemesis, released)?;
+        wait_for_room_and_health(studio)
     } else if !studio.scenario.lone_fault {
         boot_three_without_their_disks(studio)
     } else {
@@ -286,10 +285,19 @@ fn make_room(studio: &mut Studio, nemesis: &Nemesis, released: Duration) -> Resu
     let index = sound.ok_or("no sound node is up")?;
     let (client, computer) =
         (studio.client(index).ok_or("no node is up")?, studio.stations[index].computer.clone());
-    let resumed = computer.spawn(async move { client.make_room().await.ok() });
+    let State::Up { mount, .. } = &studio.stations[index].state else { unreachable!("it has a client") };
+    let heavy_client = studio.scenario.heavy.then(|| mount.client.clone());
+    let resumed = computer.spawn(async move {
+        if let Some(client) = heavy_client {
+            crate::heavy::delete_files(&client).await.ok()?;
+        }
+        client.make_room().await.ok()
+    });
     let limit = released.saturating_sub(studio.world.now()) + STAGE_LIMIT;
     studio.tick_until(limit, |_| resumed.is_ready());
-    resumed.take().flatten().ok_or("writing did not resume after space was freed".into())
+    resumed.take().flatten().ok_or("writing did not resume after space was freed")?;
+    studio.tick_until(released.saturating_sub(studio.world.now()), |studio| studio.fullness() < FULL / 2.0);
+    Ok(())
 }
 
 pub(crate) fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
@@ -336,7 +344,17 @@ fn wait_for_rest(studio: &mut Studio, after: &str) -> Result<(), String> {
     Err(format!("after {after}, calls or nodes never finished: {:?}", states.collect::<Vec<_>>()))
 }
 
+/// Cramped disks may be full.
 fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
+    wait_for_status(studio, after, studio.scenario.cramped)
+}
+
+/// Once room has been made, no concern about room may be left.
+fn wait_for_room_and_health(studio: &mut Studio) -> Result<(), String> {
+    wait_for_status(studio, "freeing space", false)
+}
+
+fn wait_for_status(studio: &mut Studio, after: &str, may_be_full: bool) -> Result<(), String> {
     let (end, mut last) = (studio.world.now() + STAGE_LIMIT, None::<Status>);
     while studio.world.now() < end {
         last = status(studio);
@@ -347,7 +365,7 @@ fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
             };
             let is_only_full = status.health == Health::Full && status.concerns.iter().all(is_lack_of_room);
             status.nodes_up == studio.up().len()
-                && (status.health == Health::Ok || is_only_full && studio.scenario.cramped)
+                && (status.health == Health::Ok || is_only_full && may_be_full)
         };
         if last.as_ref().is_some_and(is_well) {
             tracing::info!(?last, "HEALTHY");
