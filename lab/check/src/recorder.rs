@@ -70,6 +70,11 @@ impl Recording {
         block_on(self.worker(dir, plan, node).make_room())
     }
 
+    /// Deletes a fifth of what is kept. Other workers may be running.
+    pub fn thin_out(&self, dir: &Path, plan: Plan, node: usize) -> Result<(), Fault> {
+        block_on(self.worker(dir, plan, node).thin_out())
+    }
+
     pub fn audit(&self, dir: &Path, plan: Plan, node: usize) {
         let worker = self.worker(dir, plan, node);
         block_on(async {

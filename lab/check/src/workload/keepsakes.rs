@@ -56,6 +56,16 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         Ok(())
     }
 
+    /// Deletes a fifth of the keepsakes.
+    pub async fn thin_out(&self) -> Result<(), Fault> {
+        self.mount.attach().await?;
+        for mark in self.inventory().await?.into_iter().step_by(5) {
+            // Another worker may have been quicker, and any other failure is in the record.
+            drop(self.record(Call::Discard { mark }, self.mount.unlink(&path(mark))).await);
+        }
+        Ok(())
+    }
+
     /// Reads every kept file, except those whose names in their directory are among `lost`.
     pub async fn audit_keepsakes(&self, lost: &[String]) -> Result<(), Fault> {
         for mark in self.inventory().await? {

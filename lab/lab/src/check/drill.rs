@@ -149,8 +149,7 @@ impl Drill {
 
     pub fn run(
         self,
-        cluster: &Cluster,
-        recording: &Recording,
+        &Stage { cluster, recording, wait_healthy }: &Stage,
         span: Duration,
         at_leader: bool,
         earlier: &[Struck],
@@ -159,7 +158,7 @@ impl Drill {
         // A save survives the loss of one disk, so the last loss must have been made good.
         // And of too many nodes that are sick at once, none is quarantined.
         if self.destroys() || self.sickens() {
-            cluster.wait_healthy()?;
+            wait_healthy()?;
         }
         let mut nodes = cluster.nodes();
         fastrand::shuffle(&mut nodes);
@@ -196,7 +195,7 @@ impl Drill {
             if self == Drill::KillCallers {
                 kill_callers(indexes[0])?;
             }
-            Ok(self.undo(cluster, victims, late)?)
+            self.undo(victims, late, wait_healthy)
         });
         let until = PosixMount::wall_clock();
         for (&node, &kind) in
@@ -309,14 +308,14 @@ impl Drill {
     }
 
     /// After a blackout, the others must start without the `late` ones.
-    fn undo(self, cluster: &Cluster, victims: &[Node], late: usize) -> larkfs_cluster::Result<()> {
+    fn undo(self, victims: &[Node], late: usize, wait_healthy: &dyn Fn() -> Result<()>) -> Result<()> {
         let node = victims[0];
         match self {
-            Drill::Pause | Drill::Suspend => return node.resume(),
-            Drill::SlowLink => return node.throttle(None),
-            _ if self.needs_links() => return victims.iter().try_for_each(Node::heal),
-            Drill::StalledDisk | Drill::HungDisk => return node.volume()?.unstall(),
-            Drill::FullDisk => return node.volume()?.unfill(),
+            Drill::Pause | Drill::Suspend => return Ok(node.resume()?),
+            Drill::SlowLink => return Ok(node.throttle(None)?),
+            _ if self.needs_links() => return Ok(victims.iter().try_for_each(Node::heal)?),
+            Drill::StalledDisk | Drill::HungDisk => return Ok(node.volume()?.unstall()?),
+            Drill::FullDisk => return Ok(node.volume()?.unfill()?),
             Drill::Calm | Drill::BitFlips => return Ok(()),
             Drill::PowerLoss | Drill::DiskErrors => {
                 node.kill(Scope::NodeOnly)?;
@@ -333,13 +332,13 @@ impl Drill {
                 early.iter().try_for_each(Node::wait_mounted)?;
                 sleep(A_WHILE);
             }
-            Drill::GoneForGood | Drill::Forget => cluster.wait_healthy().and_then(|()| node.wipe())?,
-            Drill::ZoneLoss => cluster.wait_healthy()?,
+            Drill::GoneForGood | Drill::Forget => wait_healthy().and_then(|()| Ok(node.wipe()?))?,
+            Drill::ZoneLoss => wait_healthy()?,
             _ => {}
         }
         let stopped: Vec<_> = victims.iter().filter(|node| node.pid().is_none()).collect();
         stopped.iter().try_for_each(|node| node.start())?;
-        stopped.iter().try_for_each(|node| node.wait_mounted())
+        Ok(stopped.iter().try_for_each(|node| node.wait_mounted())?)
     }
 }
 
@@ -376,6 +375,15 @@ fn start_clones(node: Node, span: Duration) -> Result<()> {
             return Ok(());
         }
     }
+}
+
+/// What every drill of a check runs on.
+pub struct Stage<'a> {
+    pub cluster: &'a Cluster,
+    /// Takes the outages.
+    pub recording: &'a Recording,
+    /// Returns once every running node says "ok".
+    pub wait_healthy: &'a dyn Fn() -> Result<()>,
 }
 
 /// A drill that has been run.

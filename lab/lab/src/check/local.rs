@@ -11,10 +11,10 @@ use clap::ValueEnum;
 use larkfs_check::{Event, History, PosixMount, Recording};
 use larkfs_cluster::{Cluster, Link, Options, Scope};
 
-use super::bystanders;
-use super::drill::{Drill, Struck};
+use super::drill::{Drill, Stage, Struck};
 use super::steps::{Load, read_records};
 use super::verdict::Verdict;
+use super::{bystanders, operator};
 
 /// After this, a recorder is taken to be stuck for good.
 const FINISH_LIMIT: Duration = Duration::from_secs(180);
@@ -188,6 +188,11 @@ impl Local {
         let on_all = |step| (0..mounts.len()).map(|node| start(step, node)).collect::<Result<Vec<_>>>();
         finish(vec![start("prepare", 0)?])?;
         let (mut recorders, faults) = (on_all("record")?, Recording::append_to(&dir.join("faults.jsonl"))?);
+        let wait_healthy = || match self.may_fill {
+            true => operator::wait_healthy(cluster, |node| finish(vec![start("thin-out", node)?])),
+            false => Ok(cluster.wait_healthy()?),
+        };
+        let stage = Stage { cluster, recording: &faults, wait_healthy: &wait_healthy };
         let mut drills = self.faults.clone();
         let bystanders =
             self.bystander_seconds.map(|_| bystanders::prepare(cluster)).transpose()?.unwrap_or_default();
@@ -198,11 +203,10 @@ impl Local {
                 sleep(vary(BETWEEN_DRILLS));
                 let span = vary(Duration::from_secs(self.fault_seconds));
                 if !bystanders.is_empty() {
-                    cluster.wait_healthy()?;
+                    wait_healthy()?;
                 }
-                let strike = || {
-                    drill.run(cluster, &faults, span, self.at_leader, struck, |node| recorders[node].kill())
-                };
+                let strike =
+                    || drill.run(&stage, span, self.at_leader, struck, |node| recorders[node].kill());
                 let (run, bystander_wait) = bystanders::time_during(&bystanders, strike)?;
                 if run.drill == Drill::KillCallers {
                     // What the dead had asked for may still take effect, and a cell must have one writer.

@@ -3,6 +3,7 @@
 mod bystanders;
 mod drill;
 mod local;
+mod operator;
 mod steps;
 mod verdict;
 

@@ -33,6 +33,8 @@ pub enum Step {
     ReadBack(Recorder),
     /// Delete the files that were kept, and wait until saving works
     MakeRoom(Recorder),
+    /// Delete a fifth of the files that were kept. Recorders may be running
+    ThinOut(Recorder),
     /// Be the program that times calls in one node's own directory
     #[command(hide = true)]
     Bystand { dir: PathBuf },
@@ -167,6 +169,10 @@ impl Step {
             Step::MakeRoom(recorder) => {
                 let (recording, dir, plan) = recorder.open()?;
                 recording.make_room(&dir, plan, recorder.node)?;
+            }
+            Step::ThinOut(recorder) => {
+                let (recording, dir, plan) = recorder.open()?;
+                recording.thin_out(&dir, plan, recorder.node)?;
             }
             Step::Bystand { dir } => super::bystanders::work(&dir)?,
             Step::Judge { records, skew_ms, crashed, absent, may_fill } => {
