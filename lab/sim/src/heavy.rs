@@ -147,6 +147,7 @@ impl HeavyUser {
 
     async fn write_image(&self, client: &Client) -> Result<()> {
         let (named, file) = client.create(Ino::ROOT, b"image", new_inode(Kind::File)).await?;
+        scopeguard::defer!(client.release(file));
         self.image.get_or_init(|| named.stat.attr.ino);
         for (fill, count) in self.writes.iter().zip(1..) {
             client.write(file, Place::At(fill.offset as u64), vec![fill.byte; fill.len].into()).await?;
@@ -155,7 +156,6 @@ impl HeavyUser {
                 self.saved.set(count);
             }
         }
-        client.release(file);
         Ok(())
     }
 
@@ -178,8 +178,8 @@ impl HeavyUser {
     async fn check_image(&self, client: &Client) -> Result<()> {
         let (Some(&image), saved) = (self.image.get(), self.saved.get()) else { return Ok(()) };
         let file = client.open(image, Access::Read).await?;
+        scopeguard::defer!(client.release(file));
         let seen = client.read(file, 0, usize::MAX).await?.to_bytes();
-        client.release(file);
         let (mut model, mut size) = (vec![0; seen.len()], 0);
         let mut wrong_bytes = seen.iter().filter(|&&byte| byte != 0).count();
         let mut is_explained = saved == 0 && seen.is_empty();
