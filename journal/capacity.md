@@ -73,11 +73,8 @@ and redb reuses no page that is freed while one is open. Giving up such a snapsh
 
 ## What is left
 - The copy needs room. A shard that has filled its nodes gives its room back to large files only when nearly all of it is deleted. Small files can use the freed pages at once.
-- A replica that has no room for a snapshot even without its old table stays behind until the shard is smaller or the disk emptier, and status says so. Neither does the council
-  choose another node, nor the cleaner move fragments away for it. The same holds for a newcomer, and status then says that manager duties are moving.
-  `sim --heavy --seed 3603077` ends so. Seed 3600071 ends with no room to rebuild fragments in, as a cluster that is 93% full may.
-- The drill of twelve nodes with `--capacity 48MiB --keep 500 --may-fill` rebuilds everything after its last fault, and then gives up waiting for "ok". Status rightly says `full`: the load wants about
-  490 MiB, and the eleven disks that are left offer 418. They offered 456 before metadata counted, which is too little as well.
+- A replica whose snapshot would not fit even on a disk without fragments stays behind until the shard is smaller, and status says so. The council does not choose another node.
+  The same holds for a newcomer, and status then says that manager duties are moving. Fragments do make way: see [overfull-disks.md](overfull-disks.md).
 - The headroom is an estimate, and the simulator has no rule that holds each disk to its capacity.
 - The council places replicas by number and not by room. So one very small node limits the shards that it has a replica of.
 - Locks are granted without a check for room, because reading under a lock must go on. They are bounded for each file.
