@@ -47,5 +47,6 @@ We suspected leaked space, so we stopped the load and counted. Files took 340 Mi
 held 467, of the 456 that twelve of them offer. Eleven offer 418, so after the last fault the files could not fit with no overhead at all. Status was right to say `full`, with the data safe.
 
 Saying "ok" there would be false, and accepting `full` had been tried and taken back. So the drills now do what status advises (`lab/lab/src/check/operator.rs`): they delete
-a fifth of the kept files, and go on requiring "ok". They do that only when everything has been rebuilt, and the files themselves take nine tenths of the size that `df` shows.
+a fifth of the kept files, and go on requiring "ok". They do that only when everything has been rebuilt, and the files themselves take four fifths of the size that `df` shows.
+Our first guess was nine tenths, and the drill then failed twice. With the load frozen at that point, open deleted files took up to 32 MiB, and another 20 MiB came free within seconds, so nothing had leaked.
 A repair that is stuck, or space that has leaked, still fails the drill.
