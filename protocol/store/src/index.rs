@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 
-use larkfs_base::{GroupId, Layout, Segment, SegmentId, ShardId};
+use larkfs_base::{GroupId, Layout, LeaseId, NodeId, Segment, SegmentId, ShardId};
 use larkfs_stripe::{BLOCK_BYTES, Fragment};
 
-use crate::format::{self, CELLS_PER_ZONE, TABLE_BYTES};
+use crate::format::{self, CELLS_PER_ZONE, Entry, TABLE_BYTES};
 use crate::free::FreeRanges;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,10 +32,17 @@ impl Claim {
     }
 }
 
-/// With [`Stored`], a fragment and its place in 56 bytes.
+/// Names a fragment within its group, in the order of segment ids. With [`Stored`] it takes 48 bytes, for which the
+/// id is taken apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Key(GroupId, SegmentId, u8);
+struct Key {
+    node: NodeId,
+    epoch: u64,
+    counter: u64,
+    index: u8,
+}
 
+/// The rest of a fragment, and its place.
 struct Stored {
     shard: ShardId,
     layout: Layout,
@@ -45,28 +52,103 @@ struct Stored {
 }
 
 impl Key {
+    fn new(SegmentId { writer: LeaseId { node, epoch }, counter }: SegmentId, index: u8) -> Key {
+        Key { node, epoch, counter, index }
+    }
+
     fn of(fragment: Fragment) -> Key {
-        Key(fragment.segment.group, fragment.segment.id, fragment.index)
+        Key::new(fragment.segment.id, fragment.index)
     }
 }
 
 impl Stored {
-    fn fragment(&self, Key(group, id, index): Key) -> Fragment {
+    fn new(fragment: Fragment, Place { cell, offset }: Place) -> Stored {
+        let Segment { shard, layout, len, .. } = fragment.segment;
+        Stored { shard, layout, len, cell, offset }
+    }
+
+    fn fragment(&self, group: GroupId, Key { node, epoch, counter, index }: Key) -> Fragment {
+        let id = SegmentId { writer: LeaseId { node, epoch }, counter };
         Fragment {
             segment: Segment { id, shard: self.shard, group, layout: self.layout, len: self.len },
             index,
         }
     }
 
-    fn claim(&self, key: Key) -> Claim {
+    fn claim(&self, group: GroupId, key: Key) -> Claim {
         let place = Place { cell: self.cell, offset: self.offset };
-        Claim { place, bytes: format::footprint(self.fragment(key).blocks()) }
+        Claim { place, bytes: format::footprint(self.fragment(group, key).blocks()) }
+    }
+}
+
+/// The entries of the tables, on their way into an index. A large store has millions, so they are kept compactly, and
+/// become the index one group at a time.
+#[derive(Default)]
+pub struct Entries(Vec<CompactEntry>);
+
+/// An [`Entry`] and its cell.
+struct CompactEntry {
+    group: GroupId,
+    key: Key,
+    stored: Stored,
+    batch: u64,
+}
+
+impl Entries {
+    /// The entry's fragment must be valid, and must lie within a zone.
+    pub fn add(&mut self, cell: u32, Entry { fragment, offset, batch }: Entry) {
+        let stored = Stored::new(fragment, Place { cell, offset });
+        self.0.push(CompactEntry { group: fragment.segment.group, key: Key::of(fragment), stored, batch });
+    }
+
+    /// Takes out the entries of `last_batch`, and those that share their fragment or some of their space with another.
+    pub fn take_doubtful(&mut self, last_batch: u64) -> Vec<(u32, Entry)> {
+        let (mut contested_offsets, mut furthest) = (BTreeSet::new(), 0..0);
+        for range in self.ranges() {
+            if range.start < furthest.end {
+                contested_offsets.extend([furthest.start, range.start]);
+            }
+            furthest = if range.end > furthest.end { range } else { furthest };
+        }
+        let name = |entry: &CompactEntry| (entry.group, entry.key);
+        self.0.sort_unstable_by_key(name);
+        let twins = self.0.windows(2).filter(|pair| name(&pair[0]) == name(&pair[1]));
+        let repeated: BTreeSet<_> = twins.map(|pair| name(&pair[0])).collect();
+        let doubtful = self.0.extract_if(.., |it| {
+            it.batch == last_batch
+                || repeated.contains(&name(it))
+                || contested_offsets.contains(&it.stored.offset)
+        });
+        let expand = |CompactEntry { group, key, stored, batch }| {
+            (stored.cell, Entry { fragment: stored.fragment(group, key), offset: stored.offset, batch })
+        };
+        doubtful.map(expand).collect()
+    }
+
+    /// In the order of their starts.
+    fn ranges(&self) -> Vec<Range<u64>> {
+        let mut ranges = Vec::from_iter(self.0.iter().map(|it| it.stored.claim(it.group, it.key).range()));
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges
+    }
+
+    /// Gives back the memory of each group's entries as soon as they are in its map.
+    fn into_groups(mut self) -> BTreeMap<GroupId, BTreeMap<Key, Stored>> {
+        self.0.sort_unstable_by_key(|entry| (entry.group, entry.key));
+        let mut groups = BTreeMap::new();
+        while let Some(&CompactEntry { group, .. }) = self.0.last() {
+            let first = self.0.partition_point(|entry| entry.group < group);
+            groups.insert(group, self.0.drain(first..).map(|entry| (entry.key, entry.stored)).collect());
+            self.0.shrink_to_fit();
+        }
+        groups
     }
 }
 
 #[derive(Default)]
 pub struct Index {
-    fragments: BTreeMap<Key, Stored>,
+    /// No group is empty.
+    groups: BTreeMap<GroupId, BTreeMap<Key, Stored>>,
     zones: u32,
     free_cells: FreeRanges,
     warm: FreeRanges,
@@ -75,72 +157,84 @@ pub struct Index {
 }
 
 impl Index {
-    /// Whatever `fragments` leave unclaimed is returned too: the caller must make holes of it. Their
+    /// Whatever `entries` leave unclaimed is returned too: the caller must make holes of it. Their
     /// claims must lie within the zones, and not overlap.
-    pub fn new(zones: u32, mut fragments: Vec<(Fragment, Place)>) -> (Index, Vec<Range<u64>>) {
+    pub fn new(zones: u32, entries: Entries) -> (Index, Vec<Range<u64>>) {
         let mut index = Index { zones, ..Index::default() };
-        let used_cells: BTreeSet<u32> = fragments.iter().map(|(_, place)| place.cell).collect();
+        let mut used_cells = Vec::from_iter(entries.0.iter().map(|entry| entry.stored.cell));
+        used_cells.sort_unstable();
         let mut cell = 1;
         for used in used_cells.into_iter().chain([zones * CELLS_PER_ZONE]) {
             index.free_cells.add(cell..u64::from(used));
             cell = u64::from(used) + 1;
         }
 
-        fragments.sort_by_key(|(_, place)| place.offset);
-        let mut fragments = fragments.into_iter().peekable();
-        let mut gaps = Vec::new();
+        let (mut ranges, mut gaps) = (entries.ranges().into_iter().peekable(), Vec::new());
         for mut rest in (0..zones).map(format::zone_space) {
-            while let Some((fragment, place)) = fragments.next_if(|(_, place)| place.offset < rest.end) {
-                gaps.push(rest.start..place.offset);
-                rest.start = place.offset + format::footprint(fragment.blocks());
-                index.claimed_bytes += format::footprint(fragment.blocks());
-                index.insert(fragment, place);
+            while let Some(taken) = ranges.next_if(|taken| taken.start < rest.end) {
+                gaps.extend(Some(rest.start..taken.start).filter(|gap| !gap.is_empty()));
+                rest.start = taken.end;
+                index.claimed_bytes += taken.end - taken.start;
             }
-            gaps.push(rest);
+            gaps.extend(Some(rest).filter(|gap| !gap.is_empty()));
         }
-        gaps.retain(|gap| !gap.is_empty());
+        drop(ranges);
         gaps.iter().for_each(|gap| index.holes.add(gap.clone()));
+        index.groups = entries.into_groups();
         (index, gaps)
     }
 
     pub fn place(&self, fragment: Fragment) -> Option<Place> {
-        let key = Key::of(fragment);
-        let stored = self.fragments.get(&key).filter(|stored| stored.fragment(key) == fragment)?;
-        Some(stored.claim(key).place)
+        let (group, key) = (fragment.segment.group, Key::of(fragment));
+        let stored = self.groups.get(&group)?.get(&key).filter(|it| it.fragment(group, key) == fragment)?;
+        Some(stored.claim(group, key).place)
     }
 
     /// Returns the claim of the copy that it replaces.
-    pub fn insert(&mut self, fragment: Fragment, Place { cell, offset }: Place) -> Option<Claim> {
-        let (key, Segment { shard, layout, len, .. }) = (Key::of(fragment), fragment.segment);
-        self.fragments.insert(key, Stored { shard, layout, len, cell, offset }).map(|old| old.claim(key))
+    pub fn insert(&mut self, fragment: Fragment, place: Place) -> Option<Claim> {
+        let (group, key) = (fragment.segment.group, Key::of(fragment));
+        let old = self.groups.entry(group).or_default().insert(key, Stored::new(fragment, place));
+        old.map(|old| old.claim(group, key))
     }
 
     pub fn remove(&mut self, fragment: Fragment) -> Option<Claim> {
-        let key = Key::of(fragment);
-        self.fragments.remove(&key).map(|old| old.claim(key))
+        let (group, key) = (fragment.segment.group, Key::of(fragment));
+        let fragments = self.groups.get_mut(&group)?;
+        let old = fragments.remove(&key)?;
+        if fragments.is_empty() {
+            self.groups.remove(&group);
+        }
+        Some(old.claim(group, key))
     }
 
     pub fn list(&self, group: GroupId, after: Option<SegmentId>, limit: usize) -> Vec<Fragment> {
-        let start = match after {
-            Some(id) => Bound::Excluded(Key(group, id, u8::MAX)),
-            None => Bound::Included(Key(group, SegmentId::default(), 0)),
-        };
+        let start = after.map_or(Bound::Unbounded, |id| Bound::Excluded(Key::new(id, u8::MAX)));
         let mut page: Vec<Fragment> = Vec::new();
-        for (&key, stored) in self.fragments.range((start, Bound::Unbounded)) {
-            let is_same_segment = page.last().is_some_and(|last| last.segment.id == key.1);
-            if key.0 != group || page.len() >= limit && !is_same_segment {
+        for (fragment, _) in self.fragments_of(group, start) {
+            let is_same_segment = page.last().is_some_and(|last| last.segment.id == fragment.segment.id);
+            if page.len() >= limit && !is_same_segment {
                 break;
             }
-            page.push(stored.fragment(key));
+            page.push(fragment);
         }
         page
     }
 
     /// At most `limit` fragments of any group, each with its place.
     pub fn places(&self, after: Option<Fragment>, limit: usize) -> Vec<(Fragment, Place)> {
-        let start = after.map_or(Bound::Unbounded, |fragment| Bound::Excluded(Key::of(fragment)));
-        let page = self.fragments.range((start, Bound::Unbounded)).take(limit);
-        page.map(|(&key, stored)| (stored.fragment(key), stored.claim(key).place)).collect()
+        let first_group = after.map_or(GroupId(0), |fragment| fragment.segment.group);
+        let start = |group| match after {
+            Some(fragment) if group == first_group => Bound::Excluded(Key::of(fragment)),
+            _ => Bound::Unbounded,
+        };
+        let groups = self.groups.range(first_group..).map(|(&group, _)| group);
+        groups.flat_map(|group| self.fragments_of(group, start(group))).take(limit).collect()
+    }
+
+    fn fragments_of(&self, group: GroupId, start: Bound<Key>) -> impl Iterator<Item = (Fragment, Place)> {
+        let rest =
+            self.groups.get(&group).into_iter().flat_map(move |all| all.range((start, Bound::Unbounded)));
+        rest.map(move |(&key, stored)| (stored.fragment(group, key), stored.claim(group, key).place))
     }
 
     pub fn zones(&self) -> u32 {
@@ -152,15 +246,11 @@ impl Index {
     }
 
     pub fn groups(&self) -> Vec<GroupId> {
-        let first_from = |group: u32| {
-            let mut rest = self.fragments.range(Key(GroupId(group), SegmentId::default(), 0)..);
-            rest.next().map(|(key, _)| key.0)
-        };
-        std::iter::successors(first_from(0), |group| first_from(group.0.checked_add(1)?)).collect()
+        self.groups.keys().copied().collect()
     }
 
     pub fn fragment_count(&self) -> usize {
-        self.fragments.len()
+        self.groups.values().map(BTreeMap::len).sum()
     }
 
     /// What fragments take, counting those on their way in or out, and the tables.
@@ -209,5 +299,32 @@ impl Index {
             self.holes.add(format::zone_space(self.zones));
             self.zones += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fragment_takes_48_bytes_of_the_index() {
+        assert_eq!(size_of::<Key>() + size_of::<Stored>(), 48);
+    }
+
+    #[test]
+    fn only_entries_of_the_last_batch_and_those_that_conflict_are_doubtful() {
+        // The segment, the first block and the batch of each. A fragment of four blocks takes five.
+        let all = [(1, 0, 1), (2, 5, 1), (3, 9, 2), (4, 20, 1), (4, 30, 2), (5, 35, 1), (6, 40, 3)];
+        let mut entries = Entries::default();
+        for (cell, (counter, block, batch)) in (1..).zip(all) {
+            let (id, layout) = (SegmentId { counter, ..Default::default() }, Layout::new(0b111, 0).unwrap());
+            let (group, len) = (GroupId(counter as u32 % 2), 4 * BLOCK_BYTES as u32);
+            let fragment =
+                Fragment { segment: Segment { id, shard: ShardId(0), group, layout, len }, index: 0 };
+            entries.add(cell, Entry { fragment, offset: (TABLE_BYTES + block * BLOCK_BYTES) as u64, batch });
+        }
+        let doubtful: BTreeSet<u32> = entries.take_doubtful(3).into_iter().map(|(cell, _)| cell).collect();
+        assert_eq!(doubtful, [2, 3, 4, 5, 7].into());
+        assert_eq!(Index::new(1, entries).0.fragment_count(), 2);
     }
 }

@@ -13,7 +13,7 @@ use larkfs_stripe::BLOCK_BYTES;
 use crate::format::{
     self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, SECTOR_BYTES, TABLE_BYTES, ZONE_BYTES,
 };
-use crate::index::{Index, Place};
+use crate::index::{Entries, Index};
 
 /// With more in its tables the whole disk is failing, and the store is left as it is.
 const BAD_SECTORS_MAX: usize = 16;
@@ -39,14 +39,16 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let file = disk.open(format::FILE_NAME)?;
     let size = file.size()?;
     let zones = size.div_ceil(ZONE_BYTES).max(1) as u32;
-    let (mut entries, mut bad_sectors) = (Vec::new(), Vec::new());
-    let mut label = None;
+    let (mut entries, mut bad_sectors) = (Entries::default(), Vec::new());
+    let (mut label, mut last_batch, mut unsound_cells) = (None, 0, Vec::new());
     for zone in 0..zones {
         let table = read_table(&*file, size, zone, &mut bad_sectors)?;
         for (cell, bytes) in (zone * CELLS_PER_ZONE..).zip(table.chunks_exact(CELL_BYTES)) {
-            match cell {
-                0 => label = format::decode_cell(bytes),
-                _ => entries.extend(format::decode_cell::<Entry>(bytes).map(|entry| (cell, entry))),
+            if cell == 0 {
+                label = format::decode_cell(bytes);
+            } else if let Some(entry) = format::decode_cell::<Entry>(bytes) {
+                last_batch = last_batch.max(entry.batch);
+                if is_plausible(&entry, zones) { entries.add(cell, entry) } else { unsound_cells.push(cell) }
             }
         }
     }
@@ -66,34 +68,44 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     }
 
     // Newest first: where two entries disagree, the older one's erasure was lost.
-    entries.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.batch));
-    let last_batch = entries.first().map_or(0, |(_, entry)| entry.batch);
-    let (mut kept, mut seen, mut taken) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
-    for (cell, Entry { fragment, offset, batch }) in entries {
-        let end = offset.saturating_add(format::footprint(fragment.blocks()));
-        let space = format::zone_space((offset / ZONE_BYTES).min(u64::from(zones) - 1) as u32);
-        let is_sound = fragment.is_valid()
-            && (space.start <= offset && end <= space.end && offset.is_multiple_of(BLOCK_BYTES as u64))
-            && taken.range(..end).next_back().is_none_or(|(_, &taken_end)| taken_end <= offset)
+    let mut doubtful = entries.take_doubtful(last_batch);
+    doubtful.sort_by_key(|(cell, entry)| (std::cmp::Reverse(entry.batch), *cell));
+    let (mut seen, mut taken) = (BTreeSet::new(), BTreeMap::new());
+    for (cell, Entry { fragment, offset, batch }) in doubtful {
+        let end = offset + format::footprint(fragment.blocks());
+        let is_sound = taken.range(..end).next_back().is_none_or(|(_, &taken_end)| taken_end <= offset)
             && (batch < last_batch
                 || verify_and_write_again(&*file, cell, Entry { fragment, offset, batch }))
             && seen.insert((fragment.segment.id, fragment.index));
         if is_sound {
             taken.insert(offset, end);
-            kept.push((fragment, Place { cell, offset }));
+            entries.add(cell, Entry { fragment, offset, batch });
         } else {
-            file.write_at(format::cell_offset(cell), &[&EMPTY_CELL])?;
+            unsound_cells.push(cell);
         }
+    }
+    for cell in unsound_cells {
+        file.write_at(format::cell_offset(cell), &[&EMPTY_CELL])?;
     }
     // A process that was killed may have left writes that only the kernel has.
     file.sync()?;
     disk.sync_names()?;
 
-    let (index, gaps) = Index::new(zones, kept);
+    let (index, gaps) = Index::new(zones, entries);
     for gap in gaps.into_iter().filter(|gap| gap.start < size) {
         let _only_costs_space = file.punch_hole(gap.start, gap.end.min(size) - gap.start);
     }
     Ok(Recovered { file, index, next_batch: last_batch.saturating_add(1) })
+}
+
+/// Whether a store of so many zones could have written the entry.
+fn is_plausible(&Entry { fragment, offset, .. }: &Entry, zones: u32) -> bool {
+    let end = offset.saturating_add(format::footprint(fragment.blocks()));
+    let space = format::zone_space((offset / ZONE_BYTES).min(u64::from(zones) - 1) as u32);
+    fragment.is_valid()
+        && space.start <= offset
+        && end <= space.end
+        && offset.is_multiple_of(BLOCK_BYTES as u64)
 }
 
 /// If the batch's sync failed, the kernel still shows its pages but will never write them, unless they are
