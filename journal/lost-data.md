@@ -43,6 +43,10 @@ Survivors may be behind, so they skip terms and inode numbers, call the roll of 
 A shard with no survivor is not recovered: that needs a new shard under the old number, and a way to remove names that lead nowhere.
 
 ## What we got wrong
+- **Survivors may disagree about who the voters are.** Two machines that had been replaced were started again in search of data, as status advises. Their old
+  replicas still named the three wiped disks as voters, so they too dropped those and elected a manager, with 5 entries where their successors had 40. The later term
+  decided which manager clients believed. A replica now asks those that the map names first. Refusing all that the map does not name was the simpler rule, but a shard
+  that loses its majority while it is moving may have no other survivors.
 - **An idle leader is not a majority.** The council replaced the replicas of a shard "that still had a manager", whose leader had not noticed that three of
   five were gone. The map then showed a majority that Raft lacked, and the verdict went from `lost` back to `degraded`. Managers now count only shards whose voters are up.
 - **Stamps do not see a rollback of the fragments.** They advance only with Raft's log. Three idle nodes were put back from backups, a small file was gone, and status said `ok`.

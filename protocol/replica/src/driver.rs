@@ -43,6 +43,8 @@ pub enum Input {
     Floor(Floor),
     /// A term that a replica on probation wants this one to have reached.
     Fence(u64),
+    /// No other replica knows better than this one which voters have outlived the majority.
+    SurvivorsConfirmed(BTreeSet<ReplicaId>),
     /// The answer to a check on the leader of `term`.
     Checked {
         term: u64,

@@ -21,6 +21,7 @@ use raft::{Raft, StateRole};
 
 use self::election::Election;
 use self::leading::Leading;
+use self::minority::Recovery;
 use self::probation::Probation;
 use self::raft_log::RaftLog;
 use crate::batch::Packed;
@@ -61,8 +62,7 @@ pub struct Replica {
     /// Every member has the entries up to here.
     horizon: u64,
     counted_bytes: usize,
-    /// Voters that this replica has dropped by itself. As the leader it logs their removal, to make that durable.
-    unlogged_removals: Vec<ReplicaId>,
+    recovery: Recovery,
 }
 
 pub enum Progress {
@@ -104,7 +104,7 @@ impl Replica {
             untold_snapshot: installed,
             horizon: 0,
             counted_bytes: 0,
-            unlogged_removals: Vec::new(),
+            recovery: Recovery::default(),
         }
     }
 
@@ -158,6 +158,7 @@ impl Replica {
             Input::LivenessChanged => self.take_liveness(),
             Input::Floor(floor) => self.take_floor(floor),
             Input::Fence(term) => self.take_fence(term),
+            Input::SurvivorsConfirmed(survivors) => self.drop_all_voters_but(survivors),
             Input::Abdicate => self.abdicate(),
             Input::Resign => self.resign(),
             Input::Checked { term, healthy } => self.take_check(term, healthy),
@@ -361,7 +362,7 @@ impl Replica {
 
     /// Does what is due, and returns when more will be.
     pub fn act(&mut self) -> Option<Instant> {
-        self.drop_written_off_majority();
+        self.review_recovery();
         self.review_probation();
         let applicable = self.raft.raft_log.committed;
         let alarm = if self.leading.is_some() { self.lead() } else { self.follow() };

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use larkfs_base::{Ino, KIB, MIB};
 use larkfs_client::{Access, Error, Kind, Lookup, NewInode, Place as WritePlace};
 use larkfs_council::placement::shards;
-use larkfs_map::{Group, Petition, Readability, Standing};
+use larkfs_map::{Group, Petition, Readability, Shard, Standing};
 use larkfs_node::{DataState, Verdict};
 use larkfs_operator::{Condition, Place};
 use larkfs_world::DiskImage;
@@ -232,6 +232,38 @@ fn machines_that_boot_once_without_their_data_disks_lose_nothing() {
         studio.wait_until_ok(0, seconds(90.0));
         assert_eq!(project.failing_reads(), [].into());
     }
+}
+
+/// Two machines are replaced while they are off. So their replicas are old, and still count the two as voters.
+#[test]
+fn a_shard_that_goes_on_with_a_minority_does_not_go_back_to_replicas_whose_voters_are_out_of_date() {
+    let mut project = Project::save(7, 12, &[]);
+    let bystanders = project.bystanders(usize::MAX);
+    let has_no_seat = |shard: &Shard| {
+        let machines = Vec::from_iter(shard.replicas.iter().map(|it| project.studio.index_of(it.node)));
+        machines.iter().all(|index| bystanders.contains(index)).then_some(machines)
+    };
+    let machines = project.studio.map(0).shards.iter().find_map(has_no_seat).unwrap();
+    let (absent, wiped) = machines.split_at(2);
+    absent.iter().for_each(|&index| project.studio.stop(index));
+    project.studio.run_for(LOST_AFTER + seconds(15.0));
+    // These files are so small that they live in their shards alone.
+    for number in 0..300 {
+        let name = format!("meanwhile {number}");
+        project.write(0, &name, KIB);
+        project.files.push((name, KIB));
+    }
+    project.studio.run_for(seconds(1.0));
+
+    wiped.iter().for_each(|&index| project.studio.lose_power(index));
+    project.studio.run_for(seconds(3.0));
+    wiped.iter().for_each(|&index| project.studio.computers[index].disk().wipe());
+    machines.iter().for_each(|&index| project.studio.restart(index));
+    project.await_lost();
+    project.studio.run_for(seconds(20.0));
+    project.accept_loss(Vec::new());
+    project.studio.wait_until_ok(0, seconds(90.0));
+    assert_eq!(project.failing_reads(), [].into());
 }
 
 /// No group and no shard has all three machines, so nothing is missing while their disks are away.

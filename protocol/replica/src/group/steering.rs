@@ -129,7 +129,7 @@ impl Replica {
         if let Some(removed) = self.leading.as_mut().and_then(|leading| leading.steering.removed.take()) {
             self.dismiss(removed);
         }
-        if let Some(voter) = self.unlogged_removals.pop() {
+        if let Some(voter) = self.recovery.unlogged_removals.pop() {
             self.append([Payload::Change(Change::Remove(voter))]);
             return true;
         }

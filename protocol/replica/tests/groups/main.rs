@@ -5,6 +5,7 @@ mod cluster;
 mod disks;
 mod elections;
 mod lies;
+mod minority;
 mod moves;
 mod probation;
 mod reading;
