@@ -120,3 +120,11 @@ which name the kernel may have kept.
 Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (they are released first), FIFOs, running programs, stores to
 private mappings, and writes that are saved only by the passing of time. On a host so busy that a node that was not paused loses its lease,
 the node also loses its locks, and the test rightly reports the `EIO` that follows.
+
+## A store that undid a truncation
+Seed 30119 truncated a file that had an unwritten store through a mapping, and then read bytes past the new end. The kernel normally discards such a page. But it had been
+sent a needless notice of growth, because the client had not counted an earlier `fallocate`, so it kept the page and wrote it back. The client took that for an ordinary write,
+which made the file long again.
+
+Counting `fallocate` would have cured the seed, and left the class: the same happened whenever *another* node truncated the file, since the kernel hears of that only afterwards.
+So a page that is written back is now a write of its own kind, which the manager cuts off at the end of the file (`Write::Within`).

@@ -65,6 +65,19 @@ def stores_to_a_mapping_reach_other_nodes(a, b, *_):
 
 
 @scenario
+def an_unwritten_store_does_not_undo_a_truncation(a, b, *_):
+    for name, truncater in (("here", b), ("elsewhere", a)):
+        (a / name).write_bytes(b"1" * 60_000)
+        with opened(b / name) as file, mmap.mmap(file.fileno(), 0) as map:
+            os.posix_fallocate(file.fileno(), 60_000, 10_000)
+            map[10] = map[4000] = map[50_000] = ord("2")
+            os.truncate(truncater / name, 3000)
+            equal((name, os.pread(file.fileno(), 100_000, 3000)), (name, b""))
+            map.flush()
+        equal((name, (a / name).read_bytes()), (name, b"1" * 10 + b"2" + b"1" * 2989))
+
+
+@scenario
 def sendfile_and_copy_file_range_are_fresh(a, b, *_):
     (a / "f").write_bytes(bytes(10_000))
     reader, writer = os.pipe()

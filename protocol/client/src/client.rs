@@ -313,6 +313,9 @@ impl Client {
     /// A write of the kernel's own dirty pages. Their writer was told long ago that it had succeeded, and the
     /// kernel reports a failure to whoever next touches the file. So they are taken even on a full cluster, and
     /// if they cannot be, every handle that could have mapped them fails.
+    ///
+    /// A store through a mapping never makes a file longer. The kernel may not yet know of a truncation, so the bytes
+    /// that lie past the end of the file are left out.
     pub async fn write_back(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
         self.0.writer.write_back(handle, offset, data).await
     }

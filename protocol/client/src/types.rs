@@ -49,6 +49,8 @@ pub enum Place {
     At(u64),
     /// In one piece, wherever the file ends when the write is committed.
     End,
+    /// At this offset, as far as the file reaches when the write is committed.
+    Within(u64),
 }
 
 /// What `fallocate` does to a range. A log cannot set space aside, so nothing is reserved.

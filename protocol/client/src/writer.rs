@@ -85,6 +85,8 @@ impl Writer {
         if !data.is_empty() {
             self.check_space(&file)?;
         }
+        // Dirty pages that are being dropped hold older stores, which must not land on top of this write.
+        self.session.wait_for_pages(file.ino).await;
         self.put(handle, place, data, revoke).await?;
         self.session.drop_pages(file.ino).await;
         Ok(())
@@ -92,7 +94,7 @@ impl Writer {
 
     pub async fn write_back(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
         let file = self.files.opened(handle)?.file().clone();
-        self.put(handle, Place::At(offset), data, Revocation::Nothing)
+        self.put(handle, Place::Within(offset), data, Revocation::Nothing)
             .await
             .inspect_err(|&error| self.session.fail_handles(&file, error))
     }
@@ -115,7 +117,11 @@ impl Writer {
         ];
         edits.into_iter().flatten().for_each(|edit| self.buffer(&file, edit, None, how.revoke));
         self.session.drop_pages(file.ino).await;
-        self.fsync(handle).await
+        self.fsync(handle).await?;
+        if how.grow {
+            file.kernel_size.update(|size| size.max(range.end));
+        }
+        Ok(())
     }
 
     pub async fn fsync(&self, handle: Handle) -> Result<()> {
@@ -146,7 +152,7 @@ impl Writer {
     }
 
     async fn put(&self, handle: Handle, place: Place, data: Bytes, revoke: Revocation) -> Result<()> {
-        let start = if let Place::At(offset) = place { offset } else { 0 };
+        let start = if let Place::At(offset) | Place::Within(offset) = place { offset } else { 0 };
         if start.saturating_add(data.len() as u64) > FILE_BYTES_MAX {
             return Err(Refusal::FileTooLarge.into());
         }

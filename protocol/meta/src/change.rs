@@ -139,6 +139,8 @@ pub enum Write {
     Punch(Range<u64>),
     /// Makes the file at least this long.
     GrowTo(u64),
+    /// As `At`, but whatever lies past the end of the file is left out.
+    Within(u64, Data),
 }
 
 /// What a change did when it was applied, which may be a while ago.

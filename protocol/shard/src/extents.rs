@@ -71,7 +71,7 @@ impl NetEffect {
 impl State<'_> {
     fn adds_an_extent(self, ino: Ino, write: &Write) -> bool {
         match write {
-            Write::At(..) | Write::Append(_) => true,
+            Write::At(..) | Write::Within(..) | Write::Append(_) => true,
             // A hole in the middle of an extent makes two of it.
             Write::Punch(range) => (self.scan(keys::extent(ino, range.end).successor(), 1).first())
                 .is_some_and(|extent| extent.offset < range.start),
@@ -93,6 +93,10 @@ impl Draft<'_> {
                 self.effects.adds_metadata || self.state().adds_an_extent(ino, write);
             let replacement = match write {
                 Write::At(offset, data) => placement(ino, *offset, data)?,
+                Write::Within(offset, data) => match placement(ino, *offset, data)?.clip(0..size) {
+                    Some(within) => within,
+                    None => continue,
+                },
                 Write::Append(data) => placement(ino, size, data)?,
                 Write::Punch(range) => Replacement::new(ino, range.start..range.end.min(size), None),
                 Write::GrowTo(end) if *end > FILE_BYTES_MAX => return Err(Refusal::FileTooLarge),
@@ -115,7 +119,9 @@ impl Draft<'_> {
     /// Admits the segments that `writes` point to. No two of them may name the same byte.
     fn admit_all(&mut self, writes: &[Write]) -> Result<(), Refusal> {
         let stored = writes.iter().filter_map(|write| match write {
-            Write::At(_, Data::Stored(span)) | Write::Append(Data::Stored(span)) => Some(*span),
+            Write::At(_, Data::Stored(span))
+            | Write::Within(_, Data::Stored(span))
+            | Write::Append(Data::Stored(span)) => Some(*span),
             _ => None,
         });
         let mut spans: Vec<Span> = stored.collect();

@@ -83,7 +83,7 @@ impl Edit {
         match self {
             Edit::Put(Place::At(offset), data) => size.max(offset + data.len),
             Edit::Put(Place::End, data) => size.saturating_add(data.len),
-            Edit::Punch(_) => size,
+            Edit::Put(Place::Within(_), _) | Edit::Punch(_) => size,
             Edit::GrowTo(end) => size.max(*end),
         }
     }
@@ -91,7 +91,8 @@ impl Edit {
     fn is_continued_at(&self, place: Place) -> bool {
         match (self, place) {
             (Edit::Put(Place::End, _), Place::End) => true,
-            (Edit::Put(Place::At(start), data), Place::At(next)) => {
+            (Edit::Put(Place::At(start), data), Place::At(next))
+            | (Edit::Put(Place::Within(start), data), Place::Within(next)) => {
                 (*start..=*start + data.len).contains(&next)
             }
             _ => false,
@@ -169,6 +170,7 @@ impl Batch {
                 offset += pieces.len as u32;
                 match place {
                     Place::At(at) => Write::At(*at, data),
+                    Place::Within(at) => Write::Within(*at, data),
                     Place::End => Write::Append(data),
                 }
             }
@@ -221,7 +223,10 @@ impl Buffer {
         now: Instant,
         mtime: Timestamp,
     ) {
-        self.size_hint = edit.size_after(self.size_hint);
+        self.size_hint = match &edit {
+            Edit::Put(Place::Within(offset), data) => self.size_hint.max(offset + data.len),
+            _ => edit.size_after(self.size_hint),
+        };
         let small_file = self.size_hint <= INLINE_FILE_BYTES_MAX;
         if self.open_batch().is_none() {
             self.last_number += 1;
@@ -249,7 +254,9 @@ impl Buffer {
         // A batch is published whole, so a header that is filled in afterwards need not be an extent of its own.
         match (batch.edits.last_mut(), edit) {
             (Some(Edit::Put(start, data)), Edit::Put(next, more)) if continues => match (*start, next) {
-                (Place::At(start), Place::At(next)) => data.write(next - start, more),
+                (Place::At(start), Place::At(next)) | (Place::Within(start), Place::Within(next)) => {
+                    data.write(next - start, more)
+                }
                 _ => data.append(more.pieces),
             },
             (_, edit) => batch.edits.push(edit),
@@ -292,6 +299,7 @@ impl Buffer {
                 Edit::Put(Place::End, _) if range.end > size => break,
                 Edit::Put(Place::End, _) | Edit::GrowTo(_) => (0..0, None),
                 Edit::Put(Place::At(offset), data) => (*offset..offset + data.len, Some(data)),
+                Edit::Put(Place::Within(offset), data) => (*offset..size.min(offset + data.len), Some(data)),
                 Edit::Punch(hole) => (hole.clone(), None),
             };
             let (start, end) = (covers.start.max(range.start), covers.end.min(range.end));
