@@ -35,6 +35,9 @@ Failed calls in three seconds of each kind of resize, against two senders and on
 | Appends | 1, 0 | 1, 1 |
 | `FALLOC_FL_ZERO_RANGE` | 39, 60 | 6, 7 |
 
+The scenario then still failed once in ten runs on two cores. The record of one truncation was closed only after its answer had been written, by when the next could
+have begun, and so that one was taken for finished and gave its hold back too early. Two failures in 30 s became none in 85 s.
+
 ## What remains
 An append takes its offset from the kernel's size before the node hears of the call. Zeroing a range, or a copy that ends short, freezes that size at the same
 moment. If another node's truncation is already under way, the call leaves the kernel with a size beyond the end, and no hold can come early enough.

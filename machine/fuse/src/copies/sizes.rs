@@ -154,6 +154,8 @@ impl Copies {
         let Resizes { count, .. } = self.resizes(ino);
         resizes.borrow_mut().insert(ino, Resizes { count: count + 1, is_unanswered: true });
         scopeguard::guard((), move |()| match self.pages.is_open(ino) {
+            // The caller has had its answer, and the next resize has begun already.
+            _ if self.resizes(ino).count != count + 1 => {}
             true => _ = resizes.borrow_mut().insert(ino, Resizes { count: count + 1, is_unanswered: false }),
             false => _ = resizes.borrow_mut().remove(&ino),
         })
