@@ -128,3 +128,7 @@ which made the file long again.
 
 Counting `fallocate` would have cured the seed, and left the class: the same happened whenever *another* node truncated the file, since the kernel hears of that only afterwards.
 So a page that is written back is now a write of its own kind, which the manager cuts off at the end of the file (`Write::Within`).
+
+## An ACL that made a setgid program
+Linux lets only a file's owner link a setgid program, and goes by its own copy of the mode. `chmod` already told every kernel of such a change. Seed 31130 found that setting an ACL
+can make one too, by giving the group the right to run the file. That is now announced in the same way.

@@ -87,6 +87,24 @@ def a_file_can_be_linked_by_descriptor_once_it_is_no_longer_setuid(a, b, *_):
 
 
 @root_scenario
+def linking_by_descriptor_follows_an_acl_that_makes_a_setgid_program(a, b, *_):
+    def link():
+        with fails("EPERM") if rights == "rwx" and is_protected else contextlib.nullcontext():
+            os.link(f"/proc/self/fd/{held}", b / f"{name}.{rights}", src_dir_fd=held, follow_symlinks=True)
+
+    is_protected = Path("/proc/sys/fs/protected_hardlinks").read_text().strip() == "1"
+    a.chmod(0o777)
+    for name, dir in ("elsewhere", a), ("here", b):
+        (a / name).write_text("program")
+        (a / name).chmod(0o2666)
+        held = os.open(b / name, os.O_RDONLY)
+        for rights in "rwx", "rw":
+            sh(f"setfacl -m u:{NOBODY}:r,m::{rights} {dir / name}")
+            as_user(OWNER, link)
+        os.close(held)
+
+
+@root_scenario
 def trusted_attributes_are_not_listed_to_root_without_capabilities(a, *_):
     os.setxattr(a, "trusted.secret", b"")
     equal(os.listxattr(a), ["trusted.secret"])

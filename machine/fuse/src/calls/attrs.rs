@@ -183,10 +183,17 @@ impl Server {
             self.require_owner(request.header, request.ino()).await?;
         }
         // The kernel asks for this with a default ACL too, which has no bearing on the directory's own mode.
-        if setxattr_flags & abi::SETXATTR_ACL_KILL_SGID != 0 && name == ACCESS_ACL {
-            self.drop_setgid(request.ino()).await?;
+        let drops_setgid = setxattr_flags & abi::SETXATTR_ACL_KILL_SGID != 0 && name == ACCESS_ACL;
+        let set = async {
+            if drops_setgid {
+                self.drop_setgid(request.ino()).await?;
+            }
+            Ok(self.client.setxattr(request.ino(), &name, &value, mode).await?)
+        };
+        match name == ACCESS_ACL {
+            true => self.set_access_acl(request.ino(), set).await?,
+            false => set.await?,
         }
-        self.client.setxattr(request.ino(), &name, &value, mode).await?;
         Ok(Reply::default())
     }
 

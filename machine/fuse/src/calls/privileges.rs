@@ -56,11 +56,26 @@ impl Server {
     /// would hear of that, and each would go on refusing to link the file for anybody but its owner.
     pub(super) async fn clear_set_ids(&self, ino: Ino, revoke: Revocation) -> Result<()> {
         if self.copies.shown_mode(ino).is_some_and(|mode| revoke.apply_to(mode) != mode) {
-            self.client
-                .setattr(ino, SetAttr { revoke, flips_special_bits: true, ..SetAttr::default() })
-                .await?;
-            self.copies.renew_owner(ino).await;
+            self.tell_every_kernel(ino, revoke).await?;
         }
+        Ok(())
+    }
+
+    /// An ACL sets the mode's bits for the group, and those decide whether a setgid file counts as a program.
+    pub(super) async fn set_access_acl(&self, ino: Ino, set: impl Future<Output = Result<()>>) -> Result<()> {
+        let before = self.client.getattr(ino).await?.attr;
+        set.await?;
+        if before.mode & SETGID != 0
+            && has_set_ids(&before) != has_set_ids(&self.client.getattr(ino).await?.attr)
+        {
+            self.tell_every_kernel(ino, Revocation::Nothing).await?;
+        }
+        Ok(())
+    }
+
+    async fn tell_every_kernel(&self, ino: Ino, revoke: Revocation) -> Result<()> {
+        self.client.setattr(ino, SetAttr { revoke, flips_special_bits: true, ..SetAttr::default() }).await?;
+        self.copies.renew_owner(ino).await;
         Ok(())
     }
 
