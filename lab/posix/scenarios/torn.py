@@ -84,11 +84,21 @@ def nor_while_an_earlier_timeout_is_running(a, b, *_):
     aim(a, b, files=1, looks_before=7)
 
 
+def is_stopped(process):
+    """A signal reaches one thread first. The others run on until that thread has had a core."""
+    states = set()
+    for thread in Path(f"/proc/{process}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
+    return states == {"T"}
+
+
 def needs_the_node(call):
     node, thread = fault("none", 1), threading.Thread(target=call)
     os.kill(node, signal.SIGSTOP)
     try:
         time.sleep(0.005)
+        eventually(lambda: is_stopped(node))
         thread.start()
         thread.join(0.1)
         return thread.is_alive()
