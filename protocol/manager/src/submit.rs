@@ -66,11 +66,13 @@ impl Manager {
             self.recall_contents(attr.ino, lease).await;
             self.merge_pending(attr.ino).await?;
         }
-        // Copying tools name the owner that a file has already.
+        // Copying tools name the owner that a file has already. Special bits may have been flipped by an earlier change.
+        let flips_special_bits = matches!(change, Change::SetAttr { set, .. } if set.flips_special_bits);
         if let (Ok(Done::Inode(attr)), Some(before)) = (&receipt, given)
             && !before.is_ok_and(|before| {
-                (before.uid, before.gid, before.mode, before.version + 1)
-                    == (attr.uid, attr.gid, attr.mode, attr.version)
+                !flips_special_bits
+                    && (before.uid, before.gid, before.mode, before.version + 1)
+                        == (attr.uid, attr.gid, attr.mode, attr.version)
             })
         {
             self.recall_owner(attr.ino, lease).await;
