@@ -222,11 +222,11 @@ fn a_link_that_is_full_slow_or_a_little_lossy_and_a_slow_disk_are_not_sick() {
     assert_eq!(studio.count("council_self_tests_failed"), 0);
 }
 
-/// As in an overload that all share.
+/// As when the switch that all share has the wrong MTU.
 #[test]
 fn when_many_nodes_fail_their_tests_at_once_none_is_kept_from_its_duties() {
     let (studio, _) = studio_and_manager(7);
-    studio.computers.iter().for_each(|computer| computer.set_connection_delay(seconds(3.0)));
+    studio.computers.iter().for_each(sicken_link(LinkFault::DropsLargePackets));
     studio.run_for(seconds(30.0));
     assert!(studio.count("council_self_tests_failed") > 2 && studio.count("council_quarantines") <= 2);
     assert_eq!(studio.count("council_leases_lost"), 0);
