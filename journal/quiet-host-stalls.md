@@ -44,7 +44,7 @@ A simulated test shows the wait and its cure. That the real miss took this path 
 | Save p50, p99 and maximum | 0.97, 4.43, 8.63 s | | 0.95, 3.90, 17.67 s |
 | The dead manager served again; the dead leader's lease ended | 2.63 s; 2.19 s | **7.77 s** | 0.66 s; 2.40 s |
 
-**The link test takes starved nodes for sick, and that is not cured.** Every verdict that was read said that connections stall. In the run that
+**The link test takes starved nodes for sick, and that was not cured then** ([starved-or-sick.md](starved-or-sick.md) has the cure). Every verdict that was read said that connections stall. In the run that
 collapsed, the kernel counted only 184 TCP timeouts on 400,000 sockets, so the stall is more likely in the nodes' threads than in the network.
 That run's founding was already twice as slow, and its extra logging may have added to the load. The test may also feed an overload:
 a slow test sends 400 pings a second as urgent work, and a node that thinks itself sick leads nothing and takes no new lease, even if most nodes think so.

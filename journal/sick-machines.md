@@ -40,6 +40,8 @@ chair's memory, because the node that keeps crashing may be the preferred chair.
 The price is in the worst case: two seconds to find the sickness, and then two for the lease to run out. That leaves less than one to spare.
 
 ## Telling sick from loaded
+This section describes the first test of links. [starved-or-sick.md](starved-or-sick.md) says how it has changed since.
+
 A loaded link is slow, and a sick one is selective. So the test compares two things that a healthy link treats alike: a message of 10 KiB
 over a connection, and small pings by datagram. The message is longer than a jumbo frame, or a wrong MTU of 9,000 would pass.
 

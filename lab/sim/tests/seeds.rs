@@ -53,6 +53,14 @@ fn a_sick_machine_among_other_faults_breaks_no_promise() {
     hold_every_promise((200..216).map(|seed| Scenario::draw(seed).with_added_sickness()));
 }
 
+/// A node's connections to both its witnesses were held up, so it took its link for sick, and lost a lock.
+#[test]
+fn connections_that_are_held_up_cost_no_healthy_node_its_locks() {
+    hold_every_promise(
+        [Scenario::draw(3116105).with_stragglers(Duration::from_secs(3)).with_nodes(3)].into_iter(),
+    );
+}
+
 #[test]
 fn a_heavy_user_breaks_no_promise() {
     let roomy = (200..).map(Scenario::draw).filter(|scenario| !scenario.cramped);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Bytes;
-use larkfs_host::{Class, Message};
+use larkfs_host::{Class, Message, TestConnection};
 
 use crate::computer::{Hardware, address_of, index_of};
 use crate::link::Chunk;
@@ -71,6 +71,25 @@ struct Stream {
     held: VecDeque<Message>,
 }
 
+/// A connection that tests a path. The kernels serve it, so neither a pause nor starved threads delay it.
+pub(crate) struct Test {
+    core: Rc<Core>,
+    /// The path, and when the last acknowledgement arrives if nothing blocks it. `None` if no computer has the address.
+    progress: Option<(Path, Duration)>,
+}
+
+impl TestConnection for Test {
+    fn is_acknowledged(&mut self) -> bool {
+        let Some(((from, to), acknowledged_at)) = self.progress else { return false };
+        let (core, network) = (&self.core, self.core.network.borrow());
+        core.now() >= acknowledged_at
+            && !network.is_cut((from, to))
+            && !network.is_cut((to, from))
+            && core.hardware(to).process().is_some()
+            && !core.stalls(&core.hardware(from), &core.hardware(to), <dyn TestConnection>::BYTES)
+    }
+}
+
 impl Network {
     pub(crate) fn tamper_with(&self, from: SocketAddr, to: usize, mut message: Message) -> Message {
         self.tamperer.iter().for_each(|tamper| tamper(from, to, &mut message));
@@ -116,6 +135,17 @@ impl Core {
                 to.input(core, to.boot.get(), Input::Datagram(address_of(path.0), head));
             });
         }
+    }
+
+    pub(crate) fn test_connection(self: &Rc<Core>, from: &Hardware, to: SocketAddr) -> Test {
+        let bytes = <dyn TestConnection>::BYTES;
+        from.link.borrow_mut().sent_bytes += bytes as u64;
+        let progress = self.find(to).map(|to| {
+            let trip = |from, to, bytes| self.delay(from, to) + self.retransmission_time(from, to, bytes);
+            let round_trip = |bytes| trip(from, &to, bytes) + trip(&to, from, 0);
+            ((from.index, to.index), self.now() + round_trip(0) + round_trip(bytes))
+        });
+        Test { core: self.clone(), progress }
     }
 
     pub(crate) fn transmit(&self, from: &Hardware, chunk: Chunk) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
-use larkfs_host::{Class, Executor, Job, Lane, Machine, Message, Parcel};
+use larkfs_host::{Class, Executor, Job, Lane, Machine, Message, Parcel, TestConnection};
 
 use crate::computer::{Hardware, address_of};
 use crate::logs;
@@ -38,6 +38,7 @@ pub(crate) struct Process {
     pub(crate) boot: u64,
     /// `Some` while it is paused.
     pub(crate) waiting: RefCell<Option<Vec<Input>>>,
+    datagrams_dropped: Cell<u64>,
     alarm: Cell<Option<Duration>>,
     /// Of the work that the logic has done, how much has been turned into time.
     work_paid_for: Cell<Duration>,
@@ -51,8 +52,8 @@ impl Process {
         let machine = Rc::new(Simulated { core: core.clone(), hardware: hardware.clone(), boot, disk });
         let executor = Executor::new(machine, core.random.borrow_mut().u64(..));
         let rpc = Rpc::new(executor.host(), address_of(hardware.index));
-        let (waiting, alarm, work_paid_for, busy_until) = Default::default();
-        Process { executor, rpc, boot, waiting, alarm, work_paid_for, busy_until }
+        let (waiting, datagrams_dropped, alarm, work_paid_for, busy_until) = Default::default();
+        Process { executor, rpc, boot, waiting, datagrams_dropped, alarm, work_paid_for, busy_until }
     }
 }
 
@@ -63,6 +64,8 @@ impl Hardware {
         if let Some(waiting) = &mut *process.waiting.borrow_mut() {
             if waiting.len() < DATAGRAMS_WAITING_MAX || !matches!(input, Input::Datagram(..)) {
                 waiting.push(input);
+            } else {
+                process.datagrams_dropped.update(|count| count + 1);
             }
             return;
         }
@@ -171,6 +174,14 @@ impl Machine for Simulated {
         if self.is_alive() {
             self.core.send_datagram(&self.hardware, to, head);
         }
+    }
+
+    fn datagrams_dropped(&self) -> u64 {
+        self.hardware.process().map_or(0, |process| process.datagrams_dropped.get())
+    }
+
+    fn test_connection(&self, to: SocketAddr) -> Box<dyn TestConnection> {
+        Box::new(self.core.test_connection(&self.hardware, to))
     }
 
     fn backlog_bytes(&self, class: Class) -> usize {

@@ -28,7 +28,7 @@ use crate::keys::{self, Key};
 use crate::record::nonce;
 use crate::threads::Source;
 use crate::urgency::hasten_this_thread_most;
-use crate::{Boot, Event, Local, PROTOCOL_VERSION, lock};
+use crate::{Boot, Event, Local, PROTOCOL_VERSION, lock, socket};
 
 const DATAGRAM_BYTES_MAX: usize = 1500;
 /// In each direction. Beyond it, one is forgotten, which costs that peer a round trip.
@@ -89,6 +89,10 @@ impl Datagrams {
 
     pub(crate) fn keys_changed(&self) {
         *lock(&self.sessions) = Sessions::new(&self.local);
+    }
+
+    pub(crate) fn dropped(&self) -> u64 {
+        socket::dropped_datagrams(&self.socket)
     }
 
     pub(crate) fn enqueue(&self, to: SocketAddr, payload: Bytes) {

@@ -14,12 +14,12 @@ use larkfs_base::codec;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry};
 
-use crate::Local;
 use crate::handshake::{self, HandshakeError, OPENING_BYTES};
 use crate::inbound::Inbound;
 use crate::keys::Key;
 use crate::record::{self, Cipher, Frame, Hello, LENGTH_BYTES};
 use crate::threads::Source;
+use crate::{Local, test_connection};
 
 const WAITING_MAX: usize = 1024;
 const WAIT_LIMIT: Duration = Duration::from_secs(10);
@@ -127,6 +127,9 @@ impl Stranger {
     fn advance(&mut self, local: &Local) -> Result<Hello, HandshakeError> {
         if self.answered.is_none() {
             self.receive(OPENING_BYTES)?;
+            if self.received.starts_with(test_connection::PREAMBLE) {
+                return Err(test_connection::discard(&self.stream).into());
+            }
             let opening = std::mem::take(&mut self.received).try_into().expect("it was read to size");
             let (answer, outcome) = handshake::answer(&opening, &local.keys(), local.boot);
             // A new socket has room for this.

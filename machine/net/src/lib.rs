@@ -11,6 +11,7 @@
 //! | `outbound`, `sender`, `shares`, `pacer` | dialling, and choosing whose bytes leave next |
 //! | `inbound`, `receiver` | putting messages together again |
 //! | `datagram` | lease renewals and probes, which must never queue |
+//! | `test_connection` | testing the path to a peer, by the two kernels alone |
 //! | `threads` | the four threads that drive all this |
 //! | `urgency` | keeping a lease when the processors are full |
 
@@ -27,6 +28,7 @@ mod record;
 mod sender;
 mod shares;
 mod socket;
+mod test_connection;
 mod threads;
 mod urgency;
 
@@ -41,6 +43,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::handshake::{HandshakeError, PROTOCOL_VERSION, greet};
 pub use crate::keys::{KeyError, Keys};
+pub use crate::test_connection::test_connection;
 use crate::threads::Hub;
 pub use crate::threads::Threads;
 pub use crate::urgency::{Loan, hasten_this_thread, is_this_thread_hastened};
@@ -89,6 +92,11 @@ impl Network {
     /// Only queues, until the next [`flush`](Self::flush).
     pub fn send_datagram(&self, to: SocketAddr, head: Bytes) {
         self.0.datagrams.enqueue(to, head);
+    }
+
+    /// How many datagrams the kernel has dropped because the socket's buffer was full.
+    pub fn datagrams_dropped(&self) -> u64 {
+        self.0.datagrams.dropped()
     }
 
     pub fn backlog_bytes(&self, class: Class) -> usize {

@@ -74,14 +74,23 @@ pub(crate) struct Outflow {
     pub unacknowledged_bytes: usize,
 }
 
-#[expect(unsafe_code)]
 pub(crate) fn outflow(stream: &TcpStream) -> Outflow {
-    let mut counts = [0u32; libc::SK_MEMINFO_WMEM_QUEUED as usize + 1];
-    let (into, mut size) = (counts.as_mut_ptr().cast(), size_of_val(&counts) as libc::socklen_t);
-    // SAFETY: the kernel writes at most `size` bytes to `counts`. If it fails, they stay zero.
-    unsafe { libc::getsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut size) };
+    let counts = memory_counts(stream);
     Outflow {
         at_link_bytes: counts[libc::SK_MEMINFO_WMEM_ALLOC as usize] as usize,
         unacknowledged_bytes: counts[libc::SK_MEMINFO_WMEM_QUEUED as usize] as usize,
     }
+}
+
+pub(crate) fn dropped_datagrams(socket: &UdpSocket) -> u64 {
+    memory_counts(socket)[libc::SK_MEMINFO_DROPS as usize].into()
+}
+
+#[expect(unsafe_code)]
+fn memory_counts(socket: &impl AsRawFd) -> [u32; libc::SK_MEMINFO_DROPS as usize + 1] {
+    let mut counts = [0; _];
+    let (into, mut size) = (counts.as_mut_ptr().cast(), size_of_val(&counts) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes to `counts`. If it fails, they stay zero.
+    unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut size) };
+    counts
 }

@@ -7,8 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Rope};
-use larkfs_host::{Class, Message, Parcel};
-use larkfs_net::{Event, HandshakeError, Keys, Network, greet};
+use larkfs_host::{Class, Message, Parcel, TestConnection};
+use larkfs_net::{Event, HandshakeError, Keys, Network, greet, test_connection};
 
 /// Only so that a broken test ends.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -167,6 +167,40 @@ fn a_peer_that_stops_is_reported_and_reached_again_when_it_restarts() {
     let b = Node::at(address, &keys);
     a.say(address, b"second");
     assert_eq!(b.message().head, "second");
+}
+
+#[test]
+fn a_test_connection_passes_whether_or_not_the_peer_has_a_thread_to_accept_it() {
+    let (running, starved) = (Node::new(&Keys::generate()), TcpListener::bind(free_address()).unwrap());
+    for peer in [running.address, starved.local_addr().unwrap()] {
+        let mut connection = test_connection(peer);
+        let has_passed = |_| {
+            thread::sleep(PATIENCE / 6000);
+            connection.is_acknowledged()
+        };
+        assert!((0..6000).any(has_passed));
+    }
+}
+
+#[test]
+fn a_test_connection_that_is_refused_never_passes() {
+    let mut connection = test_connection(free_address());
+    for _ in 0..10 {
+        assert!(!connection.is_acknowledged());
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn datagrams_that_nobody_reads_in_time_are_counted_as_dropped() {
+    let address = free_address();
+    let (network, _never_started) =
+        Network::bind(address, address, Keys::generate().parse().unwrap()).unwrap();
+    assert_eq!(network.datagrams_dropped(), 0);
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    // Far more than the socket's buffer holds.
+    (0..20_000).for_each(|_| drop(socket.send_to(&[0; 1200], address)));
+    assert!(network.datagrams_dropped() > 0);
 }
 
 #[test]

@@ -275,7 +275,7 @@ mod tests {
 
     use larkfs_base::{Bytes, Timestamp};
     use larkfs_host::disk::Disk;
-    use larkfs_host::{Class, Job, Lane, Parcel};
+    use larkfs_host::{Class, Job, Lane, Parcel, TestConnection};
 
     use super::*;
 
@@ -290,6 +290,12 @@ mod tests {
         }
         fn send(&self, _: Parcel) {}
         fn send_datagram(&self, _: SocketAddr, _: Bytes) {}
+        fn datagrams_dropped(&self) -> u64 {
+            0
+        }
+        fn test_connection(&self, _: SocketAddr) -> Box<dyn TestConnection> {
+            unimplemented!()
+        }
         fn backlog_bytes(&self, _: Class) -> usize {
             0
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
-use larkfs_host::{Class, Host, Job, Lane, Machine, Parcel};
+use larkfs_host::{Class, Host, Job, Lane, Machine, Parcel, TestConnection};
 use larkfs_net::{Event, Network, Threads, hasten_this_thread, is_this_thread_hastened};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -90,6 +90,15 @@ impl Machine for RealMachine {
         self.network.send_datagram(to, head);
         let network = self.network.clone();
         defer(move || network.flush());
+    }
+
+    fn datagrams_dropped(&self) -> u64 {
+        self.network.datagrams_dropped()
+    }
+
+    /// Its few system calls are not deferred: they never block, and a test is rare.
+    fn test_connection(&self, to: SocketAddr) -> Box<dyn TestConnection> {
+        Box::new(larkfs_net::test_connection(to))
     }
 
     fn backlog_bytes(&self, class: Class) -> usize {

@@ -139,6 +139,8 @@ pub struct Renewed {
     pub sent: Instant,
     pub council: u64,
     pub is_chair: bool,
+    /// Whether too many nodes are sick to do without them all. Only the chair's word counts.
+    pub is_sickness_widespread: bool,
     pub cluster_space: Option<Space>,
     pub cluster_garbage: Garbage,
     pub map_version: u64,

@@ -91,7 +91,7 @@ impl Local {
             host.meters().add("council_leases_lost", 1);
             tracing::warn!(%lease, "the council has ended this node's lease; taking a new one");
             // With a sick link it would only gather tokens, and keep the same callers waiting a second time.
-            self.self_test.until_link_is_sound().await;
+            self.self_test.until_link_is_usable().await;
 
             self.renewal.applied_at.set(host.now());
             request =
@@ -177,6 +177,7 @@ impl Local {
         if answer.is_chair {
             renewal.chair_heard.set(Some(now));
             self.contacts.set_chair(seat);
+            self.self_test.set_sickness_widespread(answer.is_sickness_widespread);
         }
         if let Some(space) = answer.cluster_space {
             self.view.set_cluster_space(space);

@@ -31,6 +31,8 @@ pub struct Seat {
     /// What nodes have found wrong with themselves, and when each last said so.
     symptoms: RefCell<BTreeMap<NodeId, (Ailment, Instant)>>,
     symptom_reported: Signal,
+    /// Whether too many nodes are sick to do without them all. Only the chair keeps this up to date.
+    pub is_sickness_widespread: Cell<bool>,
     /// Nodes whose stores have opened with less than they had, until the chair has taken note.
     pub stores_behind: RefCell<BTreeSet<NodeId>>,
     space: Cell<(Instant, Space)>,
@@ -155,6 +157,7 @@ impl Local {
             sent: request.sent,
             council: map.council.version,
             is_chair: self.chair().is_some(),
+            is_sickness_widespread: seat.is_sickness_widespread.get(),
             cluster_space: seat.cluster_space(&map, now),
             cluster_garbage: seat.garbage.get(),
             map_version: map.version,

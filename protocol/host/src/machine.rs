@@ -78,6 +78,17 @@ pub enum Lane {
 
 pub type Job = Box<dyn FnOnce() + Send>;
 
+/// A TCP connection that sends some meaningless bytes, to test a path. Dropping it closes it.
+pub trait TestConnection {
+    /// Moves the test on, without blocking. Returns whether the peer's kernel has acknowledged all the bytes.
+    fn is_acknowledged(&mut self) -> bool;
+}
+
+impl dyn TestConnection {
+    /// More than a jumbo frame holds, so that the test needs packets of the full size on any link.
+    pub const BYTES: usize = 10 * larkfs_base::KIB;
+}
+
 /// No method blocks, and none calls back into the node.
 ///
 /// In the other direction, a machine hands what arrives to [`Rpc::deliver`](crate::rpc::Rpc::deliver),
@@ -94,6 +105,12 @@ pub trait Machine {
     /// Sends a message of at most 1,200 bytes on a socket of its own, where nothing queues. It may
     /// be lost, repeated or overtaken.
     fn send_datagram(&self, to: SocketAddr, head: Bytes);
+
+    /// How many datagrams have reached this machine and been dropped, because this process read them too slowly.
+    fn datagrams_dropped(&self) -> u64;
+
+    /// Opens a connection that succeeds or fails by the network alone, however busy the peer's threads are.
+    fn test_connection(&self, to: SocketAddr) -> Box<dyn TestConnection>;
 
     /// Bytes of this class that were given to `send` and have not yet left.
     fn backlog_bytes(&self, class: Class) -> usize;

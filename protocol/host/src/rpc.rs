@@ -4,6 +4,7 @@
 //! node can call itself, which costs no I/O.
 
 mod hail;
+mod path;
 mod relay;
 mod server;
 mod silence;
@@ -22,7 +23,6 @@ use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::hail::Reflect;
 use self::server::{ReplyTo, Server};
 use self::silence::Silences;
 use self::wire::{Envelope, Kind};
@@ -115,7 +115,7 @@ impl Rpc {
             received_bytes: Cell::new(0),
         }));
         rpc.serve_relays();
-        rpc.serve(|_, Reflect(bytes)| std::future::ready(bytes));
+        rpc.serve_path_tests();
         rpc.drop_handlers_at_a_crash();
         rpc
     }

@@ -58,7 +58,11 @@ impl Chair {
             let (reported, symptoms) = (seat.symptom_reported().notified(), seat.symptoms(host.now()));
             let has_news = {
                 let draft = &mut *self.draft.borrow_mut();
-                admit_sick(draft, &symptoms) | release_healed(draft, &symptoms, &mut clocks, host.now())
+                let is_widespread =
+                    !symptoms.is_empty() && is_widespread(draft.map(), |node| symptoms.contains_key(&node));
+                seat.is_sickness_widespread.set(is_widespread);
+                admit_sick(draft, &symptoms, is_widespread)
+                    | release_healed(draft, &symptoms, &mut clocks, host.now())
             };
             let is_changed = self.draft.borrow().is_changed();
             if is_changed && self.commit().await.is_some() && has_news {
@@ -70,11 +74,7 @@ impl Chair {
 }
 
 /// Returns whether it has changed the draft.
-fn admit_sick(draft: &mut Draft, symptoms: &BTreeMap<NodeId, Ailment>) -> bool {
-    if symptoms.is_empty() {
-        return false;
-    }
-    let is_widespread = is_widespread(draft.map(), |node| symptoms.contains_key(&node));
+fn admit_sick(draft: &mut Draft, symptoms: &BTreeMap<NodeId, Ailment>, is_widespread: bool) -> bool {
     let mut is_changed = false;
     for (&node, &ailment) in symptoms {
         let Some(member) = draft.map().members.get(&node) else { continue };

@@ -53,6 +53,10 @@ impl Local {
                     self.replicas.resign_unless_all_disks_are_slow(LOOK_INTERVAL * *looks);
                 }
             }
+            // Fragments are read and written by ordinary threads. While those get no processor, the disk is not to blame.
+            if progress.iter().any(|&(_, looks)| looks > 0) {
+                host.blocking(Lane::Compute, || ()).await;
+            }
             error_counts.pop_front();
             error_counts.push_back(host.meters().count(disk::ERRORS_METER));
             let bad_looks =

@@ -1,14 +1,18 @@
 //! Testing the node's link, against a few other nodes.
 //!
-//! The node sends a witness a message of several packets over a connection, and has it sent back. Meanwhile it pings
-//! the witness by datagram. A loaded link is slow, but delivers both. A sick link loses many of the pings, or delivers
-//! them while the message does not move. The link is sick only if no witness finds it sound, since the fault may be
-//! the witness's own.
+//! The node opens test connections to a witness, and has the witness open some back. Meanwhile it pings the witness by
+//! datagram. A loaded link is slow, but delivers both. A sick link loses many of the pings, or delivers them while no
+//! connection gets its bytes through. The link is sick only if no witness finds it sound, since the fault may be the
+//! witness's own.
 //!
-//! Patience is counted in pings that were answered, and not in time. So it grows when this process is starved, and
-//! a link that is simply cut proves nothing: the end of the lease deals with that.
+//! Busy processors must never look like a sick link. So the connections are served by the kernels alone, and pings do not
+//! count as lost if either process dropped datagrams itself. Patience is counted in pings that were answered, and not in
+//! time, so a pause proves nothing. Nor does a link that is simply cut: the end of the lease deals with that.
+//!
+//! Pings are urgent work, and must not add to an overload. So every interval of the test is a number of rounds, and a
+//! round lasts longer than a ping takes: the slower the answers, the less is asked.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,38 +20,38 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, join, select};
 use futures::stream::FuturesUnordered;
-use larkfs_base::{KIB, NodeId};
-use larkfs_host::Lane;
-use larkfs_host::rpc::{CallError, Reflect, Rpc};
+use larkfs_base::NodeId;
+use larkfs_host::rpc::Rpc;
 use larkfs_map::Ailment;
 
 use crate::membership::Local;
 
-/// Longer than a jumbo frame, so that the message needs packets of the full size on any link.
-const MESSAGE_BYTES: usize = 10 * KIB;
 const WITNESSES_MAX: usize = 4;
 const WITNESSES_TO_CONVICT: usize = 2;
-/// Nearly every test is over by then, having cost the first witness one message and one round of pings.
-const FIRST_WITNESS_TIME: Duration = Duration::from_millis(200);
+/// Nearly every test is over by then, having cost the first witness one connection each way and one round of pings.
+const FIRST_WITNESS_ROUNDS: u32 = 5;
 
 const PINGS_PER_ROUND: u32 = 4;
-const ROUND_INTERVAL: Duration = Duration::from_millis(40);
+const ROUND_TIME_MIN: Duration = Duration::from_millis(40);
+const ROUND_TIME_MAX: Duration = Duration::from_secs(2);
+const ROUND_TRIPS_PER_ROUND: u32 = 2;
 /// A ping counts as lost once one that was sent this many rounds later has been answered.
 const ROUNDS_REORDERED_MAX: usize = 2;
-/// A witness that has answered nothing for this many rounds has no opinion.
-const ROUNDS_UNHEARD_MAX: usize = 32;
+/// A witness that has answered nothing for this many rounds, each twice as long as the last, has no opinion.
+const ROUNDS_UNHEARD_MAX: usize = 5;
 /// Loss is judged over this many rounds, of those in which some ping was answered.
 const ROUNDS_JUDGED: usize = 16;
 /// A link that loses 30% of its packets in one direction loses 19 of those 64 pings, and a congested one a few.
 const LOST_PINGS_MAX: u32 = 10;
-/// The message must have come back within this many such rounds, and a few of the node's usual reply times.
-const ROUNDS_UNTIL_STALLED: usize = 32;
-const REPLY_TIMES_ALLOWED: u32 = 3;
-/// Longer than any test runs: a test ends by its count of rounds.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
+/// A connection must have passed in each direction within this many such rounds.
+const ROUNDS_UNTIL_STALLED: usize = 26;
+/// Until one has passed, another is opened this often, so that no verdict rests on one unlucky connection.
+const ROUNDS_PER_CONNECTION: u32 = 5;
 
-/// A test is begun when some call has had to wait, but no sooner than this after the last.
-const TEST_GAP_MIN: Duration = Duration::from_millis(250);
+/// While the link is in doubt, tests follow one another at this distance.
+const ROUNDS_BETWEEN_RETESTS: u32 = 6;
+/// Otherwise a test is begun when some call has had to wait, but no sooner than this after the last.
+const ROUNDS_BETWEEN_TESTS_MIN: u32 = 12;
 /// Slow tests that find nothing are that much rarer, or testing would add to an overload.
 const TEST_GAP_PER_TEST_TIME: u32 = 4;
 const TEST_GAP_MAX: Duration = Duration::from_secs(10);
@@ -66,10 +70,11 @@ enum Opinion {
 impl Local {
     pub(super) async fn keep_testing_link(self: Rc<Self>) {
         let (host, finding) = (self.host(), &self.self_test.link);
+        let tester = Tester { rpc: self.view.rpc(), round_time: Cell::new(ROUND_TIME_MIN) };
         let mut was_sick_last_time = false;
         loop {
             let (began, is_suspect) = (host.now(), finding.get().is_some());
-            let opinion = test(self.view.rpc(), &self.witnesses(), is_suspect).await;
+            let opinion = tester.test(&self.witnesses(), is_suspect).await;
             let (probed, took) = (self.view.rpc().probed().notified(), host.now() - began);
             match opinion {
                 Opinion::Sick(ailment) => self.record_finding(finding, Some(ailment)).await,
@@ -82,10 +87,12 @@ impl Local {
             // A quarantined node makes few calls that could prompt a test, and its release depends on the tests.
             let is_quarantined = self.view.map().ailment_of(self.view.me()).is_some();
             let is_clean = opinion == Opinion::Sound { is_lossless: true } && !is_suspect && !is_quarantined;
-            let gap = if is_clean { took * TEST_GAP_PER_TEST_TIME } else { Duration::ZERO };
-            host.sleep(gap.clamp(TEST_GAP_MIN, TEST_GAP_MAX)).await;
-            if is_clean {
+            if is_clean || self.self_test.is_loss_shared() && !is_quarantined {
+                let gap = (took * TEST_GAP_PER_TEST_TIME).max(tester.rounds(ROUNDS_BETWEEN_TESTS_MIN));
+                host.sleep(gap.min(TEST_GAP_MAX)).await;
                 let _or_test_anyway = host.timeout(host.jitter(TEST_GAP_MAX), probed).await;
+            } else {
+                host.sleep(tester.rounds(ROUNDS_BETWEEN_RETESTS).min(TEST_GAP_MAX)).await;
             }
         }
     }
@@ -102,71 +109,105 @@ impl Local {
     }
 }
 
-/// A link that `is_suspect` gets no benefit from a lucky first round.
-async fn test(rpc: &Rpc, witnesses: &[NodeId], is_suspect: bool) -> Opinion {
-    if witnesses.is_empty() {
-        return Opinion::Sound { is_lossless: true };
-    }
-    let hear = async |(rank, &witness)| {
-        if rank > 0 {
-            rpc.host().sleep(FIRST_WITNESS_TIME).await;
-        }
-        ask_witness(rpc, witness, rank == 0 && !is_suspect).await
-    };
-    let mut opinions: FuturesUnordered<_> = witnesses.iter().enumerate().map(hear).collect();
-    let mut ailments = Vec::new();
-    while let Some(opinion) = opinions.next().await {
-        match opinion {
-            Opinion::Sound { .. } => return opinion,
-            Opinion::Sick(ailment) => ailments.push(ailment),
-            Opinion::None => {}
-        }
-    }
-    ailments.get(WITNESSES_TO_CONVICT - 1).map_or(Opinion::None, |&ailment| Opinion::Sick(ailment))
+/// Runs one test after another, and remembers their pace.
+struct Tester<'a> {
+    rpc: &'a Rpc,
+    /// By the latest ping that was answered.
+    round_time: Cell<Duration>,
 }
 
-/// With `may_end_early`, the witness is satisfied as soon as the message is back, if no ping has been lost.
-async fn ask_witness(rpc: &Rpc, witness: NodeId, may_end_early: bool) -> Opinion {
-    let (host, is_back, rounds) = (rpc.host(), Cell::new(false), RefCell::new(Rounds::default()));
-    let message = async {
-        let request = Reflect(vec![0; MESSAGE_BYTES].into());
-        // A refusal has come over the connections too.
-        while !matches!(
-            rpc.call(witness, &request, ANSWER_TIME_MAX).await,
-            Ok(_) | Err(CallError::Refused(_))
-        ) {
-            host.sleep(ROUND_INTERVAL * 2).await;
+impl Tester<'_> {
+    fn rounds(&self, count: u32) -> Duration {
+        self.round_time.get() * count
+    }
+
+    /// A link that `is_suspect` gets no benefit from a lucky first round.
+    async fn test(&self, witnesses: &[NodeId], is_suspect: bool) -> Opinion {
+        if witnesses.is_empty() {
+            return Opinion::Sound { is_lossless: true };
         }
-        is_back.set(true);
-    };
-    let verdict = async {
-        let mut pings = FuturesUnordered::new();
+        let hear = async |(rank, &witness)| {
+            if rank > 0 {
+                self.rpc.host().sleep(self.rounds(FIRST_WITNESS_ROUNDS)).await;
+            }
+            self.ask_witness(witness, rank == 0 && !is_suspect).await
+        };
+        let mut opinions: FuturesUnordered<_> = witnesses.iter().enumerate().map(hear).collect();
+        let mut ailments = Vec::new();
+        while let Some(opinion) = opinions.next().await {
+            match opinion {
+                Opinion::Sound { .. } => return opinion,
+                Opinion::Sick(ailment) => ailments.push(ailment),
+                Opinion::None => {}
+            }
+        }
+        ailments.get(WITNESSES_TO_CONVICT - 1).map_or(Opinion::None, |&ailment| Opinion::Sick(ailment))
+    }
+
+    /// With `may_end_early`, the witness is satisfied as soon as the connections have passed, if no ping has been lost.
+    async fn ask_witness(&self, witness: NodeId, may_end_early: bool) -> Opinion {
+        let (rpc, have_passed) = (self.rpc, Cell::new(false));
+        // Some of the first datagrams to a stranger are dropped while the two agree on a ticket.
+        let _not_counted = rpc.host().timeout(self.rounds(1), rpc.ping(witness)).await;
+        let connections = async {
+            let outward = self.until_one_passes(|| rpc.can_stream_to(witness));
+            join(outward, self.until_one_passes(|| rpc.can_stream_from(witness))).await;
+            have_passed.set(true);
+        };
+        let verdict = self.ping_until(witness, |rounds| rounds.opinion(have_passed.get(), may_end_early));
+        match select(pin!(connections), pin!(verdict)).await {
+            Either::Left(((), verdict)) => verdict.await,
+            Either::Right((opinion, _)) => opinion,
+        }
+    }
+
+    /// Starts one attempt after another, without waiting for the earlier ones to fail.
+    async fn until_one_passes<F: Future<Output = bool>>(&self, attempt: impl Fn() -> F) {
+        let (host, mut attempts) = (self.rpc.host(), FuturesUnordered::new());
         loop {
-            let round = rounds.borrow_mut().begin();
+            let next_at = host.now() + self.rounds(ROUNDS_PER_CONNECTION);
+            attempts.push(attempt());
+            if let Ok(true) = host.until(next_at, attempts.by_ref().any(std::future::ready)).await {
+                return;
+            }
+            host.sleep_until(next_at).await;
+        }
+    }
+
+    /// Sends rounds of pings until `judge` has an opinion of them.
+    async fn ping_until(&self, witness: NodeId, judge: impl Fn(&Rounds) -> Option<Opinion>) -> Opinion {
+        let (host, mut pings, mut rounds) = (self.rpc.host(), FuturesUnordered::new(), Rounds::default());
+        let (dropped_here, mut dropped_there) = (host.machine().datagrams_dropped(), None);
+        let (mut round_time, mut has_overflowed) = (self.rounds(1), false);
+        loop {
+            let (round, sent, mut fastest) = (rounds.begin(), host.now(), Duration::MAX);
+            host.meters().add("council_self_test_pings", PINGS_PER_ROUND.into());
             pings.extend(
-                (0..PINGS_PER_ROUND)
-                    .map(|_| async move { (round, rpc.ping(witness, ANSWER_TIME_MAX).await) }),
+                (0..PINGS_PER_ROUND).map(|_| async move { (round, sent, self.rpc.ping(witness).await) }),
             );
-            let ordinary_thread_has_run = host.blocking(Lane::Compute, || ());
             let answers = async {
-                while let Some((round, is_answered)) = pings.next().await {
-                    rounds.borrow_mut().answered[round] += u32::from(is_answered);
+                while let Some((round, sent, answer)) = pings.next().await {
+                    let Some(dropped) = answer else { continue };
+                    rounds.answered[round] += 1;
+                    fastest = fastest.min(host.now() - sent);
+                    has_overflowed |= dropped != *dropped_there.get_or_insert(dropped);
                 }
             };
             let _the_rest_may_yet_come =
-                join(host.timeout(ROUND_INTERVAL, answers), host.sleep(ROUND_INTERVAL)).await;
-            // Connections are served by ordinary threads, which may be starved while this runs on an urgent one.
-            ordinary_thread_has_run.await;
-            let allowance =
-                (rpc.reply_time() * REPLY_TIMES_ALLOWED).div_duration_f64(ROUND_INTERVAL) as usize;
-            if let Some(opinion) = rounds.borrow().opinion(is_back.get(), may_end_early, allowance) {
-                return opinion;
+                join(host.timeout(round_time, answers), host.sleep(round_time)).await;
+            if fastest == Duration::MAX {
+                round_time = (round_time * 2).min(ROUND_TIME_MAX);
+            } else {
+                round_time = (fastest * ROUND_TRIPS_PER_ROUND).clamp(ROUND_TIME_MIN, ROUND_TIME_MAX);
+                self.round_time.set(round_time);
+            }
+            has_overflowed |= host.machine().datagrams_dropped() != dropped_here;
+            match judge(&rounds) {
+                Some(Opinion::Sick(_)) if has_overflowed => return Opinion::None,
+                Some(opinion) => return opinion,
+                None => {}
             }
         }
-    };
-    match select(pin!(message), pin!(verdict)).await {
-        Either::Left(((), verdict)) => verdict.await,
-        Either::Right((opinion, _)) => opinion,
     }
 }
 
@@ -183,8 +224,8 @@ impl Rounds {
         self.answered.len() - 1
     }
 
-    /// `None` until there is evidence enough. The message is given `extra_rounds` more than usual.
-    fn opinion(&self, is_message_back: bool, may_end_early: bool, extra_rounds: usize) -> Option<Opinion> {
+    /// `None` until there is evidence enough.
+    fn opinion(&self, have_connections_passed: bool, may_end_early: bool) -> Option<Opinion> {
         let rounds_heard = self.answered.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1);
         let is_lossless =
             rounds_heard > 0 && self.answered[..rounds_heard].iter().all(|&it| it == PINGS_PER_ROUND);
@@ -195,9 +236,9 @@ impl Rounds {
         let is_loss_known = judged().count() >= ROUNDS_JUDGED;
         if is_loss_known && lost > LOST_PINGS_MAX {
             Some(Opinion::Sick(Ailment::PacketLoss))
-        } else if is_message_back && (is_loss_known || may_end_early && is_lossless) {
+        } else if have_connections_passed && (is_loss_known || may_end_early && is_lossless) {
             Some(Opinion::Sound { is_lossless })
-        } else if judged().count() >= ROUNDS_UNTIL_STALLED + extra_rounds {
+        } else if judged().count() >= ROUNDS_UNTIL_STALLED {
             Some(Opinion::Sick(Ailment::StalledConnections))
         } else {
             (self.answered.len() - rounds_heard >= ROUNDS_UNHEARD_MAX).then_some(Opinion::None)
@@ -209,8 +250,8 @@ impl Rounds {
 mod tests {
     use super::*;
 
-    fn opinion(answered: Vec<u32>, is_message_back: bool) -> Option<Opinion> {
-        Rounds { answered }.opinion(is_message_back, true, 0)
+    fn opinion(answered: Vec<u32>, have_connections_passed: bool) -> Option<Opinion> {
+        Rounds { answered }.opinion(have_connections_passed, true)
     }
 
     #[test]
@@ -223,7 +264,7 @@ mod tests {
 
     #[test]
     fn pings_that_are_late_are_not_lost() {
-        assert_eq!(opinion([vec![4; 10], vec![1, 1], vec![0; 20]].concat(), true), None);
+        assert_eq!(opinion([vec![4; 10], vec![1, 1], vec![0; ROUNDS_UNHEARD_MAX - 1]].concat(), true), None);
     }
 
     #[test]

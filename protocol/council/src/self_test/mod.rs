@@ -3,6 +3,9 @@
 //! A machine can renew its lease and answer probes, and still be unable to do its work. Only the machine itself says
 //! so, with each renewal, and the chair then quarantines it. No node can have another quarantined, so a sick node, to
 //! which all others look sick, harms none of them.
+//!
+//! A node with a sick link steps back without waiting for the chair. The exception is a loss of packets that many nodes
+//! report at once. That is a congested network, and moving duties about would only add to its load.
 
 mod disk;
 mod link;
@@ -27,6 +30,8 @@ const EXTRA_REPORT_GAP: Duration = Duration::from_millis(60);
 pub struct SelfTest {
     link: Cell<Option<Ailment>>,
     disk: Cell<Option<Ailment>>,
+    /// The chair's last word on whether too many nodes are sick to do without them all.
+    is_sickness_widespread: Cell<bool>,
     changed: Signal,
 }
 
@@ -36,8 +41,23 @@ impl SelfTest {
         self.link.get().or(self.disk.get())
     }
 
-    pub async fn until_link_is_sound(&self) {
-        self.changed.wait_until(|| self.link.get().is_none()).await;
+    pub fn set_sickness_widespread(&self, is_widespread: bool) {
+        if self.is_sickness_widespread.replace(is_widespread) != is_widespread {
+            self.changed.notify();
+        }
+    }
+
+    pub async fn until_link_is_usable(&self) {
+        self.changed.wait_until(|| !self.must_step_back()).await;
+    }
+
+    fn is_loss_shared(&self) -> bool {
+        self.link.get() == Some(Ailment::PacketLoss) && self.is_sickness_widespread.get()
+    }
+
+    /// Whether the node's link is worse than the others', so that the node should lead nothing and take no lease.
+    fn must_step_back(&self) -> bool {
+        self.link.get().is_some() && !self.is_loss_shared()
     }
 }
 
@@ -50,10 +70,12 @@ impl Local {
 
     async fn record_finding(&self, of_test: &Cell<Option<Ailment>>, finding: Option<Ailment>) {
         let earlier = of_test.replace(finding);
+        if earlier != finding {
+            self.self_test.changed.notify();
+        }
         if earlier.is_some() == finding.is_some() {
             return;
         }
-        self.self_test.changed.notify();
         let Some(ailment) = finding else {
             // Until the council has heard, it may end this node's lease for the sake of those who wait for it.
             self.renewal.prompt();
@@ -62,7 +84,7 @@ impl Local {
         tracing::error!("this node is sick: {ailment}");
         self.host().meters().add("council_self_tests_failed", 1);
         // With a sick link, the chair may be unable to commit its own quarantine.
-        if ailment.is_of_link() {
+        if ailment.is_of_link() && self.self_test.must_step_back() {
             self.replicas.resign(RaftGroup::Council);
         }
         for _ in 0..EXTRA_REPORTS {
@@ -77,7 +99,7 @@ impl Local {
         loop {
             let changed = select(self.atlas.members_changed().notified(), self.self_test.changed.notified());
             let ailment = self.view.map().ailment_of(self.view.me());
-            self.replicas.set_sick(ailment.is_some() || self.self_test.link.get().is_some());
+            self.replicas.set_sick(ailment.is_some() || self.self_test.must_step_back());
             match (ailment, std::mem::replace(&mut was_quarantined, ailment.is_some())) {
                 (Some(ailment), false) => {
                     tracing::warn!("this node is quarantined, and others take its duties: {ailment}");

@@ -6,25 +6,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::select;
-use larkfs_base::{Bytes, NodeId, codec};
-use serde::{Deserialize, Serialize};
+use larkfs_base::{NodeId, codec};
 
 use super::wire::Kind;
-use super::{CallError, Method, Peer, Request, Rpc, Service};
+use super::{CallError, Peer, Request, Rpc};
 
 pub(super) const DATAGRAM_BYTES_MAX: usize = 1200;
 const TRIES: u32 = 3;
 const FIRST_TRY_TIME: Duration = Duration::from_millis(70);
 const CONNECTION_PATIENCE: Duration = Duration::from_millis(300);
-
-/// Has a peer send these bytes back, to test the path to it.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Reflect(pub Bytes);
-
-impl Request for Reflect {
-    const METHOD: Method = Method(Service::Rpc, 1);
-    type Reply = Bytes;
-}
 
 impl Rpc {
     /// `request` may be acted on more than once. `None` means only that an ordinary call should be tried.
@@ -40,15 +30,6 @@ impl Rpc {
             }
         }
         None
-    }
-
-    /// Sends one small datagram, and says whether its echo came within `limit`.
-    pub async fn ping(&self, to: NodeId, limit: Duration) -> bool {
-        let Some((_, address)) = self.locate(Peer::Node(to)) else { return false };
-        let (call, _waiting, reply) = self.expect_reply(address);
-        let request = codec::encode(&Reflect::default());
-        self.send_datagram(address, self.seal(to, Kind::Hail { call, method: Reflect::METHOD }, &request));
-        matches!(self.0.host.timeout(limit, reply).await, Ok(Ok(Ok(_))))
     }
 
     /// Like [`call`](Self::call), but it also hails for as long as that is slow, so `request` may be acted on more than

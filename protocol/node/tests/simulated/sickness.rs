@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkfs_base::{Ino, MIB};
 use larkfs_client::{Access, Kind, Lock, LockFamily, LockOwner, Lookup, NewInode, Place};
 use larkfs_node::{Node, Verdict};
-use larkfs_world::{Computer, DiskFaults, DiskHang, LinkFault};
+use larkfs_world::{Computer, DiskFaults, DiskHang, LinkFault, Weather};
 
 use crate::studio::{LOST_AFTER, Studio, empty_file, seconds};
 
@@ -220,6 +220,43 @@ fn a_link_that_is_full_slow_or_a_little_lossy_and_a_slow_disk_are_not_sick() {
         studio.save((victim + 1) % NODES, &format!("scene {:?}", studio.world.now()), SCENE_BYTES);
     }
     assert_eq!(studio.count("council_self_tests_failed"), 0);
+}
+
+/// Seen with 1,000 nodes on 32 cores: the threads that serve connections waited seconds for a processor.
+#[test]
+fn a_node_whose_connections_wait_for_a_processor_is_not_sick_and_nor_are_all_of_them() {
+    for starved_count in [1, NODES] {
+        let (studio, _) = studio_and_manager(11);
+        studio.computers[..starved_count].iter().for_each(|it| it.set_connection_delay(seconds(3.0)));
+        studio.run_for(seconds(30.0));
+        assert_eq!(studio.count("council_self_tests_failed"), 0);
+        assert_eq!(studio.count("council_leases_lost"), 0);
+    }
+}
+
+/// Seen with 60 nodes on one core: the tests took most of it, and the cluster never finished forming.
+#[test]
+fn nodes_whose_answers_are_slow_send_few_pings() {
+    let (studio, _) = studio_and_manager(13);
+    studio.world.set_weather(Weather { latency: seconds(0.15), datagram_loss: 0.02, ..Weather::default() });
+    let before = studio.count("council_self_test_pings");
+    studio.run_for(seconds(60.0));
+    let per_node_second = (studio.count("council_self_test_pings") - before) / NODES as u64 / 60;
+    // A node sends about twelve renewals a second.
+    assert!(per_node_second <= 20, "{per_node_second}");
+}
+
+/// Every path loses packets, as when a switch is congested.
+#[test]
+fn nodes_that_all_lose_packets_go_on_leading_and_saving() {
+    let (studio, _) = studio_and_manager(12);
+    studio.world.set_weather(Weather { datagram_loss: 0.12, ..Weather::default() });
+    studio.run_for(seconds(30.0));
+    assert!(studio.count("council_self_tests_failed") > 2 && studio.count("council_quarantines") <= 2);
+    let moves = || ["replica_elections_won", "council_chairs_taken"].map(|meter| studio.count(meter));
+    let before = moves();
+    work_beside(&studio, 0, seconds(30.0));
+    assert_eq!(moves(), before);
 }
 
 /// As when the switch that all share has the wrong MTU.

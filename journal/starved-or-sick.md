@@ -1,0 +1,41 @@
+# Telling a starved machine from a sick link
+
+## The problem
+With 1,000 nodes on 32 cores, the test of links quarantined healthy nodes, and one run never recovered ([quiet-host-stalls.md](quiet-host-stalls.md)).
+The same happens on a small scale. Sixty nodes of a development build on one core never finished forming a cluster: in 200 s they logged 109 findings of
+stalled connections, 6 of hung disks, and 4 quarantines. In the simulator, `--nodes 3 --stragglers 3000 --seed 3116105` cost a healthy node its lock.
+
+There were three separate faults.
+1. **The test compared unlike things.** Pings were answered by an urgent thread, and the test's message by an ordinary one, at both ends. On a full machine the
+   first takes milliseconds and the second takes seconds, which is exactly what a firewall looks like.
+2. **A verdict rested on one connection for each witness.** Whatever held up an earlier message on that connection held up the test. That was the seed's cause.
+3. **The test fed the overload.** A slow test sent 400 pings a second as urgent work, however slow the answers were, and began again 250 ms after it ended.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Wait in each round for the local thread that serves connections. | It says nothing of the witness's thread, and under a general overload all witnesses are starved too. Not built. |
+| Make that thread urgent. | Tried earlier, and it cost leases ([scale.md](scale.md)). |
+| Read `TCP_INFO` of the existing connection, and blame the link only for retransmissions. | The evidence is right, but a starved thread has to write the message first, and owns the socket. A machine that is both busy and sick would be found late. Not built. |
+| Send large datagrams. | It finds a wrong MTU, but not a firewall that blocks TCP. Not built. |
+| **Open a new connection, write 10 KiB, and ask the kernel whether they were acknowledged.** | Chosen. The peer's kernel accepts and acknowledges without any thread of the peer's. The witness is asked by datagram to do the same in the other direction. A new connection is opened every fifth round until one passes. |
+
+The test no longer shows that a node's own threads move messages. That is deliberate: such a node is slow, and its callers already go round it.
+
+Loss has a similar trap. A starved process lets its socket overflow, and the pings that are dropped there look like a bad cable. So each answer to a ping carries the
+kernel's count of drops on that socket, and a witness has no opinion if its count or the tester's own has moved.
+
+The test of disks had the first fault too, since fragments are written by ordinary threads. A look at a stuck lane is now followed by an empty job for an ordinary thread,
+and the next look waits for that job.
+
+## The test must not add to an overload
+With only the kernel's connections, the sixty nodes logged no finding at all, but the threads for datagrams still took 77% of the core. So a round of pings now lasts
+twice as long as the fastest ping took, and doubles while nothing is answered. Every other interval of the test is a number of rounds. On a quiet network nothing changes;
+on that core a node sent 5 pings a second.
+
+Those sixty nodes still do not finish forming. What is left is Raft's elections and their probes, which also travel as urgent datagrams, at twice the density of the 1,000-node run.
+
+## Nor must the reaction
+A node that finds its link sick hands over its leaderships and takes no new lease, without waiting for the council. Stalled connections can no longer be an effect of load,
+so that stays. But a congested network does lose packets on every path. The chair therefore says in each renewal whether sickness is widespread, by the same bound that limits
+quarantines. While it is, a node that only loses packets carries on as a healthy one, and tests its link as seldom.

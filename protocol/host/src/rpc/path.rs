@@ -1,0 +1,88 @@
+//! Testing the network path to a peer, in ways that do not depend on how busy either machine is.
+//!
+//! Requests and answers are datagrams, which an urgent thread serves. The connections that are tested are served by the
+//! two kernels alone. So no ordinary thread, which may wait seconds for a processor, takes part at either end.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use larkfs_base::{NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::wire::Kind;
+use super::{Method, Peer, Request, Rpc, Service};
+
+/// Longer than a round trip over any link on which a node can keep its lease.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(4);
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(64);
+
+/// Asks for the peer's count of [dropped datagrams](crate::Machine::datagrams_dropped).
+#[derive(Serialize, Deserialize)]
+struct Ping;
+
+impl Request for Ping {
+    const METHOD: Method = Method(Service::Rpc, 2);
+    type Reply = u64;
+}
+
+/// Asks the peer to open a test connection to the caller, and to say whether its bytes were acknowledged.
+#[derive(Serialize, Deserialize)]
+struct ConnectBack;
+
+impl Request for ConnectBack {
+    const METHOD: Method = Method(Service::Rpc, 3);
+    type Reply = bool;
+}
+
+impl Rpc {
+    /// Sends one small datagram. The answer is how many datagrams the peer has dropped because it read them too slowly.
+    pub async fn ping(&self, to: NodeId) -> Option<u64> {
+        self.ask_once(to, &Ping).await
+    }
+
+    /// Whether a new TCP connection carries full-size packets from this machine to the peer.
+    pub async fn can_stream_to(&self, peer: NodeId) -> bool {
+        let Some((_, address)) = self.locate(Peer::Node(peer)) else { return false };
+        self.test_connection(address).await
+    }
+
+    /// Whether a new TCP connection carries full-size packets from the peer to this machine.
+    pub async fn can_stream_from(&self, peer: NodeId) -> bool {
+        self.ask_once(peer, &ConnectBack).await == Some(true)
+    }
+
+    pub(super) fn serve_path_tests(&self) {
+        let host = self.0.host.clone();
+        self.serve(move |_, Ping| std::future::ready(host.machine().datagrams_dropped()));
+        let rpc = self.clone();
+        self.serve(move |caller, ConnectBack| {
+            let rpc = rpc.clone();
+            async move { rpc.test_connection(caller.address).await }
+        });
+    }
+
+    async fn test_connection(&self, to: SocketAddr) -> bool {
+        let host = &self.0.host;
+        let (mut connection, deadline) = (host.machine().test_connection(to), host.now() + ANSWER_TIME_MAX);
+        let mut pause = POLL_INTERVAL_MIN;
+        while !connection.is_acknowledged() {
+            if host.now() >= deadline {
+                return false;
+            }
+            host.sleep(pause).await;
+            pause = (pause * 2).min(POLL_INTERVAL_MAX);
+        }
+        true
+    }
+
+    /// Unlike [`hail`](Self::hail), this never repeats the datagram, so that its loss can be counted.
+    async fn ask_once<R: Request>(&self, to: NodeId, request: &R) -> Option<R::Reply> {
+        let (_, address) = self.locate(Peer::Node(to))?;
+        let (call, _waiting, reply) = self.expect_reply(address);
+        let head = self.seal(to, Kind::Hail { call, method: R::METHOD }, &codec::encode(request));
+        self.send_datagram(address, head);
+        let reply = self.0.host.timeout(ANSWER_TIME_MAX, reply).await.ok()?.ok()?.ok()?;
+        codec::decode(&reply.head).ok()
+    }
+}
