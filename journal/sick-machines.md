@@ -101,6 +101,15 @@ At first any node that was in quarantine for its link lost its lease once somebo
 than its cause. With messages held up for as long as 3 s, two runs in 3,520 on three nodes ended the lease of a node that had already passed its self-test again. The chair now
 ends such a lease only while the node's latest renewal reports the symptom, and a node that passes sends a renewal at once.
 
+## A crash loop that was never named
+Among three nodes, a drill killed the chair every second for three minutes, and status never named it. Earlier drills had crashed the other two nodes, so the council took
+the loop for a series of power cuts. It would have forgotten those crashes after two minutes, but each new chair starts its clocks again, and the loop made a new chair every few seconds.
+The hung disk just before it had nothing to do with it.
+
+The council now remembers the map versions of a node's last three crashes, where it kept a count. Another node shares the cause only if it has crashed since the first of those.
+Comparing counts needed no new record, but would have waited for as many crashes as the others had ever had. Status now also names a node that keeps crashing and stays on duty,
+because files need it or because too many others crash too.
+
 ## Left open
 - On disks that are overfull already, two or three seeds in 100 have a save that waits 5 to 9 s for room, with a sick node as with a dead one
   (`sim --cramped --lone-fault 14`, with and without `--sick`).

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Instant, NodeId, lease_times};
-use larkfs_map::{ClusterMap, Council, Edit, LeaseState, Readability, Report, Space, Standing};
+use larkfs_map::{Ailment, ClusterMap, Council, Edit, LeaseState, Readability, Report, Space, Standing};
 
 use super::Chair;
 use super::losses::{ReadabilityWatch, reported_verification, stop_waiting_for, suspect_groups};
@@ -259,7 +259,10 @@ impl Chair {
                 health
                     .raise(Verdict::Degraded, format!("not renewing their leases: {}", names(&map, &silent)));
             }
-            for (node, ailment) in self.local.seat.symptoms(now) {
+            let draft = self.draft.borrow();
+            let looping = draft.histories().filter(|(_, history)| history.is_looping);
+            let looping = looping.map(|(node, _)| (node, Ailment::CrashLoop));
+            for (node, ailment) in self.local.seat.symptoms(now).into_iter().chain(looping) {
                 if map.is_up(node) {
                     let concern = format!("{} is sick, and still on duty: {ailment}", names(&map, &[node]));
                     health.raise(Verdict::Degraded, concern);

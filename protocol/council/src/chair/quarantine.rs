@@ -27,7 +27,7 @@ const OBSERVATION_TIME_MIN: Duration = Duration::from_secs(5);
 const OBSERVATION_TIME_MAX: Duration = Duration::from_secs(60);
 /// A node's crashes and quarantines are forgotten after this long without a symptom or a change of its lease.
 const HISTORY_KEPT: Duration = Duration::from_secs(120);
-const CRASHES_IN_A_LOOP: u8 = 3;
+const CRASHES_IN_A_LOOP: usize = 3;
 /// If more than one node in this many is sick, the cause is more likely shared, such as an overload or a power cut.
 const NODES_PER_SICK_NODE_MIN: usize = 10;
 /// A smaller cluster can do without only one node.
@@ -36,7 +36,10 @@ const NODES_TO_SPARE_TWO: usize = 5;
 /// A node's recent troubles. It is replicated, because a node that keeps crashing may be the chair.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
-    crashes: u8,
+    /// The versions of the map in which it came back from its last crashes, the latest first.
+    crashes: [Option<u64>; CRASHES_IN_A_LOOP],
+    /// Set by each crash of a loop, until the node has stayed up for its observation time.
+    pub is_looping: bool,
     quarantines: u8,
 }
 
@@ -122,6 +125,9 @@ fn release_healed(
         }
         if quiet_for >= HISTORY_KEPT {
             draft.set_dossier(node, Dossier { history: History::default(), ..draft.dossier(node) });
+        } else if history.is_looping && quiet_for >= history.observation_time() {
+            let history = History { is_looping: false, ..history };
+            draft.set_dossier(node, Dossier { history, ..draft.dossier(node) });
         }
     }
     has_released
@@ -130,11 +136,19 @@ fn release_healed(
 /// For a node that is back with a new process, although its last did not stop cleanly.
 pub(super) fn note_crash(draft: &mut Draft, node: NodeId) {
     let mut dossier = draft.dossier(node);
-    dossier.history.crashes = dossier.history.crashes.saturating_add(1);
+    let history = &mut dossier.history;
+    history.crashes.rotate_right(1);
+    history.crashes[0] = Some(draft.next_version());
+    let [.., loop_began] = history.crashes;
+    history.is_looping = loop_began.is_some();
     draft.set_dossier(node, dossier);
-    // After power cuts in a row, the first nodes to return find all others one crash behind them.
-    let is_nearly_looping = |other| draft.dossier(other).history.crashes >= CRASHES_IN_A_LOOP - 1;
-    if dossier.history.crashes >= CRASHES_IN_A_LOOP
+    // After power cuts in a row, the first nodes to return find all others one crash behind them. A node that has not
+    // crashed since this loop began does not share its cause, however often it crashed before.
+    let is_nearly_looping = |other| {
+        let [latest, .., one_short_of_a_loop, _] = draft.dossier(other).history.crashes;
+        one_short_of_a_loop.is_some() && latest >= loop_began
+    };
+    if loop_began.is_some()
         && draft.map().ailment_of(node).is_none()
         && !is_widespread(draft.map(), is_nearly_looping)
         && !is_needed(draft.map(), node)

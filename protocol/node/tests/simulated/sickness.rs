@@ -149,6 +149,52 @@ fn a_node_that_keeps_crashing_is_named_replaced_and_taken_back() {
     }
 }
 
+/// Kills and restarts all of `victims` together, again and again for `span`.
+fn crash_in_a_loop(studio: &Studio, victims: &[usize], survivor: usize, span: Duration) {
+    let looped = studio.stopwatch();
+    while looped() < span {
+        victims.iter().for_each(|&victim| studio.kill(victim));
+        let starts: Vec<_> = victims.iter().map(|&it| studio.start(it, studio.through(survivor))).collect();
+        starts.into_iter().for_each(|start| studio.finish(start).unwrap());
+        studio.run_for(seconds(1.0));
+    }
+}
+
+fn concerns_about(studio: &Studio, observer: usize, index: usize) -> Vec<String> {
+    let mut concerns = studio.status(observer).concerns;
+    concerns.retain(|concern| concern.starts_with(&format!("ws{index} ")));
+    concerns
+}
+
+/// The others' old crashes made the loop look like a power cut. They were never forgotten, because the node that
+/// kept crashing was the chair, and each new chair starts its clocks again.
+#[test]
+fn a_crash_loop_is_quarantined_however_often_the_others_crashed_before_it() {
+    let studio = Studio::up(14, 3);
+    let victim = studio.index_of(studio.status(0).council_leader.unwrap());
+    let others = [1, 2].map(|step| (victim + step) % 3);
+    for &other in others.iter().cycle().take(4) {
+        crash_in_a_loop(&studio, &[other], victim, seconds(0.1));
+        studio.wait_until_ok(victim, seconds(30.0));
+    }
+    crash_in_a_loop(&studio, &[victim], others[0], seconds(15.0));
+    let concerns = concerns_about(&studio, others[0], victim);
+    assert!(concerns.iter().any(|it| it.contains("counts as down: it keeps crashing")), "{concerns:?}");
+}
+
+#[test]
+fn nodes_that_keep_crashing_are_named_even_if_too_many_do_to_quarantine_them() {
+    let studio = Studio::up(15, 8);
+    let seats = studio.seats(0);
+    let victims: Vec<usize> = (0..8).filter(|index| !seats.contains(index)).take(3).collect();
+    crash_in_a_loop(&studio, &victims, seats[0], seconds(15.0));
+    for &victim in &victims {
+        let concerns = concerns_about(&studio, seats[0], victim);
+        assert!(concerns.iter().any(|it| it.contains("keeps crashing")), "{concerns:?}");
+    }
+    studio.wait_until_ok(seats[0], seconds(30.0));
+}
+
 #[test]
 fn a_node_whose_link_has_healed_keeps_its_locks_though_it_is_still_in_quarantine() {
     let (studio, manager) = studio_and_manager(21);
