@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Deref};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use larkfs_base::{MIB, ReplicaId, ShardId, codec};
 use larkfs_host::disk::File;
@@ -85,7 +85,7 @@ pub struct Loaded {
 /// The database as one checkpoint left it.
 pub struct View {
     transaction: redb::ReadTransaction,
-    opened: BTreeMap<TableId, Option<Arc<SavedTable>>>,
+    opened: Mutex<BTreeMap<TableId, Option<Arc<SavedTable>>>>,
     database: Database,
 }
 
@@ -203,7 +203,7 @@ impl Database {
         checkpoint: &Checkpoint,
         from: CopiedUpTo,
     ) -> Result<Option<CopiedUpTo>, redb::Error> {
-        let (mut source, transaction) = (source.view()?, self.0.inner.begin_write()?);
+        let (source, transaction) = (source.view()?, self.0.inner.begin_write()?);
         Self::save_tables(&transaction, &checkpoint.writes, &checkpoint.dead_tables)?;
         let (mut rows, mut bytes, mut reached) = (Vec::new(), 0, None);
         for id in source.table_ids()? {
@@ -282,7 +282,7 @@ impl Database {
     }
 
     pub fn view(&self) -> Result<View, redb::Error> {
-        Ok(View { transaction: self.0.inner.begin_read()?, opened: BTreeMap::new(), database: self.clone() })
+        Ok(View { transaction: self.0.inner.begin_read()?, opened: Mutex::default(), database: self.clone() })
     }
 }
 
@@ -325,9 +325,10 @@ impl View {
         Ok(ids)
     }
 
-    /// `None` if nothing of it has been saved yet.
-    pub fn table(&mut self, id: TableId) -> Result<Option<Arc<SavedTable>>, redb::Error> {
-        if let Some(table) = self.opened.get(&id) {
+    /// `None` if nothing of it has been saved yet. The first call for a table may wait for the disk.
+    pub fn table(&self, id: TableId) -> Result<Option<Arc<SavedTable>>, redb::Error> {
+        let opened = || self.opened.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(table) = opened().get(&id) {
             return Ok(table.clone());
         }
         let table = match self.transaction.open_table(definition(&id.0.to_string())) {
@@ -335,7 +336,7 @@ impl View {
             Err(TableError::TableDoesNotExist(_)) => None,
             Err(error) => return Err(error.into()),
         };
-        self.opened.insert(id, table.clone());
+        opened().insert(id, table.clone());
         Ok(table)
     }
 }

@@ -36,7 +36,7 @@ pub struct Tables(Rc<Shared>);
 
 struct Shared {
     host: Host,
-    view: RefCell<View>,
+    view: RefCell<Arc<View>>,
     live: RefCell<BTreeMap<TableId, Weak<Table>>>,
     /// Unused, and to be deleted by the next checkpoint.
     dead: RefCell<Vec<TableId>>,
@@ -93,7 +93,7 @@ impl Tables {
     pub fn new(host: &Host, view: View, stored: &[TableId]) -> (Tables, Vec<State>) {
         let tables = Tables(Rc::new(Shared {
             host: host.clone(),
-            view: RefCell::new(view),
+            view: RefCell::new(Arc::new(view)),
             live: RefCell::default(),
             dead: RefCell::default(),
             next: Cell::new(0),
@@ -148,7 +148,7 @@ impl Tables {
     pub fn thaw(&self, view: View) {
         let frozen: Vec<_> =
             self.all().iter().map(|table| (table.frozen.take(), table.cache.forget_unsaved())).collect();
-        self.0.view.replace(view);
+        self.0.view.replace(Arc::new(view));
         self.free_elsewhere(frozen);
         self.trim_caches();
     }
@@ -217,7 +217,7 @@ impl State {
     }
 
     fn saved(&self) -> Option<Arc<SavedTable>> {
-        let table = self.0.tables.0.view.borrow_mut().table(self.0.id);
+        let table = self.0.tables.0.view.borrow().table(self.0.id);
         self.or_halt(table)
     }
 

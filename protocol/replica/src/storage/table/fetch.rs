@@ -208,14 +208,14 @@ impl State {
         let job = self.plan_job(misses, read_ahead);
         let (applied_meanwhile, unsaved) = (Rc::default(), cache.unsaved.borrow().clone());
         cache.applied_meanwhile.replace(Rc::downgrade(&applied_meanwhile));
-        let (mut layer, saved) = (RefCell::take(&unsaved), self.saved());
+        let (mut layer, view, id) = (RefCell::take(&unsaved), tables.0.view.borrow().clone(), self.0.id);
         let (frozen, recent) = (&self.0.frozen, &self.0.recent);
         let known = layer.batches.len();
         layer
             .batches
             .extend(frozen.borrow().batches.iter().chain(&recent.borrow().batches).skip(known).cloned());
 
-        let run = move || (job.run(layer.index(), saved.as_deref()), layer);
+        let run = move || (view.table(id).and_then(|saved| job.run(layer.index(), saved.as_deref())), layer);
         let (fetched, layer) = host.blocking(Lane::MetadataRead, run).await;
         unsaved.replace(layer);
         let mut fetched = match fetched {
