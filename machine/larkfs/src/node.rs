@@ -99,6 +99,7 @@ fn prepare_process() {
     let descriptors = getrlimit(Resource::Nofile).maximum;
     let _fewer_peers_at_once =
         setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors });
+    larkfs_net::reserve_descriptors();
     // A panic in a build that unwinds would leave the other threads holding a lease.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -1,12 +1,15 @@
 //! How sockets are set up, and what the kernel can say about them.
 
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream, UdpSocket};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
 
 use crate::Channel;
 
@@ -22,9 +25,22 @@ const ACCEPT_BACKLOG: i32 = 4096;
 /// A council member hears from every node several times a second.
 const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 
+/// More than all the connections that a node of a large cluster has open. Each costs the kernel eight bytes.
+const DESCRIPTORS_RESERVED: u64 = 16_384;
+
 // Since Linux 6.15.
 const TCP_RTO_MAX_MS: i32 = 44;
 const TCP_RTO_MIN_US: i32 = 45;
+
+/// Grows the process's table of descriptors to its full size. Call it before starting any thread.
+///
+/// Once there are threads, each doubling of the table waits until every processor has passed through the scheduler,
+/// and all threads that open anything wait with it. On a full machine that can take longer than a lease.
+pub fn reserve_descriptors() {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = limit.min(DESCRIPTORS_RESERVED).saturating_sub(1);
+    let _or_it_grows_later = File::open("/").map(|any| fcntl_dupfd_cloexec(any, highest as RawFd));
+}
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
     let listener = TcpListener::bind(address)?;
@@ -93,4 +109,18 @@ fn memory_counts(socket: &impl AsRawFd) -> [u32; libc::SK_MEMINFO_DROPS as usize
     // SAFETY: the kernel writes at most `size` bytes to `counts`. If it fails, they stay zero.
     unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut size) };
     counts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_table_of_descriptors_need_not_grow_once_it_is_reserved() {
+        reserve_descriptors();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        assert!(size.trim().parse::<u64>().unwrap() >= limit.min(DESCRIPTORS_RESERVED));
+    }
 }
