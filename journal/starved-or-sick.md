@@ -28,6 +28,10 @@ kernel's count of drops on that socket, and a witness has no opinion if its coun
 The test of disks had the first fault too, since fragments are written by ordinary threads. A look at a stuck lane is now followed by an empty job for an ordinary thread,
 and the next look waits for that job.
 
+A manager whose read of metadata had waited 3 s gave up its shards unless its peers' *syncs* were slow too. Where all reads were slow, shards went round and round.
+It now first asks its witnesses to wait for their own reads, and stays unless one answers within a second. The test of that had passed only while no read happened to take 3 s.
+Its failure also showed that a new manager opened its table under the node's lock, which can read the disk. The job that fetches the rows now does that.
+
 ## The test must not add to an overload
 With only the kernel's connections, the sixty nodes logged no finding at all, but the threads for datagrams still took 77% of the core. So a round of pings now lasts
 twice as long as the fastest ping took, and doubles while nothing is answered. Every other interval of the test is a number of rounds. On a quiet network nothing changes;

@@ -31,6 +31,7 @@ calls! {
     7: FetchMap => MapUpdate,
     8: News => (),
     9: AskHealth => Option<(u64, Health)>,
+    10: AwaitMetadataReads => (),
 }
 
 /// Asks any node the way to the council. Answered without a quorum.
@@ -184,6 +185,10 @@ pub struct News {
     /// Leases that nobody relies on any more, and whose end is being committed.
     pub expired: Vec<LeaseId>,
 }
+
+/// Answered once the reads of metadata that the node has in hand are done.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitMetadataReads;
 
 /// Answered by the chair, with the version of its map.
 #[derive(Serialize, Deserialize)]

@@ -5,17 +5,20 @@
 //! process does not count against the disk.
 //!
 //! Only a manager's reads of metadata have no way round. So when those stall, the node gives up its leaderships well
-//! before it calls its disk hung.
+//! before it calls its disk hung, unless its peers' reads are waiting too.
 
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use larkfs_host::disk::{self, Disk};
 use larkfs_host::{Host, Lane};
 use larkfs_map::Ailment;
 
+use crate::calls::AwaitMetadataReads;
 use crate::membership::Local;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
@@ -26,6 +29,8 @@ const WATCHED_LANES: [Lane; 4] =
 const HUNG_LOOKS: u32 = 20;
 /// This leaves two of the five seconds that a call may wait for the failover.
 const STALLED_READ_LOOKS: u32 = 6;
+/// A peer whose reads take longer than this would be no better a manager.
+const PEERS_READ_TIME_MAX: Duration = Duration::from_secs(1);
 /// A disk is failing if half of this many looks have found new errors, and until none has. One bad sector is mended
 /// after the first.
 const ERROR_LOOKS: usize = 20;
@@ -37,6 +42,8 @@ impl Local {
     pub(super) async fn keep_testing_disk(self: Rc<Self>) {
         let host = self.host();
         host.spawn(write_when_idle(host.clone()));
+        let reader = host.clone();
+        self.view.rpc().serve(move |_, AwaitMetadataReads| reader.blocking(Lane::MetadataRead, || ()));
         // For each lane, the jobs that it has finished, and for how many looks it has finished no more.
         let mut progress = [(0, 0); WATCHED_LANES.len()];
         let mut error_counts = VecDeque::from([0; ERROR_LOOKS + 1]);
@@ -49,7 +56,10 @@ impl Local {
                 let is_stuck = std::mem::replace(finished, jobs.start) == jobs.start && !jobs.is_empty();
                 *looks = if is_stuck { *looks + 1 } else { 0 };
                 is_hung |= *looks >= HUNG_LOOKS;
-                if lane == Lane::MetadataRead && *looks >= STALLED_READ_LOOKS {
+                if lane == Lane::MetadataRead
+                    && *looks >= STALLED_READ_LOOKS
+                    && self.has_quick_reading_peer().await
+                {
                     self.replicas.resign_unless_all_disks_are_slow(LOOK_INTERVAL * *looks);
                 }
             }
@@ -66,6 +76,12 @@ impl Local {
             let finding = is_hung.then_some(Ailment::HungDisk).or(is_failing.then_some(Ailment::FailingDisk));
             self.record_finding(&self.self_test.disk, finding).await;
         }
+    }
+
+    async fn has_quick_reading_peer(&self) -> bool {
+        let ask = |peer| self.view.rpc().call(peer, &AwaitMetadataReads, PEERS_READ_TIME_MAX);
+        let answers: FuturesUnordered<_> = self.witnesses().into_iter().map(ask).collect();
+        answers.any(|answer| std::future::ready(answer.is_ok())).await
     }
 }
 

@@ -99,7 +99,7 @@ impl Local {
 
     /// Nodes at even distances round the list of members, so that they seldom share a switch, and each node is the
     /// first witness of only one other.
-    fn witnesses(&self) -> Vec<NodeId> {
+    pub(super) fn witnesses(&self) -> Vec<NodeId> {
         let (map, me) = (self.view.map(), self.view.me());
         let others = map.members.range(me..).chain(map.members.range(..me));
         let others: Vec<NodeId> =

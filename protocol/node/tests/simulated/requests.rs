@@ -75,7 +75,11 @@ fn a_change_that_crashes_each_of_its_managers_is_given_up_and_never_made() {
 
 #[test]
 fn a_manager_that_waits_for_cold_metadata_keeps_its_lease_and_its_shard() {
-    let studio = Studio::up(2, 8);
+    (2..5).for_each(wait_for_cold_metadata);
+}
+
+fn wait_for_cold_metadata(seed: u64) {
+    let studio = Studio::up(seed, 8);
     let (keepers, caller) = keepers_and_outsider(&studio);
     let client = studio.node(keepers[0]).client();
     studio.finish(studio.computers[keepers[0]].spawn(async move {
