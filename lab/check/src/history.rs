@@ -320,9 +320,9 @@ impl fmt::Display for Event {
 pub enum OutageKind {
     /// Its process ended, so its own callers may fail.
     Crash,
-    /// It was paused, cut off or slowed, so it may have lost its locks.
+    /// It was paused or cut off, or its link was slow or sick, so it may have lost its locks.
     Absence,
-    /// Its disk hung or failed. Its own callers may have had to wait, but no error is excused.
+    /// Its disk was slow, hung or failed. Its own callers may have had to wait, but no error is excused.
     SickDisk,
     /// The guard of its mount was frozen too, so its mapped pages may be stale meanwhile.
     GuardFrozen,

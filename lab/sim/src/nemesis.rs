@@ -171,7 +171,8 @@ impl Nemesis {
             _ => computer.set_disk_latency(Duration::from_millis(studio.random.u64(20..1500))),
         }
         let now = world.now();
-        order[..touched].iter().for_each(|&at| studio.note_outage(at, OutageKind::Absence, now, now + span));
+        let kind = if harm == Harm::SlowDisk { OutageKind::SickDisk } else { OutageKind::Absence };
+        order[..touched].iter().for_each(|&at| studio.note_outage(at, kind, now, now + span));
         self.later(studio, span, move |studio| match harm {
             Harm::Pause => computer.resume(),
             Harm::SlowLink => computer.set_link_delay(Duration::ZERO),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::failures::LOCK_NEWS_TIME;
 use super::{DOUBT_TIME, Promise, Report};
 use crate::history::Session;
-use crate::{Call, Event, Grip, History, Nanos, Reply};
+use crate::{Call, Event, Grip, History, Nanos, OutageKind, Reply};
 
 /// One session's lock on one byte, until it next changes.
 struct Tenure<'a> {
@@ -37,7 +37,10 @@ impl Tenure<'_> {
 
 /// Whether the caller's node may have lost a lease between the start of its call and `until`.
 fn was_harmed(history: &History, call: &Event, until: Nanos) -> bool {
-    let mut outages = history.outages.iter().filter(|outage| outage.node == call.node);
+    let mut outages = history
+        .outages
+        .iter()
+        .filter(|outage| outage.node == call.node && outage.kind != OutageKind::SickDisk);
     outages.any(|outage| outage.from <= until && call.began <= outage.until.saturating_add(LOCK_NEWS_TIME))
 }
 

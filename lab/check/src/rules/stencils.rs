@@ -191,10 +191,10 @@ impl Life<'_> {
 /// Its kernel may then stop at an old size, as docs/semantics.md says.
 fn is_away(history: &History, look: &Event) -> bool {
     history.outages.iter().any(|outage| {
-        let until = if outage.kind == OutageKind::Crash {
-            outage.until
-        } else {
-            outage.until.saturating_add(SIZE_NEWS_TIME)
+        let until = match outage.kind {
+            OutageKind::SickDisk => return false,
+            OutageKind::Crash => outage.until,
+            _ => outage.until.saturating_add(SIZE_NEWS_TIME),
         };
         outage.node == look.node && outage.from <= look.ended && look.began <= until
     })

@@ -23,6 +23,18 @@ type Step = (usize, Call, Option<Reply>);
 
 /// The promises broken by calls that follow one another.
 fn broken(steps: &[Step]) -> Vec<Promise> {
+    broken_despite(OutageKind::Crash, DOOMED, steps)
+}
+
+/// The same, while `node` suffers an outage of that `kind`.
+fn broken_despite(kind: OutageKind, node: usize, steps: &[Step]) -> Vec<Promise> {
+    let mut promises = violations_despite(kind, node, steps);
+    promises.dedup();
+    promises
+}
+
+/// The promise that each violation breaks.
+fn violations_despite(kind: OutageKind, node: usize, steps: &[Step]) -> Vec<Promise> {
     let timed = steps.iter().chain(&[(0, Call::Audit, DONE)]).cloned().zip(1..).map(|(step, turn)| {
         let (node, call, reply) = step;
         Event {
@@ -33,11 +45,9 @@ fn broken(steps: &[Step]) -> Vec<Promise> {
             reply,
         }
     });
-    let outages = vec![Outage { node: DOOMED, kind: OutageKind::Crash, from: 0, until: 1000 }];
+    let outages = vec![Outage { node, kind, from: 0, until: 1000 }];
     let report = check(&History { events: timed.collect(), outages, may_fill: false });
-    let mut promises: Vec<_> = report.violations.iter().map(|violation| violation.promise).collect();
-    promises.dedup();
-    promises
+    report.violations.iter().map(|violation| violation.promise).collect()
 }
 
 fn write(file: Shared, cell: u64, mark: Mark) -> Step {
@@ -363,6 +373,33 @@ fn a_copy_that_is_old_or_short_is_caught() {
     };
     assert_eq!(copy(&[A, B]), []);
     assert_eq!([copy(&[A]), copy(&[A, NONE])], [[Promise::Copies]; 2]);
+}
+
+#[test]
+fn a_sick_disk_excuses_no_short_copy_no_lost_lock_and_no_needless_refusal() {
+    let [a, b] = [(0, A), (1, B)].map(|(cell, mark)| edit(Edit::Write { cell, mark }));
+    let short_copy = look(Gaze::Pages { opened_at: 0, by_copy: false }, shape(&[A]));
+    let victim = short_copy.0;
+    let lock = |node: usize, reply| {
+        (
+            node,
+            Call::Grip { session: node as u64, bytes: 0..1, grip: Grip::Exclusive, wait: false },
+            Some(reply),
+        )
+    };
+    let histories = [
+        (vec![a, b, edit(Edit::Save), short_copy], Promise::Copies),
+        (vec![lock(victim, Reply::Failed(Fault::LockLost))], Promise::NoErrors),
+    ];
+    for (steps, promise) in histories {
+        assert_eq!(broken_despite(OutageKind::Absence, victim, &steps), []);
+        assert_eq!(broken_despite(OutageKind::SickDisk, victim, &steps), [promise]);
+    }
+
+    // A lock that was refused can be in another's way only if it was first granted, and then lost with a lease.
+    let refusals = [lock(victim, Reply::Denied), lock(victim + 1, Reply::Denied)];
+    let blamed = |kind| violations_despite(kind, victim, &refusals).len();
+    assert_eq!([blamed(OutageKind::Absence), blamed(OutageKind::SickDisk)], [1, 2]);
 }
 
 #[test]

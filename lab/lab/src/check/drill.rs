@@ -133,8 +133,8 @@ impl Drill {
         match self {
             Calm | FullDisk | BitFlips | Clone => &[],
             LostLargePackets | LostPackets | NoTcp => &[Absence],
-            HungDisk => &[SickDisk],
-            Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink | StalledDisk => &[Absence],
+            StalledDisk | HungDisk => &[SickDisk],
+            Pause | Cut | OneWayCut | PartialCut | Partition | SlowLink => &[Absence],
             KillCallers => &[Absence, Crash],
             Suspend => &[Absence, GuardFrozen],
             Kill | KillLeader | CleanStop | DiskErrors | OldDisk | OldImage | Wipe | GoneForGood | Retire => {
