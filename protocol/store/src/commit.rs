@@ -107,7 +107,8 @@ impl Store {
         let purpose = Purpose::Replacing(vec![fragment.segment]);
         // A new place is preferred, because the old one may lie on a bad sector.
         if is_whole && self.has(fragment) && !self.admits(fragment, &purpose) {
-            return self.submit(Change::Overwrite(fragment, blocks.into_body())).await;
+            let written = self.submit(Change::Overwrite(fragment, blocks.into_body())).await;
+            return written.inspect(|()| self.0.damage.forget(fragment));
         }
         self.put(fragment, blocks.into_body(), purpose).await
     }

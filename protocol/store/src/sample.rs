@@ -25,7 +25,7 @@ impl Store {
                 self.list(group, None, CANDIDATES_MAX).into_iter().choose(random)
             });
             if let Some(fragment) = sample {
-                self.is_sound(fragment).await;
+                let _damage_is_reported_for_mending = self.read(fragment, 0..fragment.blocks()).await;
             }
             host.sleep(SAMPLE_INTERVAL).await;
         }

@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use larkfs_base::{Bytes, GroupId, Incarnation, KIB, Layout, MIB, NodeId, ReplicaId, Segment, SegmentId};
 use larkfs_host::Class;
-use larkfs_map::{ClusterMap, Edit, Group, Slot, Space, View};
+use larkfs_map::{
+    Ailment, ClusterMap, Condition, Edit, Group, LeaseState, Member, Slot, Space, Standing, View,
+};
 use larkfs_store::{OpenError, Purpose, Put, PutError, ReadError, StaleGroup, Store, room_for_users};
 use larkfs_stripe::{Blocks, Fragment, crc32c};
 use larkfs_world::{Computer, DiskFaults, World};
@@ -354,6 +357,53 @@ fn a_damaged_fragment_is_mended_on_a_disk_with_no_room_for_a_second_copy() {
             assert!(store.is_sound(fragment).await || !is_mended);
         });
     }
+}
+
+#[test]
+fn new_damage_to_a_fragment_that_was_mended_in_place_is_reported_again() {
+    let world = World::new(1);
+    let computer = world.add_computer();
+    let (view, store) = open(&computer);
+    let (file, fragment) =
+        (computer.disk().mount().open("fragments").unwrap(), blocks(0, 2 * MIB).fragment());
+    computer.run(async move {
+        put(&view, blocks(0, 2 * MIB), 1, Purpose::User).await.unwrap();
+        assert_eq!(fill(&view, 1..1000, Purpose::User).await, PutError::Full);
+        for _round in 0..2 {
+            file.write_at(128 * KIB as u64 + 5000, &[&[3]]).unwrap();
+            assert_eq!(store.read(fragment, 1..2).await.unwrap_err(), ReadError::Damaged);
+            assert_eq!(store.take_suspects().now_or_never(), Some([fragment].into()));
+            store.restore(blocks(0, 2 * MIB)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn damage_that_a_quarantined_store_finds_by_sampling_is_reported() {
+    let world = World::new(1);
+    let computer = world.add_computer();
+    let (view, store) = open(&computer);
+    let (file, fragment) =
+        (computer.disk().mount().open("fragments").unwrap(), blocks(0, 8 * KIB).fragment());
+    let member = Member {
+        name: String::new(),
+        address: computer.address(),
+        zone: None,
+        capacity_bytes: CAPACITY,
+        incarnation: Incarnation(0),
+        standing: Standing::Serving,
+        lease_epoch: 1,
+        lease_state: LeaseState::Live,
+        condition: Condition::Quarantined(Ailment::FailingDisk),
+        is_forgotten: false,
+    };
+    computer.run(async move {
+        put(&view, blocks(0, 8 * KIB), 1, Purpose::User).await.unwrap();
+        file.write_at(128 * KIB as u64 + 5000, &[&[3]]).unwrap();
+        view.edit_map(1, [Edit::Member(ME, Some(member))]);
+        view.host().sleep(Duration::from_secs(2)).await;
+        assert_eq!(store.take_suspects().now_or_never(), Some([fragment].into()));
+    });
 }
 
 /// Otherwise every node would refuse new files for a few seconds after a power cut.
