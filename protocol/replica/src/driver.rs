@@ -215,6 +215,7 @@ impl Node {
             let room = gauge(self.store.disk_bytes());
             self.rooms.set_own(room);
             self.store.usage.room_bytes.set(room.in_capacity_bytes);
+            self.store.usage.disk_room_bytes.set(room.on_disk_bytes);
         }
     }
 

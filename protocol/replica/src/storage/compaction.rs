@@ -37,7 +37,9 @@ impl Store {
         let entry_bytes: usize = self.logs.borrow().values().map(|log| log.borrow().weight()).sum();
         let live_bytes = self.usage.row_bytes() + entry_bytes as u64;
         let is_bloated = self.database.borrow().file_bytes() > BLOAT_FACTOR * live_bytes + SLACK_BYTES;
-        let has_room = ROOM_PER_ROW_BYTE * live_bytes <= self.usage.room_bytes.get().max(SLACK_BYTES / 2);
+        // A copy that filled the disk would stop the checkpoints, and it needs those to make progress.
+        let room_bytes = self.usage.room_bytes.get().min(self.usage.disk_room_bytes.get());
+        let has_room = ROOM_PER_ROW_BYTE * live_bytes <= room_bytes.max(SLACK_BYTES / 2);
         (is_bloated && has_room).then(|| self.compaction.borrow().not_before)
     }
 

@@ -28,13 +28,17 @@ pub struct Usage {
     pub table_bytes: RefCell<BTreeMap<TableId, u64>>,
     /// The changes in the checkpoint that is under way.
     pub saving_bytes: Cell<u64>,
+    /// Within the node's capacity.
     pub room_bytes: Cell<u64>,
+    /// On the disk, which other programs may be filling too.
+    pub disk_room_bytes: Cell<u64>,
 }
 
 impl Default for Usage {
     fn default() -> Usage {
         let (file_bytes, table_bytes, saving_bytes) = Default::default();
-        Usage { file_bytes, table_bytes, saving_bytes, room_bytes: Cell::new(u64::MAX) }
+        let (room_bytes, disk_room_bytes) = (Cell::new(u64::MAX), Cell::new(u64::MAX));
+        Usage { file_bytes, table_bytes, saving_bytes, room_bytes, disk_room_bytes }
     }
 }
 

@@ -89,3 +89,28 @@ fn a_leader_with_no_room_stays_within_its_headroom_while_it_sends_a_snapshot() {
     cluster.computers[3].set_disk_latency(ms(50));
     cluster.settle(SHARD, ms(120_000));
 }
+
+#[test]
+fn compaction_waits_while_other_programs_leave_the_disk_no_room_for_the_copy() {
+    let cluster = Cluster::with_shard(1, 1);
+    (0..500u16).for_each(|row| cluster.write(SHARD, batch(row.to_be_bytes(), [1; 100_000])));
+    cluster.world.run_for(ms(30_000));
+    let disk = cluster.computers[0].disk().clone();
+    disk.set_capacity(disk.used_bytes() + 5 * MIB as u64);
+    let files = disk.mount();
+    cluster.on(0, move |replicas| {
+        replicas.share_disk(move |_| MetadataRoom {
+            on_disk_bytes: files.space().unwrap().free_bytes,
+            ..Default::default()
+        })
+    });
+    let mut deletes = Batch::default();
+    (100..500u16).for_each(|row| deletes.delete(row.to_be_bytes()));
+    cluster.write(SHARD, deletes);
+    let is_copying = || disk.mount().list().unwrap().iter().any(|name| name == "raft.db.new");
+    assert!(!cluster.world.run_until(ms(120_000), is_copying));
+
+    disk.set_capacity(u64::MAX);
+    cluster.write(SHARD, batch("later", "2"));
+    cluster.wait(ms(60_000), || cluster.count(0, "replica_compactions") > 0);
+}
