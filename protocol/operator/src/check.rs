@@ -63,15 +63,13 @@ impl Operator {
         let leased = self.view.host().timeout(CALL_TIME_MAX, self.view.wait_for_lease()).await;
         leased.map_err(|_| OperatorError::Isolated)?;
         let (entries, first) = self.look(&place).await?;
-        let mut checked = Checked { names: entries.len() as u64, ..Checked::default() };
-        checked.next = entries
-            .get(ENTRIES_PER_STEP_MAX - 1)
-            .map(|(last, _)| Place { dir: place.dir, after: Some(last.clone()) });
-
-        let mut second = BTreeMap::new();
+        let end_of = |page: &[(Name, Entry)]| Some(page.get(ENTRIES_PER_STEP_MAX - 1)?.0.clone());
+        let (mut end, mut second) = (end_of(&entries), BTreeMap::new());
         if first.iter().any(|&(condition, _)| condition != Condition::Safe) {
             self.view.host().sleep(SECOND_LOOK_AFTER).await;
             let (entries, verdicts) = self.look(&place).await?;
+            // New names may have pushed others out of the page. Those are not gone, and so are left to the next page.
+            end = end.into_iter().chain(end_of(&entries)).min();
             second.extend(
                 entries
                     .into_iter()
@@ -79,7 +77,11 @@ impl Operator {
                     .map(|((name, entry), (condition, _))| (name, (entry, condition))),
             );
         }
-        for ((name, entry), (condition, bytes)) in entries.into_iter().zip(first) {
+        let next = end.clone().map(|last| Place { dir: place.dir, after: Some(last) });
+        let mut checked = Checked { next, ..Checked::default() };
+        let page = entries.into_iter().take_while(|(name, _)| end.as_ref().is_none_or(|last| name <= last));
+        for ((name, entry), (condition, bytes)) in page.zip(first) {
+            checked.names += 1;
             checked.bytes += bytes;
             let again = second.get(&name).filter(|(same, _)| *same == entry);
             match again.map_or(Condition::Safe, |&(_, again)| again.min(condition)) {

@@ -495,3 +495,37 @@ fn the_files_that_are_still_readable_in_a_lost_segment_are_moved_to_safety() {
     let is_intact = |name: &&String| findings.iter().all(|it| it.name.as_bytes() != name.as_bytes());
     names.iter().filter(is_intact).for_each(|name| project.studio.assert_holds(seats[1], name, 60 * KIB));
 }
+
+/// The second look at a page then ends before the last names of the first.
+#[test]
+fn a_check_names_a_lost_file_that_new_names_push_out_of_its_page() {
+    let project = Project::save(8, 12, &[]);
+    let studio = &project.studio;
+    studio.save(0, "scene", 2 * MIB);
+    studio.run_for(seconds(6.0));
+    project.holders()[..3].iter().for_each(|&index| project.rot(index, 5));
+    assert!(studio.run_until(seconds(120.0), || studio.map(0).readability == Readability::Lost));
+
+    let (node, host) = (studio.node(0), studio.computers[0].host());
+    let findings = studio.finish(studio.computers[0].spawn(async move {
+        let client = node.client();
+        let add = async |number: usize| {
+            client.make(Ino::ROOT, format!("frame {number}").as_bytes(), empty_file()).await.unwrap();
+        };
+        let add_many = async {
+            host.sleep(seconds(0.1)).await;
+            futures::future::join_all((0..266).map(add)).await;
+        };
+        let check = async {
+            let (mut findings, mut next) = (Vec::new(), Some(Place { dir: Ino::ROOT, after: None }));
+            while let Some(place) = next {
+                let page = node.operator().check(place).await.unwrap();
+                findings.extend(page.findings.into_iter().map(|finding| finding.condition));
+                next = page.next;
+            }
+            findings
+        };
+        futures::future::join(check, add_many).await.0
+    }));
+    assert_eq!(findings, [Condition::Lost]);
+}
