@@ -187,7 +187,6 @@ impl Draft<'_> {
         self.put(keys::inode(attr.ino), attr);
     }
 
-    /// If it sets the size, the file must have nothing [pending](State::has_pending).
     /// Takes privileges from a file that is about to be changed.
     pub fn revoke(&mut self, ino: Ino, revocation: Revocation) -> Result<(), Refusal> {
         let mut attr = self.load_attr(ino)?;
@@ -204,6 +203,7 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// If it sets the size, the file must have nothing [pending](State::has_pending).
     pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
         self.revoke(ino, set.revoke)?;
         let mut attr = self.load_attr(ino)?;
