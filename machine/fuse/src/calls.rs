@@ -215,7 +215,7 @@ impl Server {
 
     fn reply(&self, unique: u64, result: Result<Reply>) {
         let device = self.device.clone();
-        defer(move || crate::readers::handoff::reply(unique, || device.reply(unique, result.map_err(|failure| failure.0))));
+        defer(move || device.reply(unique, result.map_err(|failure| failure.0)));
     }
 
     fn interrupt(&self, mut request: Request) {

@@ -6,8 +6,6 @@
 //! Most of a small request's time goes to waking two threads: ours, and then the caller's. So while
 //! requests follow each other closely, a thread watches for the next for a moment before it sleeps.
 
-pub mod handoff;
-
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -33,7 +31,6 @@ struct Readers {
     device: Arc<Device>,
     server: Baton<Rc<Server>>,
     threads: AtomicUsize,
-    handoff: Arc<handoff::Handoff>,
     on_unmounted: Mutex<Option<Box<dyn FnOnce() + Send>>>,
 }
 
@@ -43,7 +40,7 @@ pub(crate) fn start(
     on_unmounted: Box<dyn FnOnce() + Send>,
 ) -> io::Result<()> {
     let on_unmounted = Mutex::new(Some(on_unmounted));
-    Arc::new(Readers { device, server, threads: AtomicUsize::new(0), handoff: Arc::default(), on_unmounted }).add_thread()
+    Arc::new(Readers { device, server, threads: AtomicUsize::new(0), on_unmounted }).add_thread()
 }
 
 impl Readers {
@@ -69,13 +66,7 @@ impl Readers {
         let errno = loop {
             let lingers = misses < MISSES_MAX || misses.is_multiple_of(REQUESTS_PER_TRIAL);
             // A request that is there already says nothing of whether lingering pays.
-            if self.handoff.is_visiting() {
-                let met = false;
-                self.handoff.note_met(met);
-                if !met && !self.device.wait_for_request(Duration::from_millis(20)) {
-                    self.handoff.end();
-                }
-            } else if { self.handoff.wait_for_turn(); !(lingers && self.device.has_request()) } {
+            if !(lingers && self.device.has_request()) {
                 misses = if lingers && self.linger() { 0 } else { misses.wrapping_add(1) };
             }
             let request = match self.device.receive(&mut buffer) {
@@ -83,8 +74,7 @@ impl Readers {
                 Err(errno) => break errno,
             };
             let is_bulk = matches!(request.header.opcode, op::READ | op::WRITE);
-            self.handoff.note(request.header.pid, request.header.unique, is_bulk && request.is_small());
-            if is_bulk && !self.handoff.is_visiting() && self.threads.load(Ordering::Relaxed) < THREADS_MAX && self.device.has_request() {
+            if is_bulk && self.threads.load(Ordering::Relaxed) < THREADS_MAX && self.device.has_request() {
                 let _fewer_will_do = self.add_thread();
             }
             match is_bulk {

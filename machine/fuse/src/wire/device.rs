@@ -56,11 +56,6 @@ impl Device {
         event::poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
     }
 
-    pub fn wait_for_request(&self, limit: std::time::Duration) -> bool {
-        let limit = Timespec::try_from(limit).unwrap_or_default();
-        event::poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&limit)) == Ok(1)
-    }
-
     /// A reply that is too late for its timeouts goes without them.
     pub fn reply(&self, unique: u64, reply: Result<Reply>) {
         let written = match reply {

@@ -30,10 +30,6 @@ impl Request {
         Ok(request)
     }
 
-    pub fn is_small(&self) -> bool {
-        super::abi::ReadIn::read_from_prefix(&self.arguments).is_ok_and(|(read, _)| read.size <= 65536 && (self.header.opcode == super::abi::op::WRITE || read.read_flags & super::abi::READ_LOCKOWNER != 0))
-    }
-
     pub fn ino(&self) -> Ino {
         Ino(self.header.nodeid)
     }
