@@ -48,5 +48,17 @@ held 467, of the 456 that twelve of them offer. Eleven offer 418, so after the l
 
 Saying "ok" there would be false, and accepting `full` had been tried and taken back. So the drills now do what status advises (`lab/lab/src/check/operator.rs`): they delete
 a fifth of the kept files, and go on requiring "ok". They do that only when everything has been rebuilt, and the files themselves take four fifths of the size that `df` shows.
-Our first guess was nine tenths, and the drill then failed twice. With the load frozen at that point, open deleted files took up to 32 MiB, and another 20 MiB came free within seconds, so nothing had leaked.
 A repair that is stuck, or space that has leaked, still fails the drill.
+
+### It did fail, and rightly
+Our first share was nine tenths. The drill failed twice at 87%, and we put the rest down to deleted files that were still open or on their way out. That was a wrong guess, in part at least.
+With four fifths it failed again, at 77%. We froze the load, and found that deleting a file from before the last death freed nothing. The shard kept all its older files for the dead node,
+as it does when a new manager has no [open list](open-lists.md) for it. On the busy host that shard changed its manager about once a second, so we looked for moves that lose a list.
+
+| A list was lost when | Now |
+|---|---|
+| The node died after the old manager had found it alive, and before the new one had asked it. | A shard that is too large to be kept whole saves every list before it moves. The new manager deletes each once its node has answered. |
+| The node had joined the roll, and opened nothing. It then had no list to save. | It gets an empty one. |
+
+Each has a test in `churn.rs`, in which all 64 files were kept before. We could not tell which of the two the drill had met: with logging added, it passed.
+A manager that dies or stops within two seconds of another node's death still loses that node's list.

@@ -130,6 +130,11 @@ impl Openers {
         }
     }
 
+    /// An empty list is worth saving too, or the next manager would take the node to have every file open.
+    pub fn note_enrolled(&self, node: NodeId) {
+        self.lists.borrow_mut().entry(node).or_default();
+    }
+
     pub fn next_mark(&self) -> Mark {
         self.last_mark.update(|Mark(count)| Mark(count + 1));
         self.last_mark.get()

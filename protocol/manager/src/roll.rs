@@ -56,7 +56,7 @@ impl Manager {
             });
             let all = answers.collect::<FuturesUnordered<_>>().count();
             let _or_move_anyway = self.host().timeout(REHEARSAL_TIME_MAX, all).await;
-            self.save_lists_before_moving().await?;
+            self.save_lists_before_moving(2 * CONSENT_TIME).await?;
             deadline = self.host().now() + CONSENT_TIME;
         }
     }
@@ -88,6 +88,7 @@ impl Manager {
                 self.view.map_wanted().notify();
             }
             self.record(|draft| draft.set_presence(lease, Presence::OnRoll)).await?;
+            self.openers.note_enrolled(lease.node);
             self.forget_leases(known.map(|known| known.lease).filter(|&earlier| earlier < lease));
         }
     }

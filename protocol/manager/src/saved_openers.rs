@@ -3,7 +3,8 @@
 //! A new manager rebuilds the open lists by asking the nodes. There are two kinds of node that it could not ask: one
 //! that is down already, and the old manager's own, if that has died. On crowded disks, the lists of those nodes are
 //! saved in the shard's records. No other open costs a replicated write. Nor does one on the manager's own node, as
-//! long as the shard is so small that all of it could be kept.
+//! long as the shard is so small that all of it could be kept. A larger shard that is handed to another manager takes
+//! every list with it, because any node may die before the new manager has asked it.
 //!
 //! **A saved list is never shorter than the truth.** Before a node hears that it may open a file which its saved list
 //! lacks, the file is added to that list, or the whole list is deleted.
@@ -11,8 +12,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
-use larkfs_base::{Ino, NodeId};
+use futures::future::try_join_all;
+use larkfs_base::{Ino, Instant, NodeId};
 use larkfs_meta::Redirect;
 use larkfs_shard::Draft;
 
@@ -29,6 +32,8 @@ pub(crate) struct SavedOpeners {
     writes_in_flight: RefCell<BTreeMap<NodeId, usize>>,
     /// What the shard's files take of the cluster's disks, as of the cleaner's last survey.
     segment_bytes: Cell<u64>,
+    /// Until then, the shard may be handed over at any moment.
+    moving_until: Cell<Instant>,
 }
 
 impl SavedOpeners {
@@ -84,11 +89,11 @@ impl Manager {
         }
     }
 
-    /// The same before the shard is handed to another manager, but it waits for them.
-    pub(crate) async fn save_lists_before_moving(&self) -> Result<(), Redirect> {
-        for node in self.unsaved_lists_at_risk().into_iter().filter(|&node| node != self.view.me()) {
-            self.save_list(node).await?;
-        }
+    /// The same before the shard is handed to another manager, but it waits for them. They are kept for `span` more.
+    pub(crate) async fn save_lists_before_moving(&self, span: Duration) -> Result<(), Redirect> {
+        self.saved_openers.moving_until.set(Instant(u64::MAX));
+        try_join_all(self.unsaved_lists_at_risk().into_iter().map(|node| self.save_list(node))).await?;
+        self.saved_openers.moving_until.set(self.host().now() + span);
         Ok(())
     }
 
@@ -110,9 +115,11 @@ impl Manager {
     /// What the node's saved list should be, if it should have one.
     fn list_to_save(&self, node: NodeId) -> Option<BTreeSet<Ino>> {
         let budget_bytes = self.dead_node_budget_bytes()?;
+        let is_large = self.disk_bytes() > budget_bytes / u64::from(self.view.report().shards_managed.max(1));
+        let is_moving = self.host().now() < self.saved_openers.moving_until.get();
         let is_at_risk = match node == self.view.me() {
-            true => self.disk_bytes() > budget_bytes / u64::from(self.view.report().shards_managed.max(1)),
-            false => !self.view.map().holds_lease(node),
+            true => is_large,
+            false => !self.view.map().holds_lease(node) || is_large && is_moving,
         };
         is_at_risk.then(|| self.openers.complete_list(node))?.filter(|files| files.len() <= SAVED_FILES_MAX)
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, KIB, MIB};
 use larkfs_client::{Access, Client, Error, Handle, Lookup, Place};
+use larkfs_map::Petition;
 
 use crate::cleaning::{on, small_studio};
 use crate::studio::{Studio, empty_file, seconds};
@@ -322,6 +323,50 @@ fn a_file_that_the_managers_node_has_just_opened_or_made_is_kept_for_it() {
         assert_eq!(studio.count("manager_orphans_reaped"), (number - HELD_FILES) as u64);
         studio.computers[manager].resume();
         let read = on(&studio, manager, async move |client| client.read(file, 0, MIB).await);
+        assert!(read.unwrap().to_bytes() == contents(number, 0, MIB));
+    }
+}
+
+/// Deletes every file, and returns how many of them stay on the disks for a node that is away.
+fn files_kept_after_deleting_all(studio: &Studio, index: usize, files: usize) -> usize {
+    let before = studio.count("manager_orphans_reaped");
+    on(studio, index, async move |client| {
+        for number in 0..files {
+            client.unlink(Ino::ROOT, &name(number)).await.unwrap();
+        }
+    });
+    studio.run_for(seconds(5.0));
+    files - (studio.count("manager_orphans_reaped") - before) as usize
+}
+
+#[test]
+fn nothing_is_kept_for_a_dead_node_that_had_opened_nothing_though_the_manager_changes() {
+    let (studio, files, manager) = crowded_studio(8);
+    let [victim, deleter] = [1, 2].map(|rank| (1..8).filter(|&index| index != manager).nth(rank).unwrap());
+    on(&studio, victim, async |client| client.lookup(Ino::ROOT, b"no such file").await.unwrap());
+    studio.computers[victim].pause();
+    studio.run_for(seconds(4.0));
+    studio.stop(manager);
+    studio.start(manager, studio.through(deleter));
+    assert_eq!(files_kept_after_deleting_all(&studio, deleter, files), 0);
+}
+
+#[test]
+fn only_its_open_files_are_kept_for_a_node_that_dies_just_as_their_shard_moves() {
+    let (studio, files, manager) = crowded_studio(9);
+    let [victim, deleter] = [1, 2].map(|rank| (1..8).filter(|&index| index != manager).nth(rank).unwrap());
+    let held = browse(&studio, victim, files);
+    studio.run_for(seconds(3.0));
+    let (terms, view) = (studio.count("manager_terms"), studio.node(deleter).view().clone());
+    let drain = Petition::Drain { node: studio.id(manager), draining: true };
+    let _draining = studio.computers[deleter].spawn(async move { view.petition(&drain).await });
+    assert!(studio.run_until(seconds(20.0), || studio.count("manager_terms") > terms));
+    studio.computers[victim].pause();
+    assert_eq!(files_kept_after_deleting_all(&studio, deleter, files), HELD_FILES);
+
+    studio.computers[victim].resume();
+    for (number, file) in held.into_iter().enumerate() {
+        let read = on(&studio, victim, async move |client| client.read(file, 0, MIB).await);
         assert!(read.unwrap().to_bytes() == contents(number, 0, MIB));
     }
 }
