@@ -136,10 +136,12 @@ impl Changes {
             let truncations = u32::from(set.size.is_some());
             file.truncations.update(|count| count + truncations);
             scopeguard::defer!(file.truncations.update(|count| count - truncations));
-            match changes.writer.commit_writes(ino).await {
+            match changes.writer.commit_writes_then(file, set).await {
+                Ok(Some(attr)) => return Ok(Done::Inode(attr)),
+                Ok(None) => {}
                 // Emptying a file must work on a full cluster, and makes its writes moot.
                 Err(Error::NoSpace) if set.size == Some(0) => file.discard_writes(),
-                committed => committed?,
+                Err(error) => return Err(error),
             }
             // Later writes wait their turn, even if the caller has stopped waiting for this. They could not
             // undo a change of owner, which waits for other nodes to look at the file, as theirs do for us.
@@ -223,23 +225,24 @@ impl Changes {
         }
         let answer = self.session.submit(Order::new(shard, change, touches)).await;
 
-        for ((dir, name), began) in names.into_iter().zip(began) {
+        let names_in = |dir| names.iter().filter(|(of, _)| *of == dir).count() as u64;
+        for (&(dir, ref name), began) in names.iter().zip(began) {
             let (mut entry, mut dir_attr) = (None, None);
             for fact in &answer.facts {
                 match fact {
-                    Fact::Name { dir: of, name: told, entry: now } if (*of, told) == (dir, &name) => {
+                    Fact::Name { dir: of, name: told, entry: now } if (*of, told) == (dir, name) => {
                         entry = Some(*now)
                     }
                     Fact::Inode(view) if view.attr.ino == dir => dir_attr = Some(&view.attr),
                     _ => {}
                 }
             }
-            let amended = self.session.end_name_change(dir, &name, began, entry);
+            let amended = self.session.end_name_change(dir, name, began, entry);
             // Other nodes may see a directory's times late, but this one must see its own change at once.
             let current = dir_attr.is_some() && self.session.cached_inode(dir, None).is_some();
             let stale = [(!amended).then_some(Token::Listing(dir)), (!current).then_some(Token::Inode(dir))];
             self.session.let_go(stale.into_iter().flatten().collect());
-            self.metadata.note_change(dir, dir_attr);
+            self.metadata.note_change(dir, names_in(dir), dir_attr);
         }
         Ok(answer.outcome?)
     }

@@ -152,10 +152,12 @@ impl Manager {
             Change::Commit { writes, .. } if writes.len() > WRITES_PER_COMMIT_MAX => {
                 Err(Refusal::Invalid.into())
             }
-            Change::Commit { ino, writes, mtime, revoke } => {
+            Change::Commit { then: Some(set), .. } if !set.fits_in_commit() => Err(Refusal::Invalid.into()),
+            Change::Commit { ino, writes, mtime, revoke, then } => {
                 self.change_contents(submit, *ino, |draft| {
                     draft.revoke(*ino, *revoke)?;
-                    draft.commit_writes(*ino, writes, *mtime)
+                    let written = draft.commit_writes(*ino, writes, *mtime)?;
+                    then.as_ref().map_or(Ok(written), |set| draft.set_attr(*ino, set))
                 })
                 .await
             }

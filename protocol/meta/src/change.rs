@@ -67,6 +67,8 @@ pub enum Change {
         writes: Vec<Write>,
         mtime: Timestamp,
         revoke: Revocation,
+        /// Made just after the writes, in the same step. It must [fit in a commit](SetAttr::fits_in_commit).
+        then: Option<SetAttr>,
     },
     /// Fails with `Locked` rather than wait.
     Lock {
@@ -120,6 +122,11 @@ impl SetAttr {
     /// Whether this changes something that a kernel judges calls by without asking, so that every node must be told.
     pub fn must_reach_kernels(&self) -> bool {
         self.uid.is_some() || self.gid.is_some() || self.flips_special_bits
+    }
+
+    /// Whether this needs nothing that a commit of writes does not do anyway.
+    pub fn fits_in_commit(&self) -> bool {
+        self.size.is_none() && !self.must_reach_kernels()
     }
 }
 

@@ -3,13 +3,15 @@
 //! They gather in batches of at most one segment. A write is never split between batches, and a
 //! commit takes whole batches from the front, so others see a prefix of whole writes.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::rc::Weak;
 
 use larkfs_base::{Bytes, Instant, KIB, MIB, Rope, SEGMENT_BYTES_MAX, Span, Timestamp};
 use larkfs_host::{Permit, Task};
 use larkfs_log::Saved;
-use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, Revocation, WRITES_PER_COMMIT_MAX, Write};
+use larkfs_meta::{Attr, Data, INLINE_BYTES_MAX, Revocation, SetAttr, WRITES_PER_COMMIT_MAX, Write};
 
 use crate::{Error, Place};
 
@@ -113,6 +115,13 @@ pub(crate) enum Stage {
     Ready(Option<Saved>),
 }
 
+/// A change of attributes that shares a commit with the writes before it.
+pub(crate) struct AttachedChange {
+    pub set: SetAttr,
+    /// The file's attributes, once the change is durable.
+    pub outcome: Cell<Option<Attr>>,
+}
+
 pub(crate) struct Batch {
     pub number: u64,
     pub begun: Instant,
@@ -125,6 +134,8 @@ pub(crate) struct Batch {
     pub sent: bool,
     pub mtime: Timestamp,
     pub revoke: Revocation,
+    /// Comes just after this batch's writes, unless its caller has given up.
+    pub then: Weak<AttachedChange>,
     /// Whether the file was small at each of its writes.
     small_file: bool,
     edits: Vec<Edit>,
@@ -239,6 +250,7 @@ impl Buffer {
                 sent: false,
                 mtime,
                 revoke,
+                then: Weak::new(),
                 small_file: true,
                 edits: Vec::new(),
                 room: Vec::new(),

@@ -77,11 +77,10 @@ impl Predictor {
         self.directories.entry(dir).or_default()
     }
 
-    pub fn note_change(&mut self, dir: Ino, after: Option<&Attr>, now: Instant) {
+    pub fn note_change(&mut self, dir: Ino, names: u64, after: Option<&Attr>, now: Instant) {
         let habits = self.habits(dir);
         let version = after.map_or(0, |attr| attr.version);
-        // A rename within the directory counts twice, and so passes for company.
-        let alone = version.wrapping_sub(std::mem::replace(&mut habits.version, version)) <= 1;
+        let alone = version.wrapping_sub(std::mem::replace(&mut habits.version, version)) <= names;
         habits.changes_alone = if alone { habits.changes_alone.saturating_add(1) } else { 0 };
         match habits.changes_alone {
             ..CHANGES_ALONE_BEFORE_LISTING => self.pause_listing(dir, now),
@@ -135,9 +134,9 @@ impl Predictor {
 }
 
 impl Metadata {
-    /// Tells the predictor that this node has changed a directory, which then had the attributes `after`.
-    pub fn note_change(&self, dir: Ino, after: Option<&Attr>) {
-        self.predictor.borrow_mut().note_change(dir, after, self.session.host().now());
+    /// Tells the predictor that this node has changed some `names` of a directory, which then had the attributes `after`.
+    pub fn note_change(&self, dir: Ino, names: u64, after: Option<&Attr>) {
+        self.predictor.borrow_mut().note_change(dir, names, after, self.session.host().now());
     }
 
     /// The directory and name by which a large file was last looked up, if that is remembered.

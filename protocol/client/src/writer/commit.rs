@@ -2,15 +2,16 @@
 //!
 //! A file with buffered writes has one task that commits them, so commits keep their order.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Ino, Instant, MIB};
-use larkfs_meta::{Change, Done, Refusal, Revocation, Token, WRITES_PER_COMMIT_MAX};
+use larkfs_meta::{Attr, Change, Done, Refusal, Revocation, SetAttr, Token, WRITES_PER_COMMIT_MAX};
 
 use super::Writer;
-use crate::files::buffer::{Batch, Stage};
+use crate::files::buffer::{AttachedChange, Batch, Stage};
 use crate::files::{File, Open};
 use crate::session::Order;
 use crate::{Error, Result};
@@ -55,6 +56,21 @@ impl Writer {
         let outcome = file.changed.wait_for(settled).await;
         self.session.host().meters().observe("client_flush", self.session.host().now() - began);
         outcome
+    }
+
+    /// Like [`Writer::commit_writes`], but it makes the change `set` in the last of those commits if it can. That spares
+    /// a save one round of replication. Returns the file's attributes if the change was made.
+    pub async fn commit_writes_then(&self, file: &File, set: SetAttr) -> Result<Option<Attr>> {
+        let change = Rc::new(AttachedChange { set, outcome: Cell::new(None) });
+        if let Some(last) = file.buffer.borrow_mut().batches.back_mut()
+            && set.fits_in_commit()
+            && !last.sent
+            && last.then.strong_count() == 0
+        {
+            last.then = Rc::downgrade(&change);
+        }
+        self.commit_writes(file.ino).await?;
+        Ok(change.outcome.get())
     }
 
     pub(super) async fn keep_committing(self, open: Open) {
@@ -119,6 +135,7 @@ impl Writer {
         let turn = file.take_turn().await;
         let only_under = file.locks.borrow().lease();
         let (mut writes, mut mtime, mut appends, mut revoke) = (Vec::new(), None, false, Revocation::Nothing);
+        let mut attached = None;
         let is_ready = |batch: &&mut Batch| matches!(batch.stage, Stage::Ready(_));
         for batch in
             file.buffer.borrow_mut().batches.iter_mut().take_while(is_ready).take(BATCHES_PER_COMMIT_MAX)
@@ -131,15 +148,24 @@ impl Writer {
             mtime = Some(batch.mtime);
             revoke = revoke.max(batch.revoke);
             appends |= batch.has_appends();
+            attached = batch.then.upgrade();
+            if attached.is_some() {
+                break;
+            }
         }
         let Some(mtime) = mtime else { return };
-        let order =
-            Order::new(ino.shard(), Change::Commit { ino, writes, mtime, revoke }, vec![Token::Inode(ino)]);
+        let then = attached.as_ref().map(|change| change.set);
+        let order = Order::new(
+            ino.shard(),
+            Change::Commit { ino, writes, mtime, revoke, then },
+            vec![Token::Inode(ino)],
+        );
         let outcome = self.session.submit(Order { only_under, ..order }).await.outcome;
 
         let sent = file.buffer.borrow().batches.iter().take_while(|batch| batch.sent).count();
         match outcome {
             Ok(Done::Inode(attr)) => {
+                attached.inspect(|change| change.outcome.set(Some(attr)));
                 let mut buffer = file.buffer.borrow_mut();
                 // Appends have landed behind another node's, further on than the kernel thinks.
                 if appends && self.files.is_behind(ino, attr.size) {
