@@ -9,7 +9,7 @@
 //! | File | Mechanism |
 //! |---|---|
 //! | `managers`, `manager` | taking up a shard, and what lives as long as the term |
-//! | `ask`, `facts`, `doubt`, `tokens` | answering reads, and remembering who relies on them |
+//! | `ask`, `facts`, `doubt`, `tokens`, `grants` | answering reads, and remembering who relies on them |
 //! | `busy_directories` | which nodes are promised a directory's exact times |
 //! | `submit`, `commit`, `recall` | making a change exactly once, after its tokens are back |
 //! | `roll` | why a deposed manager misleads nobody |
@@ -28,6 +28,7 @@ mod commit;
 mod coordinator;
 mod doubt;
 mod facts;
+mod grants;
 mod lock_waits;
 mod manager;
 mod managers;

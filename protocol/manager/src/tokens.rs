@@ -4,17 +4,16 @@
 //! has not. Grants are ordered by the count of their serial.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
 use std::time::Duration;
 
 use larkfs_base::{Instant, LeaseId, NodeId};
 use larkfs_meta::Token;
 
 use crate::busy_directories::BusyDirectories;
+use crate::grants::Grants;
 
-/// For one shard. Past this, reads are answered without tokens.
-const GRANTS_MAX: usize = 500_000;
-const GRANTS_PER_SWEEP_STEP: usize = 4096;
+/// For one shard, however many nodes hold each. Past this, reads of anything else are answered without tokens.
+const TOKENS_MAX: usize = 500_000;
 /// Something recalled again within this time changes often. It is withheld for a while, a little
 /// longer each time, so that its writers do not pay for a recall on every change.
 const RESTLESS_WITHIN: Duration = Duration::from_secs(2);
@@ -24,12 +23,11 @@ const WITHHOLD_STEPS_MAX: u32 = 10;
 /// directories at the top of a busy tree are like that: every path goes through them.
 const REFUSALS_MAX: u32 = 4;
 
-type Grant = (Token, LeaseId);
 pub(crate) type Holders = BTreeMap<LeaseId, Vec<Token>>;
 
 #[derive(Default)]
 pub(crate) struct Tokens {
-    grants: BTreeMap<Grant, u64>,
+    grants: Grants,
     /// How many changes to each are under way.
     changing: BTreeMap<Token, u32>,
     recalled: BTreeMap<Token, Recalled>,
@@ -60,53 +58,44 @@ impl Tokens {
             Token::Times(dir) => self.busy_directories.is_busy_for(dir, lease.node, now),
             _ => self.recalled.get_mut(token).is_some_and(|last| last.refuses(lease.node, now)),
         };
-        let withheld = restless || self.changing.contains_key(token) || self.grants.len() >= GRANTS_MAX;
+        let is_full = self.grants.token_count() >= TOKENS_MAX && !self.grants.is_granted(token);
+        let withheld = restless || is_full || self.changing.contains_key(token);
         let granted = !withheld || matches!(token, Token::Pages(_) | Token::Size(_));
         if granted {
-            let latest = self.grants.entry((token.clone(), lease)).or_default();
-            *latest = count.max(*latest);
+            self.grants.insert(token, lease, count);
         }
         granted
     }
 
-    /// Forgets a grant, unless it is later than `count`.
+    /// Forgets a grant, unless it may be later than `count`.
     pub fn release(&mut self, token: Token, lease: LeaseId, count: u64) {
         if let Token::Inode(ino) = token {
             self.release(Token::Times(ino), lease, count);
             // A holder that is still reading says so, and is granted this again.
             self.release(Token::Size(ino), lease, count);
         }
-        let key = (token, lease);
-        if self.grants.get(&key).is_some_and(|&granted| granted <= count) {
-            self.grants.remove(&key);
-        }
+        self.grants.release(token, lease, count);
     }
 
-    /// Forgets the grants to `ended` among the next few after `after`. Returns where to go on, unless that was the
-    /// end of the table, and how many grants it looked at.
+    /// See [`Grants::release_some`].
     pub fn release_some(
         &mut self,
         ended: &BTreeSet<LeaseId>,
-        after: Option<Grant>,
-    ) -> (Option<Grant>, usize) {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let last = self.grants.range((start.as_ref(), Bound::Unbounded)).nth(GRANTS_PER_SWEEP_STEP);
-        let last = last.map(|(grant, _)| grant.clone());
-        let visited = self.grants.len().min(GRANTS_PER_SWEEP_STEP);
-        let step = (start, last.clone().map_or(Bound::Unbounded, Bound::Included));
-        self.grants.extract_if(step, |(_, holder), _| ended.contains(holder)).for_each(drop);
-        (last, visited)
+        after: Option<Token>,
+    ) -> (Option<Token>, usize) {
+        self.grants.release_some(ended, after)
     }
 
     pub fn is_held(&self, token: Token, lease: LeaseId) -> bool {
-        self.grants.contains_key(&(token, lease))
+        self.grants.is_held(&token, lease)
     }
 
     pub fn holders<'a>(&self, tokens: impl IntoIterator<Item = &'a Token>) -> Holders {
         let mut holders = Holders::new();
         for token in tokens {
-            self.grants_of(token)
-                .for_each(|(lease, _)| holders.entry(lease).or_default().push(token.clone()));
+            self.grants
+                .holders_of(token)
+                .for_each(|lease| holders.entry(lease).or_default().push(token.clone()));
         }
         holders
     }
@@ -121,7 +110,7 @@ impl Tokens {
         let mut holders = Holders::new();
         for token in falsified {
             let is_amended = matches!(token, Token::Listing(_) | Token::Times(_));
-            let leases = self.grants_of(token).map(|(lease, _)| lease);
+            let leases = self.grants.holders_of(token);
             let leases: Vec<_> = leases.filter(|&lease| !is_amended || Some(lease) != submitter).collect();
             let recalled = if let Token::Times(dir) = *token {
                 let changer = submitter.map(|lease| lease.node);
@@ -169,12 +158,6 @@ impl Tokens {
         self.recalled.insert(token.clone(), Recalled { at: now, streak, refusals: BTreeMap::new() });
         self.recalled_in_order.push_back((now, token.clone()));
     }
-
-    fn grants_of(&self, token: &Token) -> impl Iterator<Item = (LeaseId, u64)> + use<'_> {
-        let last = LeaseId { node: NodeId(u32::MAX), epoch: u64::MAX };
-        let all = (token.clone(), LeaseId::default())..=(token.clone(), last);
-        self.grants.range(all).map(|((_, lease), &count)| (*lease, count))
-    }
 }
 
 #[cfg(test)]
@@ -194,6 +177,31 @@ mod tests {
         assert!(tokens.holders([&FILE]).contains_key(&READER));
         tokens.release(FILE, READER, 9);
         assert!(tokens.holders([&FILE]).is_empty());
+    }
+
+    #[test]
+    fn four_hundred_nodes_can_each_hold_twenty_thousand_files() {
+        let (mut tokens, mut count) = (Tokens::default(), 0);
+        let leases: Vec<_> = (0..400).map(|node| LeaseId { node: NodeId(node), epoch: 1 }).collect();
+        for token in (0..20_000).map(Ino).map(Token::Inode) {
+            for &lease in &leases {
+                count += 1;
+                assert!(tokens.try_grant(&token, lease, count, Instant(0)));
+            }
+        }
+        tokens.release(FILE, leases[0], count);
+        let (ended, mut after) = (BTreeSet::from([leases[1]]), None);
+        while let (Some(last), _) = tokens.release_some(&ended, after) {
+            after = Some(last);
+        }
+        // This lease takes the number of the one that has ended, and none of its tokens.
+        assert!(tokens.try_grant(
+            &Token::Pages(Ino(1)),
+            LeaseId { epoch: 2, ..leases[1] },
+            count,
+            Instant(0)
+        ));
+        assert!(tokens.holders([&FILE]).keys().eq(&leases[2..]));
     }
 
     #[test]

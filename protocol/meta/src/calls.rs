@@ -94,7 +94,7 @@ pub struct Submit {
     pub id: ChangeId,
     /// The client's wall clock, for the times that the change sets.
     pub now: Timestamp,
-    /// Tokens that the client has let go of, each with the serial of its grant. Giving up those that
+    /// Tokens that the client has let go of, each with a serial up to which it will use no grant. Giving up those that
     /// the change touches saves their recall.
     pub surrendered: Vec<(Token, Serial)>,
     /// Files among those that are still open for reading, and so need [`Token::Size`].

@@ -29,6 +29,8 @@ const VERIFY_TIME_MAX: Duration = Duration::from_secs(4);
 pub(super) struct ShardSession {
     /// The latest term that any answer or recall has shown. It is kept across leases.
     pub term: Term,
+    /// Of the answers that have been taken in.
+    pub last_serial: Serial,
     next_count: u64,
     /// There are as many slots as there have been changes under way at once.
     slots: u32,
@@ -243,6 +245,7 @@ impl Session {
                 search.distrust();
                 continue;
             }
+            self.with_shard(shard, |state| state.last_serial = state.last_serial.max(answer.serial));
             let granted = self.learn(ticket, &answer);
             return Some((answer, granted));
         }

@@ -82,14 +82,16 @@ impl Session {
         still_read
     }
 
-    /// Returns those that were held, with the serials of their grants.
+    /// Returns those that were held, each with a serial up to which no grant of it will be used. A grant before the last
+    /// answer is either the one that was held, or is for a call in flight, which will not take the token.
     pub fn let_go(&self, tokens: Vec<Token>) -> Vec<(Token, Serial)> {
         self.host().charge(Work::Operations(tokens.len()));
         let mut were_held = Vec::new();
         for token in tokens {
             let Some(held) = self.0.tokens.borrow_mut().let_go(&token) else { continue };
             self.take_back_loan(&token, &held);
-            were_held.push((token, held.serial));
+            let last_serial = self.with_shard(token.ino().shard(), |state| state.last_serial);
+            were_held.push((token, held.serial.max(last_serial)));
         }
         were_held
     }
