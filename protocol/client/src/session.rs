@@ -33,7 +33,7 @@ use futures::{StreamExt, stream};
 use larkfs_base::{LeaseId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
-use larkfs_meta::{Router, Token};
+use larkfs_meta::{ListShown, Router, Token};
 
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, inode_in};
@@ -95,6 +95,10 @@ impl Session {
         view.rpc().serve(move |_, which| opener.clone().answer_which_open(which));
         let opener = session.clone();
         view.rpc().serve(move |_, list| opener.clone().answer_list_open(list));
+        let viewer = session.clone();
+        view.rpc().serve(move |_, ListShown(shard)| {
+            std::future::ready(viewer.with_shard(shard, |state| state.shown.clone()))
+        });
         view.host().spawn(session.clone().watch_lease());
         session
     }

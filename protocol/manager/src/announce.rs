@@ -29,7 +29,11 @@ impl Request for AnnounceReplaced {
 
 impl Manager {
     /// Announces the directories that a change has displaced, if any. Repeating an announcement is harmless.
-    pub(crate) async fn announce_displaced(&self, submit: &Submit, done: &Done) -> Result<(), Redirect> {
+    pub(crate) async fn announce_displaced(
+        self: &Rc<Self>,
+        submit: &Submit,
+        done: &Done,
+    ) -> Result<(), Redirect> {
         let (&Done::Displaced { dir, replaced }, by) = (done, submit.lease) else { return Ok(()) };
         let Some(Change::Rename { new_dir: parent, new_name, .. }) = submit.change.clone() else {
             self.recall_location(dir, None, by).await;
@@ -46,7 +50,7 @@ impl Manager {
     }
 
     /// The node that made the change is left out, as the change has gone through its own kernel.
-    async fn recall_location(&self, dir: Ino, moved_to: Option<(Ino, Name)>, changer: LeaseId) {
-        self.recall_with(self.roll_as_holders(Token::Location(dir), changer).await, moved_to).await;
+    async fn recall_location(self: &Rc<Self>, dir: Ino, moved_to: Option<(Ino, Name)>, changer: LeaseId) {
+        self.recall_with(self.audience(Token::Location(dir), changer).await, moved_to).await;
     }
 }

@@ -75,6 +75,10 @@ impl Manager {
         }
         answer.is_worth_a_write = matches!(query, Query::List { .. });
         answer.tell(facts);
+        if let Ok(Found::Page { entries, .. }) = &found {
+            self.audiences
+                .note_shown(lease.node, |shown| entries.iter().for_each(|(_, entry)| shown.add_name(entry)));
+        }
         match query {
             _ if found.is_err() => {}
             Query::Inode { ino, purpose: Purpose::FillPages, .. } => _ = answer.grant(Token::Pages(ino)),
@@ -131,6 +135,7 @@ impl Answering<'_> {
     pub fn tell(&mut self, facts: Vec<Fact>) {
         self.manager.host().charge(Work::RecordsWritten(facts.len()));
         for mut fact in facts {
+            self.manager.audiences.note_shown(self.lease.node, |shown| shown.add_fact(&fact));
             if let Fact::Inode(view) = &mut fact {
                 view.must_ask_to_open = !self.offer_right_to_open(&view.attr);
                 if self.grant(Token::Inode(view.attr.ino)) && view.attr.kind == Kind::Directory {

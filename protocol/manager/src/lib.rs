@@ -12,6 +12,7 @@
 //! | `ask`, `facts`, `doubt`, `tokens`, `grants` | answering reads, and remembering who relies on them |
 //! | `busy_directories` | which nodes are promised a directory's exact times |
 //! | `submit`, `commit`, `recall` | making a change exactly once, after its tokens are back |
+//! | `announce`, `audiences` | telling the nodes that have seen an inode of its new owner or place |
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
 //! | `orphans`, `pending` | clearing away, a little at a time, what a removal, a truncation or an overwrite has left |
@@ -23,6 +24,7 @@
 
 mod announce;
 mod ask;
+mod audiences;
 mod busy_directories;
 mod commit;
 mod coordinator;

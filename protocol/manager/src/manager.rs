@@ -13,6 +13,7 @@ use larkfs_meta::{Router, Serial, Term, Token};
 use larkfs_replica::Leader;
 use larkfs_shard::{Effects, State, Ticket};
 
+use crate::audiences::Audiences;
 use crate::commit::WritesInFlight;
 use crate::doubt::Proposals;
 use crate::lock_waits::LockWaits;
@@ -50,6 +51,7 @@ pub struct Manager {
     /// Files whose pending writes a task is merging.
     pub(crate) merging: RefCell<BTreeSet<Ino>>,
     pub(crate) merged: Signal,
+    pub(crate) audiences: Audiences,
     pub(crate) orphans: Orphans,
     pub(crate) openers: Openers,
     pub(crate) saved_openers: SavedOpeners,
@@ -85,6 +87,7 @@ impl Manager {
             undecided: RefCell::default(),
             merging: RefCell::default(),
             merged: Signal::default(),
+            audiences: Audiences::default(),
             orphans: Orphans::default(),
             openers: Openers::default(),
             saved_openers: SavedOpeners::default(),

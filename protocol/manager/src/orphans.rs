@@ -76,7 +76,7 @@ impl Manager {
         join_all(questions.map(|(enrolment, orphans)| self.collect_claims(enrolment, orphans))).await;
     }
 
-    async fn ask_possible_openers(&self, enrolments: &[Enrolment]) {
+    async fn ask_possible_openers(self: &Rc<Self>, enrolments: &[Enrolment]) {
         let orphans = self.orphans.unclaimed.borrow().clone();
         // Directories are on no open list, because opening one needs no token. They take next to no space.
         let attrs = self.read_attrs(&Vec::from_iter(orphans.iter().copied())).await;
@@ -86,7 +86,9 @@ impl Manager {
         for &enrolment in enrolments {
             self.host().give_way().await;
             let mut possible = self.openers.among(enrolment.lease.node, &orphans);
-            possible.extend(&directories);
+            self.host().charge(Work::Items(directories.len()));
+            possible
+                .extend(directories.iter().filter(|&&dir| self.may_have_shown(enrolment.lease.node, dir)));
             if let Presence::StruckOff { next_ino } = enrolment.presence {
                 possible.split_off(&next_ino);
             }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -73,15 +74,9 @@ impl Manager {
         self.recall(holders).await;
     }
 
-    /// Just after a file has been given away. That is rare, so nobody keeps count of who has it open.
-    pub(crate) async fn recall_owner(&self, ino: Ino, giver: LeaseId) {
-        self.recall(self.roll_as_holders(Token::Owner(ino), giver).await).await;
-    }
-
-    /// For a token that is never granted, because everybody on the roll is taken to hold it.
-    pub(crate) async fn roll_as_holders(&self, token: Token, except: LeaseId) -> Holders {
-        let others = self.applied(|state| state.roll()).await.filter(|&lease| lease != except);
-        others.map(|lease| (lease, vec![token.clone()])).collect()
+    /// Just after a file has been given away.
+    pub(crate) async fn recall_owner(self: &Rc<Self>, ino: Ino, giver: LeaseId) {
+        self.recall(self.audience(Token::Owner(ino), giver).await).await;
     }
 
     async fn size(&self, ino: Ino) -> u64 {

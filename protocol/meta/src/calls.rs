@@ -11,7 +11,9 @@ use larkfs_base::{Ino, LeaseId, NodeId, SegmentId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, ChangeId, Done, Entry, Extent, InodeView, Lock, Name, Refusal, Serial, Term, Token};
+use crate::{
+    Change, ChangeId, Done, Entry, Extent, InodeFilter, InodeView, Lock, Name, Refusal, Serial, Term, Token,
+};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Ask {
@@ -195,6 +197,15 @@ pub struct ListOpen(pub ShardId);
 impl Request for ListOpen {
     const METHOD: Method = Method(Service::Client, 2);
     type Reply = Option<Vec<Ino>>;
+}
+
+/// The reply covers every inode that the shard's answers have shown to the node since the node started.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ListShown(pub ShardId);
+
+impl Request for ListShown {
+    const METHOD: Method = Method(Service::Client, 3);
+    type Reply = InodeFilter;
 }
 
 /// Has a manager find out whether these segments can be read, and record those that cannot. The reply has the

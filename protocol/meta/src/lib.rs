@@ -7,6 +7,7 @@ mod calls;
 mod change;
 mod extent;
 mod inode;
+mod inode_filter;
 mod lock;
 mod name;
 mod poison;
@@ -16,14 +17,15 @@ mod route;
 mod token;
 
 pub use calls::{
-    Answer, Ask, Complaint, Fact, Found, ListOpen, Ping, Purpose, Query, Redirect, Scan, SegmentState,
-    Submit, Verify, WhichOpen,
+    Answer, Ask, Complaint, Fact, Found, ListOpen, ListShown, Ping, Purpose, Query, Redirect, Scan,
+    SegmentState, Submit, Verify, WhichOpen,
 };
 pub use change::{
     Change, ChangeId, Done, NewInode, SetAttr, Unlinked, WRITES_PER_COMMIT_MAX, Write, XattrMode,
 };
 pub use extent::{Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX};
 pub use inode::{Attr, Entry, InodeView, Kind, Xattrs};
+pub use inode_filter::InodeFilter;
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use name::Name;
 pub use refusal::Refusal;

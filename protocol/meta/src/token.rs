@@ -38,10 +38,11 @@ pub enum Token {
     /// for a node that is still reading, and is recalled just after a change, with the new size.
     Size(Ino),
     /// The owner and group by which the kernel judges `chmod` and the like, without asking. Everybody on the roll
-    /// is taken to hold it, and it is recalled just after a file has been given away.
+    /// who has been shown the inode is taken to hold it, and it is recalled just after a file has been given away.
     Owner(Ino),
     /// The name under which the kernel has a directory, and by which it answers `getcwd`. Everybody on the roll of
-    /// the parent's shard is taken to hold it, and it is recalled just after the directory is moved or removed.
+    /// the parent's shard who has been shown the name is taken to hold it, and it is recalled just after the directory
+    /// is moved or removed.
     Location(Ino),
     /// A directory's times and size. It is granted only together with [`Token::Inode`], and is recalled by recalling
     /// that. A node that lacks it may use the times for less than a second after it asked for them. A change that its

@@ -12,8 +12,8 @@ use larkfs_base::{Ino, Instant, LeaseId, Segment, ShardId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::Request;
 use larkfs_meta::{
-    Answer, Ask, Change, ChangeId, Done, Fact, Found, InodeView, Query, Redirect, Refusal, SegmentState,
-    Serial, Submit, Term, Token, Verify,
+    Answer, Ask, Change, ChangeId, Done, Fact, Found, InodeFilter, InodeView, Query, Redirect, Refusal,
+    SegmentState, Serial, Submit, Term, Token, Verify,
 };
 
 use super::Session;
@@ -31,6 +31,8 @@ pub(super) struct ShardSession {
     pub term: Term,
     /// Of the answers that have been taken in.
     pub last_serial: Serial,
+    /// See [`larkfs_meta::ListShown`].
+    pub shown: InodeFilter,
     next_count: u64,
     /// There are as many slots as there have been changes under way at once.
     slots: u32,
@@ -93,9 +95,11 @@ impl Session {
         let request = |lease, complaint| Ask { lease, query: query.clone(), complaint };
         let Some((answer, granted)) = self.call(shard, request).await else { return unanswerable() };
         if let (Query::List { dir, after, .. }, Ok(Found::Page { entries, last })) = (&query, &answer.outcome)
-            && granted.contains(&Token::Listing(*dir))
         {
-            self.0.tokens.borrow_mut().learn_page(*dir, after.as_ref(), entries, *last);
+            self.with_shard(shard, |state| entries.iter().for_each(|(_, entry)| state.shown.add_name(entry)));
+            if granted.contains(&Token::Listing(*dir)) {
+                self.0.tokens.borrow_mut().learn_page(*dir, after.as_ref(), entries, *last);
+            }
         }
         answer
     }
@@ -245,7 +249,10 @@ impl Session {
                 search.distrust();
                 continue;
             }
-            self.with_shard(shard, |state| state.last_serial = state.last_serial.max(answer.serial));
+            self.with_shard(shard, |state| {
+                state.last_serial = state.last_serial.max(answer.serial);
+                answer.facts.iter().for_each(|fact| state.shown.add_fact(fact));
+            });
             let granted = self.learn(ticket, &answer);
             return Some((answer, granted));
         }

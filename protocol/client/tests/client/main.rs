@@ -3,6 +3,7 @@
 mod bounded;
 mod busy_files;
 mod cluster;
+mod costs;
 mod kernel;
 mod locks;
 mod model;
