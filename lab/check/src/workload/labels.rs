@@ -25,6 +25,20 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         self.record(Call::ReadLabel { label }, read).await.map(drop)
     }
 
+    /// Sets the time of a file that only this worker is writing, as `cp -p` does before it closes the file.
+    pub(super) async fn label_unsaved_file(&self, file: &M::File, contents: Mark) -> Result<(), Fault> {
+        let seconds = contents.0 % SECONDS_MAX;
+        self.mount.set_label(file, Label::Time, seconds).await?;
+        let found = self.mount.label(file, Label::Time).await?;
+        let reply = match found == seconds {
+            true => Reply::Done,
+            false => Reply::Absurd(format!(
+                "a time of {seconds} was set after the last write, and {found} is shown"
+            )),
+        };
+        self.record(Call::Step("set the time of an unsaved file".into()), async { Ok(reply) }).await.map(drop)
+    }
+
     pub(super) async fn prepare_labels(&self) -> Result<(), Fault> {
         let file = self.mount.open(PATH, Access::Create).await?;
         for label in LABELS {

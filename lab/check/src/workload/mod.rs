@@ -266,6 +266,9 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
         for (offset, piece) in pieces.into_iter().filter(|(_, piece)| !piece.is_empty()) {
             mount.write(&file, offset, piece).await?;
         }
+        if road == 3 {
+            self.label_unsaved_file(&file, mark).await?;
+        }
         mount.close(file).await
     }
 
