@@ -89,6 +89,8 @@ pub(crate) struct Grants {
     dirs: RefCell<BTreeMap<Ino, Directory>>,
     /// Those that are not known to have been taken in, by thread.
     deliveries: RefCell<BTreeMap<u32, Rc<Delivery>>>,
+    /// By thread, the revoked grants of a name that the thread's last call has unlinked.
+    unlinked: RefCell<BTreeMap<u32, (Ino, Granted<Bytes>)>>,
     sweeping: Cell<bool>,
 }
 
@@ -104,6 +106,7 @@ impl Grants {
             revoked_attrs: RefCell::default(),
             dirs: RefCell::default(),
             deliveries: RefCell::default(),
+            unlinked: RefCell::default(),
             sweeping: Cell::new(false),
         })
     }
@@ -156,6 +159,23 @@ impl Grants {
     pub fn heard_from(&self, thread: u32) {
         if let Some(delivery) = self.deliveries.borrow_mut().remove(&thread) {
             delivery.note_taken(self.host.now());
+        }
+        if let Some((dir, done)) = self.unlinked.borrow_mut().remove(&thread)
+            && let Some(directory) = self.dirs.borrow_mut().get_mut(&dir)
+        {
+            remove_done(&mut directory.revoked, done);
+        }
+    }
+
+    /// The kernel drops a name by itself when it takes in the answer to the name's `unlink`. So once the thread has gone
+    /// on, that name need not keep the gate closed.
+    pub fn note_unlinked(&self, thread: u32, dir: Ino, name: &Bytes) {
+        let dirs = self.dirs.borrow();
+        let of_name = dirs.get(&dir).into_iter().flat_map(|it| it.revoked.range(to_any_thread(name.clone())));
+        let taken = of_name.filter(|(_, delivery)| delivery.taken_by().is_some());
+        let done: Granted<Bytes> = taken.map(|(key, delivery)| (key.clone(), delivery.clone())).collect();
+        if thread != 0 && !done.is_empty() {
+            self.unlinked.borrow_mut().insert(thread, (dir, done));
         }
     }
 
@@ -320,6 +340,9 @@ impl Grants {
             directory.revoked.retain(|_, delivery| now < runs_out(delivery));
             now < directory.busy_until || !directory.granted.is_empty() || !directory.revoked.is_empty()
         });
+        self.unlinked
+            .borrow_mut()
+            .retain(|_, (_, done)| done.values().any(|delivery| now < runs_out(delivery)));
         let mut revoked_attrs = self.revoked_attrs.borrow_mut();
         revoked_attrs.retain(|_, until| now < *until);
         !attrs.is_empty()

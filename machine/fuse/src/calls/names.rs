@@ -179,6 +179,7 @@ impl Server {
             self.tree.removed(&location);
         } else {
             self.end_unlink(victim, self.client.unlink_and_count(request.ino(), &name).await?).await;
+            self.grants.note_unlinked(request.header.pid, request.ino(), &name);
         }
         Ok(reply)
     }
