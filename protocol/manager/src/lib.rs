@@ -16,6 +16,7 @@
 //! | `roll` | why a deposed manager misleads nobody |
 //! | `namespace`, `coordinator`, `participant` | names, and two-phase commit where they span shards |
 //! | `orphans`, `pending` | clearing away, a little at a time, what a removal, a truncation or an overwrite has left |
+//! | `emptying` | recalling ahead of `rm -r` |
 //! | `scans` | one version of a long extent map, while it keeps changing |
 //! | `lock_waits` | waiting for locks, and detecting deadlocks |
 //! | `size_holds` | making a truncation wait for another node's kernel to finish a write or a resize |
@@ -29,6 +30,7 @@ mod busy_directories;
 mod commit;
 mod coordinator;
 mod doubt;
+mod emptying;
 mod facts;
 mod grants;
 mod lock_waits;

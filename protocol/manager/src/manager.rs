@@ -16,6 +16,7 @@ use larkfs_shard::{Effects, State, Ticket};
 use crate::audiences::Audiences;
 use crate::commit::WritesInFlight;
 use crate::doubt::Proposals;
+use crate::emptying::Emptying;
 use crate::lock_waits::LockWaits;
 use crate::openers::Openers;
 use crate::orphans::Orphans;
@@ -52,6 +53,7 @@ pub struct Manager {
     pub(crate) merging: RefCell<BTreeSet<Ino>>,
     pub(crate) merged: Signal,
     pub(crate) audiences: Audiences,
+    pub(crate) emptying: Emptying,
     pub(crate) orphans: Orphans,
     pub(crate) openers: Openers,
     pub(crate) saved_openers: SavedOpeners,
@@ -88,6 +90,7 @@ impl Manager {
             merging: RefCell::default(),
             merged: Signal::default(),
             audiences: Audiences::default(),
+            emptying: Emptying::default(),
             orphans: Orphans::default(),
             openers: Openers::default(),
             saved_openers: SavedOpeners::default(),

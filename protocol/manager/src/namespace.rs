@@ -79,6 +79,7 @@ impl Manager {
     ) -> Result<Receipt, Failure> {
         let entry = self.find(dir, name).await?.ok_or(Refusal::NotFound)?;
         check_replaceable(entry, directory)?;
+        self.recall_ahead(dir, name, entry, submit.lease).await;
         let unname = Step::Entry { dir, name: name.clone(), expect: Some(entry), set: None };
         self.begin(submit).take_steps(vec![unname, Step::Unlink(entry.ino)], Ok(done(entry, None))).await
     }

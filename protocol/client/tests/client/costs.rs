@@ -105,3 +105,22 @@ fn only_nodes_that_have_seen_an_inode_hear_of_its_new_owner_or_its_removal_also_
     world.run_for(Duration::from_secs(3));
     assert!(announced() <= 2, "{}", announced());
 }
+
+#[test]
+fn emptying_a_directory_that_another_node_has_cached_takes_few_recalls() {
+    let (_world, ws) = cluster(55, 5);
+    let dir = ws[0].mkdir(Ino::ROOT, "frames");
+    let names = || (100..300).map(|number: u32| number.to_string());
+    for name in names() {
+        ws[0].save(dir, &name, Bytes::new());
+    }
+    for name in names() {
+        ws[1].run(async move |fs| fs.lookup(dir, name.as_bytes()).await).unwrap();
+    }
+    let recalls = ws[1].count("client_recalls");
+    for name in names() {
+        ws[0].run(async move |fs| fs.unlink(dir, name.as_bytes()).await).unwrap();
+    }
+    let recalls = ws[1].count("client_recalls") - recalls;
+    assert!(recalls < 20, "{recalls}");
+}
