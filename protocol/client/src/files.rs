@@ -130,6 +130,8 @@ pub(crate) struct OpenFile {
     pub read_ahead: RefCell<ReadAhead>,
     /// How much of the file has been read or prefetched, from its start and without a gap.
     pub covered: Cell<u64>,
+    /// The sum of the lengths of its reads, wherever they were.
+    pub read_bytes: Cell<u64>,
 }
 
 impl OpenFile {
@@ -188,6 +190,7 @@ impl OpenFiles {
             failure_reported: Cell::new(false),
             read_ahead: RefCell::default(),
             covered: Cell::new(0),
+            read_bytes: Cell::new(0),
         };
         self.table.borrow_mut().handles.insert(handle, Rc::new(opened));
         handle

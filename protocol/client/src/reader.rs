@@ -262,9 +262,12 @@ impl Reader {
 
     /// In a task, so that the demanded bytes are asked for first.
     fn read_ahead(&self, opened: &OpenFile, read: &Plan) {
-        let ahead = opened.read_ahead.borrow_mut().observe(read.range.clone(), read.file_size);
+        let mut ahead = opened.read_ahead.borrow_mut().observe(read.range.clone(), read.file_size);
         let covered = opened.covered.get();
-        if read.range.start <= covered {
+        if covered < read.file_size && self.turns_out_wanted_whole(opened, read) {
+            ahead = Some(covered..read.file_size);
+            opened.covered.set(read.file_size);
+        } else if read.range.start <= covered {
             opened.covered.set(covered.max(ahead.as_ref().unwrap_or(&read.range).end));
         }
         let reached_end = covered < read.file_size && opened.covered.get() >= read.file_size;

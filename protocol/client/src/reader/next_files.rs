@@ -6,14 +6,20 @@ use std::collections::BTreeMap;
 use larkfs_base::{Ino, MIB};
 use larkfs_meta::{Entry, INLINE_BYTES_MAX, Kind, Name};
 
-use super::Reader;
+use super::{Plan, Reader};
+use crate::files::OpenFile;
 
 const DIRECTORIES_WATCHED_MAX: usize = 4096;
 /// Each file that is read in its turn doubles how many are prefetched, up to these.
 const FILES_AHEAD_MAX: usize = 16;
-const BYTES_AHEAD_MAX: u64 = 16 * MIB as u64;
+/// The link must stay busy while a program works through several files slowly. The cache bounds the memory.
+const BYTES_AHEAD_MAX: u64 = 64 * MIB as u64;
+/// Where files are read whole, another is fetched whole once one part in this many of it has been read, in any order.
+const CONVINCING_PARTS: u64 = 8;
+/// A larger file is left to its own read-ahead, since the cache might not keep it until it is read.
+const WHOLE_FILE_BYTES_MAX: u64 = 256 * MIB as u64;
 
-/// For each directory that has been read from lately, how far its files have been read in order.
+/// For each directory in which a file has lately been read whole, how far its files have been read in order.
 #[derive(Default)]
 pub(super) struct Sequences(BTreeMap<Ino, Sequence>);
 
@@ -35,6 +41,20 @@ impl Sequences {
 }
 
 impl Reader {
+    /// Counts `read`, and returns whether the file now seems to be wanted whole, like another in its directory. A texture
+    /// cache reads a file in no order. The file's own read-ahead cannot follow that, and the link would stand idle.
+    pub(super) fn turns_out_wanted_whole(&self, opened: &OpenFile, read: &Plan) -> bool {
+        let before = opened.read_bytes.get();
+        let after = before.saturating_add(read.range.end.saturating_sub(read.range.start));
+        opened.read_bytes.set(after);
+        let needed = read.file_size.div_ceil(CONVINCING_PARTS);
+        let has_precedent = |(dir, _): (Ino, Name)| self.sequences.borrow().0.contains_key(&dir);
+        before < needed
+            && needed <= after
+            && read.file_size <= WHOLE_FILE_BYTES_MAX
+            && self.metadata.origin(opened.file().ino).is_some_and(has_precedent)
+    }
+
     /// All of a file has been read or prefetched, from its start.
     pub(super) async fn read_next_files(&self, ino: Ino) {
         let Some((dir, name)) = self.metadata.origin(ino) else { return };

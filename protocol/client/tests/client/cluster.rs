@@ -24,6 +24,15 @@ pub fn cluster(seed: u64, nodes: usize) -> (World, Vec<Workstation>) {
 }
 
 pub fn cluster_with_disks(seed: u64, nodes: usize, capacity_bytes: u64) -> (World, Vec<Workstation>) {
+    cluster_with_caches(seed, nodes, capacity_bytes, 16 * MIB)
+}
+
+pub fn cluster_with_caches(
+    seed: u64,
+    nodes: usize,
+    capacity_bytes: u64,
+    cache_bytes: usize,
+) -> (World, Vec<Workstation>) {
     let world = World::new(seed);
     let computers = world.add_computers(nodes);
     let start = |computer: &Computer| {
@@ -31,7 +40,7 @@ pub fn cluster_with_disks(seed: u64, nodes: usize, capacity_bytes: u64) -> (Worl
             if computer.index() == 0 { Entry::New } else { Entry::Join(vec![computers[0].address()]) };
         let settings = Settings::new(entry, format!("ws{}", computer.index()), capacity_bytes);
         let (rpc, kernel) = (computer.rpc(), Rc::new(KeepingKernel::new(computer.host())));
-        let (config, its_kernel) = (Config::new(settings, 16 * MIB), kernel.clone());
+        let (config, its_kernel) = (Config::new(settings, cache_bytes), kernel.clone());
         let node = computer.run(async move { Node::start(&rpc, config, its_kernel).await.unwrap() });
         Workstation { computer: computer.clone(), node, kernel }
     };

@@ -8,6 +8,7 @@ mod kernel;
 mod locks;
 mod model;
 mod overtaken;
+mod peak;
 mod random;
 mod renames;
 mod situations;
