@@ -1,0 +1,71 @@
+# Packs: where the reader's link stood idle
+
+## The problem
+Packs took 2.1 to 2.5 times wire time in the realistic peak on 24 nodes, 2.4 on separate machines with a round trip of 2 ms, and 2.5 in the
+simulator on 96 nodes. We expected one cause. They are three different things, and only the first is cured.
+
+The cache's own tests leave out the client, so they know neither directories nor small calls. `peak.rs` in `protocol/client` now runs the peak on whole
+simulated nodes, with uneven files, mixed calls and real saves. Simulated figures below are one seed each, and are multiples of wire time.
+
+## 1. Files that are read in no order (cured)
+The client guessed the next files only while each file was read from its start to its end. A texture cache reads a file in short runs at random places, so
+each such file ended the sequence, and the next two were read with nothing ahead of them. The client also looked only 16 MiB ahead, which is about one file.
+A program that makes small calls is slower than the link for a while, and the link then stood idle.
+
+Now a file counts as wanted whole once an eighth of it has been read in any order, provided that another file of its directory was read whole. That wastes at most
+what ordinary read-ahead may. The client looks 64 MiB ahead, and the cache's memory bounds that as before.
+
+| Simulated, mixed calls | Before | After |
+|---|---|---|
+| One reader, 1 Gbit/s, 2 ms | 1.34 | 1.02 |
+| The peak on 24 nodes at 1 Gbit/s: median, p99 | 1.27, 1.41 | 1.17, 1.34 |
+| The same at 200 Mbit/s, where the link is the limit anyway | 1.31, 1.54 | 1.32, 1.57 |
+
+| Rejected | Why |
+|---|---|
+| Fetch any file whole after an eighth, with no precedent in its directory. | By arithmetic, a renderer that samples popular textures would receive twice what it asks for, against 0.8 today. |
+| Guess the next file from the first. | It lists every directory in which one large file is read. A render would then hold the listing of each artist's directory, and every save would have to recall it. |
+
+A wrong turn: our first harness let the readers publish the packs. A node does not list a directory for ten seconds after it has changed that directory, so most
+readers guessed nothing, and the figures happened to look like the real ones.
+
+## 2. The round trip is not the cause
+With 2 ms the simulated peak gives 1.5 to 1.6. Twelve real nodes at 200 Mbit/s with `scripts/bench-peak --wire 2 0` gave 1.52 and 1.50 on a busy host.
+The window is at least 192 KiB, and 2 ms of that link is 50 kB. So the 2.4 on separate machines has another cause, which we have not found. Lost packets are the first
+suspect: one noisy run with `--wire 2 0.5` gave 3.5.
+
+## 3. A crowd on a short pack (missed)
+`nor_with_four_times_as_many_nodes` was deleted in 5247465 while it was failing, and nothing recorded that. It is back unchanged, but marked as ignored, because it
+still fails: 2.54 against a limit of 2.0. Its slowest loads are all of the first pack, which 64 readers begin at one instant. That pack is four files of 4 MB, and the
+test reads nothing ahead across files. So the time to fill the chain of readers is a third of the whole, and a save that lands on any reader holds up all behind it.
+
+We replaced the chain by trees, as in SplitStream. A segment was cut into four lanes. Each reader passed on one lane to five others, which makes 64 readers five levels deep
+instead of about twenty.
+
+| The slowest of 384 loads | |
+|---|---|
+| The chain (kept) | 2.54 |
+| Lanes, strictly | 2.66 |
+| Lanes, with a busy source gone round | 2.48 |
+| The same with eight lanes | 2.53 |
+| The same with four lanes and chunks of 32 KiB | 2.18 |
+| Each reader fetches first the lane that it passes on | 2.22 to 2.36 |
+| The same, with twice the window, and holders that never decline | 2.01 to 2.15 |
+
+Our wrong guess was that depth is the whole problem. If readers may draw only on earlier readers, a shallow tree needs its inner nodes to send more than one copy. With a holder's
+duties on top, the busiest reader sent 1.6 copies, and the crowd moved at its pace. That price is paid for every byte, while the chain's depth is paid once, so for packs of 2 GB
+the trees would be worse. They also slowed the median load from 1.42 to about 1.55, since a reader that is bound to its lanes cannot steer. The prototype was not kept.
+
+The limit is also close to the floor. An unlucky reader in that test receives 16 MB of saves during its load of 16 MB, which is 2.0 by itself.
+
+## Other settings that we tried
+The simulated peak on 24 nodes, at 200 Mbit/s and 2 ms. None was kept.
+
+| | Pack median, p99 | Save p99 |
+|---|---|---|
+| As it is | 1.32, 1.57 | 1.21 |
+| The window never shrinks amid saves | 1.23, 1.50 | 1.24 |
+| Twice the window | 1.24, 1.48 | 1.24 |
+| The window may grow to twice its size | 1.33, 1.60 | 1.21 |
+| Rosters are signed much earlier | 1.36, 1.56 | 1.19 |
+| No reader gives a fifth share | 1.31, 1.54 | 1.21 |
