@@ -1,0 +1,36 @@
+# The studio's own peak, on separate machines
+
+**Outcome: 20 to 22 GB/s through a death, with no error. One call took 6 s, and its cause is not known.** The figures are in [benchmarks.md](../docs/benchmarks.md#the-studio-600-nodes-on-200-machines).
+
+## The problem
+The main job had never run in its own shape. On one host, 600 nodes measure only the host. The benchmark could already run in parts on separate machines, but it had three gaps:
+
+| Gap | Now |
+|---|---|
+| A machine that lost power took the record of its confirmed saves with it, so exactly those saves went unchecked. | A victim keeps a ledger on its local disk, and reads those saves back once it is up again. |
+| One part read every writer's scenes back, which at real sizes is 30 GB through one link. | Each writer's scenes are read back by another part, after everybody has finished. |
+| Nothing put the hot pack's manager on the machine that dies. | The victim makes that pack's directory. In one run of three the shard had moved by the start. |
+
+## How to run it
+The same command goes to every machine. We rehearsed on twelve, which found no fault.
+
+```
+studio="scripts/studio --machine $I --machines 200 --dir /srv/studio --data /var/lib/studio"
+$studio up --founder FIRST --key-file KEY --cache 1GiB
+$studio leader                                                    # on any one machine; its machine is the victim, V
+$studio --victim V --run one peak -- --scale 1 --pack-budget 12GB # then cut V off, and cut its power
+$studio up ... && $studio --victim V --run one check              # on V
+```
+
+## What the runs showed
+- All 600 nodes were up, and the cluster was healthy, within half a minute of being started.
+- No healthy node lost its lease or was quarantined, with the processors 87 to 90% busy.
+- In run 1 throughput fell from 21 to 13 GB/s for about three seconds near the death.
+- A render loaded its first 2 GB in about a minute, so most renders never came to a second pack. Two renders, an artist and three nodes share two cores.
+- The slowest saves are those in small calls. In run 1 their p99 was 1.9 to 2.6 s, against 0.6 s in calls of 1 MiB.
+- **In run 2 an `open` took 6.01 s, and a save 6.8 s.** The `open` began over half a minute after the death. Six seconds is the time for which a client waits for a manager's
+  answer, so we suspect a request or an answer that was lost with no sign. The logs show nothing. Six machines' kernels complained of too many orphaned sockets.
+
+## What they do not show
+The parts' raw records were lost when the machines were given up, along with most figures of runs 2 and 3. `docs/results/studio.jsonl` has what had been printed, and each machine's load.
+The runs also came before the work on small writes and on processor time. They have to be repeated.
