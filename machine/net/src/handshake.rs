@@ -15,6 +15,7 @@ use std::time::Duration;
 use snow::{Builder, HandshakeState};
 
 use crate::Boot;
+use crate::key_exchange::Primitives;
 use crate::keys::{Key, Keys};
 use crate::record::Cipher;
 
@@ -60,7 +61,9 @@ fn after_preamble(message: &[u8]) -> Result<&[u8], HandshakeError> {
 fn noise(key: &Key, dialling: bool) -> HandshakeState {
     let preamble = preamble();
     let build = || {
-        let builder = Builder::new(PATTERN.parse()?).prologue(&preamble)?.psk(0, key)?;
+        let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(Primitives))
+            .prologue(&preamble)?
+            .psk(0, key)?;
         if dialling { builder.build_initiator() } else { builder.build_responder() }
     };
     build().expect("the pattern is one that this build supports")
@@ -115,4 +118,23 @@ pub fn greet(peer: SocketAddr, keys: &Keys, limit: Duration) -> Result<(), Hands
     let mut answer = [0; ANSWER_BYTES];
     stream.read_exact(&mut answer)?;
     opened.finish(&answer).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_key_exchange_agrees_with_the_noise_librarys_own() {
+        let keys: Keys = Keys::generate().parse().unwrap();
+        let preamble = preamble();
+        let reference = Builder::new(PATTERN.parse().unwrap()).prologue(&preamble).unwrap();
+        let mut reference = reference.psk(0, keys.spoken()).unwrap().build_responder().unwrap();
+        let (mut ours, mut message) = (noise(keys.spoken(), true), [0; NOISE_BYTES]);
+        ours.write_message(&[], &mut message).unwrap();
+        reference.read_message(&message, &mut []).unwrap();
+        reference.write_message(&[], &mut message).unwrap();
+        ours.read_message(&message, &mut []).unwrap();
+        assert_eq!(ours.dangerously_get_raw_split(), reference.dangerously_get_raw_split());
+    }
 }

@@ -6,7 +6,7 @@
 //!
 //! | File | Mechanism |
 //! |---|---|
-//! | `keys`, `handshake`, `record` | proving the cluster key, and sealing what follows |
+//! | `keys`, `key_exchange`, `handshake`, `record` | proving the cluster key, and sealing what follows |
 //! | `gate` | accepting connections from strangers at a bounded cost |
 //! | `outbound`, `sender`, `shares`, `pacer` | dialling, and choosing whose bytes leave next |
 //! | `inbound`, `receiver` | putting messages together again |
@@ -20,6 +20,7 @@ mod datagram;
 mod gate;
 mod handshake;
 mod inbound;
+mod key_exchange;
 mod keys;
 mod outbound;
 mod pacer;
