@@ -210,6 +210,7 @@ impl Replica {
         if is_current && body.is_from_leader() {
             self.horizon = self.horizon.max(horizon);
             self.election.hear_leader(self.now());
+            self.keep_declining_while_lagging(from);
         }
         if term == self.raft.term && body.is_to_leader() {
             self.hear_follower(from, willing);

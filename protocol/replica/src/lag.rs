@@ -63,8 +63,13 @@ impl Lags {
 
     /// `None` is a follower that has not been heard from lately, whose lag may be that of an idle hour.
     pub fn is_outpaced_by_most(&self, followers: impl ExactSizeIterator<Item = Option<NodeId>>) -> bool {
-        let (own, count, peers) = (self.own(), followers.len(), self.peers.borrow());
-        let outpaces = |peer: &NodeId| peers.get(peer).is_some_and(|&lag| lag < own / LAG_RATIO_TOLERATED);
-        own > LAG_TOLERATED && followers.flatten().filter(outpaces).count() * 2 > count
+        let count = followers.len();
+        followers.flatten().filter(|&peer| self.is_outpaced_by(peer)).count() * 2 > count
+    }
+
+    pub fn is_outpaced_by(&self, peer: NodeId) -> bool {
+        let own = self.own();
+        own > LAG_TOLERATED
+            && self.peers.borrow().get(&peer).is_some_and(|&lag| lag < own / LAG_RATIO_TOLERATED)
     }
 }

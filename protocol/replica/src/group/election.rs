@@ -48,6 +48,8 @@ const LEADER_QUIET_MAX: Duration = Duration::from_millis(700);
 const HELLO_GAP: Duration = Duration::from_secs(2);
 
 const UNWILLING_AFTER_ABDICATING: Duration = Duration::from_secs(30);
+/// Longer than the pause between two loads of a busy render node.
+const UNWILLING_AFTER_LAGGING: Duration = Duration::from_secs(10);
 /// After losing its majority, or failing to take over.
 const UNWILLING_AFTER_FAILING: Duration = Duration::from_secs(5);
 const TAKE_OVER_TIME: Duration = Duration::from_secs(1);
@@ -112,6 +114,16 @@ impl Replica {
             && now >= self.election.unwilling_until
             && self.election.take_over_by.is_none_or(|deadline| now < deadline)
             && (is_leading_idly || !self.node.is_disk_slow(now))
+    }
+
+    /// A replica that has abdicated goes on declining for as long as it lags behind its `leader`. Otherwise the group
+    /// would go back and forth all through a peak, and a move that meets a death has to wait for the dead node's lease.
+    pub(super) fn keep_declining_while_lagging(&mut self, leader: ReplicaId) {
+        if self.has_declined() && self.node.lags.is_outpaced_by(leader.node) {
+            let until = self.election.abdicated_until.max(self.now() + UNWILLING_AFTER_LAGGING);
+            self.election.abdicated_until = until;
+            self.election.decline(until);
+        }
     }
 
     pub fn has_declined(&self) -> bool {
