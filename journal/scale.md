@@ -120,7 +120,7 @@ Nor did three at `7b4b8770`, where every reader has a guard; they are the second
 | 2.9, 2.7, 1.7, 2.3, 2.2, 2.1, 2.3 | 1.9, 1.8, 1.8, 1.7, 1.9, 1.9, 2.2 | 2.7 to 3.3 | 32 to 34 | 8 to 14 | 811 to 949 |
 | 2.7, 1.1, 2.0 | 2.1, 1.8, 1.8 | 2.8 to 3.2 | 34 to 35 | 10 to 12 | 688 to 902 |
 
-**One cause is still unknown.** Now and then a whole process hears nothing for about two seconds, though all its threads are hastened. It cost two nodes their leases in one
+**One cause was unknown** ([connection-cost.md](connection-cost.md) has a likely one). Now and then a whole process hears nothing for about two seconds, though all its threads are hastened. It cost two nodes their leases in one
 peak at `9907609d`. In the 22 peaks since, it has cost none. Six of those sampled the kernel's stacks of any node that was silent for 0.7 s, and none was. So nothing was done that would cure it.
 In that same peak `larkfs-lab check` also failed, and its verdict was not kept. That build still had the race that [kernel-copies.md](kernel-copies.md) describes, and the checker already looked for it,
 so that is the likely reason, or else the lost leases. It passed in the runs since whose verdict I saw, which are 21. [lost-verdict.md](lost-verdict.md) has the attempt to bring it back.
