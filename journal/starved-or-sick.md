@@ -37,7 +37,19 @@ With only the kernel's connections, the sixty nodes logged no finding at all, bu
 twice as long as the fastest ping took, and doubles while nothing is answered. Every other interval of the test is a number of rounds. On a quiet network nothing changes;
 on that core a node sent 5 pings a second.
 
-Those sixty nodes still do not finish forming. What is left is Raft's elections and their probes, which also travel as urgent datagrams, at twice the density of the 1,000-node run.
+## Nor must elections
+Those sixty nodes still did not finish forming, and at times thirty did not either. Their logs showed 40 elections a second. Elections and probes travel as urgent datagrams, and took
+four fifths of the core, so the threads for connections got 1% of it. Each new leader then heard no answer to its ordinary mail for 3 s, and stepped down. Once begun, that needed no other load.
+
+A node whose patience with a live peer runs out repeatedly now doubles it, up to 24 s, until it has been calm for 40 s (`replica/patience.rs`). The first two waits are 3 s as before, so one bad peer costs no
+more than it did. A leader also probes a follower that has answered probes only every sixth beat. Sending a stalled leader's mail by datagram was the alternative, but it would add to the urgent work that is the cause.
+
+| | Fixed patience | Doubling |
+|---|---|---|
+| Elections in 90 s, simulated, with one busy shard and every connection held up by 2.4 s each way | 22 | 3 |
+| Seconds to form 30 nodes on one core, which 60 spinning programs share for the first 15; 20; 20 s | 44; 37; 12 | 20; 26; 20 |
+
+The second row is from a development build on a host that was busy with other work, and is rough. In the run of 12 s the storm never began. Sixty nodes on one core were not tried again.
 
 ## Nor must the reaction
 A node that finds its link sick hands over its leaderships and takes no new lease, without waiting for the council. Stalled connections can no longer be an effect of load,

@@ -16,6 +16,7 @@ use larkfs_host::{Host, Signal};
 
 use crate::group::{Progress, Replica};
 use crate::lag::Lags;
+use crate::patience::Patience;
 use crate::room::Rooms;
 use crate::snapshot::{Outcome, Snapshots};
 use crate::storage::{Step, Store};
@@ -98,6 +99,7 @@ pub struct Node {
     pub wanted: RefCell<BTreeMap<RaftGroup, Rc<[ReplicaId]>>>,
     pub snapshots: Snapshots,
     pub lags: Lags,
+    pub patience: Patience,
     pub rooms: Rooms,
     pub room_gauge: RefCell<Option<Box<RoomGauge>>>,
     pub room_reserver: RefCell<Option<Box<RoomReserver>>>,
@@ -148,6 +150,7 @@ impl Node {
             log_bytes: Cell::new(0),
             handing_over: Cell::new(false),
             is_sick: Cell::new(false),
+            patience: Patience::default(),
             liveness: RefCell::default(),
             written_off: RefCell::default(),
             on_apply: RefCell::default(),

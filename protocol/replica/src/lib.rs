@@ -24,6 +24,7 @@ mod group;
 mod lag;
 mod leader;
 mod members;
+mod patience;
 mod replicas;
 mod room;
 mod snapshot;

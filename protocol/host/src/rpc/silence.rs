@@ -126,6 +126,11 @@ impl Rpc {
         self.0.silences.is_silent(address)
     }
 
+    /// Whether `node` has yet to answer its last probe.
+    pub fn is_in_doubt(&self, node: NodeId) -> bool {
+        self.locate(Peer::Node(node)).is_none_or(|(_, address)| self.0.silences.is_in_doubt(address))
+    }
+
     /// Notified when a probe is sent or received: this node has had to wait for another, or another for this one.
     pub fn probed(&self) -> &Signal {
         &self.0.silences.probed

@@ -12,13 +12,14 @@ use std::time::Duration;
 use futures::future::select;
 use larkfs_base::{Instant, ReplicaId};
 use larkfs_host::Task;
-use larkfs_host::rpc::Rpc;
+use larkfs_host::rpc::{CallError, Rpc};
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
 use crate::RaftGroup;
 use crate::driver::Input;
+use crate::patience::Patience;
 use crate::wire::{AreYouLeading, Body, Letter};
 
 /// Between one voter's standing and the next's.
@@ -39,8 +40,6 @@ const BALLOT_SYNCS: u32 = 6;
 const BALLOT_SYNCS_TIME_MAX: Duration = Duration::from_secs(4);
 
 const CHECK_GAP: Duration = Duration::from_millis(100);
-/// For a leader that answers probes. It is most likely busy with a crowd, which would only follow its successor.
-const CHECK_TIME_MAX: Duration = Duration::from_secs(3);
 const CHECK_BY_DATAGRAM_GAP: Duration = Duration::from_millis(150);
 const SHARE_DOUBT_AFTER: Duration = Duration::from_millis(30);
 /// A follower with unsettled entries expects to hear from its leader within this.
@@ -302,7 +301,8 @@ impl Replica {
             let (node, group) = (self.node.clone(), self.group);
             doubt.share_at = Some(now + SHARE_DOUBT_AFTER);
             doubt.check = Some(self.node.host().spawn_scoped(async move {
-                let healthy = is_leading(&node.rpc, AreYouLeading { group, leader, term }).await;
+                let healthy =
+                    is_leading(&node.rpc, &node.patience, AreYouLeading { group, leader, term }).await;
                 node.agenda.push(group, Input::Checked { term, healthy });
             }));
         }
@@ -357,9 +357,15 @@ impl Replica {
 
 /// A leader must say yes over a connection, as its clients need one. But one that has resigned because its
 /// connections stall can say so only by datagram.
-async fn is_leading(rpc: &Rpc, question: AreYouLeading) -> bool {
+async fn is_leading(rpc: &Rpc, patience: &Patience, question: AreYouLeading) -> bool {
     let leader = question.leader.node;
-    let by_connection = async { rpc.call(leader, &question, CHECK_TIME_MAX).await == Ok(true) };
+    let by_connection = async {
+        let answer = rpc.call(leader, &question, patience.time(rpc.host().now())).await;
+        if answer == Err(CallError::TimedOut) {
+            patience.note_run_out(rpc.host().now());
+        }
+        answer == Ok(true)
+    };
     let denied_by_datagram = async {
         loop {
             rpc.host().sleep(CHECK_BY_DATAGRAM_GAP + rpc.reply_time() * 2).await;

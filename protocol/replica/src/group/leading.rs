@@ -24,8 +24,10 @@ pub const BEAT: Duration = Duration::from_millis(100);
 const SILENT_BEATS: u32 = 12;
 /// From here on, it is also probed.
 const DOUBTED_BEATS: u32 = 5;
-/// Followers that answer probes are waited for longer: a crowd of clients can hold up the leader's mail.
+/// One that has missed this many is too far behind to be waited for.
 const SLOW_BEATS: u32 = 30;
+/// One that has answered those probes is waited for as long as the node has patience, and probed this much less often.
+const BEATS_PER_LATE_PROBE: u32 = 6;
 /// A follower that lacks an entry for this long after its commit no longer counts as a copy.
 const BEHIND_TIME_MAX: Duration = Duration::from_secs(3);
 const IN_USE_AFTER_PROPOSAL: Duration = Duration::from_secs(5);
@@ -294,9 +296,13 @@ impl Replica {
         else {
             return false;
         };
-        let is_lost = |voter: ReplicaId, beats| {
-            let is_silent = beats >= DOUBTED_BEATS && self.node.rpc.sound_out(voter.node);
-            beats >= if is_silent { SILENT_BEATS } else { SLOW_BEATS }
+        let (rpc, patience) = (&self.node.rpc, self.node.patience.time(self.now()));
+        let is_lost = |voter: ReplicaId, beats: u32| {
+            let is_probe_due = beats < SILENT_BEATS
+                || beats.is_multiple_of(BEATS_PER_LATE_PROBE)
+                || rpc.is_in_doubt(voter.node);
+            let is_silent = beats >= DOUBTED_BEATS && is_probe_due && rpc.sound_out(voter.node);
+            if is_silent { beats >= SILENT_BEATS } else { BEAT * beats >= patience }
         };
         let unanswered = |voter| leading.followers.get(&voter).and_then(|follower| follower.unanswered);
         let is_there = |voter| unanswered(voter).is_none_or(|beats| !is_lost(voter, beats));
@@ -306,6 +312,9 @@ impl Replica {
     fn beat(&mut self, is_steering: bool, now: Instant) {
         if self.has_lost_majority() {
             tracing::debug!(group = %self.group, "stepping down: no majority answers");
+            if !self.has_answered_majority(2 * SILENT_BEATS) {
+                self.node.patience.note_run_out(now);
+            }
             return self.step_down();
         }
         let (commit, last) = (self.raft.raft_log.committed, self.last().index);
