@@ -134,9 +134,9 @@ had become weaker. The weaker and doubtful rows are about new tests or about doc
 
 - **Undone or tightened as the reviewer asked:** the wider allowance for a directory's times, the eight seeds, the shortened `make test-stalls`, and the excuse for a sick disk.
   The documents now state the four things that they left out.
-- **The lag of a directory's times is therefore an open failure.** Only the manager knows that it owes the holders a recall, so if it stops within half a second of a change, they learn of
-  that change only from its successor. The differential test has met this twice, in some fourteen million calls.
-- **Not yet tightened:** the times after a writable mapping or concurrent writes, the retries of `getcwd`, the errors in a removed directory, and reading back after an accepted loss.
+- **The lag of a directory's times was therefore an open failure,** which the differential test met twice in some fourteen million calls. It was cured in a48e862, and
+  `a_directorys_size_lags_by_less_than_a_second_whatever_fails_after_a_change` holds that ([directory-times.md](directory-times.md)).
+- **Tightened later:** the times after a writable mapping or concurrent writes, the retries of `getcwd` and the errors in a removed directory (77120ba), and reading back after an accepted loss (89e5c2f).
 
 ### A fifth audit
 Another reviewer who wrote none of the changes read those from 5c875ce to 4cdb10d, and ran nothing. Changes that only add cases are not listed.
@@ -151,14 +151,46 @@ Another reviewer who wrote none of the changes read those from 5c875ce to 4cdb10
 | The test of a leader that is short of room | Its receiver is slower, and was then made fast before the end. | It is stricter on room, and was slightly weaker on completion. The receiver now stays as slow as it was at first, as the reviewer asked. |
 | The unit test of frames, and the wording of `docs/promises.md` | The first follows a renamed constant. The second lists the errors and the long saves. | The test is as strict. The wording is narrower, and true. |
 
-The reviewer asked for these too, and **they are not done yet**:
-- The rules for pages and for locks on ranges still treat a sick disk as an absence. So do the drill `stalled-disk` and the simulator's `SlowDisk`. No unit test shows that a lock lost on a sick disk is blamed.
-- `RemovedInode` should excuse only a path that begins with `..`, count its second from the parent's removal, and leave no calls out.
-- The differential test should again be required to catch `kernel-keeps-rights`.
-- After room has been made, the simulator should require that both concerns about room are gone.
+The reviewer asked for these too. All have since been done, and the sixth audit judges them.
+- The rules for pages and for locks on ranges, the drill `stalled-disk` and the simulator's `SlowDisk` should not treat a sick disk as an absence, and a unit test should show that (8914339).
+- `RemovedInode` should excuse only a path that begins with `..`, count its second from the parent's removal, and leave no calls out (77120ba).
+- The differential test should again be required to catch `kernel-keeps-rights` (9c0e238).
+- After room has been made, the simulator should require that both concerns about room are gone (7e184a0).
+
+### A sixth audit
+Another reviewer who wrote none of the changes read those after d837b68, commit by commit, and ran nothing. Tests that are wholly new are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The drills' wait for "ok" under `--may-fill` | Since 0aec216 they delete a fifth of the kept files while they wait, but only if all data is safe, "full" is the only concern, and named files take nine tenths of the size in `df`. | A failing drill was changed, and it was wrong: its files needed 443 MiB of disks that offered 418. The replacement is as strict about repair, which must still finish unaided. |
+| The same | Commit 4a67b23 lowered that share to eight tenths, after the drill had failed twice at 87%. | **It is weaker.** A limit was moved to fit a failure. The drill then failed at 77%, from a real leak (ea0bc0a), which may explain the first two failures as well. |
+| The difference `RemovedParent` | Since 77120ba, `ESTALE` passes only if the path begins by climbing into a directory that was removed over a second ago. If the call changed something on the oracle, the seed ends there. | The excuse is narrower. **The ending is weaker:** the seed counts as passed without its remaining calls or its last audit, and nothing reports that. |
+| The differences `UnsavedStores` and `UnsavedWrites` | Times are compared again once the stores are saved. They may be no earlier than the last store or the earliest concurrent write, and must be exact once a program sets them. | They are stricter. After a store, a later `write` that failed to change the modification time would still pass. |
+| The difference `WorkingDirectoryAfterPause` | Only a path whose every step was right at some time since the pause, or the documented placeholder, is asked for again. | It is stricter. |
+| The difference `ErrorInRemovedDirectory` | It is listed, counted and documented, and each error must apply to the call. | It is stricter. It also reaches a removed directory by any path, and POSIX allows either error there. |
+| The end of each differential run, and the planted bug `kernel-keeps-rights` | Since 9c0e238 each run ends by changing modes that a kernel is caching, and the test must catch that bug again. | It is stricter. The earlier calls of each seed are unchanged. |
+| `nor_with_four_times_as_many_nodes` | It was deleted in 5247465 while it was failing. Commit 7d0197f put it back with the same body, but ignored. | **It is weaker than the test that was deleted,** since no make target runs it. It still fails, at 2.54 times wire time against 2.0, and [packs.md](packs.md) says so. |
+| `pings_that_are_late_are_not_lost` | In c052fc9 its 20 silent rounds became 4, to follow a constant. | **It is weaker.** Too few rounds are left for any verdict on loss, so code that counted silent rounds as lost would pass. |
+| `when_many_nodes_fail_their_tests_at_once_none_is_kept_from_its_duties` | Since 645f873 its links drop large packets, where its connections used to be held up. The seed, the time and the assertions are the same. | It is as strict. The old fault made nodes fail their test only through a bug. A new test has that fault, with another seed, and demands that no node fails its test at all. |
+| The simulated network | The connections that test a link are not held up by starved threads or stragglers. | That is true to a kernel. But it makes the simulated tests of a starved node, and of seed 3116105, pass by construction, so the evidence has to come from real processes. |
+| `needs_the_node` in `torn.py` | Since 19bd9cd it waits until every thread of the node has stopped. It had failed once. | It is as strict, except that a stop which takes over 50 ms outlasts the timeout that the test looks for. The failure was not reproduced, so its cause is an inference. |
+| `a_manager_that_waits_for_cold_metadata_keeps_its_lease_and_its_shard` | It runs seeds 2 to 4, where it ran seed 2. | It is stricter. It had failed, and the system was fixed. |
+| A sick disk, in the checker, the drills and the simulator | Since 8914339 it excuses no short copy and no lost lock, and a slow or stalled disk counts as sick. | It is stricter. |
+| The simulator's last stages | They require plain "ok" once room has been made (7e184a0), and read the surviving files back after a loss is accepted (89e5c2f). | They are stricter. The heavy user's files are deleted only after they have been checked. |
+| The simulator's heavy user | Since 6f405ab it closes its image when a call fails. | It is as strict. A seed had failed under the new rule because the test itself kept a deleted file open. |
+| The checker's workload | One file in eight has its time set before it is closed. | It is stricter, and draws no new random number. |
+| The two tests of a failover on slow disks, and several test rigs | They share their set-up, or follow new fields. | They are as strict. The seeds and the limit are the same. |
+| The tiny bounds | A bound of 60 grants became one of 20 tokens, since the code now counts tokens. | It is as strict. |
+| The planted bugs | Four were refitted to moved code with the same bugs, and three are new. | They are as strict. Applying does not show that each is still caught. |
+
+**Still owed:**
+- The share under `--may-fill` should be nine tenths again, and the drill on disks of 48 MiB should be run with it.
+- A differential seed should not end early and count as passed.
+- `nor_with_four_times_as_many_nodes` should pass. Until then a test that runs should keep its figures from getting worse.
+- `pings_that_are_late_are_not_lost` needs more answered rounds before its silent ones.
 
 ## Can they fail?
-`lab/sim/planted/run --mounts` plants 22 bugs, one at a time. These figures are from 344a5a1. The simulator stops at about ten failures,
+`lab/sim/planted/run --mounts` plants bugs, one at a time. These figures are from 344a5a1, which had 22 of them. The simulator stops at about ten failures,
 and uses only the options that each patch names; the first failing seed must pass without the bug.
 
 | Bug | Simulator: runs that failed | First complaint | On real mounts |
@@ -346,16 +378,30 @@ Both used a mix of options: the default, three nodes, stragglers, lone faults, s
 | Code | Seeds | Failed | What they were |
 |---|---|---|---|
 | e04d7a7 | 25,600 | 64 | About forty lost data when three machines got their real disks back. Others: a node halted when its scrub raced with a compaction, two healed nodes lost their leases, and two panics on mangled answers. All those were cured. The rest were on full disks. |
-| d1b445b | 15,520 | 13 | None gave a wrong answer. They are listed below, and are open. |
+| d1b445b | 15,520 | 13 | None gave a wrong answer. They are listed below. |
 
-- Six of 480 seeds with `--cramped --lone-fault 8`, and one with a hung disk, failed; the five that were looked at had a save of 5.2 to 6.1 s (3201187, 3201470, 3202280).
-- `--sick --seed 3401013`: the scrub does not read the store's table of cells. A bad sector there stayed unseen until a blackout with two others down, and reads then waited.
-- `--seed 4000061` and `--sick --seed 3401127`: after a loss was accepted, status went on counting a fragment or two as being rebuilt. Not traced.
-- `--seed 4104047`, and by its symptom `--nodes 3 --stragglers 3000 --seed 3112127`: two seats came back with empty disks, and a third then found its metadata damaged. Nothing can yet found a council again.
-- `--nodes 3 --stragglers 3000 --seed 3116105`: a node that no fault had struck lost a lock. Not traced; held-up connections can look like a sick link.
+| Seeds at d1b445b | What failed | Since then |
+|---|---|---|
+| Six of 480 with `--cramped --lone-fault 8`, such as 3201470 | The five that were looked at had a save of 5.2 to 6.1 s. | Cured in ba482ca, and held by `one_fault_on_nearly_full_disks_stalls_no_save_for_over_five_seconds`. The longest call in 300 seeds took 4.96 s, so there is little to spare ([overfull-disks.md](overfull-disks.md)). |
+| One with a hung disk among full ones | A call took over 5 s. | **It is open.** `--sick --lone-fault 14 --seed 165` took 5.25 s before ba482ca, and has not been run since. |
+| `--sick --seed 3401013` | The scrub did not read the store's table of cells, so a bad sector there stayed unseen until a blackout. | Cured in 92a6b5e, and held by `the_scrub_mends_the_tables_that_only_a_start_would_read`. |
+| `--seed 4000061` and `--sick --seed 3401127` | After a loss was accepted, status went on counting a fragment or two as being rebuilt. | Cured in 92a6b5e, and held by `a_copy_that_can_never_be_handed_in_does_not_count_as_being_rebuilt`. |
+| `--seed 4104047`, and by its symptom `--nodes 3 --stragglers 3000 --seed 3112127` | Two seats came back with empty disks, and a third then found its metadata damaged. | **It is open.** Nothing can yet found a council again, so the nodes wait. |
+| `--nodes 3 --stragglers 3000 --seed 3116105` | A node whose connections were held up took its link for sick, and lost a lock. | Cured in c052fc9, and held by `connections_that_are_held_up_cost_no_healthy_node_its_locks` ([starved-or-sick.md](starved-or-sick.md)). |
+
+A later sweep, at 89e5c2f, gave no wrong answer either. These seeds failed:
+
+| Seeds at 89e5c2f | What failed | Since then |
+|---|---|---|
+| `--heavy`, 5091098 and 5095020 | Three of the council's five disks were lost, as in 4104047. | **It is open.** |
+| `--heavy`, 5095013 and 5115017 | The cluster never became healthy, because shards had no room. | Both pass after 99c97f9, but their histories have changed. **The class is open** where metadata alone fills nearly every disk: `--cramped --heavy --seed 3600220`, one seed in 40. |
+| `--heavy`, 5035088 | A call never returned, while snapshots were refused for lack of room. | It passes after 99c97f9, whose test is `fragments_make_way_for_a_replica_that_has_no_room_to_catch_up`. |
+| `--lone-fault 8`, 5053061 | A call took 5.9 s. | It passes after ba482ca, with another history. |
 
 The differential test ran at d1b445b on sixteen machines, with 25,000 calls a seed. 465 seeds passed, with 11.8 million calls, 2,853 pauses and gaps of up to 94 s. **Four failed**
 ([differential.md](differential.md)), and 43 had not ended when the run was stopped after seven minutes.
+At 89e5c2f, under the narrower allowances, it made 10.8 million calls and found **two more wrong answers**. They were cured in 61acea5 and c927b8d, each with a scenario.
+No run of ten million calls has yet been free of failures.
 
 ### An independent check, at 4b5a929 and 7da96cd
 Somebody who wrote none of the code listed the promises, recorded clients under faults, and judged the records, on development builds and a very busy host.
@@ -366,12 +412,12 @@ At a peak with a kill, the slowest save took 2.9 s. There were **six violations*
 
 | | What was seen | Since then |
 |---|---|---|
-| 1 | Mappings on a paused node showed data up to seven saves old, in 163 looks, while its guard was out of threads. | Files without a waiting fill are now inflated at once. Those with one can still be stale, so it is only partly cured. |
-| 2 | After two pauses a second apart, every read of one growing file hung on that node for over a minute. | Its cause was found and cured, but a rarer form may remain ([sizes-and-pages.md](sizes-and-pages.md)). |
-| 3 | A node with 5,000 mapped files never recovered from one pause. | It recovers in 1.2 s ([sizes-and-pages.md](sizes-and-pages.md)). |
-| 4 | An append after a pause left the position near 2^63, and truncating there saved that size for the whole cluster. | Such a truncation is refused. The position is still wrong. |
-| 5 | One look through pages failed with `EINTR` on a healthy node. | It is open. |
-| 6 | Among three nodes, status did not name a node in a crash loop within 180 s. | It is open. |
+| 1 | Mappings on a paused node showed data up to seven saves old, in 163 looks, while its guard was out of threads. | Cured in 198b152 for a node that runs as root, and held by `pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale` ([guard-handles.md](guard-handles.md)). |
+| 2 | After two pauses a second apart, every read of one growing file hung on that node for over a minute. | Cured in f64ed4d, and held by three scenarios in `lapses.py`. A rarer form gave zeroes, and can now give `EINTR` or `SIGBUS`, which is a known bug ([overtaken-trims.md](overtaken-trims.md)). |
+| 3 | A node with 5,000 mapped files never recovered from one pause. | Cured in a7e36f4, and held by `many_files.py`. It recovers in 1.2 s ([sizes-and-pages.md](sizes-and-pages.md)). |
+| 4 | An append after a pause left the position near 2^63, and truncating there saved that size for the whole cluster. | Cured in 198b152, and held by `appends_keep_their_positions_through_a_lapse`. If a waiting appender is killed, the others may still see that position once; such a truncation is refused. |
+| 5 | One look through pages failed with `EINTR` on a healthy node. | Partly cured. Commit cdef78c removed three causes, and `resizes.py` holds two. The one that fits this record was reasoned and could not be provoked. A race with an append remains a known bug ([resize-races.md](resize-races.md)). |
+| 6 | Among three nodes, status did not name a node in a crash loop within 180 s. | Cured in 022e606, and held in the simulator by `a_crash_loop_is_quarantined_however_often_the_others_crashed_before_it`. |
 
 The check did not cover the package, the bound on a node's turns, `accept-loss`, the limits of 5 s and 500 ms, or a real loss of power. It has to be repeated after these cures.
 
