@@ -1,0 +1,94 @@
+# The journal
+
+Each entry records a design decision: the problem, the options with their numbers, the choice, and our wrong guesses. An entry describes the code as it was when the entry was written.
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is, and [docs/glossary.md](../docs/glossary.md) explains the terms.
+
+## Foundations
+- [execution-model.md](execution-model.md): The protocol runs as async tasks under one lock, with no thread or clock of its own, so the simulator runs the code that ships.
+- [transport.md](transport.md): Connections go one way and are sealed after a Noise handshake. Saves go first on a link because the sender asks the kernel how much is queued.
+- [bounded-work.md](bounded-work.md): One `close` could freeze several nodes. Large changes are now published at once and merged in steps, and the simulator charges for work.
+- [client-parts.md](client-parts.md): The client was split into nine parts with private state, and 200 seeds showed that its behaviour had not changed.
+- [pinned-formats.md](pinned-formats.md): A test records the wire and disk formats from the source, so that neither can change unnoticed.
+
+## Replication, leases and failover
+- [raft-storage.md](raft-storage.md): All of a node's Raft groups share two log files and one checkpoint. A damaged replica is erased and copied again, never patched.
+- [elections.md](elections.md): Raft groups send no heartbeats. Leases and complaints start elections, so an idle group costs nothing.
+- [busy-snapshots.md](busy-snapshots.md): A replica of a large, busy shard never caught up. The snapshot is now renewed while it is being copied.
+- [old-disks.md](old-disks.md): A disk that comes back old catches up before it votes. One narrow case cannot be told from a power cut, and remains.
+- [leases.md](leases.md): A lease ends in two committed steps, once a majority's grants have run out. Renewals never wait for a connection.
+- [expired-leases.md](expired-leases.md): A recall stops waiting as soon as a lease has expired, which takes one commit out of a failover on slow disks.
+- [resumed-leases.md](resumed-leases.md): After a pause, a node confirms its lease before a new lock relies on it.
+- [failover.md](failover.md): A death costs about 2 s for the calls that need the dead node, and little for others. The entry also lists the bugs that these measurements found.
+- [failover-under-load.md](failover-under-load.md): Slow failovers on a full host came from the scheduler and not from the disk. Threads that sync now run first, and elections use datagrams.
+
+## Sick, absent and lost machines
+- [sick-machines.md](sick-machines.md): Each node tests its own link and disk. One that fails is quarantined, and is then treated as dead.
+- [quiet-host-stalls.md](quiet-host-stalls.md): Real processes were held to the limit of 5 s, with one miss. At 1,000 nodes the first test of links quarantined healthy nodes.
+- [starved-or-sick.md](starved-or-sick.md): Links are now tested by what the kernels acknowledge, so that a busy machine is not taken for a sick one.
+- [absent-machines.md](absent-machines.md): With many machines off, repair no longer reads what it cannot rebuild, and the council's seats are spread across a rolling reboot.
+- [lost-data.md](lost-data.md): Each shard's manager verifies its data and remembers any loss, until the disks return or an operator accepts the loss.
+- [stand-ins.md](stand-ins.md): More than two machines that come up empty together get no duties until their disks return or an operator says so.
+
+## Storing data
+- [segment-ownership.md](segment-ownership.md): A segment belongs to one shard, which knows exactly what is live in it. A group has twelve slots for ten fragments, so writers can go round a bad node.
+- [placement.md](placement.md): An explicit map, changed a step at a time, places data and metadata. Hashing was rejected.
+- [fragments.md](fragments.md): Fragments stay at 1 MiB, a save's first segment is short so that sending starts early, and small segments get narrower stripes.
+- [repair.md](repair.md): Each node rebuilds its own slots at an even pace. The price is that little is rebuilt while every link is full.
+- [store-index.md](store-index.md): A store of 2 TiB now starts in under a third of the memory. Its index still grows with its size.
+
+## Full disks
+- [cleaner.md](cleaner.md): The cleaner copied too much because of its pace and not its choice of victims. It now works harder smoothly as room runs out.
+- [room.md](room.md): The last of a disk's room is only lent, so that garbage can always be collected and repair can finish.
+- [capacity.md](capacity.md): Metadata counts towards a node's capacity, and a manager refuses changes for which a replica has no room.
+- [open-lists.md](open-lists.md): Managers know which files each node may have open, so a death no longer keeps every deleted file's space for ten minutes.
+- [overfull-disks.md](overfull-disks.md): Saves that wait for room now end within 5 s in the seeds that were run, and fragments make way for a snapshot. Metadata alone can still fill a cluster.
+
+## Metadata, tokens and locks
+- [planned-writes.md](planned-writes.md): A manager plans each change on the tip of its log and replicates plain writes, so nothing is locked.
+- [metadata.md](metadata.md): Creating a file became about twice as cheap, which was less than we aimed for. Ten million files were measured.
+- [cold-metadata.md](cold-metadata.md): A manager reads through a cache of rows that jobs fill, so it never waits for the disk under the node's lock.
+- [holes.md](holes.md): A large truncation is recorded at once and cleared in steps.
+- [busy-reads.md](busy-reads.md): A long read of a changing file never ended. The manager now sends corrections, and the read still sees one version.
+- [client-tokens.md](client-tokens.md): A client ignores a grant that its recall has overtaken, and makes the kernel forget before it gives a token back.
+- [client-writes.md](client-writes.md): Buffered writes are a list of edits, which keeps their order.
+- [token-table.md](token-table.md): A grant takes one bit, and changes of owner go only to the nodes that have seen the file, so neither cost grows much with the cluster.
+- [directory-times.md](directory-times.md): Readers time their own copies of a busy directory's attributes, so those lag by under a second through any fault.
+- [lost-locks.md](lost-locks.md): A lost lock stops every write that may rely on it, and two upgrades of one lock no longer wait for ever.
+
+## The mount and the kernel
+- [mount.md](mount.md): larkfs speaks FUSE itself, and a second process, the guard, takes back what the kernel has cached when the node cannot.
+- [mount-point.md](mount-point.md): The bare mount point is immutable, the boot waits for the mount, and programs can save during a shutdown.
+- [page-cache.md](page-cache.md): The first trial of reading through the page cache was 55 times as fast for small reads, but gave torn reads. Direct I/O was kept.
+- [kernel-copies.md](kernel-copies.md): The kernel discards attributes that anything overtakes, so the node holds an answer until the kernel's copy agrees with it.
+- [half-applied-answers.md](half-applied-answers.md): The kernel marks attributes valid before it stores them, so the node changes them only while no timeout is running.
+- [sizes-and-pages.md](sizes-and-pages.md): Copies on a cut-off node now wait instead of stopping short, and a page's padding never passes for contents.
+- [guard-handles.md](guard-handles.md): The guard holds files open, which lets it find their pages and keep appenders waiting while the node is stopped.
+- [overtaken-trims.md](overtaken-trims.md): Reads could hang or show zeroes after a pause. Both are cured, at the price of a rare `EINTR` or `SIGBUS`.
+- [resize-races.md](resize-races.md): A truncation waits while another node's kernel finishes a resize. An append that races with a truncation can still fail a mapping or a copy.
+- [moved-directories.md](moved-directories.md): The guard makes the kernel follow a directory that another machine has moved, so that `..` is right.
+- [owners-and-links.md](owners-and-links.md): Former owners are refused and link counts stay right. Locks on directories cannot be passed between machines.
+
+## Speed
+- [baseline.md](baseline.md): These are the figures of the first whole version, against which later ones are measured.
+- [realistic-peak.md](realistic-peak.md): The benchmark now makes the calls of real programs, which showed that small writes were the slowest saves.
+- [saves.md](saves.md): The entry traces where a save's time goes. Shorter queues at readers, a spare parity and the order of sending were kept.
+- [first-writer.md](first-writer.md): A directory is managed by the node that made it, which halves each round trip to its manager.
+- [small-calls.md](small-calls.md): Serving a program from its own core came nowhere near the target for small writes, and was not kept.
+- [small-files.md](small-files.md): Small files live in their inodes and come with a listing, so a cold walk asks about once for each directory.
+- [cache.md](cache.md): Readers pass hot blocks to one another by referrals and rosters. Hashed homes, and following one reader, were built and lost.
+- [cache-memory.md](cache-memory.md): Later peaks were slower than the first until serving a block to others stopped protecting it in the cache.
+- [packs.md](packs.md): Read-ahead now crosses files that are read in no order. A crowd on a short pack still misses its target, and trees did not help.
+
+## Scale
+- [growth.md](growth.md): Throughput is 93% of linear at 96 nodes on one host, and just misses 90% at 192.
+- [scale.md](scale.md): Overload fed on itself in five ways at 1,000 nodes on one host. The entry has their cures, and predictions for real hardware.
+- [studio.md](studio.md): 600 nodes on 200 machines moved 20 to 22 GB/s through a death, with no error. One call took 6 s.
+
+## Operating and testing
+- [operations.md](operations.md): Commands gather figures only when asked, `fsck` takes no tokens, and status was corrected wherever it misled.
+- [checking.md](checking.md): People who wrote none of the code audited the tests and checked the promises. The entry has their verdicts and the failures that are still open.
+- [differential.md](differential.md): The same random calls go to three mounts and a local directory. This found many wrong answers that no other test had.
+- [model.md](model.md): Leases and recalls are checked exhaustively in two models, and the simulator serves as the fuzzer.
+- [tiny-bounds.md](tiny-bounds.md): Running the simulator with its limits made tiny finds bugs that ordinary seeds cannot reach.
+- [lost-verdict.md](lost-verdict.md): One failure of the checker went unrecorded. It was very probably a race that has been cured, and every failing history is now kept.
+- [lab.md](lab.md): A router namespace gives 1,000 nodes capped links on one host, and the benchmark reports even if a mount hangs.
