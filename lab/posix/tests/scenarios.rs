@@ -23,6 +23,11 @@ fn bytes_are_shared_between_nodes() {
 }
 
 #[test]
+fn nobody_notices_that_small_writes_are_answered_early() {
+    run("streams");
+}
+
+#[test]
 fn rare_calls_work() {
     run("corners");
 }

@@ -13,12 +13,13 @@ mod owners;
 mod privileges;
 mod records;
 mod timely;
+mod write_behind;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -42,12 +43,17 @@ use crate::recent::Recent;
 use crate::tree::Tree;
 use crate::wire::abi::{InHeader, InterruptIn, ReadIn, feature, op};
 use crate::wire::{Device, Reply, Request, abi};
+use crate::write_behind::Windows;
 
 pub(crate) struct Server {
     pub grants: Rc<Grants>,
     pub pages: Rc<Pages>,
     pub copies: Rc<Copies>,
     pub tree: Rc<Tree>,
+    pub windows: Arc<Windows>,
+    /// One for each open window.
+    streams: RefCell<BTreeMap<Ino, write_behind::Stream>>,
+    this: Weak<Server>,
     lapses: Rc<Lapses>,
     guard: Rc<Guard>,
     moves: RefCell<Moves>,
@@ -83,7 +89,10 @@ impl Server {
         let copies =
             Rc::new(Copies::new(host, client, device.clone(), guard.clone(), grants.clone(), pages.clone()));
         host.spawn(copies.clone().renew_unopened_after_each_lapse(view.clone()));
-        Rc::new(Server {
+        Rc::new_cyclic(|this| Server {
+            this: this.clone(),
+            windows: Arc::default(),
+            streams: RefCell::default(),
             tree: Tree::new(view, client, device.clone(), guard.clone(), copies.is_privileged),
             lapses: Lapses::new(view, client, guard.clone(), copies.clone()),
             copies,
@@ -104,6 +113,7 @@ impl Server {
     }
 
     pub fn receive(self: &Rc<Self>, mut request: Request) {
+        self.close_window(request.ino());
         if begins_a_call(request.header.opcode) {
             self.grants.heard_from(request.header.pid);
             self.copies.heard_from(request.ino(), request.header.pid);

@@ -192,9 +192,12 @@ impl Copies {
 
     /// Writes wait here, or they could void the guard's answers for ever.
     pub async fn await_renewal(&self, ino: Ino) {
-        let is_asked =
-            || self.renewing.borrow().contains(&ino) || self.fills.borrow().iter().any(|it| it.ino == ino);
-        self.renewed.wait_until(|| !is_asked()).await;
+        self.renewed.wait_until(|| !self.is_being_renewed(ino)).await;
+    }
+
+    /// Whether the guard may be asking for the file's attributes.
+    pub fn is_being_renewed(&self, ino: Ino) -> bool {
+        self.renewing.borrow().contains(&ino) || self.fills.borrow().iter().any(|it| it.ino == ino)
     }
 
     /// Shows the answer to a `change` that `began` then. Returns `attr` with what the kernel must not lose.

@@ -32,9 +32,14 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub fn new(thread: u32, reply: &mut Reply) -> Delivery {
+        Delivery::watching(thread, reply.watch())
+    }
+
+    /// For a reply that another thread writes. `unwritten` comes from [`Reply::watch`].
+    pub fn watching(thread: u32, unwritten: Weak<()>) -> Delivery {
         Delivery {
             thread,
-            unwritten: reply.watch(),
+            unwritten,
             worked_before: Cell::new(None),
             blocked_since: Cell::new(None),
             taken_by: Cell::new(None),

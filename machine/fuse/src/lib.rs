@@ -26,6 +26,7 @@ mod readers;
 mod recent;
 mod tree;
 mod wire;
+mod write_behind;
 
 pub use bridge::Bridge;
 pub use guard::{guard, survey_pages};

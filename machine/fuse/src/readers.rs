@@ -16,8 +16,9 @@ use larkfs_runtime::Baton;
 use rustix::io::Errno;
 
 use crate::calls::Server;
-use crate::wire::Device;
 use crate::wire::abi::op;
+use crate::wire::{Device, Request};
+use crate::write_behind::Windows;
 
 const THREADS_MAX: usize = 4;
 /// About what a request costs when both threads sleep.
@@ -30,6 +31,7 @@ const REQUESTS_PER_TRIAL: u32 = 64;
 struct Readers {
     device: Arc<Device>,
     server: Baton<Rc<Server>>,
+    windows: Arc<Windows>,
     threads: AtomicUsize,
     on_unmounted: Mutex<Option<Box<dyn FnOnce() + Send>>>,
 }
@@ -40,7 +42,8 @@ pub(crate) fn start(
     on_unmounted: Box<dyn FnOnce() + Send>,
 ) -> io::Result<()> {
     let on_unmounted = Mutex::new(Some(on_unmounted));
-    Arc::new(Readers { device, server, threads: AtomicUsize::new(0), on_unmounted }).add_thread()
+    let windows = server.enter(|server, _| server.windows.clone());
+    Arc::new(Readers { device, server, windows, threads: AtomicUsize::new(0), on_unmounted }).add_thread()
 }
 
 impl Readers {
@@ -61,6 +64,20 @@ impl Readers {
             .any(|came| came)
     }
 
+    /// Returns whether the request was a write that has been queued and answered.
+    fn write_behind(&self, request: &Request) -> bool {
+        let (ino, is_write) = (request.ino(), request.header.opcode == op::WRITE);
+        let Some(accepted) = is_write.then(|| self.windows.accept(request)).flatten() else { return false };
+        if accepted.needs_note {
+            self.server.leave(move |server, _| server.take_queued_writes(ino));
+        }
+        self.device.reply(request.header.unique, Ok(accepted.reply));
+        if accepted.needs_turn {
+            self.server.post(|_, _| ());
+        }
+        true
+    }
+
     fn serve(self: Arc<Self>) {
         let (mut buffer, mut misses) = (Vec::new(), 0u32);
         let errno = loop {
@@ -73,6 +90,9 @@ impl Readers {
                 Ok(request) => request,
                 Err(errno) => break errno,
             };
+            if self.write_behind(&request) {
+                continue;
+            }
             let is_bulk = matches!(request.header.opcode, op::READ | op::WRITE);
             if is_bulk && self.threads.load(Ordering::Relaxed) < THREADS_MAX && self.device.has_request() {
                 let _fewer_will_do = self.add_thread();

@@ -232,6 +232,13 @@ impl<T> Baton<T> {
         self.0.core.turn_or_leave(move |host| baton.with_state(host, work));
     }
 
+    /// Leaves `work` for the start of the next turn, on whichever thread. The caller must see to it that one comes,
+    /// and must bound how much it leaves.
+    pub fn leave(&self, work: impl FnOnce(&T, &Host) + Send + 'static) {
+        let baton = self.clone();
+        self.0.core.notes().push(Box::new(move |host| baton.with_state(host, work)));
+    }
+
     fn with_state<R>(&self, host: &Host, work: impl FnOnce(&T, &Host) -> R) -> R {
         let state = self.0.state.lock().expect("a panic in the logic ends the node");
         work(&state.as_ref().expect("it is not being dropped").0, host)

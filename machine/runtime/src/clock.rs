@@ -4,7 +4,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 
-use larkfs_base::Instant;
+use larkfs_base::{Instant, Timestamp};
 use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
@@ -13,6 +13,12 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 pub fn now() -> Instant {
     let time = time::clock_gettime(ClockId::Boottime);
     Instant(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+}
+
+/// What [`Host::wall_clock`](larkfs_host::Host::wall_clock) says, for those without the baton.
+pub fn wall_clock() -> Timestamp {
+    let time = time::clock_gettime(ClockId::Realtime);
+    Timestamp { seconds: time.tv_sec, nanos: time.tv_nsec as u32 }
 }
 
 /// One thread waits for it, and any thread may set it without waking that one.

@@ -14,7 +14,7 @@ mod origin;
 mod rescue;
 
 pub use baton::{Baton, Nudge, defer};
-pub use clock::now;
+pub use clock::{now, wall_clock};
 pub use directory::{DataDirectory, DirectoryError};
 pub use machine::{HALT_EXIT_CODE, start};
 

@@ -10,7 +10,6 @@ use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Class, Host, Job, Lane, Machine, Parcel, TestConnection};
 use larkfs_net::{Event, Network, Threads, hasten_this_thread, is_this_thread_hastened};
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::lanes::{Lanes, SHARED_THREADS_MAX};
 use crate::rescue::Rescue;
@@ -75,8 +74,7 @@ impl Machine for RealMachine {
     }
 
     fn wall_clock(&self) -> Timestamp {
-        let time = clock_gettime(ClockId::Realtime);
-        Timestamp { seconds: time.tv_sec, nanos: time.tv_nsec as u32 }
+        clock::wall_clock()
     }
 
     fn send(&self, parcel: Parcel) {

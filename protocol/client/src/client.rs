@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use larkfs_base::{Bytes, Ino, NodeId, Rope};
+use larkfs_base::{Bytes, Ino, NodeId, Rope, Timestamp};
 use larkfs_cache::Cache;
 use larkfs_log::Log;
 use larkfs_map::View;
@@ -18,7 +18,7 @@ use crate::readdir::Listings;
 use crate::reader::Reader;
 use crate::session::Session;
 use crate::traffic::Traffic;
-use crate::writer::Writer;
+use crate::writer::{Reservation, Writer};
 use crate::{
     Access, Allocate, DirEntry, Handle, Kernel, Lookup, Named, Place, Result, Revocation, Seek, Stat, Usage,
 };
@@ -248,6 +248,24 @@ impl Client {
         revoke: Revocation,
     ) -> Result<()> {
         self.0.writer.write(handle, place, data, revoke).await
+    }
+
+    /// Reserves room for `bytes` from `offset` on, if writing them would neither wait nor fail at present.
+    pub fn reserve(&self, handle: Handle, offset: u64, bytes: usize) -> Option<Reservation> {
+        self.0.writer.reserve(handle, offset, bytes)
+    }
+
+    /// Takes a write that was made at `mtime` on the strength of a reservation, and that is no longer than that.
+    /// Returns whether the reservation holds for the bytes that follow. No page of the file may have been filled since it was made.
+    pub fn write_reserved(
+        &self,
+        reservation: &mut Reservation,
+        offset: u64,
+        data: Bytes,
+        revoke: Revocation,
+        mtime: Timestamp,
+    ) -> bool {
+        self.0.writer.write_reserved(reservation, offset, data, revoke, mtime)
     }
 
     /// Is committed before it returns.

@@ -40,3 +40,4 @@ pub use larkfs_meta::{
 };
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};
+pub use writer::Reservation;

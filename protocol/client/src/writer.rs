@@ -5,6 +5,7 @@
 //! written them fails from then on.
 
 mod commit;
+mod reservation;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -13,12 +14,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use larkfs_base::{Bytes, Ino, KIB, MIB, SEGMENT_BYTES_MAX};
+use larkfs_base::{Bytes, Ino, KIB, MIB, SEGMENT_BYTES_MAX, Timestamp};
 use larkfs_cache::Cache;
 use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
 use larkfs_meta::{FILE_BYTES_MAX, Refusal, Revocation};
 
+pub use self::reservation::Reservation;
 use crate::files::buffer::{Batch, Edit, Stage};
 use crate::files::{File, OpenFiles};
 use crate::session::Session;
@@ -115,7 +117,8 @@ impl Writer {
             how.zero.then(|| Edit::Punch(range.clone())),
             Some(Edit::GrowTo(if how.grow { range.end } else { 0 })),
         ];
-        edits.into_iter().flatten().for_each(|edit| self.buffer(&file, edit, None, how.revoke));
+        let mtime = self.session.host().wall_clock();
+        edits.into_iter().flatten().for_each(|edit| self.buffer(&file, edit, None, how.revoke, mtime));
         self.session.drop_pages(file.ino).await;
         self.fsync(handle).await?;
         if how.grow {
@@ -161,19 +164,35 @@ impl Writer {
         }
         let file = self.writable(handle)?;
         if !data.is_empty() {
-            let continues = file.buffer.borrow().continues_last_edit(place);
-            let charge_min = if continues { WRITE_CHARGE_BYTES_MIN } else { EDIT_CHARGE_BYTES_MIN };
-            let room = self.wait_for_room(&file, data.len().max(charge_min)).await?;
+            let room = self.wait_for_room(&file, Self::charge(&file, place, &data)).await?;
             self.writable(handle)?;
-            self.traffic.count("client_written_bytes", file.ino, data.len());
-            let edit = Edit::Put(place, data.into());
-            // The kernel counts an append from the size that it had when the call began, which may have been smaller.
-            if place != Place::End {
-                file.kernel_size.update(|size| edit.size_after(size));
-            }
-            self.buffer(&file, edit, room, revoke);
+            self.buffer_data(&file, place, data, room, revoke, self.session.host().wall_clock());
         }
         Ok(())
+    }
+
+    /// What a write counts for towards the bound on buffered bytes.
+    fn charge(file: &File, place: Place, data: &Bytes) -> usize {
+        let continues = file.buffer.borrow().continues_last_edit(place);
+        data.len().max(if continues { WRITE_CHARGE_BYTES_MIN } else { EDIT_CHARGE_BYTES_MIN })
+    }
+
+    fn buffer_data(
+        &self,
+        file: &Rc<File>,
+        place: Place,
+        data: Bytes,
+        room: Option<Permit>,
+        revoke: Revocation,
+        mtime: Timestamp,
+    ) {
+        self.traffic.count("client_written_bytes", file.ino, data.len());
+        let edit = Edit::Put(place, data.into());
+        // The kernel counts an append from the size that it had when the call began, which may have been smaller.
+        if place != Place::End {
+            file.kernel_size.update(|size| edit.size_after(size));
+        }
+        self.buffer(file, edit, room, revoke, mtime);
     }
 
     fn check_space(&self, file: &File) -> Result<()> {
@@ -215,18 +234,19 @@ impl Writer {
         }
     }
 
-    fn buffer(&self, file: &Rc<File>, edit: Edit, room: Option<Permit>, revoke: Revocation) {
+    fn buffer(
+        &self,
+        file: &Rc<File>,
+        edit: Edit,
+        room: Option<Permit>,
+        revoke: Revocation,
+        mtime: Timestamp,
+    ) {
         if file.buffer.borrow().is_full_for(edit.bytes()) {
             self.seal(file);
         }
         let opens_batch = file.buffer.borrow_mut().open_batch().is_none();
-        file.buffer.borrow_mut().push(
-            edit,
-            room,
-            revoke,
-            self.session.host().now(),
-            self.session.host().wall_clock(),
-        );
+        file.buffer.borrow_mut().push(edit, room, revoke, self.session.host().now(), mtime);
         if file.buffer.borrow().is_full_for(1) {
             self.seal(file);
         }

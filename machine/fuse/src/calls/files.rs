@@ -83,7 +83,7 @@ impl Server {
     }
 
     pub(super) async fn write(&self, mut request: Request) -> Result<Reply> {
-        let WriteIn { fh, offset, size, write_flags, flags, .. } = request.record()?;
+        let write @ WriteIn { fh, offset, size, write_flags, flags, .. } = request.record()?;
         let (data, written) = (request.bytes(size as usize)?, Size { size, padding: 0 });
         if write_flags & abi::WRITE_CACHE != 0 {
             self.client.write_back(Handle(fh), offset, data).await?;
@@ -117,6 +117,7 @@ impl Server {
             // The kernel raises its size to the end of this write, so the size can be put right only afterwards.
             return Ok(reply);
         }
+        self.offer_window(ino, write, revoke);
         let reply_again = async || {
             let reply = begin_reply().await;
             self.copies.extended(ino, end);

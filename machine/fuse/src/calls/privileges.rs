@@ -55,7 +55,7 @@ impl Server {
     /// Before a change to a file's contents. The commit would clear the setuid and setgid bits anyway, but no kernel
     /// would hear of that, and each would go on refusing to link the file for anybody but its owner.
     pub(super) async fn clear_set_ids(&self, ino: Ino, revoke: Revocation) -> Result<()> {
-        if self.copies.shown_mode(ino).is_some_and(|mode| revoke.apply_to(mode) != mode) {
+        if self.has_set_ids_to_clear(ino, revoke) {
             self.tell_every_kernel(ino, revoke).await?;
         }
         Ok(())
@@ -77,6 +77,10 @@ impl Server {
         self.client.setattr(ino, SetAttr { revoke, flips_special_bits: true, ..SetAttr::default() }).await?;
         self.copies.renew_owner(ino).await;
         Ok(())
+    }
+
+    pub(super) fn has_set_ids_to_clear(&self, ino: Ino, revoke: Revocation) -> bool {
+        self.copies.shown_mode(ino).is_some_and(|mode| revoke.apply_to(mode) != mode)
     }
 
     async fn is_changing_owner(&self, thread: u32) -> bool {

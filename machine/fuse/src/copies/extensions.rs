@@ -36,17 +36,21 @@ impl Copies {
         thread: u32,
         reply: &mut Reply,
     ) {
-        let Range { start, end } = bytes;
+        let end = bytes.end;
         self.note_locked_call(ino);
         self.pages.await_trims(ino, end).await;
+        self.note_extension(ino, bytes, Delivery::new(thread, reply));
+        self.pages.drop_padding(ino, end).await;
+    }
+
+    /// The part of [`Copies::begin_extending`] that is needed even for a file with no pages.
+    pub fn note_extension(self: &Rc<Self>, ino: Ino, Range { start, end }: Range<u64>, delivery: Delivery) {
         let watched = self.extensions.borrow_mut().remove(&ino).map(|earlier| earlier.watched);
         let watched = watched.unwrap_or_else(|| self.watch_extensions(ino));
-        let delivery = Delivery::new(thread, reply);
         self.extensions
             .borrow_mut()
             .insert(ino, Extension { start, end, began: self.host.now(), delivery, watched });
         self.allow_size(ino, end);
-        self.pages.drop_padding(ino, end).await;
     }
 
     fn watch_extensions(self: &Rc<Self>, ino: Ino) -> Rc<()> {

@@ -10,6 +10,7 @@ use super::abi::InHeader;
 pub(crate) const WRITE_BYTES_MAX: usize = MIB;
 pub(super) const REQUEST_BYTES_MAX: usize = WRITE_BYTES_MAX + 4096;
 
+#[derive(Clone)]
 pub(crate) struct Request {
     pub header: InHeader,
     arguments: Bytes,

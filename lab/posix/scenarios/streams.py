@@ -1,0 +1,187 @@
+"""Small writes in sequence, which the mount answers before the rest of the node has seen them. Nobody may notice."""
+
+import fcntl
+import itertools
+import mmap
+import os
+import random
+
+from scenario import *
+
+RECORD_BYTES = 3000
+CONTENTS = random.Random(1).randbytes(4 << 20).replace(b"\0", b"\1")
+
+
+def stream(file, start, calls):
+    """Writes the next bytes of `CONTENTS` in calls of uneven size, and returns where they end."""
+    for _ in range(calls):
+        start += os.pwrite(file.fileno(), CONTENTS[start : start + random.randint(1, 9000)], start)
+    return start
+
+
+def mapped(file):
+    with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as map:
+        return map[:]
+
+
+@scenario
+def the_very_next_call_sees_the_whole_stream(a, b, *_):
+    def after(call, path):
+        call()
+        return path.read_bytes()
+
+    def listed_size():
+        return next(entry for entry in os.scandir(a) if entry.name == name).stat().st_size
+
+    looks = {
+        "pread": lambda: os.pread(file.fileno(), size + 1, 0),
+        "another descriptor": lambda: (a / name).read_bytes(),
+        "sendfile": lambda: sent(file, 0),
+        "mapping": lambda: mapped(file),
+        "fstat": lambda: CONTENTS[: os.fstat(file.fileno()).st_size],
+        "listing": lambda: CONTENTS[: listed_size()],
+        "seek": lambda: CONTENTS[: file.seek(0, os.SEEK_END)],
+        "fsync": lambda: after(lambda: os.fsync(file.fileno()), b / name),
+        "close": lambda: after(lambda: os.close(os.dup(file.fileno())), b / name),
+        "rename": lambda: after(lambda: os.rename(a / name, a / f"{name}.done"), b / f"{name}.done"),
+    }
+    for (way, look), turn in itertools.product(looks.items(), range(5)):
+        name, size = f"{way}{turn}", 0
+        with opened(a / name, "w+b") as file:
+            for _ in range(1 if way == "rename" else 3):
+                size = stream(file, size, random.randint(3, 30))
+                assert look() == CONTENTS[:size], way
+
+
+@scenario
+def other_changes_keep_their_place_in_a_stream(a, b, *_):
+    model = bytearray()
+
+    def write(through, offset, data):
+        os.pwrite(through.fileno(), data, offset)
+        model[offset : offset + len(data)] = data
+
+    with opened(a / "f", "w+b") as file, opened(a / "f") as second, opened(a / "f", "ab") as appender:
+        for turn in range(120):
+            for _ in range(random.randint(1, 12)):
+                write(file, len(model), os.urandom(random.randint(1, 9000)))
+            near_end = max(0, len(model) - random.randint(1, 9000))
+            if turn % 4 == 0:
+                write(random.choice([file, second]), near_end, os.urandom(5000))
+            elif turn % 4 == 1:
+                os.truncate(a / "f", near_end)
+                del model[near_end:]
+            elif turn % 4 == 2:
+                appender.write(b"appended")
+                model += b"appended"
+            else:
+                write(file, 0, os.urandom(16))
+    assert (b / "f").read_bytes() == model
+
+
+@scenario
+def a_stream_that_is_never_closed_reaches_others_in_whole_writes(a, b, *_):
+    records = 1200
+
+    def follow():
+        with opened(b / "f", "rb") as file:
+            seen = 0
+            while seen < records * RECORD_BYTES:
+                size = os.fstat(file.fileno()).st_size
+                assert size % RECORD_BYTES == 0 and size >= seen, size
+                assert os.pread(file.fileno(), size - seen, seen) == CONTENTS[seen:size]
+                seen = size
+                assert time.monotonic() < limit, f"only {seen} bytes have come"
+                time.sleep(0.01)
+
+    (a / "f").touch()
+    limit = time.monotonic() + WAIT_SECONDS_MAX
+    follower = start(follow)
+    with opened(a / "f") as file:
+        for offset in range(0, records * RECORD_BYTES, RECORD_BYTES):
+            file.write(CONTENTS[offset : offset + RECORD_BYTES])
+        finish(follower)
+
+
+@scenario
+def nodes_that_stream_into_one_block_keep_their_bytes(*dirs):
+    def write(dir, node):
+        with opened(dir / "f") as file:
+            for offset in range(node * 800, (node + 1) * 800, 10):
+                os.pwrite(file.fileno(), CONTENTS[offset : offset + 10], offset)
+
+    (dirs[0] / "f").touch()
+    together(write, dirs, range(len(dirs)))
+    assert (dirs[0] / "f").read_bytes() == CONTENTS[: len(dirs) * 800]
+
+
+@scenario
+def a_file_gets_the_time_of_its_last_write(a, *_):
+    for turn in range(20):
+        with opened(a / str(turn), "wb") as file:
+            size = stream(file, 0, 5)
+            before = time.time_ns()
+            stream(file, size, 1)
+            after = time.time_ns()
+        assert before <= (a / str(turn)).stat().st_mtime_ns <= after
+
+
+@scenario
+def a_copy_that_begins_amid_a_stream_has_every_write_that_has_returned(a, *_):
+    def write():
+        while returned.value < 1 << 20:
+            returned.value = stream(file, returned.value, 1)
+
+    for turn in range(30):
+        returned = multiprocessing.RawValue("q", 0)
+        with opened(a / str(turn), "w+b") as file:
+            writer = start(write)
+            while returned.value < 20_000 and writer.is_alive():
+                os.sched_yield()
+            for _ in range(3):
+                floor, found = returned.value, sent(file, 0)
+                assert len(found) >= floor and found == CONTENTS[: len(found)], (floor, len(found), found.count(0))
+            finish(writer)
+        (a / str(turn)).unlink()
+
+
+@scenario
+def a_pause_loses_no_part_of_a_stream_but_stops_one_whose_lock_is_lost(a, b, *_):
+    running, is_over = multiprocessing.Barrier(3, timeout=WAIT_SECONDS_MAX), Event()
+
+    def keep_writing(file):
+        size = stream(file, 0, 5)
+        running.wait()
+        while not is_over.is_set():
+            size += os.pwrite(file.fileno(), CONTENTS[size : size + 7], size)
+            time.sleep(0.001)
+        return stream(file, size, 1)
+
+    def write_freely():
+        with opened(a / "free", "w+b") as file:
+            size = keep_writing(file)
+        assert (b / "free").read_bytes() == CONTENTS[:size]
+
+    def write_under_lock():
+        file = opened(a / "locked", "w+b")
+        stream(file, 0, 5)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with fails("EIO"):
+            keep_writing(file)
+        with fails("EIO"):
+            file.close()
+
+    writers = [start(write_freely), start(write_under_lock)]
+    running.wait()
+    try:
+        with down(0, by="pause"), opened(b / "locked") as successor:
+            fcntl.flock(successor, fcntl.LOCK_EX)
+            successor.truncate(0)
+            successor.write(b"fresh")
+    finally:
+        is_over.set()
+    finish(*writers)
+    equal((b / "locked").read_bytes(), b"fresh")
+
+
+main()

@@ -1,0 +1,60 @@
+//! Writes that their program has been told of as done before the client sees them.
+//!
+//! Such a write can neither wait nor be refused, so room for it is reserved beforehand. If it turns out that it must
+//! not be made, its handle fails, and `fsync` and `close` report that.
+
+use larkfs_base::{Bytes, Timestamp};
+use larkfs_host::Permit;
+use larkfs_meta::{FILE_BYTES_MAX, Revocation};
+
+use super::Writer;
+use crate::files::File;
+use crate::{Handle, Place};
+
+/// Room in the buffer for the next writes through one handle.
+pub struct Reservation {
+    handle: Handle,
+    bytes: usize,
+    /// Used only if there is no other room.
+    room: Option<Permit>,
+}
+
+impl Writer {
+    pub fn reserve(&self, handle: Handle, offset: u64, bytes: usize) -> Option<Reservation> {
+        let file = self.writable(handle).ok()?;
+        let room =
+            self.can_write_unseen(&file, offset, bytes).then(|| self.dirty.bytes.try_take(bytes))??;
+        Some(Reservation { handle, bytes, room: Some(room) })
+    }
+
+    pub fn write_reserved(
+        &self,
+        reservation: &mut Reservation,
+        offset: u64,
+        data: Bytes,
+        revoke: Revocation,
+        mtime: Timestamp,
+    ) -> bool {
+        let file = match self.writable(reservation.handle) {
+            Ok(file) => file,
+            Err(error) => {
+                let opened = self.files.opened(reservation.handle);
+                opened.inspect(|opened| self.session.fail_handles(opened.file(), error)).ok();
+                return false;
+            }
+        };
+        let (place, end) = (Place::At(offset), offset + data.len() as u64);
+        let room = self.dirty.bytes.try_take(Self::charge(&file, place, &data));
+        self.buffer_data(&file, place, data, room.or_else(|| reservation.room.take()), revoke, mtime);
+        reservation.room.is_some() && self.can_write_unseen(&file, end, reservation.bytes)
+    }
+
+    /// A writer under a lock is left out, so that it hears of the lock's loss at its very next write.
+    fn can_write_unseen(&self, file: &File, offset: u64, bytes: usize) -> bool {
+        offset.saturating_add(bytes as u64) <= FILE_BYTES_MAX
+            && self.check_space(file).is_ok()
+            && file.locks.borrow().lease().is_none()
+            && self.session.pages_held_since(file.ino).is_none()
+            && !self.session.is_dropping_pages(file.ino)
+    }
+}
