@@ -3,13 +3,19 @@
 //! Such a write can neither wait nor be refused, so room for it is reserved beforehand. If it turns out that it must
 //! not be made, its handle fails, and `fsync` and `close` report that.
 
-use larkfs_base::{Bytes, Timestamp};
+use larkfs_base::{Bytes, MIB, Timestamp};
 use larkfs_host::Permit;
 use larkfs_meta::{FILE_BYTES_MAX, Revocation};
 
 use super::Writer;
 use crate::files::File;
+use crate::files::buffer::Batch;
 use crate::{Handle, Place};
+
+/// A program that writes in small calls is no faster than the link, which would idle while a long batch fills.
+const EARLY_BATCH_BYTES: usize = MIB;
+/// Only the start of a file is cut so short. Further on, the wait matters less than the number of segments.
+const EARLY_FILE_BYTES_MAX: u64 = 6 * MIB as u64;
 
 /// Room in the buffer for the next writes through one handle.
 pub struct Reservation {
@@ -46,6 +52,10 @@ impl Writer {
         let (place, end) = (Place::At(offset), offset + data.len() as u64);
         let room = self.dirty.bytes.try_take(Self::charge(&file, place, &data));
         self.buffer_data(&file, place, data, room.or_else(|| reservation.room.take()), revoke, mtime);
+        let is_due = |batch: &mut Batch| batch.bytes >= EARLY_BATCH_BYTES;
+        if end <= EARLY_FILE_BYTES_MAX && file.buffer.borrow_mut().open_batch().is_some_and(is_due) {
+            self.seal(&file);
+        }
         reservation.room.is_some() && self.can_write_unseen(&file, end, reservation.bytes)
     }
 
