@@ -82,6 +82,10 @@ pub trait Mount {
     async fn read(&self, file: &Self::File, offset: u64, len: usize) -> Result<Vec<u8>, Fault>;
     /// `offset` is ignored if the file was opened to append.
     async fn write(&self, file: &Self::File, offset: u64, bytes: Vec<u8>) -> Result<(), Fault>;
+    /// As [`Mount::write`], where the bytes need not appear at once. A real mount takes them in many small calls.
+    async fn stream(&self, file: &Self::File, offset: u64, bytes: Vec<u8>) -> Result<(), Fault> {
+        self.write(file, offset, bytes).await
+    }
     async fn truncate(&self, file: &Self::File, size: u64) -> Result<(), Fault>;
     /// With `grow`, the file is made to reach the end of the hole.
     async fn punch(&self, file: &Self::File, bytes: Range<u64>, grow: bool) -> Result<(), Fault>;

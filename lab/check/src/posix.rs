@@ -103,6 +103,14 @@ impl Mount for PosixMount {
         Ok(())
     }
 
+    async fn stream(&self, file: &File, offset: u64, bytes: Vec<u8>) -> Result<(), Fault> {
+        const CALL_BYTES: usize = 5000;
+        for (call, at) in bytes.chunks(CALL_BYTES).zip((offset..).step_by(CALL_BYTES)) {
+            self.write(file, at, call.to_vec()).await?;
+        }
+        Ok(())
+    }
+
     async fn truncate(&self, file: &File, size: u64) -> Result<(), Fault> {
         Ok(fs::ftruncate(file, size)?)
     }

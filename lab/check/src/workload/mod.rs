@@ -264,7 +264,10 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             pieces.reverse();
         }
         for (offset, piece) in pieces.into_iter().filter(|(_, piece)| !piece.is_empty()) {
-            mount.write(&file, offset, piece).await?;
+            match road % 2 {
+                0 => mount.stream(&file, offset, piece).await?,
+                _ => mount.write(&file, offset, piece).await?,
+            }
         }
         if road == 3 {
             self.label_unsaved_file(&file, mark).await?;
