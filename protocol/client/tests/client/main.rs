@@ -11,5 +11,6 @@ mod overtaken;
 mod peak;
 mod random;
 mod renames;
+mod reservations;
 mod situations;
 mod size_holds;
