@@ -2,6 +2,7 @@
 //!
 //! Each runs its request under the baton, and writes the reply itself if no waiting was needed. They
 //! never wait for the cluster, so more than one is of use only for copying bytes on several cores.
+//! Only a stream of small writes is answered without the baton (`write_behind`).
 //!
 //! Most of a small request's time goes to waking two threads: ours, and then the caller's. So while
 //! requests follow each other closely, a thread watches for the next for a moment before it sleeps.
@@ -27,6 +28,8 @@ const LINGER_TIME: Duration = Duration::from_micros(100);
 /// requests without a catch, it is only tried now and then.
 const MISSES_MAX: u32 = 3;
 const REQUESTS_PER_TRIAL: u32 = 64;
+/// After a queued write, the next is nearly certain to come, even if its caller is slow to wake.
+const STREAM_LINGER_TIME: Duration = Duration::from_micros(400);
 
 struct Readers {
     device: Arc<Device>,
@@ -64,6 +67,14 @@ impl Readers {
             .any(|came| came)
     }
 
+    /// Unlike [`Readers::linger`], this is never given up, so it must yield: the caller may be waiting for this core.
+    fn linger_for_stream(&self) {
+        let began = Instant::now();
+        while !self.device.has_request() && began.elapsed() < STREAM_LINGER_TIME {
+            thread::yield_now();
+        }
+    }
+
     /// Returns whether the request was a write that has been queued and answered.
     fn write_behind(&self, request: &Request) -> bool {
         let (ino, is_write) = (request.ino(), request.header.opcode == op::WRITE);
@@ -79,23 +90,26 @@ impl Readers {
     }
 
     fn serve(self: Arc<Self>) {
-        let (mut buffer, mut misses) = (Vec::new(), 0u32);
+        let (mut buffer, mut misses, mut is_streaming) = (Vec::new(), 0u32, false);
         let errno = loop {
             let lingers = misses < MISSES_MAX || misses.is_multiple_of(REQUESTS_PER_TRIAL);
-            // A request that is there already says nothing of whether lingering pays.
-            if !(lingers && self.device.has_request()) {
+            if is_streaming {
+                self.linger_for_stream();
+            } else if !(lingers && self.device.has_request()) {
+                // A request that is there already says nothing of whether lingering pays.
                 misses = if lingers && self.linger() { 0 } else { misses.wrapping_add(1) };
             }
             let request = match self.device.receive(&mut buffer) {
                 Ok(request) => request,
                 Err(errno) => break errno,
             };
-            if self.write_behind(&request) {
-                continue;
-            }
             let is_bulk = matches!(request.header.opcode, op::READ | op::WRITE);
             if is_bulk && self.threads.load(Ordering::Relaxed) < THREADS_MAX && self.device.has_request() {
                 let _fewer_will_do = self.add_thread();
+            }
+            is_streaming = self.write_behind(&request);
+            if is_streaming {
+                continue;
             }
             match is_bulk {
                 true => self.server.enter(|server, _| server.receive(request)),
