@@ -27,4 +27,4 @@ some artist. Another node makes the directories, and a pack's files are of uneve
 
 The slowest saves are all those in calls of 4 KiB, whose median is 204 to 238 ms against 65 to 72 in calls of 1 MiB. A call costs about 40 µs on an idle host and 150 µs at the peak.
 I had expected to gain from sealing segments sooner, so that the link need not wait for a slow writer. That can save at most 25 ms of the 290, so I did not build it.
-[small-calls.md](small-calls.md) has what was tried instead.
+[small-calls.md](small-calls.md) has what was tried instead, and [write-behind.md](write-behind.md) what worked.

@@ -1,6 +1,7 @@
 # Small calls: serving a program from its own core
 
-**Outcome: not kept.** No way of scheduling comes near the target, which is a save p99 of 1.6 times wire time. Small writes have to stop coming to the node one by one.
+**Outcome: not kept.** No way of scheduling comes near the target, which is a save p99 of 1.6 times wire time. The prototype is `8914c12`, which the next commit removes.
+[write-behind.md](write-behind.md) has the design that was kept.
 
 ## The problem
 Every `write` is a round trip through FUSE, and most of its time goes to waking two threads on two idle cores. That makes the slowest 1% of saves take five to six times
@@ -30,7 +31,7 @@ Only pinning the caller helps. The last row is the floor of the whole idea, 19 Â
 The row before it is safe from that, but a crash of the node would leave a user's thread pinned, and it takes real-time priority, for a result that is still over twice the target.
 
 ## What is left
-The kernel's writeback cache, behind a second, hidden mount to which chosen handles are passed through. It has not been built. Three things were reasoned from the kernel's source and the protocol, and not tried:
+The kernel's writeback cache, behind a second, hidden mount to which chosen handles are passed through. It has not been built, and [write-behind.md](write-behind.md) says why. Three things were reasoned from the kernel's source and the protocol, and not tried:
 - A handle cannot leave passthrough, but it may be able to leave the cache. With `HANDLE_KILLPRIV_V2`, the kernel writes through, byte for byte, to a file that is setuid, if whoever opened
   the backing file lacks `CAP_FSETID`. Reporting that bit on the hidden file would make a handle slow and exact once another node writes the same file, with no token to pass back and forth.
 - The exclusive token need not be replicated. A node's answer to a new manager's roll call can claim it again, as it does for open files' sizes, and no change is made before that answer.
