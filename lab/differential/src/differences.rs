@@ -46,7 +46,7 @@ pub enum Difference {
     /// Calls that start from a removed inode that is not open may give `ESTALE`, so none that could change anything is made.
     RemovedInode,
     /// A path that climbs from an open directory into its removed parent may give `ESTALE`. If the call has changed
-    /// something on the oracle, the two sides differ from then on, and the run ends.
+    /// something on the oracle, the two sides differ from then on, and the run goes on in a new directory.
     RemovedParent,
     /// Making a name in a removed directory may fail with another error that applies too.
     ErrorInRemovedDirectory,

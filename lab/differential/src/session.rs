@@ -30,6 +30,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(2);
 pub struct Outcome {
     pub tally: Tally,
     pub failure: Option<Failure>,
+    /// Whether it stopped early, because a documented difference left the two sides with different contents.
+    pub has_diverged: bool,
 }
 
 /// What one or more runs did.
@@ -116,6 +118,7 @@ impl Session<'_> {
             progress = self.perform(&step);
         }
         self.resume()?;
+        let has_diverged = matches!(progress, Err(Stop::Diverged));
         let failure = match progress {
             Ok(()) | Err(Stop::Diverged) => None,
             Err(Stop::Mismatch(mismatch)) => {
@@ -123,7 +126,7 @@ impl Session<'_> {
             }
             Err(Stop::Error(error)) => return Err(error),
         };
-        Ok(Outcome { tally: self.tally, failure })
+        Ok(Outcome { tally: self.tally, failure, has_diverged })
     }
 
     fn perform(&mut self, step: &Step) -> Progress {
