@@ -56,7 +56,7 @@ impl Client {
         Client(Rc::new(Parts { traffic, files, session, metadata, listings, writer, reader, locks, changes }))
     }
 
-    /// Saves every buffered write, before a clean stop.
+    /// Saves every buffered write, before a clean stop. From then on, each write is saved before it returns.
     pub async fn flush_all(&self) -> Result<()> {
         self.0.writer.flush_all().await
     }

@@ -20,6 +20,7 @@ use larkfs_host::{Budget, Class, Permit};
 use larkfs_log::{Log, SaveError};
 use larkfs_meta::{FILE_BYTES_MAX, Refusal, Revocation};
 
+use self::reservation::RESERVATIONS_MAX;
 pub use self::reservation::Reservation;
 use crate::files::buffer::{Batch, Edit, Stage};
 use crate::files::{File, OpenFiles};
@@ -53,6 +54,10 @@ struct Dirty {
     /// The files that have a task committing their writes.
     files: RefCell<BTreeSet<Ino>>,
     writers_waiting: Cell<usize>,
+    /// Each [`Reservation`] holds one of these.
+    reservations: Budget,
+    /// Nothing will save a buffered write any more, so each write is saved before it returns.
+    is_stopping: Cell<bool>,
 }
 
 impl Writer {
@@ -61,6 +66,8 @@ impl Writer {
             bytes: Budget::new(DIRTY_BYTES_MAX),
             files: RefCell::default(),
             writers_waiting: Cell::new(0),
+            reservations: Budget::new(RESERVATIONS_MAX),
+            is_stopping: Cell::new(false),
         };
         Writer {
             files: files.clone(),
@@ -91,6 +98,9 @@ impl Writer {
         self.session.wait_for_pages(file.ino).await;
         self.put(handle, place, data, revoke).await?;
         self.session.drop_pages(file.ino).await;
+        if self.dirty.is_stopping.get() {
+            self.fsync(handle).await?;
+        }
         Ok(())
     }
 
@@ -135,6 +145,9 @@ impl Writer {
     }
 
     pub async fn flush_all(&self) -> Result<()> {
+        self.dirty.is_stopping.set(true);
+        // Until a reservation is given back, writes may be answered that have yet to reach the buffer.
+        let _none_is_left = self.dirty.reservations.take(RESERVATIONS_MAX).await;
         join_all(self.files.all().iter().map(|file| self.commit_writes(file.ino))).await.into_iter().collect()
     }
 

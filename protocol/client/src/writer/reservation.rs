@@ -16,6 +16,8 @@ use crate::{Handle, Place};
 const EARLY_BATCH_BYTES: usize = MIB;
 /// Only the start of a file is cut so short. Further on, the wait matters less than the number of segments.
 const EARLY_FILE_BYTES_MAX: u64 = 6 * MIB as u64;
+/// More than the buffer has room for.
+pub(super) const RESERVATIONS_MAX: usize = 4096;
 
 /// Room in the buffer for the next writes through one handle.
 pub struct Reservation {
@@ -23,6 +25,8 @@ pub struct Reservation {
     bytes: usize,
     /// Used only if there is no other room.
     room: Option<Permit>,
+    /// A clean stop waits for this.
+    _counted: Permit,
 }
 
 impl Writer {
@@ -30,7 +34,7 @@ impl Writer {
         let file = self.writable(handle).ok()?;
         let room =
             self.can_write_unseen(&file, offset, bytes).then(|| self.dirty.bytes.try_take(bytes))??;
-        Some(Reservation { handle, bytes, room: Some(room) })
+        Some(Reservation { handle, bytes, room: Some(room), _counted: self.dirty.reservations.try_take(1)? })
     }
 
     pub fn write_reserved(
@@ -62,6 +66,7 @@ impl Writer {
     /// A writer under a lock is left out, so that it hears of the lock's loss at its very next write.
     fn can_write_unseen(&self, file: &File, offset: u64, bytes: usize) -> bool {
         offset.saturating_add(bytes as u64) <= FILE_BYTES_MAX
+            && !self.dirty.is_stopping.get()
             && self.check_space(file).is_ok()
             && file.locks.borrow().lease().is_none()
             && self.session.pages_held_since(file.ino).is_none()

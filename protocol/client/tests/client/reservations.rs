@@ -60,3 +60,21 @@ fn a_reserved_write_that_may_rely_on_a_lost_lock_is_not_made_and_fails_its_handl
     });
     assert_eq!(ws[2].read_all(ws[2].open(ino, Access::Read)), "saved");
 }
+
+#[test]
+fn every_write_that_is_answered_during_a_clean_stop_is_saved() {
+    let (_world, ws) = cluster(9, 5);
+    let ino = ws[0].save(Ino::ROOT, "log", Bytes::new());
+    let handle = ws[1].open(ino, Access::Write);
+    ws[1].run(async move |fs| {
+        let mut reservation = fs.reserve(handle, 0, RESERVED_BYTES).unwrap();
+        let mut flush = std::pin::pin!(fs.flush_all());
+        assert!(futures::poll!(&mut flush).is_pending());
+        assert!(!fs.write_reserved(&mut reservation, 0, "queued".into(), Revocation::Nothing, MTIME));
+        drop(reservation);
+        flush.await.unwrap();
+    });
+    assert_eq!(ws[2].read_all(ws[2].open(ino, Access::Read)), "queued");
+    ws[1].run(async move |fs| fs.write(handle, larkfs_client::Place::End, ", late".into()).await).unwrap();
+    assert_eq!(ws[2].read_all(ws[2].open(ino, Access::Read)), "queued, late");
+}
