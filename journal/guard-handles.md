@@ -43,6 +43,9 @@ when the node stops, and takes it again before the guard wakes. So its reply wai
 
 A thread that waits for an inode's lock cannot be killed. The node therefore lets the lock go when it sees such a thread dying, and the file's other appenders may then see the inflated size once.
 
+The node hears of `O_APPEND` at `open` and with each `write`. An independent check found the gap between: a descriptor that gets the flag from `fcntl`, and makes its first append during
+a lapse. Closing it means locking every file that is open for both reading and writing, at one blocked thread each. We left it, and `RWF_APPEND` with it.
+
 We first opened the descriptor in the background, as for pages. A test that cut the node off straight after `open` then found the guard without it, so `open` and the first `write` now wait for it.
 
 ## Results
