@@ -141,7 +141,10 @@ impl Locks {
                 && self.session.view().confirm_lease(lease).await
                 && self.session.lease() == Some(lease)
             {
-                return Ok(file.locks.borrow_mut().add(lease, handle, lock.owner, &lock.range));
+                let mut locks = file.locks.borrow_mut();
+                let new_ranges = locks.add(lease, handle, lock.owner, &lock.range);
+                locks.note_process(lock.owner, lock.pid);
+                return Ok(new_ranges);
             }
         }
     }

@@ -39,11 +39,13 @@ const SEEK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Who a read is for. That decides how it keeps its version of the file in step with the buffer.
 #[derive(Clone, Copy, PartialEq)]
-enum Destination {
+pub(crate) enum Destination {
     /// The read holds this node's commits back while it looks.
     Caller,
     /// A commit may be waiting for this read, so the read must not wait for one.
     PageCache,
+    /// The page cache too, but ahead of any program.
+    ReadAhead,
 }
 
 /// Reads the contents of files, and prefetches what will probably be read next.
@@ -82,9 +84,7 @@ impl Reader {
         let opened = self.files.opened(handle)?;
         self.place_appends(opened.file(), offset.saturating_add(len as u64)).await?;
         let bytes = self.read_as(Destination::Caller, &opened, offset, len).await?;
-        if opened.locker.get().is_some() && opened.failure.get() == Some(Error::LockLost) {
-            opened.check()?;
-        }
+        opened.check_own_lock()?;
         Ok(bytes)
     }
 
@@ -152,9 +152,9 @@ impl Reader {
                     let _no_commit = file.hold_commits().await;
                     self.plan(file, range.clone()).await?
                 }
-                Destination::PageCache => self.plan(file, range.clone()).await?,
+                Destination::PageCache | Destination::ReadAhead => self.plan(file, range.clone()).await?,
             };
-            if pause.is_zero() {
+            if pause.is_zero() && destination != Destination::ReadAhead {
                 self.read_ahead(opened, &plan);
             }
             let (at, span) = match plan.fetch(self.session.host(), &self.cache).await {

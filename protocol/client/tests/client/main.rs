@@ -2,6 +2,7 @@
 
 mod bounded;
 mod busy_files;
+mod cached_reads;
 mod cluster;
 mod costs;
 mod kernel;
