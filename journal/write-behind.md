@@ -51,6 +51,26 @@ Of the remaining 35 to 45 µs, about 15 are the system call that writes the answ
 A program that writes 100 MB/s leaves a 1 Gbit/s link idle while a segment fills, and then waits for the whole rest at `close`. So the first 6 MiB of a stream go out in segments of
 1 MiB. That costs such a file up to five more segments. Saves in large calls are cut as before.
 
+## Results
+`ea0bc0a` against the same with this design, alternately, on a quiet machine of 32 cores, built without link-time optimisation. Three runs each, every byte checked.
+The peak is 24 nodes at 1 Gbit/s with 5 MB saves, for 6 s with no death. The lone saves are of 50 MB on ten nodes at 10 Gbit/s, where wire time is 50 ms; each figure is a median of three.
+
+| | Before | Queued | Queued, with short first segments |
+|---|---|---|---|
+| Peak: save p99 over wire time (the target is 1.6) | 7.2, 4.9, 5.3 | 3.7, 4.4, 3.9 | **3.5, 3.1, 3.5** |
+| Peak: save p50, ms | 153, 127, 135 | 95, 117, 102 | 85, 82, 87 |
+| Peak: p99 of saves in 4 KiB calls, ms | 378, 255, 266 | 199, 224, 217 | 190, 173, 187 |
+| ... in 8 KiB calls | 260, 176, 191 | 149, 160, 140 | 131, 121, 119 |
+| ... in 1 MiB calls | 103, 95, 89 | 95, 97, 108 | 99, 96, 103 |
+| Peak: pack p99 over wire time | 2.3, 2.4, 2.3 | 2.0, 2.4, 2.1 | 2.3, 2.1, 2.1 |
+| Alone, in 4 KiB calls, ms (the target is 75) | 726, 528, 529 | | **409, 385, 424** |
+| ... in 8 KiB calls | 464, 373, 381 | | **222, 243, 257** |
+| ... in 1 MiB calls | 86, 80, 74 | | 70, 75, 89 |
+| With a busy loop for each core, in 4 KiB calls | 591, 918, 736 | | 482, **1,035, 996** |
+| ... in 8 KiB calls | 526, 522, 438 | | **842**, 413, 502 |
+
+All three targets are missed. At the peak the slowest saves still spend 100 µs on a call, and even saves in 1 MiB calls take twice wire time there. With every core loaded there is no gain.
+
 ## Why not the writeback cache
 Only the writeback cache can take a 50 MB save in 4 KiB calls to wire time at 10 Gbit/s, since 12,800 round trips take longer than that by themselves. We designed it as far as we
 could, and stopped at two things that follow from the kernel's source. Neither was tried.
