@@ -71,6 +71,10 @@ The peak is 24 nodes at 1 Gbit/s with 5 MB saves, for 6 s with no death. The lon
 
 All three targets are missed. At the peak the slowest saves still spend 100 µs on a call, and even saves in 1 MiB calls take twice wire time there. With every core loaded there is no gain.
 
+With every core loaded, sleeping between writes is faster than polling: medians of 29 to 45 µs a call against 43 to 64, in five runs on a shared host. On an idle host it can be half as fast.
+We tried two ways of choosing as the stream goes. Timing both ways in rounds of 32 writes gave 45 and 53 µs under load, and sleeping for 256 writes after a slow yield gave 46 to 55.
+Neither gain stood out from that host's noise, so neither was kept. They deserve a quiet machine.
+
 ## Why not the writeback cache
 Only the writeback cache can take a 50 MB save in 4 KiB calls to wire time at 10 Gbit/s, since 12,800 round trips take longer than that by themselves. We designed it as far as we
 could, and stopped at two things that follow from the kernel's source. Neither was tried.
