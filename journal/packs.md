@@ -31,8 +31,8 @@ readers guessed nothing, and the figures happened to look like the real ones.
 
 ## 2. The round trip is not the cause
 With 2 ms the simulated peak gives 1.5 to 1.6. Twelve real nodes at 200 Mbit/s with `scripts/bench-peak --wire 2 0` gave 1.52 and 1.50 on a busy host.
-The window is at least 192 KiB, and 2 ms of that link is 50 kB. So the 2.4 on separate machines has another cause, which we have not found. Lost packets are the first
-suspect: one noisy run with `--wire 2 0.5` gave 3.5.
+The window is at least 192 KiB, and 2 ms of that link is 50 kB. So the 2.4 on separate machines has another cause, which we have not found. We suspected lost packets,
+and `--wire 2 0.2` did give 3.0. But a control with next to no loss gave 2.9: on a busy host that measures the model, which cuts up every packet.
 
 ## 3. A crowd on a short pack (missed)
 `nor_with_four_times_as_many_nodes` was deleted in 5247465 while it was failing, and nothing recorded that. It is back unchanged, but marked as ignored, because it
@@ -56,6 +56,7 @@ Our wrong guess was that depth is the whole problem. If readers may draw only on
 duties on top, the busiest reader sent 1.6 copies, and the crowd moved at its pace. That price is paid for every byte, while the chain's depth is paid once, so for packs of 2 GB
 the trees would be worse. They also slowed the median load from 1.42 to about 1.55, since a reader that is bound to its lanes cannot steer. The prototype was not kept.
 
+With whole nodes and a pack of 64 MB, the same crowd of 64 takes 1.60 in the median and 1.70 at worst.
 The limit is also close to the floor. An unlucky reader in that test receives 16 MB of saves during its load of 16 MB, which is 2.0 by itself.
 
 ## Other settings that we tried
