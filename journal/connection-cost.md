@@ -26,6 +26,14 @@ The last row shows that the two columns are not a fair comparison: they ran half
 The first run without the table also ended about 500 leases outside the peak, by its logs' times in the founding, when a socket overflowed. The lease that was lost with the table went with turns
 of 1 to 2 s under nodes' locks, which were not traced.
 
+## A call that waited out its whole limit
+In one of three peaks of 600 nodes on 200 machines, an `open` took 6.01 s. That is a client's limit for a manager's answer, and the second try was answered at once, so a message had been lost.
+No race was found in the closing of idle connections. But there was a hole: a reply travels on the *replier's* connection. If that one fails (its dial times out, or a firewall
+has forgotten it), only the replier knows. The caller's probes are answered, so the caller waits. The simulator always told both ends, and so never showed it.
+
+A node that loses a connection now says so to the peer by datagram. The peer gives its waiting calls another 250 ms, since the news may concern its last process, and then fails them, so that they are sent again.
+Naming the lost replies would be exact, but needs a record for each peer on the path of every reply. That the slow `open` took this path is an inference.
+
 ## Where the time goes
 A run opens about 215,000 lasting connections, one in each direction for a pair of nodes. Between 240 and 440 of the 1,000 threads for control messages
 were waiting for a processor at any moment, while 14 to 17% of the host was idle. A call to a stranger needs about eight turns of such threads, and a call to an acquaintance two.

@@ -285,6 +285,16 @@ impl World {
         self.0.release_held();
     }
 
+    /// Loses what is on its way from one computer to another, and tells only the sender, as when a firewall has
+    /// forgotten an idle connection.
+    pub fn reset_connection_at_sender(&self, from: &Computer, to: &Computer) {
+        let mut network = self.0.network.borrow_mut();
+        network.breaks += 1;
+        network.streams.remove(&(from.index(), to.index()));
+        drop(network);
+        from.hardware.input(&self.0, from.hardware.boot.get(), Input::ConnectionLost(to.address()));
+    }
+
     pub fn reset_connection(&self, a: &Computer, b: &Computer) {
         self.0.break_connection((a.index(), b.index()));
     }

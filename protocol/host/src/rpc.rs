@@ -29,6 +29,9 @@ use self::wire::{Envelope, Kind};
 pub use self::wire::{Method, Refusal, Service};
 use crate::{Class, Host, Message, Parcel, Work};
 
+/// How much longer a call waits for its reply, once the peer has said that the reply may have been lost.
+const DOUBTED_REPLY_TIME: Duration = Duration::from_millis(250);
+
 pub trait Request: Serialize + DeserializeOwned + 'static {
     const METHOD: Method;
     type Reply: Serialize + DeserializeOwned + 'static;
@@ -252,6 +255,7 @@ impl Rpc {
                 self.probed().notify();
                 self.send_datagram(from, self.seal(envelope.from, Kind::Echo { sent }, &[]))
             }
+            Kind::ConnectionLost => self.doubt_replies_from(from),
             Kind::Echo { sent } => self.0.silences.echoed(from, self.0.host.now() - sent),
         }
     }
@@ -263,12 +267,29 @@ impl Rpc {
 
     /// The machine's word that a connection to `peer` failed, and messages may have been lost.
     pub fn connection_lost(&self, peer: SocketAddr) {
-        let lost: Vec<_> =
-            self.0.waiting.borrow().range((peer, 0)..=(peer, u64::MAX)).map(|(key, _)| key.1).collect();
+        let lost = self.calls_waiting_on(peer);
         if !lost.is_empty() {
             self.suspect(peer);
         }
         lost.into_iter().for_each(|call| self.finish(peer, call, Err(CallError::Unreachable)));
+        // The peer's end may have noticed nothing. Its probes are answered, so it would wait out its limit for a lost reply.
+        self.send_datagram(peer, self.seal(NodeId::default(), Kind::ConnectionLost, &[]));
+    }
+
+    /// The peer's word that it has lost a connection with this node. That may have been one with this node's last
+    /// process, so the replies are given a little time to come all the same.
+    fn doubt_replies_from(&self, peer: SocketAddr) {
+        let (rpc, doubted) = (self.clone(), self.calls_waiting_on(peer));
+        if !doubted.is_empty() {
+            self.0.host.spawn(async move {
+                rpc.0.host.sleep(DOUBTED_REPLY_TIME + rpc.reply_time() * 2).await;
+                doubted.into_iter().for_each(|call| rpc.finish(peer, call, Err(CallError::Unreachable)));
+            });
+        }
+    }
+
+    fn calls_waiting_on(&self, peer: SocketAddr) -> Vec<u64> {
+        self.0.waiting.borrow().range((peer, 0)..=(peer, u64::MAX)).map(|(key, _)| key.1).collect()
     }
 
     fn refuse(&self, caller: Caller, call: u64, refusal: Refusal) {

@@ -64,6 +64,20 @@ fn a_busy_peer_is_waited_for_and_a_silent_one_is_not() {
 }
 
 #[test]
+fn a_call_whose_reply_was_lost_with_the_peers_connection_does_not_wait_out_its_limit() {
+    let (world, nodes) = three_nodes();
+    nodes[1].set_connection_delay(Duration::from_millis(20));
+    let rpc = nodes[0].rpc();
+    let outcome = nodes[0].spawn(async move { rpc.call(NodeId(2), &Dawdle(Duration::ZERO), LIMIT).await });
+    // The request has arrived, and the reply is on its way.
+    world.run_for(Duration::from_millis(30));
+    world.reset_connection_at_sender(&nodes[1], &nodes[0]);
+    world.run_for(Duration::from_millis(500));
+    assert_eq!(outcome.take(), Some(Err(CallError::Unreachable)));
+    assert!(!nodes[0].rpc().is_silent(NodeId(2)));
+}
+
+#[test]
 fn a_pause_of_our_own_condemns_nobody() {
     let (world, nodes) = three_nodes();
     let rpc = nodes[0].rpc();

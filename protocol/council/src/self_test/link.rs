@@ -264,7 +264,10 @@ mod tests {
 
     #[test]
     fn pings_that_are_late_are_not_lost() {
-        assert_eq!(opinion([vec![4; ROUNDS_JUDGED - 1], vec![1, 1], vec![0; ROUNDS_UNHEARD_MAX - 1]].concat(), true), None);
+        assert_eq!(
+            opinion([vec![4; ROUNDS_JUDGED - 1], vec![1, 1], vec![0; ROUNDS_UNHEARD_MAX - 1]].concat(), true),
+            None
+        );
     }
 
     #[test]

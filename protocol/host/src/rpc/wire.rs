@@ -79,6 +79,8 @@ pub(super) enum Kind {
         call: u64,
         method: Method,
     },
+    /// A datagram: the sender has lost a connection with the receiver, and perhaps some replies with it.
+    ConnectionLost,
 }
 
 impl Envelope {
