@@ -35,9 +35,9 @@ const LEASE_LEFT_MIN: Duration = lease_times::KERNEL_GRANT_LEFT_MIN;
 const LAPSE_WARNING: Duration = lease_times::KERNEL_DROP_LEAD;
 /// A directory's names are not granted for this long after one has changed: its gate would keep closing.
 const BUSY_TIME: Duration = Duration::from_secs(1);
-const SWEEP_PERIOD: Duration = Duration::from_millis(50);
+const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 /// After this long without a sweep, the guard takes all attributes back.
-const SILENCE_MAX: Duration = Duration::from_millis(150);
+const SILENCE_MAX: Duration = Duration::from_millis(300);
 const _: () = assert!(SILENCE_MAX.as_millis() * 2 <= LEASE_LEFT_MIN.as_millis());
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 

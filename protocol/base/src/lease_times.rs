@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// How long a seat of the council stands by a grant, from when it received the request.
-pub const TERM: Duration = Duration::from_secs(1);
+pub const TERM: Duration = Duration::from_secs(2);
 /// How long a holder relies on a grant, from when it sent the request. The rest of the term allows for clocks whose
 /// rates differ by up to 5%.
 pub const TERM_HELD: Duration = percent(TERM, 95);
@@ -30,9 +30,9 @@ pub const COUNCIL_HICCUP: Duration = percent(TERM, 75);
 pub const HICCUP_GRACE: Duration = percent(TERM, 300);
 
 /// The kernel is allowed to cache nothing new when less than this is left of the lease.
-pub const KERNEL_GRANT_LEFT_MIN: Duration = Duration::from_millis(350);
+pub const KERNEL_GRANT_LEFT_MIN: Duration = Duration::from_millis(700);
 /// Emptying the kernel's caches begins this long before the lease lapses, which is enough for some gigabytes of pages.
-pub const KERNEL_DROP_LEAD: Duration = Duration::from_millis(150);
+pub const KERNEL_DROP_LEAD: Duration = Duration::from_millis(300);
 
 /// By this long after a node has died, the council has ended its lease and the others have heard.
 pub const ENDED_AFTER_DEATH: Duration = TERM.saturating_add(Duration::from_millis(500));
