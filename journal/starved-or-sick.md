@@ -32,6 +32,12 @@ A manager whose read of metadata had waited 3 s gave up its shards unless its pe
 It now first asks its witnesses to wait for their own reads, and stays unless one answers within a second. The test of that had passed only while no read happened to take 3 s.
 Its failure also showed that a new manager opened its table under the node's lock, which can read the disk. The job that fetches the rows now does that.
 
+## At 1,000 nodes
+Six runs of `scripts/scale --nodes 1000 --cache 16MiB deaths` with the new test of links quarantined no node, none collapsed, and the checker found no violation. Three of them still failed, because healthy
+nodes lost their leases to stalls of whole processes. [connection-cost.md](connection-cost.md) has their figures. The doubling of patience below came after those runs.
+
+With eight real nodes, the longest call on another node was 2.4 s with large packets lost, 3.0 s with 30% loss and 3.0 s with no TCP. With the council's leader as the victim it was 3.5, 1.9 and 1.6 s.
+
 ## The test must not add to an overload
 With only the kernel's connections, the sixty nodes logged no finding at all, but the threads for datagrams still took 77% of the core. So a round of pings now lasts
 twice as long as the fastest ping took, and doubles while nothing is answered. Every other interval of the test is a number of rounds. On a quiet network nothing changes;
