@@ -29,15 +29,19 @@ def race(noises, path, change_and_look):
     """`change_and_look` returns the name of what it looked at, and whether that was right."""
     wrong, looks = Counter(), 0
     for name, noise in noises.items():
-        done = Event()
+        done, has_opened = Event(), multiprocessing.Barrier(3, timeout=WAIT_SECONDS_MAX)
 
         def keep_on():
             descriptor = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR)
+            has_opened.wait()
             while not done.is_set():
                 noise(path, descriptor)
                 time.sleep(random.random() ** 3 / 1000)
 
-        makers, end = [start(keep_on) for _ in range(2)], time.monotonic() + SECONDS
+        makers = [start(keep_on) for _ in range(2)]
+        # Some changes take the name away for a moment.
+        has_opened.wait()
+        end = time.monotonic() + SECONDS
         try:
             while time.monotonic() < end:
                 look, is_right = change_and_look()
