@@ -20,6 +20,7 @@ Each entry records a design decision: the problem, the options with their number
 - [resumed-leases.md](resumed-leases.md): After a pause, a node confirms its lease before a new lock relies on it.
 - [failover.md](failover.md): A death costs about 2 s for the calls that need the dead node, and little for others. The entry also lists the bugs that these measurements found.
 - [failover-under-load.md](failover-under-load.md): Slow failovers on a full host came from the scheduler and not from the disk. Threads that sync now run first, and elections use datagrams.
+- [cost-of-a-death.md](cost-of-a-death.md): A shard that moves just as a node dies waits for that node's lease, so shards now move less. A lease of one second was tried and not kept.
 
 ## Sick, absent and lost machines
 - [sick-machines.md](sick-machines.md): Each node tests its own link and disk. One that fails is quarantined, and is then treated as dead.
@@ -59,6 +60,7 @@ Each entry records a design decision: the problem, the options with their number
 - [mount.md](mount.md): larkfs speaks FUSE itself, and a second process, the guard, takes back what the kernel has cached when the node cannot.
 - [mount-point.md](mount-point.md): The bare mount point is immutable, the boot waits for the mount, and programs can save during a shutdown.
 - [page-cache.md](page-cache.md): The first trial of reading through the page cache was 55 times as fast for small reads, but gave torn reads. Direct I/O was kept.
+- [cached-reads.md](cached-reads.md): The second trial makes a change wait for cached reads. It is an option that is off by default, because a frozen machine can then give a stale read.
 - [kernel-copies.md](kernel-copies.md): The kernel discards attributes that anything overtakes, so the node holds an answer until the kernel's copy agrees with it.
 - [half-applied-answers.md](half-applied-answers.md): The kernel marks attributes valid before it stores them, so the node changes them only while no timeout is running.
 - [sizes-and-pages.md](sizes-and-pages.md): Copies on a cut-off node now wait instead of stopping short, and a page's padding never passes for contents.
@@ -74,14 +76,17 @@ Each entry records a design decision: the problem, the options with their number
 - [saves.md](saves.md): The entry traces where a save's time goes. Shorter queues at readers, a spare parity and the order of sending were kept.
 - [first-writer.md](first-writer.md): A directory is managed by the node that made it, which halves each round trip to its manager.
 - [small-calls.md](small-calls.md): Serving a program from its own core came nowhere near the target for small writes, and was not kept.
+- [write-behind.md](write-behind.md): A stream of small writes is queued and answered at once. That took the slowest saves from over five times wire time to about 3.5, where the target is 1.6.
 - [small-files.md](small-files.md): Small files live in their inodes and come with a listing, so a cold walk asks about once for each directory.
+- [small-saves.md](small-saves.md): A change of mode or times shares the commit of the writes before it. The targets for small saves, `cp -a` and `rm -rf` were still missed.
 - [cache.md](cache.md): Readers pass hot blocks to one another by referrals and rosters. Hashed homes, and following one reader, were built and lost.
 - [cache-memory.md](cache-memory.md): Later peaks were slower than the first until serving a block to others stopped protecting it in the cache.
-- [packs.md](packs.md): Read-ahead now crosses files that are read in no order. A crowd on a short pack still misses its target, and trees did not help.
+- [packs.md](packs.md): Read-ahead now crosses files that are read in no order. The gain on real nodes is small, and packs still miss their targets.
 
 ## Scale
 - [growth.md](growth.md): Throughput is 93% of linear at 96 nodes on one host, and just misses 90% at 192.
 - [scale.md](scale.md): Overload fed on itself in five ways at 1,000 nodes on one host. The entry has their cures, and predictions for real hardware.
+- [connection-cost.md](connection-cost.md): Handshakes are cheaper, and a lost connection is announced to its peer. At 1,000 nodes on one host, calls still take up to 15 s.
 - [studio.md](studio.md): 600 nodes on 200 machines moved 20 to 22 GB/s through a death, with no error. One call took 6 s.
 
 ## Operating and testing

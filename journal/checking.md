@@ -181,13 +181,22 @@ Another reviewer who wrote none of the changes read those after d837b68, commit 
 | The checker's workload | One file in eight has its time set before it is closed. | It is stricter, and draws no new random number. |
 | The two tests of a failover on slow disks, and several test rigs | They share their set-up, or follow new fields. | They are as strict. The seeds and the limit are the same. |
 | The tiny bounds | A bound of 60 grants became one of 20 tokens, since the code now counts tokens. | It is as strict. |
-| The planted bugs | Four were refitted to moved code with the same bugs, and three are new. | They are as strict. Applying does not show that each is still caught. |
+| The planted bugs | Five were refitted to moved code with the same bugs, and seven are new. A patch can now name a scenario that must catch it. | They are as strict. Applying does not show that each is still caught. |
+| The drills' workload | Since 14ae72a half of the whole files are written in calls of 5,000 bytes. | It is as strict. The other half and the rules are unchanged, and no test had failed. |
+| The races in `races.py` | Since d344da1 the programs that make noise open their file before the race begins. One had failed to open it while the scenario had renamed it. | It is as strict. That `ENOENT` was right, and the race keeps its length. |
+| `scripts/scale` | It also fails if a healthy node fails its own test. | It is stricter. |
+| What `docs/semantics.md` excludes from the promises | Since b0276e8 it allows a position near 2^63 for the first append after `fcntl` has set `O_APPEND`, on a stopped node. | **The promise is narrower.** The sentence was added after a check had found that answer, and Linux does not force it. It is also listed as a known bug. |
+| The promises with `--cached-reads` | A `read` may be short, stale or padded with zeroes in four rare cases. | They are narrower only with that option, which is off by default. Nothing shows that the two differential seeds which run with it open a file that is large enough to be cached. |
+
+**Tightened as the reviewer asked:**
+- A differential seed whose two sides have diverged makes its remaining calls and its audit in a new directory (d2abc70). Only the first directory goes without an audit.
+- `pings_that_are_late_are_not_lost` has enough rounds again (50974aa).
+- A test that does run holds the peak on 96 nodes to 2.0 times wire time for saves, and 2.6 for packs (14e7dee).
 
 **Still owed:**
 - The share under `--may-fill` should be nine tenths again, and the drill on disks of 48 MiB should be run with it.
-- A differential seed should not end early and count as passed.
-- `nor_with_four_times_as_many_nodes` should pass. Until then a test that runs should keep its figures from getting worse.
-- `pings_that_are_late_are_not_lost` needs more answered rounds before its silent ones.
+- `nor_with_four_times_as_many_nodes` should pass.
+- The first append after `fcntl` should keep its position, and have a scenario.
 
 ## Can they fail?
 `lab/sim/planted/run --mounts` plants bugs, one at a time. These figures are from 344a5a1, which had 22 of them. The simulator stops at about ten failures,
@@ -383,7 +392,7 @@ Both used a mix of options: the default, three nodes, stragglers, lone faults, s
 | Seeds at d1b445b | What failed | Since then |
 |---|---|---|
 | Six of 480 with `--cramped --lone-fault 8`, such as 3201470 | The five that were looked at had a save of 5.2 to 6.1 s. | Cured in ba482ca, and held by `one_fault_on_nearly_full_disks_stalls_no_save_for_over_five_seconds`. The longest call in 300 seeds took 4.96 s, so there is little to spare ([overfull-disks.md](overfull-disks.md)). |
-| One with a hung disk among full ones | A call took over 5 s. | **It is open.** `--sick --lone-fault 14 --seed 165` took 5.25 s before ba482ca, and has not been run since. |
+| One with a hung disk among full ones | A call took over 5 s. | **It is open.** At about 4c64865, `--sick --lone-fault 14 --seed 39` took 5.9 s. |
 | `--sick --seed 3401013` | The scrub did not read the store's table of cells, so a bad sector there stayed unseen until a blackout. | Cured in 92a6b5e, and held by `the_scrub_mends_the_tables_that_only_a_start_would_read`. |
 | `--seed 4000061` and `--sick --seed 3401127` | After a loss was accepted, status went on counting a fragment or two as being rebuilt. | Cured in 92a6b5e, and held by `a_copy_that_can_never_be_handed_in_does_not_count_as_being_rebuilt`. |
 | `--seed 4104047`, and by its symptom `--nodes 3 --stragglers 3000 --seed 3112127` | Two seats came back with empty disks, and a third then found its metadata damaged. | **It is open.** Nothing can yet found a council again, so the nodes wait. |
@@ -415,11 +424,18 @@ At a peak with a kill, the slowest save took 2.9 s. There were **six violations*
 | 1 | Mappings on a paused node showed data up to seven saves old, in 163 looks, while its guard was out of threads. | Cured in 198b152 for a node that runs as root, and held by `pages_behind_many_unanswered_fills_and_dirty_pages_are_not_stale` ([guard-handles.md](guard-handles.md)). |
 | 2 | After two pauses a second apart, every read of one growing file hung on that node for over a minute. | Cured in f64ed4d, and held by three scenarios in `lapses.py`. A rarer form gave zeroes, and can now give `EINTR` or `SIGBUS`, which is a known bug ([overtaken-trims.md](overtaken-trims.md)). |
 | 3 | A node with 5,000 mapped files never recovered from one pause. | Cured in a7e36f4, and held by `many_files.py`. It recovers in 1.2 s ([sizes-and-pages.md](sizes-and-pages.md)). |
-| 4 | An append after a pause left the position near 2^63, and truncating there saved that size for the whole cluster. | Cured in 198b152, and held by `appends_keep_their_positions_through_a_lapse`. If a waiting appender is killed, the others may still see that position once; such a truncation is refused. |
+| 4 | An append after a pause left the position near 2^63, and truncating there saved that size for the whole cluster. | Partly cured in 198b152, and held by `appends_keep_their_positions_through_a_lapse`. The position is still wrong with `RWF_APPEND`, after `fcntl` has set `O_APPEND`, or once a waiting appender has been killed. Such a truncation is refused. |
 | 5 | One look through pages failed with `EINTR` on a healthy node. | Partly cured. Commit cdef78c removed three causes, and `resizes.py` holds two. The one that fits this record was reasoned and could not be provoked. A race with an append remains a known bug ([resize-races.md](resize-races.md)). |
 | 6 | Among three nodes, status did not name a node in a crash loop within 180 s. | Cured in 022e606, and held in the simulator by `a_crash_loop_is_quarantined_however_often_the_others_crashed_before_it`. |
 
 The check did not cover the package, the bound on a node's turns, `accept-loss`, the limits of 5 s and 500 ms, or a real loss of power. It has to be repeated after these cures.
+
+A second such check began on separate machines with real losses of power, on c487924 with the queue of small writes added. In 3.9 million calls, saves, their order, names, locks and owners all held. It found **two violations**:
+
+| What was seen | Since then |
+|---|---|
+| A descriptor that got `O_APPEND` from `fcntl`, and made its first append on a stopped node, was left with a position near 2^63. | It is open, and is listed as a known bug. |
+| During a clean stop the mount went on answering writes after its last flush, and over a megabyte of them was dropped. | Cured in e16275d, and held by `every_write_that_is_answered_during_a_clean_stop_is_saved`. |
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
