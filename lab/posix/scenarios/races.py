@@ -9,13 +9,14 @@ import ctypes
 import errno
 import itertools
 import mmap
+import multiprocessing
 import os
 import random
 import struct
 import time
 from collections import Counter
 
-from scenario import NOBODY, Event, finish, main, opened, root_scenario, scenario, sent, start
+from scenario import NOBODY, WAIT_SECONDS_MAX, Event, finish, main, opened, root_scenario, scenario, sent, start
 
 # For each kind of noise.
 SECONDS = float(os.environ.get("RACE_SECONDS", 0.3))
