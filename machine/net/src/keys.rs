@@ -7,8 +7,6 @@
 use std::fmt;
 use std::str::FromStr;
 
-use ring::rand::{SecureRandom, SystemRandom};
-
 const PREFIX: &str = "larkfs-key-1:";
 const KEYS_MAX: usize = 2;
 
@@ -75,7 +73,7 @@ fn parse_key(line: &str) -> Option<Key> {
 
 pub(crate) fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    SystemRandom::new().fill(&mut bytes).expect("the kernel gives random bytes");
+    getrandom::fill(&mut bytes).expect("the kernel gives random bytes");
     bytes
 }
 
