@@ -100,29 +100,55 @@ impl Blocks {
 }
 
 fn checksums(fragment: Fragment, first: u32, data: &Rope) -> Vec<u8> {
-    let address = crc32c(&codec::encode(&(fragment.segment.id, fragment.index)));
-    let mut sums = Vec::with_capacity(data.len() / BLOCK_BYTES * CHECKSUM_BYTES);
-    let mut number = first;
-    let mut add = |block: &[u8]| {
-        // An odd multiplier gives each block number a mask of its own.
-        sums.extend((crc32c(block) ^ address ^ number.wrapping_mul(0x9e37_79b1)).to_le_bytes());
-        number = number.wrapping_add(1);
-    };
-    // Only a block that straddles two pieces is copied.
-    let mut straddler = Vec::new();
-    for mut piece in data.pieces().iter().map(|piece| &piece[..]) {
-        if !straddler.is_empty() {
-            let (head, rest) = piece.split_at(piece.len().min(BLOCK_BYTES - straddler.len()));
-            straddler.extend_from_slice(head);
+    let mut checksummer = Checksummer::new(fragment, first, data.len());
+    data.pieces().iter().for_each(|piece| checksummer.push(piece));
+    checksummer.sums
+}
+
+/// Computes the checksums of consecutive blocks, whose bytes come in pieces of any length.
+pub(crate) struct Checksummer {
+    address: u32,
+    next_block: u32,
+    /// The start of a block that straddles two pieces. No other is copied.
+    straddler: Vec<u8>,
+    sums: Vec<u8>,
+}
+
+impl Checksummer {
+    /// For so many `bytes`, from the block `first` on.
+    pub fn new(fragment: Fragment, first: u32, bytes: usize) -> Checksummer {
+        Checksummer {
+            address: crc32c(&codec::encode(&(fragment.segment.id, fragment.index))),
+            next_block: first,
+            straddler: Vec::new(),
+            sums: Vec::with_capacity(bytes / BLOCK_BYTES * CHECKSUM_BYTES),
+        }
+    }
+
+    pub fn push(&mut self, mut piece: &[u8]) {
+        if !self.straddler.is_empty() {
+            let (head, rest) = piece.split_at(piece.len().min(BLOCK_BYTES - self.straddler.len()));
+            self.straddler.extend_from_slice(head);
             piece = rest;
-            if straddler.len() == BLOCK_BYTES {
-                add(&straddler);
-                straddler.clear();
+            if self.straddler.len() == BLOCK_BYTES {
+                self.add(crc32c(&self.straddler));
+                self.straddler.clear();
             }
         }
         let whole = piece.chunks_exact(BLOCK_BYTES);
-        straddler.extend_from_slice(whole.remainder());
-        whole.for_each(&mut add);
+        self.straddler.extend_from_slice(whole.remainder());
+        whole.for_each(|block| self.add(crc32c(block)));
     }
-    sums
+
+    fn add(&mut self, crc: u32) {
+        // An odd multiplier gives each block number a mask of its own.
+        self.sums.extend((crc ^ self.address ^ self.next_block.wrapping_mul(0x9e37_79b1)).to_le_bytes());
+        self.next_block = self.next_block.wrapping_add(1);
+    }
+
+    /// `data` must be what was pushed, and all of the fragment.
+    pub fn into_fragment(self, fragment: Fragment, data: Rope) -> Blocks {
+        debug_assert_eq!(self.next_block, fragment.blocks());
+        Blocks { fragment, range: 0..fragment.blocks(), data, checksums: self.sums.into() }
+    }
 }

@@ -6,10 +6,14 @@
 use larkfs_base::{Bytes, KIB, PARITY_FRAGMENTS, Rope, Segment};
 use rusty_erasure::{Coder, Matrix, gf};
 
+use crate::blocks::Checksummer;
 use crate::{BLOCK_BYTES, Blocks, Fragment};
 
 /// Pieces that are shorter than this on average are cheaper to copy together than to walk.
 const PIECE_BYTES_MIN: usize = 16 * KIB;
+/// This much of each fragment stays in a core's own cache, so a segment is read from memory once for both its parity
+/// and its checksums.
+const RUN_BYTES_MAX: usize = 16 * KIB;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("too few fragments to rebuild from")]
@@ -27,17 +31,21 @@ pub fn encode(segment: Segment, data: &Rope) -> Vec<Blocks> {
     let mut ropes: Vec<Rope> =
         (0..width).map(|index| padded.slice(index * fragment_bytes..(index + 1) * fragment_bytes)).collect();
     if width == 1 {
-        ropes.extend([padded.clone(), padded]);
-    } else {
-        let coder = coder(width);
-        let (mut sum, mut weighted) = (vec![0; fragment_bytes], vec![0; fragment_bytes]);
-        for_each_run(&ropes, |at, runs| {
-            let run = at..at + runs[0].len();
-            coder.encode(runs, &mut [&mut sum[run.clone()], &mut weighted[run]]).expect("runs are equal");
-        });
-        ropes.extend([sum, weighted].map(|parity| Bytes::from(parity).into()));
+        return Fragment::all_of(segment).map(|fragment| Blocks::seal(fragment, 0, padded.clone())).collect();
     }
-    Fragment::all_of(segment).zip(ropes).map(|(fragment, rope)| Blocks::seal(fragment, 0, rope)).collect()
+    let coder = coder(width);
+    let mut checksummers: Vec<Checksummer> =
+        Fragment::all_of(segment).map(|fragment| Checksummer::new(fragment, 0, fragment_bytes)).collect();
+    let [mut sum, mut weighted] = [(); PARITY_FRAGMENTS].map(|()| Vec::with_capacity(fragment_bytes));
+    for_each_run(&ropes, |at, runs| {
+        [&mut sum, &mut weighted].into_iter().for_each(|parity| parity.resize(at + runs[0].len(), 0));
+        coder.encode(runs, &mut [&mut sum[at..], &mut weighted[at..]]).expect("runs are equal");
+        let all_runs = runs.iter().copied().chain([&sum[at..], &weighted[at..]]);
+        checksummers.iter_mut().zip(all_runs).for_each(|(checksummer, run)| checksummer.push(run));
+    });
+    ropes.extend([sum, weighted].map(|parity| Bytes::from(parity).into()));
+    let fragments = Fragment::all_of(segment).zip(ropes).zip(checksummers);
+    fragments.map(|((fragment, rope), checksummer)| checksummer.into_fragment(fragment, rope)).collect()
 }
 
 /// Rebuilds the blocks of `wanted` that the first of `sources` covers. Sources that are of another segment
@@ -80,7 +88,7 @@ fn coder(width: usize) -> Coder {
         .expect("a layout has 1 to 14 data fragments")
 }
 
-/// Walks ropes of equal length side by side, in the longest runs that are contiguous in all of them.
+/// Walks ropes of equal length side by side, in runs that are contiguous in all of them.
 fn for_each_run(ropes: &[Rope], mut visit: impl FnMut(usize, &[&[u8]])) {
     let mut cursors: Vec<_> = ropes.iter().map(|rope| (&[][..], rope.pieces().iter())).collect();
     let mut at = 0;
@@ -89,7 +97,7 @@ fn for_each_run(ropes: &[Rope], mut visit: impl FnMut(usize, &[&[u8]])) {
             let Some(next) = rest.next() else { return };
             *piece = next;
         }
-        let Some(len) = cursors.iter().map(|(piece, _)| piece.len()).min() else { return };
+        let Some(len) = cursors.iter().map(|(piece, _)| piece.len().min(RUN_BYTES_MAX)).min() else { return };
         visit(at, &cursors.iter().map(|(piece, _)| &piece[..len]).collect::<Vec<_>>());
         cursors.iter_mut().for_each(|(piece, _)| *piece = &piece[len..]);
         at += len;
