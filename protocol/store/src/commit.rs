@@ -28,6 +28,8 @@ use crate::{Purpose, PutError, Store};
 const BATCH_BYTES_MAX: u64 = 8 * MIB as u64;
 /// A disk that is this far behind refuses puts, and writers go elsewhere.
 const QUEUE_BYTES_MAX: u64 = 256 * MIB as u64;
+/// Erasures wait this long for a put whose sync they can share. A sync of their own could hold up the next put.
+const ERASURE_WAIT_MAX: Duration = Duration::from_millis(40);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub enum Change {
@@ -57,6 +59,15 @@ impl Default for Queue {
             grew: Signal::default(),
             turn: Budget::new(1),
         }
+    }
+}
+
+impl Queue {
+    fn has_only_erasures(&self) -> bool {
+        let waiting = self.waiting.borrow();
+        let is_erasure =
+            |(change, _): &(Change, Answer)| matches!(change, Change::Erase(claims) if !claims.is_empty());
+        !waiting.is_empty() && waiting.iter().all(is_erasure)
     }
 }
 
@@ -160,6 +171,10 @@ impl Store {
             let has_work =
                 || !queue.waiting.borrow().is_empty() || !erasures.is_empty() || self.is_too_warm();
             queue.grew.wait_until(has_work).await;
+            if queue.has_only_erasures() {
+                let has_more = queue.grew.wait_until(|| !queue.has_only_erasures());
+                let _or_alone = host.timeout(ERASURE_WAIT_MAX, has_more).await;
+            }
             let turn = queue.turn.take(1).await;
             let (writes, answers) = self.plan(batch, std::mem::take(&mut erasures));
             let (file, disk) = (self.0.file.clone(), host.machine().disk());
