@@ -13,7 +13,7 @@ use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Cache;
 use crate::calls::{Answer, Claim, Fetch, Referral, Share, Terms};
-use crate::chunk::Chunk;
+use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
 use crate::flight::{Failure, Flight, Progress, Urgency};
 use crate::window::Seat;
 
@@ -30,6 +30,8 @@ const REFERRAL_LIMIT: f64 = 1.5;
 const SOURCE_LIMIT: f64 = 7.5;
 /// Windows full of flights that wait for each other's lines are emptied after this many.
 const STUCK_LIMIT: u32 = 2;
+/// A read of this node's own disk that is quicker than this has come from the kernel's page cache, or is as cheap.
+const CHEAP_READ_TIME_MAX: Duration = Duration::from_micros(450);
 /// What is told of a peer that did not answer in time.
 const STUCK_LOAD: u32 = 32;
 
@@ -111,6 +113,9 @@ impl Cache {
         };
         match outcome {
             Ok(None) => flight.advance(Progress::Declined),
+            Ok(Some(blocks)) if seat.is_none() && self.is_cheaper_to_read_again(&flight, began) => {
+                flight.advance(Progress::Landed(blocks))
+            }
             Ok(Some(blocks)) => {
                 if seat.is_some() {
                     let (now, mut pace) = (self.host().now(), self.0.pace.borrow_mut());
@@ -123,6 +128,15 @@ impl Cache {
             }
             Err(failure) => flight.advance(Progress::Failed(failure)),
         }
+    }
+
+    /// Whether a chunk that has just come from this node's disk should stay out of memory. A second copy beside the
+    /// kernel's would push out something else, and filling memory that is not in the processor's cache costs more than
+    /// the read. For a small chunk, the wait for another thread matters more.
+    fn is_cheaper_to_read_again(&self, flight: &Flight, began: Instant) -> bool {
+        flight.is_for_one_peer.get()
+            && flight.chunk.bytes() >= CHUNK_BYTES_MIN
+            && self.host().now() - began < CHEAP_READ_TIME_MAX
     }
 
     /// Ends `patience` after it has seen a flight land that left later than `began`. A source is often waiting for

@@ -73,6 +73,8 @@ pub struct Flight {
     pub may_be_declined: Cell<bool>,
     /// It has had a seat in the window, at least once.
     pub has_left: Cell<bool>,
+    /// Only one other node has asked for it so far.
+    pub is_for_one_peer: Cell<bool>,
     progress: RefCell<Progress>,
     changed: Signal,
     table: Table,
@@ -128,6 +130,7 @@ impl Flights {
             urgency: Cell::new(urgency),
             may_be_declined: Cell::new(true),
             has_left: Cell::new(false),
+            is_for_one_peer: Cell::new(false),
             progress: RefCell::new(Progress::Coming),
             changed: Signal::default(),
             table: self.table.clone(),
@@ -182,12 +185,18 @@ impl Gathering {
 impl Cache {
     /// Takes what is in memory, joins the flights that exist, and begins flights for the rest.
     pub(crate) fn gather(&self, chunk: &Chunk, urgency: Urgency) -> Gathering {
+        self.gather_for(chunk, urgency, false)
+    }
+
+    fn gather_for(&self, chunk: &Chunk, urgency: Urgency, is_for_a_peer: bool) -> Gathering {
         let join = |flight: &Flight| {
+            flight.is_for_one_peer.set(false);
             self.0.window.hurry(flight, urgency);
             true
         };
         let begin = |blocks| {
             let flight = self.0.flights.begin(chunk.with_blocks(blocks), urgency);
+            flight.is_for_one_peer.set(is_for_a_peer);
             self.launch(&flight);
             Some(flight)
         };
@@ -227,9 +236,9 @@ impl Cache {
         Some(Gathering(parts))
     }
 
-    /// Gets `chunk` itself, however long that takes, and never by way of parity.
+    /// Gets `chunk` itself for a peer, however long that takes, and never by way of parity.
     pub(crate) async fn gather_whole(&self, chunk: &Chunk, urgency: Urgency) -> Result<Blocks, Failure> {
-        let gathering = [self.gather(chunk, urgency)];
+        let gathering = [self.gather_for(chunk, urgency, true)];
         loop {
             match gathering[0].progress() {
                 Progress::Landed(blocks) => return Ok(blocks),
