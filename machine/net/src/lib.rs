@@ -44,6 +44,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::handshake::{HandshakeError, PROTOCOL_VERSION, greet};
 pub use crate::keys::{KeyError, Keys};
+pub use crate::sender::allow_long_flushes;
 pub use crate::socket::reserve_descriptors;
 pub use crate::test_connection::test_connection;
 use crate::threads::Hub;

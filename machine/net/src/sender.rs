@@ -1,5 +1,6 @@
 //! All connections to peers on one channel: opening them on demand, feeding them, closing them when idle.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -26,7 +27,19 @@ const QUEUED_BYTES_PER_PEER_MAX: usize = 256 << 20;
 /// Before new parcels and socket events are looked at.
 const BYTES_PER_TURN_MAX: usize = 512 << 10;
 const BYTES_PER_FLUSH_MAX: usize = 128 << 10;
+/// Enough for the longest chunk that a reader asks for, with its checksums.
+const BYTES_PER_LONG_FLUSH_MAX: usize = 640 << 10;
 const CONTROL_QUANTUM_BYTES: usize = 63 << 10;
+
+thread_local! {
+    static FLUSH_BYTES_MAX: Cell<usize> = const { Cell::new(BYTES_PER_FLUSH_MAX) };
+}
+
+/// For a thread that nothing urgent waits for, and that sends what it has just read or computed. Those bytes are still
+/// in its core's cache, so it sends them more cheaply than the network's own thread would.
+pub fn allow_long_flushes() {
+    FLUSH_BYTES_MAX.set(BYTES_PER_LONG_FLUSH_MAX);
+}
 
 pub(crate) struct Sender {
     local: Arc<Local>,
@@ -98,7 +111,7 @@ impl Sender {
         let (dialling, was_idle) = (connections.dialling.len(), connections.shares.is_empty());
         connections.obey(&self.inbox, now);
         let dialled = connections.dialling.len() != dialling;
-        let is_left_over = was_idle && connections.feed(now, BYTES_PER_FLUSH_MAX).is_some();
+        let is_left_over = was_idle && connections.feed(now, FLUSH_BYTES_MAX.get()).is_some();
         if is_left_over || dialled || !connections.lost.is_empty() {
             drop(connections);
             self.wake();

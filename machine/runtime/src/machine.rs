@@ -9,7 +9,7 @@ use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Class, Host, Job, Lane, Machine, Parcel, TestConnection};
-use larkfs_net::{Event, Network, Threads, hasten_this_thread, is_this_thread_hastened};
+use larkfs_net::{Event, Network, Threads, allow_long_flushes, hasten_this_thread, is_this_thread_hastened};
 
 use crate::lanes::{Lanes, SHARED_THREADS_MAX};
 use crate::rescue::Rescue;
@@ -28,7 +28,7 @@ pub fn start(
     let baton = Baton::start(|nudge| {
         let after_urgent_job = nudge.clone();
         let urgent_lanes = Lanes::new(0, hasten_this_thread, move || after_urgent_job.post());
-        let lanes = Lanes::new(SHARED_THREADS_MAX, || (), move || nudge.run());
+        let lanes = Lanes::new(SHARED_THREADS_MAX, allow_long_flushes, move || nudge.run());
         Rc::new(RealMachine { disk, network, urgent_lanes, lanes })
     })?;
     let baton = baton.map(|(), host| Rpc::new(host, address));
