@@ -55,6 +55,7 @@ struct State {
     /// Handles from an earlier mount belong to a dead process, and do nothing.
     mount: u64,
     is_copy: bool,
+    is_in_page_cache: bool,
     capacity_bytes: u64,
     faults: DiskFaults,
     /// Files' names, each with the offset of a sector that cannot be read until it is written whole.
@@ -109,6 +110,7 @@ impl SimulatedDisk {
             unsynced_names: Vec::new(),
             mount: 0,
             is_copy: false,
+            is_in_page_cache: false,
             capacity_bytes: CAPACITY_BYTES,
             faults: DiskFaults::default(),
             bad_sectors: Vec::new(),
@@ -179,6 +181,11 @@ impl SimulatedDisk {
             inode.set_size(size);
             inode.sync();
         }
+    }
+
+    /// From now on its files say that all their bytes are in the kernel's page cache.
+    pub fn fit_in_page_cache(&self) {
+        lock(&self.state).is_in_page_cache = true;
     }
 
     /// Writes that need more than this fail. It may be less than is in use, as when others fill the disk.
@@ -344,6 +351,10 @@ impl File for Opened {
         }
         inode.read(offset, buffer);
         Ok(())
+    }
+
+    fn is_in_memory(&self, _: u64) -> bool {
+        self.disk.to_read().is_ok_and(|state| state.is_in_page_cache)
     }
 
     fn write_at(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {

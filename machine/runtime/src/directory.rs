@@ -1,7 +1,7 @@
 //! A node's data directory on a real file system, locked against a second node.
 
 use std::fs::{self, DirBuilder, TryLockError};
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use larkfs_host::disk::{Disk, DiskSpace, File};
 use larkfs_net::Loan;
 use rustix::fs::FallocateFlags;
-use rustix::io::Errno;
+use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::origin;
 
@@ -121,6 +121,16 @@ impl File for DataFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
+    }
+
+    /// A read that may not wait fails unless its page is there. tmpfs refuses such reads, but has all its pages in memory.
+    fn is_in_memory(&self, offset: u64) -> bool {
+        match rustix::io::preadv2(&self.0, &mut [IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT) {
+            Err(Errno::OPNOTSUPP) => {
+                rustix::fs::fstatfs(&self.0).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC)
+            }
+            read => read == Ok(1),
+        }
     }
 
     fn write_at(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {

@@ -9,11 +9,12 @@ use futures::future::{Either, select};
 use larkfs_base::{Instant, NodeId, PARITY_FRAGMENTS, Rope};
 use larkfs_host::rpc::{CallError, Request};
 use larkfs_map::{Ailment, Slot};
+use larkfs_store::Origin;
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Cache;
 use crate::calls::{Answer, Claim, Fetch, Referral, Share, Terms};
-use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
+use crate::chunk::Chunk;
 use crate::flight::{Failure, Flight, Progress, Urgency};
 use crate::window::Seat;
 
@@ -30,8 +31,6 @@ const REFERRAL_LIMIT: f64 = 1.5;
 const SOURCE_LIMIT: f64 = 7.5;
 /// Windows full of flights that wait for each other's lines are emptied after this many.
 const STUCK_LIMIT: u32 = 2;
-/// A read of this node's own disk that is quicker than this has come from the kernel's page cache, or is as cheap.
-const CHEAP_READ_TIME_MAX: Duration = Duration::from_micros(450);
 /// What is told of a peer that did not answer in time.
 const STUCK_LOAD: u32 = 32;
 
@@ -113,7 +112,7 @@ impl Cache {
         };
         match outcome {
             Ok(None) => flight.advance(Progress::Declined),
-            Ok(Some(blocks)) if seat.is_none() && self.is_cheaper_to_read_again(&flight, began) => {
+            Ok(Some(blocks)) if seat.is_none() && !flight.is_worth_keeping.get() => {
                 flight.advance(Progress::Landed(blocks))
             }
             Ok(Some(blocks)) => {
@@ -128,15 +127,6 @@ impl Cache {
             }
             Err(failure) => flight.advance(Progress::Failed(failure)),
         }
-    }
-
-    /// Whether a chunk that has just come from this node's disk should stay out of memory. A second copy beside the
-    /// kernel's would push out something else, and filling memory that is not in the processor's cache costs more than
-    /// the read. For a small chunk, the wait for another thread matters more.
-    fn is_cheaper_to_read_again(&self, flight: &Flight, began: Instant) -> bool {
-        flight.is_for_one_peer.get()
-            && flight.chunk.bytes() >= CHUNK_BYTES_MIN
-            && self.host().now() - began < CHEAP_READ_TIME_MAX
     }
 
     /// Ends `patience` after it has seen a flight land that left later than `began`. A source is often waiting for
@@ -157,9 +147,10 @@ impl Cache {
 
     async fn load(&self, flight: &Flight) -> Result<Blocks, Failure> {
         let (store, chunk) = (&self.0.store, &flight.chunk);
-        match store.read(chunk.fragment, chunk.blocks.clone()).await {
-            Ok(blocks) => {
+        match store.read_with_origin(chunk.fragment, chunk.blocks.clone()).await {
+            Ok((blocks, origin)) => {
                 self.host().meters().add("cache_disk_bytes", chunk.bytes() as u64);
+                flight.is_worth_keeping.update(|is| is || origin == Origin::Device);
                 Ok(blocks)
             }
             Err(larkfs_store::ReadError::Absent) => Err(Failure::Absent),

@@ -73,8 +73,9 @@ pub struct Flight {
     pub may_be_declined: Cell<bool>,
     /// It has had a seat in the window, at least once.
     pub has_left: Cell<bool>,
-    /// Only one other node has asked for it so far.
-    pub is_for_one_peer: Cell<bool>,
+    /// False for a chunk that one peer alone has asked for, and that the kernel's page cache has. A second copy would
+    /// push out something else, and filling memory costs more processor time than reading the chunk again.
+    pub is_worth_keeping: Cell<bool>,
     progress: RefCell<Progress>,
     changed: Signal,
     table: Table,
@@ -130,7 +131,7 @@ impl Flights {
             urgency: Cell::new(urgency),
             may_be_declined: Cell::new(true),
             has_left: Cell::new(false),
-            is_for_one_peer: Cell::new(false),
+            is_worth_keeping: Cell::new(true),
             progress: RefCell::new(Progress::Coming),
             changed: Signal::default(),
             table: self.table.clone(),
@@ -185,18 +186,18 @@ impl Gathering {
 impl Cache {
     /// Takes what is in memory, joins the flights that exist, and begins flights for the rest.
     pub(crate) fn gather(&self, chunk: &Chunk, urgency: Urgency) -> Gathering {
-        self.gather_for(chunk, urgency, false)
+        self.gather_as(chunk, urgency, true)
     }
 
-    fn gather_for(&self, chunk: &Chunk, urgency: Urgency, is_for_a_peer: bool) -> Gathering {
+    fn gather_as(&self, chunk: &Chunk, urgency: Urgency, is_worth_keeping: bool) -> Gathering {
         let join = |flight: &Flight| {
-            flight.is_for_one_peer.set(false);
+            flight.is_worth_keeping.set(true);
             self.0.window.hurry(flight, urgency);
             true
         };
         let begin = |blocks| {
             let flight = self.0.flights.begin(chunk.with_blocks(blocks), urgency);
-            flight.is_for_one_peer.set(is_for_a_peer);
+            flight.is_worth_keeping.set(is_worth_keeping);
             self.launch(&flight);
             Some(flight)
         };
@@ -238,7 +239,8 @@ impl Cache {
 
     /// Gets `chunk` itself for a peer, however long that takes, and never by way of parity.
     pub(crate) async fn gather_whole(&self, chunk: &Chunk, urgency: Urgency) -> Result<Blocks, Failure> {
-        let gathering = [self.gather_for(chunk, urgency, true)];
+        let is_popular = self.0.referrals.borrow_mut().times_asked(chunk) > 1;
+        let gathering = [self.gather_as(chunk, urgency, is_popular)];
         loop {
             match gathering[0].progress() {
                 Progress::Landed(blocks) => return Ok(blocks),

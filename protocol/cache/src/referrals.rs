@@ -51,6 +51,7 @@ pub struct Referrals(Recent<Address, Source, Crowd>);
 /// What is noted with the recent readers of chunks that start at one block.
 #[derive(Default)]
 struct Crowd {
+    requests: u32,
     own_sends: u32,
     last_asked: Instant,
 }
@@ -85,7 +86,7 @@ impl Crowd {
         if sources.is_empty() || offer.is_small && now - self.last_asked > SMALL_CROWD_GAP {
             self.own_sends = 0;
         }
-        self.last_asked = now;
+        (self.last_asked, self.requests) = (now, self.requests.saturating_add(1));
 
         let own_cost = case.chunk_times(case.own_load.saturating_add(1));
         let candidates = sources.iter_mut().rev().filter(|source| covers(&source.blocks, &chunk.blocks));
@@ -119,6 +120,11 @@ impl Referrals {
     /// Decides who serves the reader, and counts on the reader as a source unless it is declined.
     pub fn assign(&mut self, case: &Case) -> Verdict {
         self.0.edit(case.chunk.start(), |sources, crowd| crowd.assign(sources, case))
+    }
+
+    /// How often readers have lately asked for the chunk.
+    pub fn times_asked(&mut self, chunk: &Chunk) -> u32 {
+        self.0.edit(chunk.start(), |_, crowd| crowd.requests)
     }
 
     pub fn forget(&mut self, chunk: &Chunk, peer: NodeId) {

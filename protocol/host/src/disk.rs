@@ -64,6 +64,8 @@ pub trait File: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Fills all of `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Whether the byte at `offset` seems to be in the kernel's page cache. It is only a hint.
+    fn is_in_memory(&self, offset: u64) -> bool;
     /// Writes all of `pieces` end to end, or fails.
     fn write_at(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()>;
     /// Gives a range's space back. It then reads as zeros.

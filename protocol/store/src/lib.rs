@@ -42,7 +42,7 @@ use larkfs_base::{GroupId, SegmentId};
 use larkfs_host::disk::{self, File};
 use larkfs_host::{Lane, Signal};
 use larkfs_map::{Missing, StoreHistory, View};
-use larkfs_stripe::{Blocks, Fragment};
+use larkfs_stripe::{BLOCK_BYTES, Blocks, Fragment};
 use rand::RngCore;
 
 pub use crate::calls::{
@@ -61,6 +61,13 @@ pub use crate::serve::slot_of;
 
 /// Reports of damage that wait to be looked into. Audits and the scrub find what is dropped.
 pub const SUSPECTS_MAX: usize = 16_384;
+
+/// Where the kernel found the bytes of a read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    PageCache,
+    Device,
+}
 
 #[derive(Clone)]
 pub struct Store(Rc<Shared>);
@@ -116,6 +123,15 @@ impl Store {
     /// Reads and checks blocks of a fragment. Damage is noted for mending when it is first met. Otherwise the
     /// owners of a stripe that is beyond repair would keep each other trying for ever.
     pub async fn read(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
+        Ok(self.read_with_origin(fragment, blocks).await?.0)
+    }
+
+    /// The same, and also tells where the bytes came from.
+    pub async fn read_with_origin(
+        &self,
+        fragment: Fragment,
+        blocks: Range<u32>,
+    ) -> Result<(Blocks, Origin), ReadError> {
         let read = self.read_quietly(fragment, blocks).await;
         if matches!(read, Err(ReadError::Damaged)) {
             self.0.view.host().meters().add("store_damaged_reads", 1);
@@ -136,19 +152,28 @@ impl Store {
         read.is_ok()
     }
 
-    async fn read_quietly(&self, fragment: Fragment, blocks: Range<u32>) -> Result<Blocks, ReadError> {
+    async fn read_quietly(
+        &self,
+        fragment: Fragment,
+        blocks: Range<u32>,
+    ) -> Result<(Blocks, Origin), ReadError> {
         loop {
             let place = self.0.index.borrow().place(fragment).ok_or(ReadError::Absent)?;
             if blocks.is_empty() || blocks.end > fragment.blocks() {
                 return Err(ReadError::Absent);
             }
             let (host, file, range) = (self.0.view.host(), self.0.file.clone(), blocks.clone());
-            let read = move || format::read_blocks(&*file, place.offset, fragment, range);
-            let read = host.blocking(Lane::FragmentRead, read).await;
+            let read = move || {
+                let is_in_memory =
+                    file.is_in_memory(place.offset + u64::from(range.start) * BLOCK_BYTES as u64);
+                let origin = if is_in_memory { Origin::PageCache } else { Origin::Device };
+                (format::read_blocks(&*file, place.offset, fragment, range), origin)
+            };
+            let (read, origin) = host.blocking(Lane::FragmentRead, read).await;
             match read.inspect_err(|_| host.meters().add(disk::ERRORS_METER, 1)).ok().flatten() {
                 Some(blocks) => {
                     host.meters().add("store_read_bytes", blocks.data().len() as u64);
-                    return Ok(blocks);
+                    return Ok((blocks, origin));
                 }
                 // It was deleted or mended meanwhile, and its space may have been used again.
                 None if self.0.index.borrow().place(fragment) != Some(place) => {}

@@ -169,6 +169,21 @@ fn a_working_set_of_three_caches_is_read_again_from_the_holders_memory() {
 }
 
 #[test]
+fn a_holder_keeps_what_its_page_cache_has_only_once_it_is_asked_again() {
+    let studio = Studio::new(1, 10, 1, |index| if index < READER { 8 * MIB } else { 0 });
+    let (holders, files) = (&studio.nodes[..READER], [studio.publish(4 * MIB)]);
+    holders.iter().for_each(|node| node.computer.disk().fit_in_page_cache());
+    let kept_bytes = || -> usize {
+        let spans = files[0].spans(0..files[0].len());
+        holders.iter().flat_map(|node| spans.iter().map(|&span| node.cache.resident_bytes(span))).sum()
+    };
+    studio.load(READER..READER + 1, &files);
+    assert_eq!(kept_bytes(), 0);
+    studio.load(READER..READER + 1, &files);
+    assert!(kept_bytes() > 3 * MIB, "{}", kept_bytes());
+}
+
+#[test]
 fn holders_with_no_memory_borrow_that_of_idle_peers() {
     let studio = Studio::new(1, 10, 7, |index| if index < READER { 0 } else { 8 * MIB });
     let share = disk_share_of_rereading(&studio);
