@@ -16,12 +16,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey};
-use aws_lc_rs::hkdf;
 use larkfs_base::{Bytes, Rope, codec};
 use larkfs_host::Message;
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Registry, Waker};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey};
+use ring::hkdf;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{self, Key};

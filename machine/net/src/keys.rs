@@ -7,6 +7,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use ring::rand::{SecureRandom, SystemRandom};
+
 const PREFIX: &str = "larkfs-key-1:";
 const KEYS_MAX: usize = 2;
 
@@ -73,7 +75,7 @@ fn parse_key(line: &str) -> Option<Key> {
 
 pub(crate) fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).expect("the kernel gives random bytes");
+    SystemRandom::new().fill(&mut bytes).expect("the kernel gives random bytes");
     bytes
 }
 

@@ -8,9 +8,9 @@
 
 use std::net::SocketAddr;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use larkfs_base::codec::{self, Malformed};
 use larkfs_host::Class;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Boot, Channel};
