@@ -11,9 +11,9 @@ use anyhow::Result;
 use larkfs_cluster::{Cluster, Node};
 
 const STATUS_POLL: Duration = Duration::from_secs(1);
-/// The share of the size in `df` that named files must take. The rest allows for deleted files that are still open
-/// or not yet freed, and for the overhead of short fragments. On disks of 48 MiB those come to about 15%.
-const FILES_SHARE_MIN: f64 = 0.8;
+/// The share of the size in `df` that named files must take. The rest allows for deleted files that are still open,
+/// and for stripes that are too short to be efficient.
+const FILES_SHARE_MIN: f64 = 0.9;
 
 /// Waits until every running node says "ok". Meanwhile `delete_files` is called with a node whenever the cluster is
 /// full of files, and has nothing else wrong with it.
