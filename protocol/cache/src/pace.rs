@@ -10,6 +10,8 @@ use crate::chunk::{CHUNK_BYTES_MAX, CHUNK_BYTES_MIN};
 const QUEUE_TIME: Duration = Duration::from_millis(8);
 /// A save crosses several readers' queues, one after another, on its way to managers and their followers.
 const QUEUE_TIME_AMID_SAVES: Duration = Duration::from_millis(4);
+/// The window is then trimmed until even the quickest flights wait no longer than this.
+const QUICKEST_QUEUE_TIME_AMID_SAVES: Duration = Duration::from_micros(1600);
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(50);
 const WINDOW_BYTES_MIN: usize = 384 * KIB;
 /// A chunk is passed on only once it is whole, so each level of a referral tree costs its time on
@@ -116,7 +118,8 @@ impl Pace {
                 .max(PATIENCE_MIN / PATIENCE_PER_LATENCY);
         self.eras[0].round_trip = self.eras[0].round_trip.min(now - began);
         // On a slow link, one chunk alone is a longer queue than saves would like.
-        self.trim.landed(now - began, QUEUE_TIME_AMID_SAVES.max(self.time_for(self.chunk_bytes()) * 2));
+        let least_queue_time = self.time_for(self.chunk_bytes()) * 3 / 2;
+        self.trim.landed(now - began, QUICKEST_QUEUE_TIME_AMID_SAVES.max(least_queue_time));
 
         if self.last_landing.is_none_or(|last| began - last > SAMPLE_TIME_MIN) {
             // The link has been idle, which says nothing of its rate.
