@@ -25,7 +25,7 @@ The price is that stores refuse twice as many puts, because more writers aim at 
 
 **What is left.** Those 300 seeds had 22 calls of 4 to 4.96 s, of which 15 ended with `ENOSPC`. In the two that we traced, the live data was 8% or more beyond the room of the nodes that were up.
 So the 5 s hold with little to spare, and by measurement only: a call that closes a file several times can wait each time. Of 8,764 refused calls, eight were refused
-when the live data, by the council's figures, would just have fitted.
+when the live data, by the council's figures, would just have fitted. A hung disk is not covered: `sim --sick --lone-fault 14 --seed 165` has had saves of 5.3 and 8.4 s on such disks, which we did not trace.
 
 ## A replica without room
 **The problem.** A replica that needed a snapshot refused it for as long as fragments filled its disk (`sim --heavy --seed 3603077`). Nothing moved them, and writers refilled whatever was freed.
@@ -47,12 +47,12 @@ We suspected leaked space, so we stopped the load and counted. Files took 340 Mi
 held 467, of the 456 that twelve of them offer. Eleven offer 418, so after the last fault the files could not fit with no overhead at all. Status was right to say `full`, with the data safe.
 
 Saying "ok" there would be false, and accepting `full` had been tried and taken back. So the drills now do what status advises (`lab/lab/src/check/operator.rs`): they delete
-a fifth of the kept files, and go on requiring "ok". They do that only when everything has been rebuilt, and the files themselves take four fifths of the size that `df` shows.
+a fifth of the kept files, and go on requiring "ok". They do that only when everything has been rebuilt, and the files themselves take nine tenths of the size that `df` shows.
 A repair that is stuck, or space that has leaked, still fails the drill.
 
 ### It did fail, and rightly
-Our first share was nine tenths. The drill failed twice at 87%, and we put the rest down to deleted files that were still open or on their way out. That was a wrong guess, in part at least.
-With four fifths it failed again, at 77%. We froze the load, and found that deleting a file from before the last death freed nothing. The shard kept all its older files for the dead node,
+The drill failed twice with the files at 87%, and we put the rest down to deleted files that were still open or on their way out. That was a wrong guess, in part at least.
+We lowered the share to four fifths, and it failed again, at 77%. We froze the load, and found that deleting a file from before the last death freed nothing. The shard kept all its older files for the dead node,
 as it does when a new manager has no [open list](open-lists.md) for it. On the busy host that shard changed its manager about once a second, so we looked for moves that lose a list.
 
 | A list was lost when | Now |
@@ -62,3 +62,6 @@ as it does when a new manager has no [open list](open-lists.md) for it. On the b
 
 Each has a test in `churn.rs`, in which all 64 files were kept before. We could not tell which of the two the drill had met: with logging added, it passed.
 A manager that dies or stops within two seconds of another node's death still loses that node's list.
+
+With both cured, the whole drill passed once with four fifths and once with nine tenths, which is the share again. In that last run, on a very busy host, one wait for "ok" took nearly all of its three minutes.
+Before the cure, a run with three deaths, squeezed onto four cores, had failed with no large number of files kept for any node. We did not trace it.
