@@ -37,6 +37,20 @@ We had expected the kernel's many requests to matter. They are a tenth of `cp -a
 - **A manager recalls ahead of `rm -r`** (`manager/emptying.rs`), 64 names at a time.
 - **An `unlink` no longer leaves its directory's gate closed** ([mount.md](mount.md)). The next walk waited for the guard to expire a name that the kernel had already dropped.
 
+## Results
+The code before these changes (`ea0bc0a`), the code after them and MooseFS ran in turn on one quiet machine, with 12 nodes at 10 Gbit/s on one disk. The tree has 110 directories, and another node reads it before it is removed.
+
+| Seconds, in three runs | Before | After | MooseFS | After, over MooseFS | Aim |
+|---|---|---|---|---|---|
+| 300 layers | 3.28, 3.27, 3.39 | 3.10, 3.00, 3.09 | 2.00, 1.79, 2.14 | 1.5 | 0.67 |
+| `cp -a` | 10.7, 10.3, 10.3 | 8.6, 8.4, 8.9 | 4.7, 4.8, 5.2 | 1.8 | 0.67 |
+| `rm -rf` | 4.01, 3.89, 4.05 | 3.21, 3.06, 3.29 | 0.73, 0.73, 0.80 | 4.4 | 1.5 |
+
+A layer now asks 1.0 questions instead of 3.0, a copied file takes 3.5 rounds instead of 4.5, and a removed file 0.35 recalls instead of 1.2.
+
+In the peak of 24 nodes at 1 Gbit/s, with 5 MB saves and a slow link for the last of its 8 s, the mean time in `chmod` fell from 35.7, 33.4 and 34.2 ms to 30.8, 30.7 and 31.6.
+**The whole save shows no gain,** because the time in `write` varied by more than that. Its p99 was 280, 289 and 269 ms before, and 269, 288 and 343 after.
+
 ## What was not built
 A change of attributes could become durable only at `close`, as long as others still saw it at once. That would take one more round from `cp -a` and from a layer. We found no way that is both right and much quicker.
 
