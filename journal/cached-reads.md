@@ -44,5 +44,22 @@ and waits until each thread sleeps outside `filemap_read` or has run for 20 ms. 
 A texture cache takes 32 KiB here and 32 KiB there, so the kernel never reads ahead, and each sample waits for another node. After twelve small fills in 4 MiB, the guard has the kernel read all of it.
 That took a cold load of 500 MB from 9.3 s to 3.4 and 3.9 s, on a busy host with a development build. It can fetch up to 85 times what a program has asked for, if that program reads twelve pages of each region and no more.
 
+## Measured
+These figures are rough. The host was very busy, with a load that fell from 229 to 36 during the runs, and larkfs was a development build while MooseFS was not.
+The benchmark's own check of every byte also caps the warm rates. Six nodes on 10 Gbit/s links, three runs of each in turn, by `larkfs-lab bench calls` and `lab/programs/run`:
+
+| | Default | `--cached-reads` | MooseFS |
+|---|---|---|---|
+| 8 KiB calls, cold (MB/s) | 97, 111, 84 | 381, 360, 755 | 510, 480, 583 |
+| 8 KiB calls, warm | 212, 107, 310 | 1,187, 1,212, 1,348 | 1,279, 1,348, 1,249 |
+| A mapping, cold | 212, 227, 232 | 358, 290, 658 | 443, 380, 491 |
+| A mapping, warm | 355, 439, 380 | 1,180, 1,465, 1,280 | 1,431, 1,160, 1,292 |
+| Tiles, cold | 73, 77, 95 | 262, 307, 419 | 112, 103, 117 |
+| A texture cache on 250 MB, cold (s) | 4.5, 5.0, 5.1 | 2.0, 2.1, 1.8 | 6.0, 5.4, 5.6 |
+| The same, warm, over a local disk's time | 2.7, 2.1, 4.6 | 1.3, 2.3, 1.6 | 1.4, 1.1, 1.2 |
+
+Cold reads in sequence beat MooseFS only in the quietest run. The warm texture cache probably pays for one question for each file every 50 ms.
+What the option costs the peak has not been measured. The first attempt cost it about a sixth more processor time.
+
 ## Memory
 The node's own cache is bounded, and a stream only passes through its probation queue, where peers find it. So a pack is held once, by the kernel, and at most `--cache` of it a second time.
