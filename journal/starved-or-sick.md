@@ -38,6 +38,9 @@ nodes lost their leases to stalls of whole processes. [connection-cost.md](conne
 
 With eight real nodes, the longest call on another node was 2.4 s with large packets lost, 3.0 s with 30% loss and 3.0 s with no TCP. With the council's leader as the victim it was 3.5, 1.9 and 1.6 s.
 
+A later run took **5.67 s** with large packets lost, on a node that had been cut off until 2.6 s before. It took 3.3 s to find its sickness. The gap after a clean test was four times that test's length,
+and a test that spans the end of a cut is long. The pace of the rounds, below, makes that rule needless, so it is gone. A simulated test shows the delay and its cure; that the real run took this path is an inference.
+
 ## The test must not add to an overload
 With only the kernel's connections, the sixty nodes logged no finding at all, but the threads for datagrams still took 77% of the core. So a round of pings now lasts
 twice as long as the fastest ping took, and doubles while nothing is answered. Every other interval of the test is a number of rounds. On a quiet network nothing changes;

@@ -52,7 +52,7 @@ const ROUNDS_PER_CONNECTION: u32 = 5;
 const ROUNDS_BETWEEN_RETESTS: u32 = 6;
 /// Otherwise a test is begun when some call has had to wait, but no sooner than this after the last.
 const ROUNDS_BETWEEN_TESTS_MIN: u32 = 12;
-/// Slow tests that find nothing are that much rarer, or testing would add to an overload.
+/// While many nodes lose packets, tests are that much rarer, or they would add to the congestion.
 const TEST_GAP_PER_TEST_TIME: u32 = 4;
 const TEST_GAP_MAX: Duration = Duration::from_secs(10);
 
@@ -88,7 +88,11 @@ impl Local {
             let is_quarantined = self.view.map().ailment_of(self.view.me()).is_some();
             let is_clean = opinion == Opinion::Sound { is_lossless: true } && !is_suspect && !is_quarantined;
             if is_clean || self.self_test.is_loss_shared() && !is_quarantined {
-                let gap = (took * TEST_GAP_PER_TEST_TIME).max(tester.rounds(ROUNDS_BETWEEN_TESTS_MIN));
+                let gap = if is_clean {
+                    tester.rounds(ROUNDS_BETWEEN_TESTS_MIN)
+                } else {
+                    took * TEST_GAP_PER_TEST_TIME
+                };
                 host.sleep(gap.min(TEST_GAP_MAX)).await;
                 let _or_test_anyway = host.timeout(host.jitter(TEST_GAP_MAX), probed).await;
             } else {

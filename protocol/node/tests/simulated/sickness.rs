@@ -225,6 +225,24 @@ fn a_node_whose_link_has_healed_keeps_its_locks_though_it_is_still_in_quarantine
     assert!(!waiting.is_ready(), "the lock was taken from its holder");
 }
 
+/// Seen on real processes: the test that spanned the end of a cut was slow, so the next one came four seconds later.
+#[test]
+fn a_link_that_falls_sick_just_after_an_outage_is_found_as_quickly_as_any() {
+    for outage_s in (1..=25).map(|step| f64::from(step) * 0.05) {
+        let (studio, victim) = studio_and_manager(17);
+        studio.run_for(seconds(2.0));
+        studio.world.isolate(&studio.computers[victim]);
+        let _prompts_a_test = studio.saving(victim, "before", MIB);
+        studio.run_for(seconds(outage_s));
+        studio.world.heal();
+        studio.run_for(seconds(1.2));
+        sicken_link(LinkFault::DropsLargePackets)(&studio.computers[victim]);
+        let _waits = studio.saving(victim, "after", MIB);
+        let is_found = studio.run_until(seconds(2.2), || studio.count("council_self_tests_failed") > 0);
+        assert!(is_found, "after an outage of {outage_s} s");
+    }
+}
+
 #[test]
 fn a_fault_that_comes_and_goes_soon_keeps_its_node_out() {
     let (studio, victim) = studio_and_manager(4);
