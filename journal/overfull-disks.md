@@ -25,7 +25,8 @@ The price is that stores refuse twice as many puts, because more writers aim at 
 
 **What is left.** Those 300 seeds had 22 calls of 4 to 4.96 s, of which 15 ended with `ENOSPC`. In the two that we traced, the live data was 8% or more beyond the room of the nodes that were up.
 So the 5 s hold with little to spare, and by measurement only: a call that closes a file several times can wait each time. Of 8,764 refused calls, eight were refused
-when the live data, by the council's figures, would just have fitted. A hung disk is not covered: `sim --sick --lone-fault 14 --seed 165` has had saves of 5.3 and 8.4 s on such disks, which we did not trace.
+when the live data, by the council's figures, would just have fitted. A hung disk is not covered: `sim --sick --lone-fault 14 --seed 165` has had saves of 5 to 13 s on such disks.
+There the disk was found hung only after 10 s, and the cleaner's copies kept finding no room. One likely cause is that each round of deletes waits 5 s for the hung holder; we did not try a shorter wait.
 
 ## A replica without room
 **The problem.** A replica that needed a snapshot refused it for as long as fragments filled its disk (`sim --heavy --seed 3603077`). Nothing moved them, and writers refilled whatever was freed.
