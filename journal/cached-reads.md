@@ -45,7 +45,16 @@ A texture cache takes 32 KiB here and 32 KiB there, so the kernel never reads ah
 That took a cold load of 500 MB from 9.3 s to 3.4 and 3.9 s, on a busy host with a development build. It can fetch up to 85 times what a program has asked for, if that program reads twelve pages of each region and no more.
 
 ## Measured
-These figures are rough. The host was very busy, with a load that fell from 229 to 36 during the runs, and larkfs was a development build while MooseFS was not.
+A quiet 32-core machine, a release build, ten nodes on 10 Gbit/s links, three runs of each in turn, in MB/s with every byte checked. MooseFS gave no result there in the time allowed.
+
+| | Direct I/O, cold | `--cached-reads`, cold | Direct I/O, warm | `--cached-reads`, warm |
+|---|---|---|---|---|
+| 1 MiB calls | 335, 1,008, 1,177 | 841, 1,037, 1,026 | 2,582, 2,712, 2,817 | 2,768, 3,156, 3,432 |
+| 8 KiB calls | 180, 205, 205 | 924, 1,032, 1,088 | 225, 250, 273 | 2,479, 2,717, 2,510 |
+| A mapping | 558, 600, 669 | 879, 953, 942 | 731, 767, 860 | 2,330, 2,860, 2,518 |
+| Tiles | 120, 146, 165 | 500, 502, 541 | 220, 232, 272 | 2,170, 2,628, 2,610 |
+
+The comparison with MooseFS below is rough. The host was very busy, with a load that fell from 229 to 36 during the runs, and larkfs was a development build while MooseFS was not.
 The benchmark's own check of every byte also caps the warm rates. Six nodes on 10 Gbit/s links, three runs of each in turn, by `larkfs-lab bench calls` and `lab/programs/run`:
 
 | | Default | `--cached-reads` | MooseFS |
