@@ -42,7 +42,7 @@ Each entry records a design decision: the problem, the options with their number
 - [room.md](room.md): The last of a disk's room is only lent, so that garbage can always be collected and repair can finish.
 - [capacity.md](capacity.md): Metadata counts towards a node's capacity, and a manager refuses changes for which a replica has no room.
 - [open-lists.md](open-lists.md): Managers know which files each node may have open, so a death no longer keeps every deleted file's space for ten minutes.
-- [overfull-disks.md](overfull-disks.md): Saves that wait for room now end within 5 s in the seeds that were run, and fragments make way for a snapshot. Metadata alone can still fill a cluster.
+- [overfull-disks.md](overfull-disks.md): Saves that wait for room now end within 5 s in the seeds that were run, and fragments make way for a snapshot. A hung disk can still hold a save for longer, and metadata alone can fill a cluster.
 
 ## Metadata, tokens and locks
 - [planned-writes.md](planned-writes.md): A manager plans each change on the tip of its log and replicates plain writes, so nothing is locked.
@@ -75,6 +75,7 @@ Each entry records a design decision: the problem, the options with their number
 - [realistic-peak.md](realistic-peak.md): The benchmark now makes the calls of real programs, which showed that small writes were the slowest saves.
 - [saves.md](saves.md): The entry traces where a save's time goes. Shorter queues at readers, a spare parity and the order of sending were kept.
 - [first-writer.md](first-writer.md): A directory is managed by the node that made it, which halves each round trip to its manager.
+- [processor-time.md](processor-time.md): Holders no longer keep a second copy of what they read, and readers keep shorter queues during saves. The aims for processor time were not shown to be reached.
 - [small-calls.md](small-calls.md): Serving a program from its own core came nowhere near the target for small writes, and was not kept.
 - [write-behind.md](write-behind.md): A stream of small writes is queued and answered at once. That took the slowest saves from over five times wire time to about 3.5, where the target is 1.6.
 - [small-files.md](small-files.md): Small files live in their inodes and come with a listing, so a cold walk asks about once for each directory.

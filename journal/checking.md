@@ -158,7 +158,7 @@ The reviewer asked for these too. All have since been done, and the sixth audit 
 - After room has been made, the simulator should require that both concerns about room are gone (7e184a0).
 
 ### A sixth audit
-Another reviewer who wrote none of the changes read those after d837b68, commit by commit, and ran nothing. Tests that are wholly new are not listed.
+Another reviewer who wrote none of the changes read those from d837b68 to ea94f31, commit by commit, and ran nothing. Tests that are wholly new are not listed.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -186,17 +186,19 @@ Another reviewer who wrote none of the changes read those after d837b68, commit 
 | The races in `races.py` | Since d344da1 the programs that make noise open their file before the race begins. One had failed to open it while the scenario had renamed it. | It is as strict. That `ENOENT` was right, and the race keeps its length. |
 | `scripts/scale` | It also fails if a healthy node fails its own test. | It is stricter. |
 | What `docs/semantics.md` excludes from the promises | Since b0276e8 it allows a position near 2^63 for the first append after `fcntl` has set `O_APPEND`, on a stopped node. | **The promise is narrower.** The sentence was added after a check had found that answer, and Linux does not force it. It is also listed as a known bug. |
+| The same | Since 891fa35 it allows a page that was stored to through a mapping to overwrite what another machine has since saved there by any call. It used to allow that only between two mappings. | **The promise is narrower,** and a confirmed save is lost with no fault. This sentence too was added after a check had found the case, and it too is listed as a known bug. |
 | The promises with `--cached-reads` | A `read` may be short, stale or padded with zeroes in four rare cases. | They are narrower only with that option, which is off by default. Nothing shows that the two differential seeds which run with it open a file that is large enough to be cached. |
 
 **Tightened as the reviewer asked:**
+- The share under `--may-fill` is nine tenths again (2d945aa). The drill on disks of 48 MiB has passed once with it, and one wait took nearly all of its three minutes.
 - A differential seed whose two sides have diverged makes its remaining calls and its audit in a new directory (d2abc70). Only the first directory goes without an audit.
 - `pings_that_are_late_are_not_lost` has enough rounds again (50974aa).
 - A test that does run holds the peak on 96 nodes to 2.0 times wire time for saves, and 2.6 for packs (14e7dee).
 
 **Still owed:**
-- The share under `--may-fill` should be nine tenths again, and the drill on disks of 48 MiB should be run with it.
 - `nor_with_four_times_as_many_nodes` should pass.
-- The first append after `fcntl` should keep its position, and have a scenario.
+- A page that is written back should not undo another machine's save, and a scenario should hold that.
+- The first append after `fcntl` should keep its position, and a scenario should hold that. Both sentences should then leave `docs/semantics.md`.
 
 ## Can they fail?
 `lab/sim/planted/run --mounts` plants bugs, one at a time. These figures are from 344a5a1, which had 22 of them. The simulator stops at about ten failures,
@@ -392,7 +394,7 @@ Both used a mix of options: the default, three nodes, stragglers, lone faults, s
 | Seeds at d1b445b | What failed | Since then |
 |---|---|---|
 | Six of 480 with `--cramped --lone-fault 8`, such as 3201470 | The five that were looked at had a save of 5.2 to 6.1 s. | Cured in ba482ca, and held by `one_fault_on_nearly_full_disks_stalls_no_save_for_over_five_seconds`. The longest call in 300 seeds took 4.96 s, so there is little to spare ([overfull-disks.md](overfull-disks.md)). |
-| One with a hung disk among full ones | A call took over 5 s. | **It is open.** At about 4c64865, `--sick --lone-fault 14 --seed 39` took 5.9 s. |
+| One with a hung disk among full ones | A call took over 5 s. | **It is open.** With `--sick --lone-fault 14`, seed 165 has had saves of 5 to 13 s, and seed 39 a call of 5.9 s at about 4c64865. |
 | `--sick --seed 3401013` | The scrub did not read the store's table of cells, so a bad sector there stayed unseen until a blackout. | Cured in 92a6b5e, and held by `the_scrub_mends_the_tables_that_only_a_start_would_read`. |
 | `--seed 4000061` and `--sick --seed 3401127` | After a loss was accepted, status went on counting a fragment or two as being rebuilt. | Cured in 92a6b5e, and held by `a_copy_that_can_never_be_handed_in_does_not_count_as_being_rebuilt`. |
 | `--seed 4104047`, and by its symptom `--nodes 3 --stragglers 3000 --seed 3112127` | Two seats came back with empty disks, and a third then found its metadata damaged. | **It is open.** Nothing can yet found a council again, so the nodes wait. |
@@ -406,6 +408,8 @@ A later sweep, at 89e5c2f, gave no wrong answer either. These seeds failed:
 | `--heavy`, 5095013 and 5115017 | The cluster never became healthy, because shards had no room. | Both pass after 99c97f9, but their histories have changed. **The class is open** where metadata alone fills nearly every disk: `--cramped --heavy --seed 3600220`, one seed in 40. |
 | `--heavy`, 5035088 | A call never returned, while snapshots were refused for lack of room. | It passes after 99c97f9, whose test is `fragments_make_way_for_a_replica_that_has_no_room_to_catch_up`. |
 | `--lone-fault 8`, 5053061 | A call took 5.9 s. | It passes after ba482ca, with another history. |
+
+At 4b6c938, one seed of about 1,200 failed, and **is open**. Seed 5911259 has cramped disks and flipped bits, and never became healthy: at 93% full it had no room to rebuild in.
 
 The differential test ran at d1b445b on sixteen machines, with 25,000 calls a seed. 465 seeds passed, with 11.8 million calls, 2,853 pauses and gaps of up to 94 s. **Four failed**
 ([differential.md](differential.md)), and 43 had not ended when the run was stopped after seven minutes.
@@ -430,12 +434,14 @@ At a peak with a kill, the slowest save took 2.9 s. There were **six violations*
 
 The check did not cover the package, the bound on a node's turns, `accept-loss`, the limits of 5 s and 500 ms, or a real loss of power. It has to be repeated after these cures.
 
-A second such check began on separate machines with real losses of power, on c487924 with the queue of small writes added. In 3.9 million calls, saves, their order, names, locks and owners all held. It found **two violations**:
+A second such check began on separate machines with real losses of power, on c487924 with the queue of small writes added. In 3.9 million calls, saves, their order, names, locks and owners all held. Further runs also passed, with blackouts and partitions (2.4 million calls) and with `--cached-reads` (2.2 million).
+Among three nodes, a crash loop was named in 4 s. The check found **three violations**:
 
 | What was seen | Since then |
 |---|---|
 | A descriptor that got `O_APPEND` from `fcntl`, and made its first append on a stopped node, was left with a position near 2^63. | It is open, and is listed as a known bug. |
 | During a clean stop the mount went on answering writes after its last flush, and over a megabyte of them was dropped. | Cured in e16275d, and held by `every_write_that_is_answered_during_a_clean_stop_is_saved`. |
+| One node stored a byte to a mapping without `msync`, and another then saved over the file. The page's other 4,095 old bytes came back over that save, with no fault. | **It is open, and loses saved data.** It is listed as a known bug. |
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
