@@ -35,6 +35,15 @@ been guessed. The first pair was disturbed by the machine's host. A reader there
 | Fetch any file whole after an eighth, with no precedent in its directory. | By arithmetic, a renderer that samples popular textures would receive twice what it asks for, against 0.8 today. |
 | Guess the next file from the first. | It lists every directory in which one large file is read. A render would then hold the listing of each artist's directory, and every save would have to recall it. |
 
+**Looking 64 MiB ahead has a price.** We compared it with 16 MiB on `99b21a6`, in turn, on 24 real nodes at 1 Gbit/s with 256 MiB of cache. Other tests were using a part of the host.
+
+| | 64 MiB: pack p99 over wire time; MB/s | 16 MiB |
+|---|---|---|
+| The default peak | 2.10, 2.55, 2.05; 1,518, 1,236, 1,512 | 2.82, 2.89, 2.40; 1,305, 1,293, 1,543 |
+| `--plain`, in calls of 1 MiB | 2.14, 2.29; 1,690, 1,678 | 1.73, 1.98; 1,830, 1,776 |
+
+So it helps real programs' calls and hurts large ones, by about a fifth each. We kept it, because the default peak is the main job. Why it hurts was not traced.
+
 A wrong turn: our first harness let the readers publish the packs. A node does not list a directory for ten seconds after it has changed that directory, so most
 readers guessed nothing, and the figures happened to look like the real ones.
 

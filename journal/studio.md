@@ -29,7 +29,8 @@ $studio up ... && $studio --victim V --run one check              # on V
 - A render loaded its first 2 GB in about a minute, so most renders never came to a second pack. Two renders, an artist and three nodes share two cores.
 - The slowest saves are those in small calls. In run 1 their p99 was 1.9 to 2.6 s, against 0.6 s in calls of 1 MiB.
 - **In run 2 an `open` took 6.01 s, and a save 6.8 s.** The `open` began over half a minute after the death. Six seconds is the time for which a client waits for a manager's
-  answer, so we suspect a request or an answer that was lost with no sign. The logs show nothing. Six machines' kernels complained of too many orphaned sockets.
+  answer, so we suspect a request or an answer that was lost with no sign. The logs show nothing. Six machines' kernels complained of too many orphaned sockets. One way for that to happen has since been
+  closed: a node whose connection fails now tells the other end by datagram ([connection-cost.md](connection-cost.md)). That it was this call's cause is an inference.
 
 ## What they do not show
 The parts' raw records were lost when the machines were given up, along with most figures of runs 2 and 3. `docs/results/studio.jsonl` has what had been printed, and each machine's load.
