@@ -78,6 +78,35 @@ def an_unwritten_store_does_not_undo_a_truncation(a, b, *_):
 
 
 @scenario
+def an_unwritten_store_does_not_undo_the_rest_of_another_nodes_save(a, b, c, *_):
+    def overwrite(path):
+        path.write_bytes(b"N" * 8192)
+
+    def overwrite_while_paused(path):
+        with down(1, by="pause"):
+            overwrite(path)
+
+    def empty_and_lengthen(path):
+        os.truncate(path, 0), os.truncate(path, 8192)
+
+    for change in overwrite, overwrite_while_paused, empty_and_lengthen, lambda path: save(path, b"N" * 8192):
+        (a / "f").write_bytes(b"o" * 8192)
+        with opened(b / "f") as file, mmap.mmap(file.fileno(), 0) as map:
+            map[1] = map[4000] = ord("s")
+            change(a / "f")
+            map.flush()
+        found = (c / "f").read_bytes()
+        equal((change.__name__, len(found), found.count(b"o")), (change.__name__, 8192, 0))
+
+    (a / "f").write_bytes(b"o" * 8192)
+    with opened(b / "f") as file, mmap.mmap(file.fileno(), 0) as map:
+        map[1] = ord("s")
+        save(a / "f", b"N", 2)
+        map.flush()
+    equal((c / "f").read_bytes()[:4], b"osNo")
+
+
+@scenario
 def sendfile_and_copy_file_range_are_fresh(a, b, *_):
     (a / "f").write_bytes(bytes(10_000))
     reader, writer = os.pipe()

@@ -7,6 +7,7 @@
 //! Pages also limit the size that the kernel may take. A larger size would turn the zeroes that pad the last page into
 //! contents. A smaller size makes the kernel clear the rest of its new last page, which `sendfile` may be passing on.
 
+mod originals;
 mod trims;
 
 use std::cell::{Cell, RefCell};
@@ -18,9 +19,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, select};
-use larkfs_base::Ino;
+use larkfs_base::{Ino, Rope};
 use larkfs_host::{Host, Signal};
 
+use self::originals::Originals;
 use self::trims::Trims;
 use crate::delivery::Delivery;
 use crate::guard::{Guard, PAGE_BYTES, WHOLE_FILE, Watch};
@@ -117,11 +119,17 @@ pub(crate) struct Pages {
     host: Host,
     guard: Rc<Guard>,
     open: RefCell<BTreeMap<Ino, Rc<OpenFile>>>,
+    pub originals: Originals,
 }
 
 impl Pages {
     pub fn new(host: &Host, guard: Rc<Guard>) -> Rc<Pages> {
-        Rc::new(Pages { host: host.clone(), guard, open: RefCell::default() })
+        Rc::new(Pages {
+            host: host.clone(),
+            guard,
+            open: RefCell::default(),
+            originals: Originals::default(),
+        })
     }
 
     /// Returns whether the pages that the kernel has of the file are still good.
@@ -146,6 +154,7 @@ impl Pages {
         let was_last = file.handles.get() == 0;
         if was_last {
             self.open.borrow_mut().remove(&ino);
+            self.originals.forget(ino);
             self.guard.unwatch(ino);
         }
         was_last
@@ -191,6 +200,13 @@ impl Pages {
         file.fit.update(|fit| fit.and(filled));
         file.changed.notify();
         true
+    }
+
+    /// Just before a fill of `asked` is answered with `contents`.
+    pub fn note_contents(&self, ino: Ino, asked: Range<u64>, contents: &Rope) {
+        if self.file(ino).is_some_and(|file| file.is_writable.get()) {
+            self.originals.note_fill(ino, asked, contents);
+        }
     }
 
     /// The fill must read its bytes again before it is answered.
@@ -300,6 +316,7 @@ impl Pages {
     pub async fn drop_all(&self, ino: Ino) {
         let Some(file) = self.file(ino).filter(|_| self.guard.is_watching(ino)) else { return };
         self.host.meters().add("mount_page_drops", 1);
+        self.originals.outdate(ino);
         let fit = file.fit.take();
         file.dropping.borrow_mut().push(fit);
         self.drop_range(ino, &file, WHOLE_FILE, fit.zeroes_start() < u64::MAX).await;

@@ -91,6 +91,10 @@ impl Server {
         }
         let _resizing = has(set::SIZE).then(|| self.copies.begin_resizing(request.ino()));
         let _truncating = has(set::SIZE).then(|| self.client.begin_truncating(request.ino()));
+        // The kernel is about to clear part of a page by itself.
+        scopeguard::defer!(if has(set::SIZE) {
+            self.pages.originals.forget(request.ino());
+        });
         self.require_may_set(request.header, &given).await?;
         let _change = if has(set::SIZE) { self.cached_reads.begin_change(request.ino()).await } else { None };
         // For "now", the kernel fills in its own clock.

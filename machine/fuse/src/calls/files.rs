@@ -95,7 +95,7 @@ impl Server {
         let write @ WriteIn { fh, offset, size, write_flags, flags, .. } = request.record()?;
         let (data, written) = (request.bytes(size as usize)?, Size { size, padding: 0 });
         if write_flags & abi::WRITE_CACHE != 0 {
-            self.client.write_back(Handle(fh), offset, data).await?;
+            self.write_back(request.ino(), Handle(fh), offset, data).await?;
             return Ok(Reply::of(&written));
         }
         let (ino, end) = (request.ino(), offset.saturating_add(size.into()));
@@ -134,6 +134,19 @@ impl Server {
             reply
         };
         Ok(self.reply_unless_inflated(request.header, reply, reply_again).await)
+    }
+
+    async fn write_back(&self, ino: Ino, handle: Handle, offset: u64, pages: Bytes) -> Result<()> {
+        // A node whose lease has lapsed has not heard of other nodes' changes.
+        if self.lapses.may_seem_inflated(ino) {
+            self.pages.originals.outdate(ino);
+        }
+        for part in self.pages.originals.take_changes(ino, offset, &pages) {
+            self.client
+                .write_back(handle, offset.saturating_add(part.start as u64), pages.slice(part))
+                .await?;
+        }
+        Ok(())
     }
 
     /// Left to itself, the kernel would copy through its page cache.

@@ -32,6 +32,11 @@ impl Server {
             let deadline = self.lapses.fill_deadline().await;
             if !self.lapses.is_inflated(ino) && is_past_end() {
                 self.pages.admit_fill(ino, read.offset..u64::MAX, read.offset);
+                self.pages.note_contents(
+                    ino,
+                    read.offset..read.offset.saturating_add(read.size.into()),
+                    &Rope::new(),
+                );
                 // No token covers these zeroes.
                 self.pages.begin_drop(ino);
                 if self.reply_by(deadline, request.header.unique, Reply::default()).await.is_none() {
@@ -94,6 +99,7 @@ impl Server {
             } else {
                 if self.pages.admit_fill(ino, asked.clone(), end) {
                     held = None;
+                    self.pages.note_contents(ino, asked.clone(), &data);
                     if self.reply_by(deadline, unique, Reply::data(data)).await.is_none() {
                         return;
                     }

@@ -1,0 +1,110 @@
+//! What each page held when it was filled, so that writing it back need not undo another node's save.
+//!
+//! The kernel writes a dirty page back whole, and does not say which bytes a program stored to. If the file has been
+//! changed since the fill, the page's other bytes are old. Then only the bytes that differ from the original are written.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use larkfs_base::{Ino, MIB, Rope};
+
+use crate::guard::PAGE_BYTES;
+
+const PAGE: usize = PAGE_BYTES as usize;
+/// Over all files. A page that has no original is written whole.
+const ORIGINALS_MAX: usize = 64 * MIB / PAGE;
+/// Each run becomes an extent. In a page with more, everything from the first change to the last is written.
+const RUNS_PER_PAGE_MAX: usize = 8;
+
+struct Original {
+    bytes: Box<[u8; PAGE]>,
+    /// The value of [`Originals::clock`] at the fill.
+    filled_at: u64,
+}
+
+#[derive(Default)]
+struct FileOriginals {
+    by_offset: BTreeMap<u64, Original>,
+    /// Pages that were filled before this may be out of date.
+    outdated_at: u64,
+}
+
+/// The originals of the pages that a mapping could make dirty.
+#[derive(Default)]
+pub(crate) struct Originals {
+    files: RefCell<BTreeMap<Ino, FileOriginals>>,
+    count: Cell<usize>,
+    /// Advances whenever some file's pages become out of date.
+    clock: Cell<u64>,
+}
+
+impl Originals {
+    /// Records a fill of `asked`. The kernel pads `contents` with zeroes.
+    pub(super) fn note_fill(&self, ino: Ino, asked: Range<u64>, contents: &Rope) {
+        let mut files = self.files.borrow_mut();
+        let pages = &mut files.entry(ino).or_default().by_offset;
+        for offset in asked.clone().step_by(PAGE) {
+            self.count.update(|count| count - usize::from(pages.remove(&offset).is_some()));
+            let start = (offset - asked.start) as usize;
+            if start < contents.len() && self.count.get() < ORIGINALS_MAX {
+                let filled = contents.slice(start..contents.len().min(start + PAGE)).to_bytes();
+                let mut bytes = Box::new([0; PAGE]);
+                bytes[..filled.len()].copy_from_slice(&filled);
+                pages.insert(offset, Original { bytes, filled_at: self.clock.get() });
+                self.count.update(|count| count + 1);
+            }
+        }
+    }
+
+    /// The file may have changed since its present pages were filled.
+    pub fn outdate(&self, ino: Ino) {
+        if let Some(file) = self.files.borrow_mut().get_mut(&ino) {
+            self.clock.update(|clock| clock + 1);
+            file.outdated_at = self.clock.get();
+        }
+    }
+
+    /// At the last close, and whenever the pages or the file may change in a way that is not followed here.
+    pub fn forget(&self, ino: Ino) {
+        if let Some(file) = self.files.borrow_mut().remove(&ino) {
+            self.count.update(|count| count - file.by_offset.len());
+        }
+    }
+
+    /// Returns the parts of `written`, whole pages from `offset` on, that must go to the file. They become the originals.
+    pub fn take_changes(&self, ino: Ino, offset: u64, written: &[u8]) -> Vec<Range<usize>> {
+        let (mut files, mut parts) = (self.files.borrow_mut(), Vec::<Range<usize>>::new());
+        let mut file = files.get_mut(&ino);
+        let outdated_at = file.as_ref().map_or(0, |file| file.outdated_at);
+        for (start, page) in (0..).step_by(PAGE).zip(written.chunks(PAGE)) {
+            let original = file.as_mut().and_then(|file| file.by_offset.get_mut(&(offset + start as u64)));
+            let runs = match &original {
+                Some(original) if original.filled_at < outdated_at => differences(&original.bytes[..], page),
+                _ => Vec::from_iter(std::iter::once(0..page.len())),
+            };
+            if let Some(original) = original {
+                original.bytes[..page.len()].copy_from_slice(page);
+            }
+            runs.into_iter().for_each(|run| append(&mut parts, start + run.start..start + run.end));
+        }
+        parts
+    }
+}
+
+fn differences(original: &[u8], page: &[u8]) -> Vec<Range<usize>> {
+    let mut runs = Vec::new();
+    (0..page.len()).filter(|&at| original[at] != page[at]).for_each(|at| append(&mut runs, at..at + 1));
+    if runs.len() > RUNS_PER_PAGE_MAX {
+        runs[0].end = runs[runs.len() - 1].end;
+        runs.truncate(1);
+    }
+    runs
+}
+
+fn append(runs: &mut Vec<Range<usize>>, run: Range<usize>) {
+    match runs.last_mut() {
+        Some(last) if last.end == run.start => last.end = run.end,
+        _ => runs.push(run),
+    }
+}
