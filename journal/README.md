@@ -65,7 +65,7 @@ Each entry records a design decision: the problem, the options with their number
 - [half-applied-answers.md](half-applied-answers.md): The kernel marks attributes valid before it stores them, so the node changes them only while no timeout is running.
 - [sizes-and-pages.md](sizes-and-pages.md): Copies on a cut-off node now wait instead of stopping short, and a page's padding never passes for contents.
 - [guard-handles.md](guard-handles.md): The guard holds files open, which lets it find their pages and keep appenders waiting while the node is stopped.
-- [written-pages](written-pages.md): A dirty page whose file another node has changed is written back as only the bytes that were stored to. Three gaps remain.
+- [written-pages.md](written-pages.md): A dirty page whose file another node has changed is written back as only the bytes that were stored to. Three gaps remain.
 - [overtaken-trims.md](overtaken-trims.md): Reads could hang or show zeroes after a pause. Both are cured, at the price of a rare `EINTR` or `SIGBUS`.
 - [resize-races.md](resize-races.md): A truncation waits while another node's kernel finishes a resize. An append that races with a truncation can still fail a mapping or a copy.
 - [moved-directories.md](moved-directories.md): The guard makes the kernel follow a directory that another machine has moved, so that `..` is right.

@@ -441,7 +441,7 @@ Among three nodes, a crash loop was named in 4 s. The check found **three violat
 |---|---|
 | A descriptor that got `O_APPEND` from `fcntl`, and made its first append on a stopped node, was left with a position near 2^63. | It is open, and is listed as a known bug. |
 | During a clean stop the mount went on answering writes after its last flush, and over a megabyte of them was dropped. | Cured in e16275d, and held by `every_write_that_is_answered_during_a_clean_stop_is_saved`. |
-| One node stored a byte to a mapping without `msync`, and another then saved over the file. The page's other 4,095 old bytes came back over that save, with no fault. | **It is open, and loses saved data.** It is listed as a known bug. |
+| One node stored a byte to a mapping without `msync`, and another then saved over the file. The page's other 4,095 old bytes came back over that save, with no fault. | Mostly cured in e66f10c, and held by `an_unwritten_store_does_not_undo_the_rest_of_another_nodes_save`. **Three narrower forms still lose saved data**, and are listed as a known bug ([written-pages.md](written-pages.md)). |
 
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
