@@ -72,7 +72,7 @@ a file that its group may not run, as FUSE defines it and as every file system d
 The ten million calls of `make test-long` have not yet been run to the end: on eight busy cores the test makes about 2,500 calls a second.
 The longest run so far had `--calls 10000` and seeds from 0: 198 seeds passed, with two million calls, 550 pauses and gaps of up to 343 s. Five
 failed. Two were the sticky bit and one a rename between two links of a file; these were mended after that run, and their traces pass. One was the
-removed parent. In seed 190, `link` gave `EPERM` where the oracle succeeded.
+removed parent. In seed 190, `link` gave `EPERM` where the oracle succeeded; its trace passes now.
 
 One more failure has since been cured ([resumed-leases.md](resumed-leases.md)). A node was paused for 2.7 s, went on under its old lease, and took a lock. The council ended that lease 1.9 s later, so a
 read under the new lock gave `EIO`. We saw it once, on an overloaded host, with `--seed 2027 --calls 10000 --longest-idle 15 --pause-rate 3`.
