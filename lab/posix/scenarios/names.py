@@ -447,10 +447,11 @@ def only_its_owner_can_take_the_privileges_of_a_program_by_chown(a, *_):
 
     (a / "f").touch()
     (a / "f").chmod(0o4755)
+    os.setxattr(a / "f", "security.capability", (0x02000000).to_bytes(4, "little") + (1 << 13).to_bytes(16, "little"))
     as_user(NOBODY, change_nothing)
-    equal((a / "f").stat().st_mode & 0o7777, 0o4755)
+    equal(((a / "f").stat().st_mode & 0o7777, os.listxattr(a / "f")), (0o4755, ["security.capability"]))
     os.chown(a / "f", -1, -1)
-    equal((a / "f").stat().st_mode & 0o7777, 0o755)
+    equal(((a / "f").stat().st_mode & 0o7777, os.listxattr(a / "f")), (0o755, []))
 
 
 @root_scenario

@@ -35,8 +35,8 @@ pub use client::Client;
 pub use error::{Error, Result};
 pub use kernel::{Forgetting, Kernel, NoKernel};
 pub use larkfs_meta::{
-    Attr, Entry, Kind, Lock, LockFamily, LockOwner, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked,
-    XattrMode, Xattrs,
+    Attr, CAPABILITY_XATTR, Entry, Kind, Lock, LockFamily, LockOwner, Name, NewInode, Refusal, Revocation,
+    SetAttr, Unlinked, XattrMode, Xattrs,
 };
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, ContentsHeld, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};

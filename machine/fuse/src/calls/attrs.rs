@@ -3,7 +3,9 @@
 use std::cell::LazyCell;
 
 use larkfs_base::{Ino, Timestamp};
-use larkfs_client::{Attr, Error, Handle, Kind, Name, Refusal, Revocation, SetAttr, Stat, XattrMode};
+use larkfs_client::{
+    Attr, CAPABILITY_XATTR, Error, Handle, Kind, Name, Refusal, Revocation, SetAttr, Stat, XattrMode,
+};
 use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
@@ -214,6 +216,9 @@ impl Server {
         }
         if name.starts_with(ACLS.as_bytes()) {
             self.require_owner(request.header, request.ino()).await?;
+        }
+        if name == CAPABILITY_XATTR && self.is_revoked_by_chown(request.header).await? {
+            return Ok(Reply::default());
         }
         self.client.removexattr(request.ino(), &name).await?;
         Ok(Reply::default())

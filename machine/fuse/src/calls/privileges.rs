@@ -83,6 +83,13 @@ impl Server {
         self.copies.shown_mode(ino).is_some_and(|mode| revoke.apply_to(mode) != mode)
     }
 
+    /// During a `chown`, the kernel removes a file's capabilities first. But we may yet refuse the `chown` of a setuid or
+    /// setgid program, which must then keep them. If we allow it, its own change takes them.
+    pub(super) async fn is_revoked_by_chown(&self, caller: InHeader) -> Result<bool> {
+        let attr = self.client.getattr(Ino(caller.nodeid)).await?.attr;
+        Ok(has_set_ids(&attr) && self.is_changing_owner(caller.pid).await)
+    }
+
     async fn is_changing_owner(&self, thread: u32) -> bool {
         loop {
             match caller::is_changing_owner(thread) {
