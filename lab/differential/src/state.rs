@@ -158,6 +158,8 @@ impl State {
         self.call_began = compare::now();
         if let Call::Unlink(at) | Call::RemoveDirectory(at) | Call::Rename { to: at, .. } = call
             && let Some(victim) = self.resolve(program, at, false)
+            // A removed directory can still be named, as `.` or `..`, by a call that then fails.
+            && !victim.is_removed()
         {
             self.unlinked_at.insert(victim.ino, Instant::now());
         }
