@@ -136,6 +136,8 @@ pub(crate) struct OpenFile {
     pub covered: Cell<u64>,
     /// The sum of the lengths of its reads, wherever they were.
     pub read_bytes: Cell<u64>,
+    /// The offset that its last seek called data without knowing, because the file's writes could not be saved.
+    pub assumed_data_at: Cell<Option<u64>>,
 }
 
 impl OpenFile {
@@ -203,6 +205,7 @@ impl OpenFiles {
             read_ahead: RefCell::default(),
             covered: Cell::new(0),
             read_bytes: Cell::new(0),
+            assumed_data_at: Cell::new(None),
         };
         self.table.borrow_mut().handles.insert(handle, Rc::new(opened));
         handle

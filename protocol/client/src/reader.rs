@@ -89,13 +89,19 @@ impl Reader {
     }
 
     pub async fn seek(&self, handle: Handle, offset: u64, to: Seek) -> Result<u64> {
-        let ino = self.files.opened(handle)?.file().ino;
+        let opened = self.files.opened(handle)?;
+        let ino = opened.file().ino;
+        // A program that is shown a hole where it has just been shown data may take that for the end of the file.
+        let was_called_data = opened.assumed_data_at.take() == Some(offset) && to == Seek::Hole;
         // Stores to a mapping may have filled a hole, and the kernel hands them over only as it drops their pages.
         if self.files.may_be_mapped_for_writing(ino) {
             self.session.drop_pages(ino).await;
         }
         // Holes among unsaved writes are not worth waiting for room. It is always right to call them data.
-        if self.session.host().timeout(SEEK_PATIENCE, self.writer.commit_writes(ino)).await != Ok(Ok(())) {
+        if was_called_data
+            || self.session.host().timeout(SEEK_PATIENCE, self.writer.commit_writes(ino)).await != Ok(Ok(()))
+        {
+            opened.assumed_data_at.set((to == Seek::Data).then_some(offset));
             let size = self.metadata.getattr(ino).await?.attr.size;
             return (offset < size)
                 .then_some(if to == Seek::Data { offset } else { size })

@@ -420,6 +420,34 @@ fn seeking_data_works_on_a_full_cluster_behind_unsaved_writes() {
 }
 
 #[test]
+fn what_one_seek_has_called_data_the_next_does_not_call_a_hole() {
+    let (world, ws) = cluster_with_disks(15, 5, 24 * MIB as u64);
+    let [sparse, frames] = ["sparse", "frames"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
+    let (file, filler) = (ws[0].open(sparse, Access::Write), ws[0].open(frames, Access::Write));
+    ws[0].run(async move |fs| {
+        fs.write(file, Place::At(86), "start".into()).await.and(fs.fsync(file).await).unwrap();
+        fs.fallocate(
+            file,
+            0..2 * MIB as u64,
+            larkfs_client::Allocate { zero: false, grow: true, revoke: Default::default() },
+        )
+        .await
+        .unwrap();
+        while fs.write(filler, Place::End, noise(1, MIB)).await.and(fs.fsync(filler).await).is_ok() {}
+        fs.write_back(file, 100, noise(2, MIB)).await.unwrap();
+        assert_eq!(fs.seek(file, 0, Seek::Data).await, Ok(0));
+    });
+    ws[0].open(frames, Access::Truncate);
+    world.run_for(Duration::from_secs(30));
+    ws[0].run(async move |fs| {
+        fs.fsync(file).await.unwrap();
+        assert!(fs.seek(file, 0, Seek::Hole).await.unwrap() > 0);
+        assert_eq!(fs.seek(file, 0, Seek::Data).await, Ok(86));
+        assert_eq!(fs.seek(file, 0, Seek::Hole).await, Ok(0));
+    });
+}
+
+#[test]
 fn a_store_to_a_mapping_on_a_full_cluster_is_saved_or_else_fails_its_close() {
     let (world, ws) = cluster_with_disks(15, 5, 24 * MIB as u64);
     let [canvas, frames] = ["canvas", "frames"].map(|name| ws[0].save(ROOT, name, noise(0, MIB)));
