@@ -443,6 +443,18 @@ Among three nodes, a crash loop was named in 4 s. The check found **three violat
 | During a clean stop the mount went on answering writes after its last flush, and over a megabyte of them was dropped. | Cured in e16275d, and held by `every_write_that_is_answered_during_a_clean_stop_is_saved`. |
 | One node stored a byte to a mapping without `msync`, and another then saved over the file. The page's other 4,095 old bytes came back over that save, with no fault. | Mostly cured in e66f10c, and held by `an_unwritten_store_does_not_undo_the_rest_of_another_nodes_save`. **Three narrower forms still lose saved data**, and are listed as a known bug ([written-pages.md](written-pages.md)). |
 
+That check was repeated on ea94f31, with 3.8 million calls under 28 faults on eight machines, which included nine real losses of power, and 5.9 million calls under 239 faults on one host. The machines' clocks differed by
+up to 27 ms, so their records were moved to one clock and judged with 4 ms of slack. It found no further violation, and the longest call on a spared machine took 3.1 s. It did not cover the package, `accept-loss`,
+zones, a real sleep or nodes that are not root. Three small fixes have landed since, so it has to be repeated once more. [differential.md](differential.md) has the runs of ten million calls.
+
+Of 29,360 simulator seeds on ea94f31, 16 failed, and none with a wrong answer:
+- Ten on full disks never became healthy: 6010265; `--sick` 6092165; `--heavy` 6022480, 6060560, 6090275, 6091521, 6092674, 6092962, 6102195 and 6111713.
+- Three on full disks had a save of 5.1 to 5.8 s, with `--lone-fault 8`: 6031486, 6032821 and 6051477.
+- Three never started again after their disks were emptied: 6081997; `--sick` 6081778; `--nodes 3 --stragglers 3000` 6092514. That looks like the loss of the council's majority, and was not traced.
+
+Two tests were changed after the sixth audit. The author of that check, who wrote neither change, found both no weaker: the differential test keeps the time of a directory's removal when a failing call
+names it later, and `names.py` also requires that a refused `chown` leaves a program its capabilities.
+
 ### On separate machines
 Eight virtual machines, each running a node and `larkfs-lab check record`. A power loss there drops unsynced writes.
 

@@ -69,8 +69,8 @@ times. Both lag longer if its manager stops before it has told the holders; we s
 a file that its group may not run, as FUSE defines it and as every file system did before Linux 6.2.
 
 ## Long runs
-The ten million calls of `make test-long` have not yet been run to the end: on eight busy cores the test makes about 2,500 calls a second.
-The longest run so far had `--calls 10000` and seeds from 0: 198 seeds passed, with two million calls, 550 pauses and gaps of up to 343 s. Five
+On eight busy cores the test makes about 2,500 calls a second. The runs of ten million calls are at the end of this entry.
+The first long run had `--calls 10000` and seeds from 0: 198 seeds passed, with two million calls, 550 pauses and gaps of up to 343 s. Five
 failed. Two were the sticky bit and one a rename between two links of a file; these were mended after that run, and their traces pass. One was the
 removed parent. In seed 190, `link` gave `EPERM` where the oracle succeeded; its trace passes now.
 
@@ -132,3 +132,17 @@ So a page that is written back is now a write of its own kind, which the manager
 ## An ACL that made a setgid program
 Linux lets only a file's owner link a setgid program, and goes by its own copy of the mode. `chmod` already told every kernel of such a change. Seed 31130 found that setting an ACL
 can make one too, by giving the group the right to run the file. That is now announced in the same way.
+
+## Three runs of ten million calls
+Each ran on separate machines with Linux 6.18, with 25,000 calls a seed. **None has passed without a failure.**
+
+| Code | Calls | Seeds that failed |
+|---|---|---|
+| 89e5c2f | 10.8 million | 30119 and 31130, above. Three more had not ended when the run was stopped |
+| ea94f31 | 10.3 million | 40062: a `chown` that was refused had already removed the program's capabilities. Cured. 40204 was the test's own error: a failing `rename` restarted the second of grace of a removed directory |
+| e4c5fef, the same seeds, with up to 26 clusters a machine | 9.9 million; 18 seeds had not ended | 40173 and 40369, below. Both had passed on ea94f31 |
+
+In 40173 a sparse read gave zeroes for data. Its first `SEEK_DATA` gave up waiting for a commit after a second, and so called offset 0 data. By our reading, the commit then ended, and `SEEK_HOLE`
+gave 0 as well, which the reader took for the end. A handle now remembers such an answer. That has a directed test, but the seed depends on timing and was not run again.
+
+Seed 40369 is open. An `unlink` waited 3 s for a paused node, and the file's `ctime` was 2 s earlier than the oracle's. That is within the call, so the test may be at fault.
