@@ -26,6 +26,7 @@ mod pages;
 mod patience;
 mod readers;
 mod recent;
+mod runs;
 mod tree;
 mod wire;
 mod write_behind;

@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::PAGE_BYTES;
+use crate::runs::append;
 
 /// How much of a file is mapped and examined at once.
 const WINDOW_BYTES: u64 = 64 * MIB as u64;
@@ -123,13 +124,6 @@ impl Survey {
 fn halves(range: Range<u64>) -> [Range<u64>; 2] {
     let middle = range.start + ((range.end - range.start) / 2).next_multiple_of(PAGE_BYTES);
     [range.start..middle, middle..range.end]
-}
-
-fn append(ranges: &mut Vec<Range<u64>>, range: Range<u64>) {
-    match ranges.last_mut() {
-        Some(last) if last.end == range.start => last.end = range.end,
-        _ => ranges.push(range),
-    }
 }
 
 /// The kernel's `struct cachestat`. A page that is being filled counts as cached.

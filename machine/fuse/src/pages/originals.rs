@@ -10,6 +10,7 @@ use std::ops::Range;
 use larkfs_base::{Ino, MIB, Rope};
 
 use crate::guard::PAGE_BYTES;
+use crate::runs::append;
 
 const PAGE: usize = PAGE_BYTES as usize;
 /// Over all files. A page that has no original is written whole.
@@ -19,15 +20,15 @@ const RUNS_PER_PAGE_MAX: usize = 8;
 
 struct Original {
     bytes: Box<[u8; PAGE]>,
-    /// The value of [`Originals::clock`] at the fill.
-    filled_at: u64,
+    /// The file's generation at the fill.
+    generation: u64,
 }
 
 #[derive(Default)]
 struct FileOriginals {
     by_offset: BTreeMap<u64, Original>,
-    /// Pages that were filled before this may be out of date.
-    outdated_at: u64,
+    /// Advances whenever the file may have changed. Pages of an earlier generation may be out of date.
+    generation: u64,
 }
 
 /// The originals of the pages that a mapping could make dirty.
@@ -35,15 +36,13 @@ struct FileOriginals {
 pub(crate) struct Originals {
     files: RefCell<BTreeMap<Ino, FileOriginals>>,
     count: Cell<usize>,
-    /// Advances whenever some file's pages become out of date.
-    clock: Cell<u64>,
 }
 
 impl Originals {
     /// Records a fill of `asked`. The kernel pads `contents` with zeroes.
     pub(super) fn note_fill(&self, ino: Ino, asked: Range<u64>, contents: &Rope) {
         let mut files = self.files.borrow_mut();
-        let pages = &mut files.entry(ino).or_default().by_offset;
+        let FileOriginals { by_offset: pages, generation } = files.entry(ino).or_default();
         for offset in asked.clone().step_by(PAGE) {
             self.count.update(|count| count - usize::from(pages.remove(&offset).is_some()));
             let start = (offset - asked.start) as usize;
@@ -51,7 +50,7 @@ impl Originals {
                 let filled = contents.slice(start..contents.len().min(start + PAGE)).to_bytes();
                 let mut bytes = Box::new([0; PAGE]);
                 bytes[..filled.len()].copy_from_slice(&filled);
-                pages.insert(offset, Original { bytes, filled_at: self.clock.get() });
+                pages.insert(offset, Original { bytes, generation: *generation });
                 self.count.update(|count| count + 1);
             }
         }
@@ -60,8 +59,7 @@ impl Originals {
     /// The file may have changed since its present pages were filled.
     pub fn outdate(&self, ino: Ino) {
         if let Some(file) = self.files.borrow_mut().get_mut(&ino) {
-            self.clock.update(|clock| clock + 1);
-            file.outdated_at = self.clock.get();
+            file.generation += 1;
         }
     }
 
@@ -76,11 +74,11 @@ impl Originals {
     pub fn take_changes(&self, ino: Ino, offset: u64, written: &[u8]) -> Vec<Range<usize>> {
         let (mut files, mut parts) = (self.files.borrow_mut(), Vec::<Range<usize>>::new());
         let mut file = files.get_mut(&ino);
-        let outdated_at = file.as_ref().map_or(0, |file| file.outdated_at);
+        let generation = file.as_ref().map_or(0, |file| file.generation);
         for (start, page) in (0..).step_by(PAGE).zip(written.chunks(PAGE)) {
             let original = file.as_mut().and_then(|file| file.by_offset.get_mut(&(offset + start as u64)));
             let runs = match &original {
-                Some(original) if original.filled_at < outdated_at => differences(&original.bytes[..], page),
+                Some(original) if original.generation < generation => differences(&original.bytes[..], page),
                 _ => Vec::from_iter(std::iter::once(0..page.len())),
             };
             if let Some(original) = original {
@@ -100,11 +98,4 @@ fn differences(original: &[u8], page: &[u8]) -> Vec<Range<usize>> {
         runs.truncate(1);
     }
     runs
-}
-
-fn append(runs: &mut Vec<Range<usize>>, run: Range<usize>) {
-    match runs.last_mut() {
-        Some(last) if last.end == run.start => last.end = run.end,
-        _ => runs.push(run),
-    }
 }
