@@ -482,3 +482,7 @@ The machines' clocks differed by up to 21 ms. I measured that ten times a second
 - Calls that only an owner may make are in `races.py`, which runs while managers fail, but not while the caller's own node does.
 - A lock that is refused for nothing goes unseen for 30 s after a fault, since a harmed node's lock may rightly linger.
 - The drills' power cut keeps whatever had reached the loop device, so they cannot see a missing flush of a disk's own cache. The simulator can.
+
+## Changes to tests since d214d2e
+Each change to a test that existed before, with the verdict of somebody who did not make it.
+

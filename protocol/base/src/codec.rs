@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize, Serializer};
 /// Of everything that nodes say to one another. `lab/formats` fails if a message changes and this does not.
 ///
 /// 3: larkfs 0.1. 4: quarantine, remembered loss, scans, and commits that are merged in steps.
-pub const WIRE_VERSION: u16 = 4;
+/// 5: the cures for lost data, which CHANGELOG.md lists.
+pub const WIRE_VERSION: u16 = 5;
 /// Of a node's identity and its metadata. `lab/formats` fails if a record changes and this does not. The store of
 /// fragments has a version of its own.
 ///
 /// 1 and 2: larkfs 0.1. 3: remembered loss, and commits that are merged in steps.
-pub const DISK_VERSION: u32 = 3;
+/// 4: the cures for lost data, which CHANGELOG.md lists.
+pub const DISK_VERSION: u32 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
