@@ -60,7 +60,7 @@ Each entry records a design decision: the problem, the options with their number
 - [mount.md](mount.md): larkfs speaks FUSE itself, and a second process, the guard, takes back what the kernel has cached when the node cannot.
 - [mount-point.md](mount-point.md): The bare mount point is immutable, the boot waits for the mount, and programs can save during a shutdown.
 - [page-cache.md](page-cache.md): The first trial of reading through the page cache was 55 times as fast for small reads, but gave torn reads. Direct I/O was kept.
-- [cached-reads.md](cached-reads.md): The second trial makes a change wait for cached reads. It is an option that is off by default, because a frozen machine can then give a stale read.
+- [cached-reads.md](cached-reads.md): The second trial makes a change wait for cached reads. It was an option, and was removed because a frozen machine can then give a stale read.
 - [kernel-copies.md](kernel-copies.md): The kernel discards attributes that anything overtakes, so the node holds an answer until the kernel's copy agrees with it.
 - [half-applied-answers.md](half-applied-answers.md): The kernel marks attributes valid before it stores them, so the node changes them only while no timeout is running.
 - [sizes-and-pages.md](sizes-and-pages.md): Copies on a cut-off node now wait instead of stopping short, and a page's padding never passes for contents.

@@ -1,6 +1,6 @@
 # Reading quiet files through the page cache
 
-**Outcome: an option, off by default.** It is fast, but it cannot keep the promise that `read` is never stale on a machine that was frozen.
+**Outcome: an option that has since been [removed](bugs/W1-cached-reads.md).** The last commit that has it is `d214d2e`. It is fast, but it cannot keep the promise that `read` is never stale on a machine that was frozen.
 
 **Problem.** Texture caches and stdio read about 8 KiB at a time, and under direct I/O each call is a round trip to the node. Every `mmap` of a direct handle also drops
 all of the file's pages. [page-cache.md](page-cache.md) tried the page cache and gave it up, because reads were torn. This is the second attempt.

@@ -486,3 +486,13 @@ The machines' clocks differed by up to 21 ms. I measured that ten times a second
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 
+**Removed with `--cached-reads`** ([W1](bugs/W1-cached-reads.md)). Each ran only with that option, or called code that only it used.
+- `lab/posix/tests/scenarios.rs`: `cached_reads_are_never_stale_or_torn` and `cached_reads_harm_nothing_else`. The second repeated other scenario files, which still run without the option.
+- `lab/posix/scenarios/cached.py`: `pages_that_outlast_a_close_are_used_only_for_the_same_version`, `no_read_is_torn_or_stale_when_another_machine_overwrites_the_file`, `nor_when_this_machine_does`,
+  `nor_when_several_machines_resize_and_rewrite_it_without_a_pause`, `a_cached_read_follows_the_size`, `a_node_that_is_frozen_with_its_guard_serves_no_old_bytes`,
+  `a_read_that_is_waiting_for_pages_when_the_lease_ends_is_not_torn` and `a_cached_read_fails_once_its_lock_is_lost`.
+- `lab/lab/tests`: `cached_reads_on_paused_nodes_break_no_promise` and `mounts_with_cached_reads_answer_as_a_local_directory_does`.
+- `protocol/client/tests/client/cached_reads.rs`: `a_change_waits_for_cached_reads_which_get_the_old_bytes_meanwhile`, `a_new_manager_waits_for_reads_that_began_under_the_old_one` and
+  `neither_cached_readers_nor_writers_that_never_pause_starve_the_other`.
+- The planted bugs `old-pages-are-kept`, `old-reads-go-on` and `reads-are-not-drained`.
+

@@ -7,14 +7,8 @@ use std::sync::Mutex;
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn drill(faults: &str, options: &[&str]) -> String {
-    drill_with(&[], faults, options)
-}
-
-/// The nodes take their own options from the `environment`.
-fn drill_with(environment: &[(&str, &str)], faults: &str, options: &[&str]) -> String {
     let _turn = ONE_AT_A_TIME.lock();
     let mut check = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
-    check.envs(environment.iter().copied());
     check.args(["check", "--workers=2", "--pause-ms=30", "--faults", faults]).args(options);
     let output = check.output().unwrap();
     let [report, faults] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
@@ -35,11 +29,6 @@ fn may(command: &[&str], what: &str) -> bool {
 #[test]
 fn nodes_that_are_killed_stopped_or_paused_break_no_promise() {
     drill("kill,kill-leader,clean-stop,pause,suspend,two-down,three-down,kill-all", &[]);
-}
-
-#[test]
-fn cached_reads_on_paused_nodes_break_no_promise() {
-    drill_with(&[("LARKFS_CACHED_READS", "true")], "pause,suspend", &[]);
 }
 
 #[test]

@@ -3,34 +3,15 @@
 use std::process::Command;
 
 fn differential(options: &[&str]) {
-    differential_with(&[], options);
-}
-
-/// The nodes take their own options from the `environment`.
-fn differential_with(environment: &[(&str, &str)], options: &[&str]) {
     if larkfs_cluster::has_root() {
         let mut command = Command::new(env!("CARGO_BIN_EXE_larkfs-lab"));
-        assert!(
-            command
-                .envs(environment.iter().copied())
-                .arg("differential")
-                .args(options)
-                .status()
-                .unwrap()
-                .success()
-        );
+        assert!(command.arg("differential").args(options).status().unwrap().success());
     }
 }
 
 #[test]
 fn mounts_answer_as_a_local_directory_does() {
     differential(&["--runs=12", "--jobs=4", "--calls=2000", "--longest-idle=4", "--pause-rate=2"]);
-}
-
-#[test]
-fn mounts_with_cached_reads_answer_as_a_local_directory_does() {
-    let options = ["--runs=2", "--jobs=2", "--calls=2000", "--longest-idle=1"];
-    differential_with(&[("LARKFS_CACHED_READS", "true")], &options);
 }
 
 #[test]

@@ -24,12 +24,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(3600);
 
 /// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, and panics if any fails.
 pub fn run(file: &str) {
-    on_cluster(file, NODES, &[], |cluster| drive(cluster, file));
-}
-
-/// As [`run`] for each file in turn, on nodes with `--cached-reads`.
-pub fn run_with_cached_reads(files: &[&str]) {
-    on_cluster("cached", NODES, &["--cached-reads"], |cluster| files.iter().all(|file| drive(cluster, file)));
+    on_cluster(file, NODES, |cluster| drive(cluster, file));
 }
 
 /// As [`run`] for each file in turn, on nodes that cannot open an inode by its number, as in a container.
@@ -38,7 +33,7 @@ pub fn run_unprivileged(files: &[&str]) {
     thread::scope(|scope| {
         scope.spawn(|| {
             let _only_root_has_it = remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH);
-            on_cluster("unprivileged", NODES, &[], |cluster| files.iter().all(|file| drive(cluster, file)));
+            on_cluster("unprivileged", NODES, |cluster| files.iter().all(|file| drive(cluster, file)));
         });
     });
 }
@@ -46,7 +41,7 @@ pub fn run_unprivileged(files: &[&str]) {
 /// As [`run`], while two more nodes, whose mounts are not used, are killed or paused in turn. The
 /// scenarios must ask for no faults of their own.
 pub fn run_through_failovers(file: &str) {
-    on_cluster(file, NODES + 2, &[], |cluster| {
+    on_cluster(file, NODES + 2, |cluster| {
         thread::scope(|scope| {
             let scenarios = scope.spawn(|| drive(cluster, file));
             for turn in (0..).take_while(|_| !scenarios.is_finished()) {
@@ -64,18 +59,12 @@ pub fn run_through_failovers(file: &str) {
     });
 }
 
-fn on_cluster(file: &str, nodes: usize, node_args: &[&str], passes: impl FnOnce(&Cluster) -> bool) {
+fn on_cluster(file: &str, nodes: usize, passes: impl FnOnce(&Cluster) -> bool) {
     static CLUSTERS: AtomicUsize = AtomicUsize::new(0);
     let name = format!("lark{}.{}", process::id(), CLUSTERS.fetch_add(1, Ordering::Relaxed));
     let dir = env::temp_dir().join(name);
-    let node_args = node_args.iter().map(|&argument| argument.into()).collect();
-    let options = Options {
-        nodes,
-        capacity: Some("2GiB".into()),
-        cache: Some("32MiB".into()),
-        node_args,
-        ..Options::default()
-    };
+    let options =
+        Options { nodes, capacity: Some("2GiB".into()), cache: Some("32MiB".into()), ..Options::default() };
     let outcome = Cluster::up(&dir, &options).map(|cluster| passes(&cluster));
     let cluster = Cluster::open(&dir).expect("the cluster was planned");
     if !matches!(outcome, Ok(true)) {

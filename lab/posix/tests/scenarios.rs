@@ -1,6 +1,6 @@
 //! `make test` runs these, and `make test-long` those that are ignored.
 
-use larkfs_posix::{run, run_through_failovers, run_unprivileged, run_with_cached_reads};
+use larkfs_posix::{run, run_through_failovers, run_unprivileged};
 
 #[test]
 fn names_and_attributes_are_shared_between_nodes() {
@@ -78,11 +78,6 @@ fn resizing_a_file_fails_no_copy_or_mapping() {
 }
 
 #[test]
-fn cached_reads_are_never_stale_or_torn() {
-    run_with_cached_reads(&["cached"]);
-}
-
-#[test]
 fn a_node_without_privilege_keeps_its_files_right() {
     run_unprivileged(&["lapses", "zeroes", "unprivileged"]);
 }
@@ -105,12 +100,6 @@ fn other_peoples_test_suites_pass() {
 #[test]
 fn real_programs_work() {
     run("programs");
-}
-
-#[test]
-#[ignore = "takes many minutes"]
-fn cached_reads_harm_nothing_else() {
-    run_with_cached_reads(&["data", "faults", "lapses", "zeroes", "resizes", "storm", "programs"]);
 }
 
 #[test]

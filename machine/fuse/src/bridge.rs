@@ -101,10 +101,6 @@ impl Kernel for Ends {
         Some(self.server.get()?.copies.unfinished_resize(ino)?.boxed_local())
     }
 
-    fn finish_reads(&self, ino: Ino) -> Forgetting {
-        self.if_mounted(async move |server| server.cached_reads.finish_reads(ino).await)
-    }
-
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {
         self.if_mounted(async move |server| server.copies.grow(ino, size).await)
     }

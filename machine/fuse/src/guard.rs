@@ -23,7 +23,6 @@ use std::ffi::OsString;
 use std::ops::Range;
 use std::os::fd::RawFd;
 
-pub(crate) use directories::{descriptors, identify, processes};
 pub(crate) use handles::HANDLE_FLAGS;
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
@@ -81,12 +80,6 @@ enum Order {
         ino: Ino,
         ranges: Vec<Range<u64>>,
         readers: Vec<u32>,
-    },
-    /// Is done once the kernel has asked for the pages.
-    ReadAhead {
-        ticket: u64,
-        ino: Ino,
-        range: Range<u64>,
     },
     RaiseSize {
         ticket: u64,

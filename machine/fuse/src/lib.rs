@@ -1,7 +1,6 @@
 //! The mount: the kernel's FUSE requests, turned into calls of the client.
 //!
-//! Files are opened for direct I/O, so that every `read` and `write` comes here, except that large files
-//! which are not changing may be read through the page cache (`cached_reads`). The kernel keeps three
+//! Files are opened for direct I/O, so every `read` and `write` comes here. The kernel keeps three
 //! things by itself, and each has a file that says how it is taken back: names and attributes for
 //! a moment (`grants`), and the pages behind `mmap`, `exec` and `sendfile` (`pages`). It also goes by
 //! its own copy of an inode's rights and size, even just after asking (`copies`), and by its own tree
@@ -10,7 +9,6 @@
 //! (`lapses`).
 
 mod bridge;
-mod cached_reads;
 mod caller;
 mod calls;
 mod copies;

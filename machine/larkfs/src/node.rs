@@ -75,14 +75,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Started(Ok(())) => {
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
-                match Mount::start(
-                    baton.clone(),
-                    |parts| &parts.bridge,
-                    &options.mount,
-                    &source,
-                    options.cached_reads,
-                    unmounted,
-                ) {
+                match Mount::start(baton.clone(), |parts| &parts.bridge, &options.mount, &source, unmounted) {
                     Ok(mounted) => mount = Some(mounted),
                     Err(error) => break Err(error.into()),
                 }

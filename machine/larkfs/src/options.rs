@@ -47,10 +47,6 @@ pub struct NodeOptions {
     /// The most memory to use for cached data, such as 256MiB [default: 1/32 of memory, up to 1GiB]
     #[arg(long, env = "LARKFS_CACHE", value_name = "SIZE", value_parser = units::parse_size)]
     pub cache: Option<u64>,
-    /// Let the kernel serve reads of large files that nobody is writing from its page cache. Small reads are many times
-    /// faster, but a machine that freezes can then give a short or stale read; see "Cached reads" in semantics.md.
-    #[arg(long, env = "LARKFS_CACHED_READS")]
-    pub cached_reads: bool,
     /// Nodes that may fail together, such as those on one switch, share a zone.
     #[arg(long, env = "LARKFS_ZONE", value_name = "NAME")]
     pub zone: Option<String>,

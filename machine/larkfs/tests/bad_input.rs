@@ -80,6 +80,11 @@ fn keygen_never_overwrites_a_key() {
 }
 
 #[test]
+fn the_option_for_cached_reads_is_refused() {
+    assert_fails_saying(Command::new(LARKFS).args(["node", "--cached-reads"]), "'--cached-reads'");
+}
+
+#[test]
 fn a_key_file_that_is_exposed_damaged_or_missing() {
     let attempt = Attempt::new();
     fs::set_permissions(&attempt.key, Permissions::from_mode(0o644)).unwrap();

@@ -13,7 +13,7 @@ use std::rc::{Rc, Weak};
 use larkfs_base::{Ino, ShardId};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
-use larkfs_meta::{LockOwner, Serial, Token};
+use larkfs_meta::{LockOwner, Token};
 
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
@@ -53,10 +53,6 @@ pub(crate) struct File {
     /// How many commits have been answered.
     pub commits: Cell<u64>,
     pub truncations: Cell<u32>,
-    /// Whether the kernel has been let serve reads from its pages since the file was opened.
-    pub has_cached_reads: Cell<bool>,
-    /// The latest recall of the file's contents or pages.
-    pub last_recall: Cell<Serial>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -145,12 +141,6 @@ impl OpenFile {
         &self.open.file
     }
 
-    /// Fails if a lock that was taken through this handle has been lost.
-    pub fn check_own_lock(&self) -> Result<()> {
-        let is_lost = self.locker.get().is_some() && self.failure.get() == Some(Error::LockLost);
-        if is_lost { self.check() } else { Ok(()) }
-    }
-
     pub fn check(&self) -> Result<()> {
         self.failure.get().inspect(|_| self.failure_reported.set(true)).map_or(Ok(()), Err)
     }
@@ -174,8 +164,6 @@ impl OpenFiles {
             changed: Signal::default(),
             commits: Cell::new(0),
             truncations: Cell::new(0),
-            has_cached_reads: Cell::new(false),
-            last_recall: Cell::default(),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             locks: RefCell::default(),

@@ -23,12 +23,6 @@ pub trait Kernel {
     /// [`write_back`](crate::Client::write_back), and for nothing else.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
 
-    /// Lets no read begin from the file's cached pages until [`hold_contents`](crate::Client::hold_contents) has been
-    /// called again, and waits for those that have begun. It may wait as dropping pages does.
-    fn finish_reads(&self, _ino: Ino) -> Forgetting {
-        future::ready(()).boxed_local()
-    }
-
     /// Makes the kernel read an open file at least this far. It may wait as dropping pages does.
     fn grow(&self, _ino: Ino, _size: u64) -> Forgetting {
         future::ready(()).boxed_local()

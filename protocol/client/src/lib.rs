@@ -39,5 +39,5 @@ pub use larkfs_meta::{
     SetAttr, Unlinked, XattrMode, Xattrs,
 };
 pub use session::MOVES_ANNOUNCED_FOR;
-pub use types::{Access, Allocate, ContentsHeld, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};
+pub use types::{Access, Allocate, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};
 pub use writer::Reservation;

@@ -1,6 +1,6 @@
 //! The arguments and results of calls.
 
-use larkfs_base::{Bytes, Ino, Instant, LeaseId};
+use larkfs_base::{Bytes, Ino, Instant};
 use larkfs_meta::{Attr, Entry, Revocation};
 
 /// An open file or directory.
@@ -82,11 +82,4 @@ pub struct DirEntry {
 pub struct Usage {
     pub total_bytes: u64,
     pub free_bytes: u64,
-}
-
-/// The lease under which no other node can change a file's contents, and the version of the file when that began.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct ContentsHeld {
-    pub lease: LeaseId,
-    pub version: u64,
 }

@@ -7,13 +7,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use larkfs_base::{Ino, Instant, LeaseId};
-use larkfs_host::{Host, Signal};
+use larkfs_host::{Budget, Host, Permit, Signal};
 use larkfs_meta::{Change, Submit};
-
-use crate::file_queues::{FileQueues, Turn};
 
 /// Counted from the answer to the change. It is no longer than a truncation would wait for a dead node's lease.
 const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
@@ -23,7 +22,7 @@ const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
 pub(crate) struct SizeHolds {
     holds: RefCell<BTreeMap<(Ino, LeaseId), Hold>>,
     /// Changes pass in the order of their arrival, so that a series of holds cannot starve a truncation.
-    queues: FileQueues,
+    queues: RefCell<BTreeMap<Ino, Weak<Budget>>>,
     changed: Signal,
 }
 
@@ -38,16 +37,23 @@ enum Hold {
     },
 }
 
+/// The head of a file's queue. No new hold on the file begins until this is dropped.
+pub(crate) struct Turn {
+    _permit: Permit,
+    _queue: Rc<Budget>,
+}
+
 impl SizeHolds {
     /// Waits until the change may be made, and begins its hold if it asks for one. A truncation must keep the result
     /// until it is committed.
-    pub async fn admit(&self, host: &Host, submit: &Submit, change: &Change) -> Option<Turn<'_>> {
+    pub async fn admit(&self, host: &Host, submit: &Submit, change: &Change) -> Option<Turn> {
         let truncates = matches!(change, Change::SetAttr { .. });
         let ino = change.resized_file().filter(|_| truncates || submit.holds_size)?;
         // This change takes over from the node's earlier ones, whose hold may be what the queue is waiting for.
         self.holds.borrow_mut().remove(&(ino, submit.lease));
         self.changed.notify();
-        let turn = self.queues.exclusive(ino).await;
+        let queue = self.queue_of(ino);
+        let turn = Turn { _permit: queue.take(1).await, _queue: queue };
         while truncates && let Some(until) = self.held_until(ino, submit.lease, host.now()) {
             let _or_the_hold_has_run_out = host.until(until, self.changed.notified()).await;
         }
@@ -85,5 +91,13 @@ impl SizeHolds {
             Hold::Answered { until, .. } => *until,
         });
         ends.max().filter(|&until| now < until)
+    }
+
+    fn queue_of(&self, ino: Ino) -> Rc<Budget> {
+        let mut queues = self.queues.borrow_mut();
+        queues.retain(|_, queue| queue.strong_count() > 0);
+        let queue = queues.get(&ino).and_then(Weak::upgrade).unwrap_or_else(|| Rc::new(Budget::new(1)));
+        queues.insert(ino, Rc::downgrade(&queue));
+        queue
     }
 }

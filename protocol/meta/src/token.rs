@@ -51,9 +51,6 @@ pub enum Token {
     /// The file's size as a lower bound, while the node's kernel finishes a write or a resize. A change takes it by
     /// [`Submit::holds_size`](crate::Submit::holds_size). It is never recalled: the node surrenders it, or it runs out.
     MinSize(Ino),
-    /// A file's bytes and size, for reads that the kernel serves from its page cache. It is recalled before another
-    /// node changes those, and the holder answers once its reads have ended.
-    Contents(Ino),
 }
 
 impl Token {
@@ -63,7 +60,6 @@ impl Token {
             | Token::Name(ino, _)
             | Token::Listing(ino)
             | Token::MinSize(ino)
-            | Token::Contents(ino)
             | Token::Times(ino) => ino,
             Token::Pages(ino) | Token::Size(ino) | Token::Owner(ino) | Token::Location(ino) => ino,
         }
@@ -90,8 +86,7 @@ pub struct Recall {
 
 impl Request for Recall {
     const METHOD: Method = Method(Service::Client, 0);
-    /// What the node holds from now on: [`Token::Size`] for the files that are open for reading, of those recalled or,
-    /// with no tokens, of the whole shard. In that last case also [`Token::Contents`] where reads may be in progress,
-    /// since waiting for those would hold up every change in the shard.
-    type Reply = Vec<Token>;
+    /// The files that are open for reading, of those recalled or, with no tokens, of the whole shard.
+    /// The node holds [`Token::Size`] for them from now on.
+    type Reply = Vec<Ino>;
 }

@@ -94,7 +94,6 @@ impl Server {
     /// Whether [`Server::write`] would find nothing to wait for on the kernel's side.
     fn can_queue_writes(&self, ino: Ino, revoke: Revocation) -> bool {
         !self.guard.is_watching(ino)
-            && !self.cached_reads.has_handles(ino)
             && self.pages.unanswered_fills(ino) == 0
             && !self.pages.is_being_trimmed(ino, u64::MAX)
             && !self.copies.is_being_renewed(ino)

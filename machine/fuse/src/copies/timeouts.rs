@@ -71,7 +71,7 @@ impl Copies {
     }
 
     /// The second rule, for an answer that the kernel must keep: a renewal, or the answer to a change.
-    pub async fn outlast_timeout(&self, ino: Ino) {
+    pub(super) async fn outlast_timeout(&self, ino: Ino) {
         while let Some(left) = self.grants.revoked_timeout(ino) {
             self.host.meters().add("mount_timeouts_outlasted", 1);
             self.host.sleep(left).await;

@@ -32,11 +32,16 @@ pub(super) fn held_unopened(mount: &Path) -> BTreeSet<Ino> {
     // The mode of a descriptor's link says whether the descriptor can read or write. With `O_PATH` it can do neither.
     let is_path_only =
         |link: &PathBuf| link.symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IRWXU == 0);
-    let links = |process: PathBuf| descriptors(&process).filter(is_path_only).chain([process.join("cwd")]);
+    let links =
+        |process: PathBuf| entries(process.join("fd")).filter(is_path_only).chain([process.join("cwd")]);
     inodes_on(mount, processes().flat_map(links))
 }
 
 fn inodes_on(mount: &Path, links: impl Iterator<Item = PathBuf>) -> BTreeSet<Ino> {
+    let identify = |path: &Path| {
+        let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        Some(((found.stx_dev_major, found.stx_dev_minor), Ino(found.stx_ino)))
+    };
     let Some((our_device, _)) = identify(mount) else { return BTreeSet::new() };
     links
         .filter_map(|link| identify(&link))
@@ -44,18 +49,7 @@ fn inodes_on(mount: &Path, links: impl Iterator<Item = PathBuf>) -> BTreeSet<Ino
         .collect()
 }
 
-/// The device and the inode that a path leads to. This does not ask that inode's file system.
-pub(crate) fn identify(path: &Path) -> Option<(u64, Ino)> {
-    let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-    Some((rustix::fs::makedev(found.stx_dev_major, found.stx_dev_minor), Ino(found.stx_ino)))
-}
-
-/// The links for the descriptors of one of the [`processes`].
-pub(crate) fn descriptors(process: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    entries(process.join("fd"))
-}
-
-pub(crate) fn processes() -> impl Iterator<Item = PathBuf> {
+fn processes() -> impl Iterator<Item = PathBuf> {
     let is_number = |name: &OsStr| name.as_encoded_bytes().iter().all(u8::is_ascii_digit);
     entries("/proc".into()).filter(move |path| path.file_name().is_some_and(is_number))
 }

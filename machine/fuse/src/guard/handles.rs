@@ -6,19 +6,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter;
-use std::num::NonZeroU64;
-use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use larkfs_base::Ino;
-use rustix::fs::{Advice, Mode, OFlags, fadvise};
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::renewal::find;
 use super::threads::Threads;
-use crate::wire::WRITE_BYTES_MAX;
 
 /// Few programs open a file in this way, so the node seldom has to find out whether a caller is its guard.
 pub(crate) const HANDLE_FLAGS: i32 = libc::O_RDONLY | libc::O_NONBLOCK | libc::O_DSYNC;
@@ -82,16 +79,6 @@ impl Handles {
         let handle = open(&self.mount, ino).map(Arc::new);
         if let Some(slot @ None) = self.state().wanted.get_mut(&ino) {
             *slot = handle;
-        }
-    }
-
-    /// Has the kernel ask for the missing pages of a file that is held, without waiting for them.
-    pub fn read_ahead(&self, ino: Ino, range: Range<u64>) {
-        let Some(handle) = self.get(ino) else { return };
-        // One call reads no more than the mount's read-ahead.
-        for start in range.step_by(WRITE_BYTES_MAX) {
-            let _only_advice =
-                fadvise(&handle, start, NonZeroU64::new(WRITE_BYTES_MAX as u64), Advice::WillNeed);
         }
     }
 

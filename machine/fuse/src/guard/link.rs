@@ -214,10 +214,6 @@ impl Guard {
         .await;
     }
 
-    pub async fn read_ahead(&self, ino: Ino, range: Range<u64>) {
-        self.see_done(|ticket| Order::ReadAhead { ticket, ino, range: range.clone() }).await;
-    }
-
     pub async fn raise_size(&self, ino: Ino, size: u64) {
         self.see_done_in_turn(|ticket| Order::RaiseSize { ticket, ino, size }).await;
     }

@@ -151,12 +151,6 @@ impl Shared {
                     ranges.into_iter().for_each(|range| device.drop_pages(ino, range));
                     await_readers(readers, DRAIN_TIME_MAX);
                 }),
-                Order::ReadAhead { ticket, ino, range } => {
-                    let handles = self.handles.get().cloned();
-                    self.carry_out(ticket, move |_| {
-                        _ = handles.inspect(|handles| handles.read_ahead(ino, range))
-                    });
-                }
                 Order::RaiseSize { ticket, ino, size } => {
                     let shared = self.clone();
                     self.carry_out(ticket, move |_| shared.raise_sizes(&[ino], size))

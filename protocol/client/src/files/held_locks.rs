@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use larkfs_base::LeaseId;
-use larkfs_meta::{LockFamily, LockOwner};
+use larkfs_meta::LockOwner;
 
 use crate::Handle;
 
@@ -26,7 +26,6 @@ pub(crate) struct HeldLocks {
 struct Holding {
     /// The last handle that the owner locked through.
     handle: Handle,
-    process: u32,
     /// In order, and with a gap after each.
     ranges: Vec<Range<u64>>,
 }
@@ -45,7 +44,7 @@ impl HeldLocks {
         range: &Range<u64>,
     ) -> Vec<Range<u64>> {
         self.lease = lease;
-        let holding = self.owners.entry(owner).or_insert(Holding { handle, process: 0, ranges: Vec::new() });
+        let holding = self.owners.entry(owner).or_insert(Holding { handle, ranges: Vec::new() });
         holding.handle = handle;
         // Ranges that touch become one, as they do at the manager, whose limit on locks then bounds this list too.
         let (mut joined, mut new, mut at) = (range.clone(), Vec::new(), range.start);
@@ -58,14 +57,6 @@ impl HeldLocks {
         new.retain(|gap| !gap.is_empty());
         holding.ranges.insert(holding.ranges.partition_point(|held| held.start < joined.start), joined);
         new
-    }
-
-    pub fn note_process(&mut self, owner: LockOwner, process: u32) {
-        self.owners.entry(owner).and_modify(|holding| holding.process = process);
-    }
-
-    pub fn processes_with_lost_range_locks(&self) -> impl Iterator<Item = u32> {
-        self.lost.iter().filter(|(owner, _)| owner.family == LockFamily::Fcntl).map(|(_, it)| it.process)
     }
 
     pub fn holds(&self, owner: LockOwner, range: &Range<u64>) -> bool {

@@ -7,48 +7,14 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::select;
-use larkfs_base::{Ino, Rope};
+use larkfs_base::Rope;
 use larkfs_meta::{Purpose, Query};
 
 use super::{Destination, Reader};
-use crate::session::inode_in;
-use crate::{ContentsHeld, Handle, Result};
+use crate::{Handle, Result};
 
 impl Reader {
-    pub async fn hold_contents(&self, ino: Ino) -> Result<ContentsHeld> {
-        loop {
-            // A fill would otherwise wait for the commit of this node's appends, and that for other nodes' reads.
-            if let Some(file) = self.files.file(ino) {
-                file.has_cached_reads.set(true);
-                self.place_appends(&file, 0).await?;
-            }
-            let lease = self.session.wait_for_lease().await.id;
-            let is_held = self.session.holds_contents(ino) && self.session.pages_held_since(ino).is_some();
-            let attr = match self.session.cached_inode(ino, None).filter(|_| is_held) {
-                Some(view) => view.attr,
-                None => inode_in(self.session.ask_to_hold_contents(ino).await, ino)?.attr,
-            };
-            if self.files.is_behind(ino, attr.size) {
-                self.session.grow(ino, attr.size);
-            }
-            self.session.wait_for_pages(ino).await;
-            if self.session.lease() == Some(lease)
-                && self.session.holds_contents(ino)
-                && !self.session.is_dropping_pages(ino)
-                && self.session.pages_held_since(ino).is_some_and(|since| self.session.lend_pages(ino, since))
-            {
-                return Ok(ContentsHeld { lease, version: attr.version });
-            }
-        }
-    }
-
-    pub async fn fill_pages(
-        &self,
-        destination: Destination,
-        handle: Handle,
-        offset: u64,
-        len: usize,
-    ) -> Result<Rope> {
+    pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
         let ino = opened.file().ino;
         // Once a drop is waiting for this fill, another node's commit may be too, and ours for that.
@@ -70,7 +36,7 @@ impl Reader {
             if std::mem::replace(&mut was_overtaken, true) {
                 self.session.lend_pages(ino, since);
             }
-            let bytes = self.read_as(destination, &opened, offset, len).await?;
+            let bytes = self.read_as(Destination::PageCache, &opened, offset, len).await?;
             if self.session.lend_pages(ino, since) {
                 let end = offset + bytes.len() as u64;
                 if bytes.len() < len {

@@ -68,11 +68,6 @@ impl Session {
         self.cached(lend).is_some()
     }
 
-    /// Whether no other node can change the file's contents without asking this one first.
-    pub fn holds_contents(&self, ino: Ino) -> bool {
-        self.cached(|tokens, now| tokens.get(&Token::Contents(ino), now).map(drop)).is_some()
-    }
-
     /// See [`Tokens::begin_change`].
     pub fn begin_name_change(&self, dir: Ino, name: &Name) -> Option<Ticket> {
         self.0.tokens.borrow_mut().begin_change(dir, name)

@@ -55,18 +55,11 @@ impl Session {
         term >= known
     }
 
-    pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Token> {
+    pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Ino> {
         let Recall { shard, serial, tokens, size, moved_to } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
         self.let_go(tokens.clone());
-        for token in tokens.iter().filter(|token| matches!(token, Token::Contents(_) | Token::Pages(_))) {
-            self.0.files.file(token.ino()).inspect(|file| file.last_recall.update(|last| last.max(serial)));
-        }
-        // The manager may count this node as a holder even if the token has left the table.
-        if let Some(&Token::Contents(ino)) = tokens.iter().find(|token| matches!(token, Token::Contents(_))) {
-            self.0.kernel.finish_reads(ino).await;
-        }
         if let Some(&Token::Size(ino)) = tokens.iter().find(|token| matches!(token, Token::Size(_))) {
             self.grow(ino, size);
         }
@@ -86,9 +79,7 @@ impl Session {
         for &ino in &still_read {
             self.0.tokens.borrow_mut().hold(Token::Size(ino), serial, Ticket::default(), self.host().now());
         }
-        let is_cached = |&ino: &Ino| self.0.files.file(ino).is_some_and(|file| file.has_cached_reads.get());
-        let contents = still_read.iter().copied().filter(|ino| tokens.is_empty() && is_cached(ino));
-        still_read.iter().copied().map(Token::Size).chain(contents.map(Token::Contents)).collect()
+        still_read
     }
 
     /// Returns those that were held, each with a serial up to which no grant of it will be used. A grant before the last
@@ -162,12 +153,7 @@ impl Session {
             Token::Name(dir, name) => kernel.forget_names(*dir, Some(name)),
             Token::Listing(dir) => kernel.forget_names(*dir, None),
             Token::Pages(ino) => kernel.drop_pages(*ino),
-            Token::Size(_)
-            | Token::Owner(_)
-            | Token::Location(_)
-            | Token::Times(_)
-            | Token::MinSize(_)
-            | Token::Contents(_) => {
+            Token::Size(_) | Token::Owner(_) | Token::Location(_) | Token::Times(_) | Token::MinSize(_) => {
                 unreachable!("nothing is lent under it")
             }
         }
@@ -176,9 +162,7 @@ impl Session {
     /// Lets go of tokens, and tells their managers in the background.
     fn give_back(&self, tokens: Vec<Token>) {
         let mut by_shard: BTreeMap<ShardId, Vec<(Token, Serial)>> = BTreeMap::new();
-        // Cached reads may still be in progress, so the manager must go on asking before a change.
-        let is_in_use = |token: &Token| matches!(token, Token::Contents(ino) if self.0.files.is_read(*ino));
-        for (token, serial) in self.let_go(tokens).into_iter().filter(|(token, _)| !is_in_use(token)) {
+        for (token, serial) in self.let_go(tokens) {
             by_shard.entry(token.ino().shard()).or_default().push((token, serial));
         }
         for (shard, surrendered) in by_shard {

@@ -25,13 +25,11 @@ pub struct KeepingKernel {
     pub kept: Rc<RefCell<Kept>>,
     /// If set, each change to a file belongs to a call that goes on for this long.
     pub resize_time: Cell<Option<Duration>>,
-    /// How long its reads from the page cache take to end.
-    pub read_time: Cell<Duration>,
 }
 
 impl KeepingKernel {
     pub fn new(host: Host) -> KeepingKernel {
-        KeepingKernel { host, kept: Rc::default(), resize_time: Cell::default(), read_time: Cell::default() }
+        KeepingKernel { host, kept: Rc::default(), resize_time: Cell::default() }
     }
 
     pub fn keep_stat(&self, Stat { attr, keep_until }: Stat) {
@@ -69,10 +67,6 @@ impl Kernel for KeepingKernel {
 
     fn unfinished_resize(&self, _: Ino) -> Option<Forgetting> {
         Some(self.host.sleep(self.resize_time.get()?).boxed_local())
-    }
-
-    fn finish_reads(&self, _: Ino) -> Forgetting {
-        self.host.sleep(self.read_time.get()).boxed_local()
     }
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {

@@ -2,7 +2,6 @@
 
 mod bounded;
 mod busy_files;
-mod cached_reads;
 mod cluster;
 mod costs;
 mod kernel;
