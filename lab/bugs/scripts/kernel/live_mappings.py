@@ -1,0 +1,78 @@
+"""On a node that runs and is in touch, a mapping shows no old bytes after another node's fsync has returned.
+
+One node saves a rising number. A process on another node loads it from a mapping, and compares it with the last number
+whose fsync had returned before the load. SIGBUS is an honest answer. Exits 1 on an old number.
+"""
+from kernel_cases import *
+
+import termios
+SIZE = 64 * PAGE
+LAST = SIZE - 8
+
+
+def watch(path, other_path, meanwhile):
+    save(other_path, bytes(SIZE))
+    shared = mmap.mmap(-1, PAGE)
+    words = memoryview(shared).cast("Q")  # The confirmed number, loads, old ones, the longest run of those in µs, stop.
+
+    def load():
+        fd = os.open(path, os.O_RDONLY)
+        map, since = Map(fd, SIZE, mmap.PROT_READ), None
+        while not words[4]:
+            confirmed, now = words[0], time.time()
+            is_old = struct.unpack("Q", map.load(LAST, 8))[0] < confirmed
+            since = (since or now) if is_old else None
+            words[1], words[2] = words[1] + 1, words[2] + is_old
+            words[3] = max(words[3], int((now - (since or now)) * 1e6))
+
+    def saver():
+        fd = os.open(other_path, os.O_WRONLY)
+        while not words[4]:
+            os.pwrite(fd, struct.pack("Q", words[0] + 1), LAST), os.fsync(fd)
+            words[0] += 1
+            time.sleep(0.002)
+        os.close(fd)
+    child, saving = in_child(load), in_background(saver)
+    time.sleep(0.5)
+    meanwhile()
+    words[4] = 1
+    saving.join(), os.waitpid(child, 0)
+    return words[2], f"{words[2]} of {words[1]} loads were old, amid {words[0]} saves; for {words[3] / 1000:.1f} ms in a row at most"
+
+
+def at_rest(_, a, b, c):
+    return watch(a, b, lambda: time.sleep(3))
+
+
+def amid_ftruncate(_, a, b, c):
+    """A third program, on the mapping's node, stores to the first page and then lengthens the file."""
+    def grow():
+        fd = os.open(a, os.O_RDWR)
+        map, end, size = Map(fd, PAGE), time.time() + 15, SIZE
+        while time.time() < end:
+            size += PAGE
+            map.store(0, b"s"), os.ftruncate(fd, size)
+        map.unmap(), os.close(fd)
+    return watch(a, b, grow)
+
+
+def fionread(_, a, b, c):
+    """Not a mapping, but the kernel answers it from the same size."""
+    save(a, b"x" * 1000)
+    fd = os.open(a, os.O_RDONLY)
+    os.truncate(b, 10), time.sleep(1)
+    count = struct.unpack("i", fcntl.ioctl(fd, termios.FIONREAD, bytes(4)))[0]
+    os.close(fd)
+    return count != 10, f"a second after another node's truncation to 10 bytes, FIONREAD gave {count}"
+
+
+def clean_stop(cluster, a, b, c):
+    """The mapping's node is stopped with SIGTERM, as for an upgrade."""
+    def stop():
+        cluster.stop(0), time.sleep(1)
+    outcome = watch(a, b, stop)
+    cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
+    return outcome
+
+
+main([at_rest, amid_ftruncate, fionread, clean_stop])
