@@ -119,12 +119,6 @@ impl Copies {
         self.show_links(attr);
     }
 
-    /// A directory's owner, if it was last shown as sticky.
-    pub fn sticky_owner(&self, dir: Ino) -> Option<u32> {
-        let Rights { mode, uid, .. } = self.entry(dir)?.newest.rights;
-        (mode & libc::S_ISVTX as u16 != 0).then_some(uid)
-    }
-
     /// The mode that the kernel was last shown, if it has the inode.
     pub fn shown_mode(&self, ino: Ino) -> Option<u16> {
         Some(self.entry(ino)?.newest.rights.mode)

@@ -1,38 +1,62 @@
 //! The groups and capabilities of the thread that made a request, which the request does not carry.
-//!
-//! Anybody can have every capability, by making a user namespace. As in the kernel, a capability therefore counts
-//! only over a file whose owner has an id in that namespace.
 
 use std::fs;
 use std::ops::Range;
 
+use larkfs_client::{Caller, Capability, MappedIds};
 use rustix::thread::CapabilitySet;
 
 use crate::wire::abi::InHeader;
 
+const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
+    (CapabilitySet::CHOWN, Capability::Chown),
+    (CapabilitySet::DAC_OVERRIDE, Capability::DacOverride),
+    (CapabilitySet::FOWNER, Capability::Fowner),
+    (CapabilitySet::FSETID, Capability::Fsetid),
+    (CapabilitySet::SETFCAP, Capability::Setfcap),
+];
+
 /// What `/proc` shows of a caller's identity.
-pub(crate) struct Credentials {
-    pub groups: Vec<u32>,
+struct Credentials {
+    groups: Vec<u32>,
     capabilities: CapabilitySet,
     /// `None` if the caller is in the node's own user namespace, where every id has a meaning.
-    mapped: Option<MappedIds>,
+    namespace: Option<MappedIds>,
 }
 
-/// The ids that another user namespace maps, numbered as the node numbers them.
-struct MappedIds {
-    users: Vec<Range<u64>>,
-    groups: Vec<Range<u64>>,
+/// Whom a manager is to judge the request's change by. Of the callers that the node cannot see, only root has
+/// capabilities.
+pub(crate) fn caller_of(request: InHeader) -> Caller {
+    let seen = Credentials::of(request);
+    let is_hidden = seen.is_none();
+    let Credentials { mut groups, capabilities, namespace } = seen.unwrap_or(Credentials {
+        groups: Vec::new(),
+        capabilities: if request.uid == 0 { CapabilitySet::all() } else { CapabilitySet::empty() },
+        namespace: None,
+    });
+    groups.push(request.gid);
+    groups.sort_unstable();
+    let held = CAPABILITIES.into_iter().filter(|&(bit, _)| capabilities.contains(bit));
+    let capabilities = held.map(|(_, capability)| capability).collect();
+    Caller { uid: request.uid, groups, is_hidden, capabilities, namespace, protects_links: false }
+}
+
+/// As [`caller_of`], for a link. Nearly every system protects links, so one that does not say is taken to.
+pub(crate) fn linker_of(request: InHeader) -> Caller {
+    let is_off = fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it.starts_with(b"0"));
+    Caller { protects_links: !is_off, ..caller_of(request) }
 }
 
 /// Whether the caller has the capability over every file. Of the callers that the node cannot see, only root does.
 pub(crate) fn is_capable(caller: InHeader, capability: CapabilitySet) -> bool {
-    Credentials::of(caller).map_or(caller.uid == 0, |it| it.has_everywhere(capability))
+    Credentials::of(caller)
+        .map_or(caller.uid == 0, |it| it.capabilities.contains(capability) && it.namespace.is_none())
 }
 
 impl Credentials {
     /// `None` if the node cannot see the thread, as from inside a container. Also `None` if the kernel is acting
     /// under another identity than the thread's own, as overlayfs does.
-    pub fn of(caller: InHeader) -> Option<Credentials> {
+    fn of(caller: InHeader) -> Option<Credentials> {
         let read = |file| crate::caller::read(caller.pid, file);
         let status = read("status")?;
         let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
@@ -41,7 +65,7 @@ impl Credentials {
             return None;
         }
         let namespace = |thread: &str| fs::read_link(format!("/proc/{thread}/ns/user")).ok();
-        let mapped = match namespace(&caller.pid.to_string()) == namespace("self") {
+        let namespace = match namespace(&caller.pid.to_string()) == namespace("self") {
             true => None,
             false => Some(MappedIds { users: ranges(&read("uid_map")?), groups: ranges(&read("gid_map")?) }),
         };
@@ -49,21 +73,8 @@ impl Credentials {
         Some(Credentials {
             groups: numbers(field("Groups:")?).collect(),
             capabilities: CapabilitySet::from_bits_retain(capabilities),
-            mapped,
+            namespace,
         })
-    }
-
-    /// Whether the caller has the capability over every file.
-    pub fn has_everywhere(&self, capability: CapabilitySet) -> bool {
-        self.capabilities.contains(capability) && self.mapped.is_none()
-    }
-
-    /// Whether the caller has the capability over a file of this owner, and of this group if one is given.
-    pub fn has_over(&self, capability: CapabilitySet, uid: u32, gid: Option<u32>) -> bool {
-        let maps = |ranges: &[Range<u64>], id: u32| ranges.iter().any(|range| range.contains(&id.into()));
-        let maps_both =
-            |ids: &MappedIds| maps(&ids.users, uid) && gid.is_none_or(|gid| maps(&ids.groups, gid));
-        self.capabilities.contains(capability) && self.mapped.as_ref().is_none_or(maps_both)
     }
 }
 

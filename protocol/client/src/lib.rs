@@ -1,7 +1,7 @@
 //! The file system as calls. FUSE and the simulator both sit on this.
 //!
-//! Any call may be dropped at any `await`: a change is then made whole or not at all. Permissions
-//! are the caller's to check.
+//! Any call may be dropped at any `await`: a change is then made whole or not at all. The permission to look at a
+//! file or to open it is the caller's to check. For changes, see [`Client::on_behalf_of`].
 //!
 //! [`Client`] is made of parts. Each part keeps its state to itself, and uses only parts that stand above it here.
 //!
@@ -35,8 +35,8 @@ pub use client::Client;
 pub use error::{Error, Result};
 pub use kernel::{Forgetting, Kernel, NoKernel};
 pub use larkfs_meta::{
-    Attr, CAPABILITY_XATTR, Entry, Kind, Lock, LockFamily, LockOwner, Name, NewInode, Refusal, Revocation,
-    SetAttr, Unlinked, XattrMode, Xattrs,
+    Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner, MappedIds, Name,
+    NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,
 };
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_meta::{Attr, Entry, Name, Redirect, Refusal, Token};
-use larkfs_shard::{Intent, Obstacle, Step, Ticket, TransactionId};
+use larkfs_meta::{Attr, Caller, Entry, Name, Redirect, Refusal, Token};
+use larkfs_shard::{Intent, Obstacle, Right, Step, Ticket, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::Enquire;
@@ -28,7 +28,7 @@ pub(crate) struct Peek {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Peeked {
-    pub parent: Ino,
+    pub dir: Attr,
     pub entry: Option<Entry>,
 }
 
@@ -42,6 +42,9 @@ pub(crate) struct Prepare {
     pub shard: ShardId,
     pub transaction: TransactionId,
     pub steps: Vec<Step>,
+    pub caller: Option<Caller>,
+    /// What the caller needs over the inodes that the steps touch.
+    pub rights: Vec<(Ino, Right)>,
     pub now: Timestamp,
     /// A client that will have the new file open, and must be asked before it is deleted.
     pub creator: Option<LeaseId>,
@@ -74,7 +77,7 @@ impl Manager {
         }
         let peeked = self.record(|draft| {
             let entry = name.as_ref().map(|name| draft.state().entry(dir, name)).transpose()?.flatten();
-            Ok(Peeked { parent: draft.state().directory(dir)?.parent, entry })
+            Ok(Peeked { dir: draft.state().directory(dir)?, entry })
         });
         peeked.await
     }
@@ -87,7 +90,14 @@ impl Manager {
         let prepared = self.commit_then(
             prepare.now,
             None,
-            |draft| Ok(draft.prepare(ticket, prepare.transaction, &prepare.steps)?),
+            |draft| {
+                let prepared = draft.prepare(ticket, prepare.transaction, &prepare.steps)?;
+                if let Some(caller) = &prepare.caller {
+                    draft.state().check_rights(caller, &prepare.rights)?;
+                }
+                self.closed_directories.admit(draft.effects())?;
+                Ok(prepared)
+            },
             |(intent, _)| self.watch_intent(intent.clone()),
         );
         match prepared.await {

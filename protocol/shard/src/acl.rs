@@ -1,17 +1,19 @@
 //! POSIX ACLs, as Linux spells them in extended attributes.
 //!
-//! The kernel enforces them. What is left to a file system is to keep an ACL and the mode bits in
-//! step, and to hand a directory's default ACL on to what is created in it.
+//! A file system must keep an ACL and the mode bits in step, and hand a directory's default ACL on to what is
+//! created in it. The kernel enforces them, and the manager does so again for a change.
 
 use larkfs_base::Bytes;
-use larkfs_meta::Refusal;
+use larkfs_meta::{Attr, Caller, Refusal};
 
 pub(crate) const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 pub(crate) const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
 const HEADER: [u8; 4] = 2u32.to_le_bytes();
 const OWNER: u8 = 0x01;
+const NAMED_USER: u8 = 0x02;
 const OWNING_GROUP: u8 = 0x04;
+const NAMED_GROUP: u8 = 0x08;
 const MASK: u8 = 0x10;
 const OTHERS: u8 = 0x20;
 
@@ -50,6 +52,24 @@ impl Acl {
         for (class, &rule) in self.shown.iter().enumerate() {
             self.rules[rule][PERMISSIONS] = (mode >> (3 * class)) as u8 & 7;
         }
+    }
+
+    /// For a caller who does not own the inode. The permissions of several groups do not add up.
+    pub fn grants(&self, caller: &Caller, attr: &Attr, wanted: u16) -> bool {
+        let (mut is_in_any, mut by_group) = (false, false);
+        for &[tag, _, permissions, _, id @ ..] in &self.rules {
+            let id = if tag == OWNING_GROUP { attr.gid } else { u32::from_le_bytes(id) };
+            let is_enough = u16::from(permissions) & attr.mode >> 3 & wanted == wanted;
+            match tag {
+                NAMED_USER if id == caller.uid => return is_enough,
+                OWNING_GROUP | NAMED_GROUP => {
+                    is_in_any |= caller.is_in(id);
+                    by_group |= is_enough && caller.may_be_in(id);
+                }
+                _ => {}
+            }
+        }
+        by_group || !is_in_any && attr.mode & wanted == wanted
     }
 
     pub fn says_more_than_mode(&self) -> bool {

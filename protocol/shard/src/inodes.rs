@@ -2,8 +2,8 @@
 
 use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
-    Attr, CAPABILITY_XATTR, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, InodeView, Kind, NewInode,
-    Refusal, Revocation, SetAttr, Token, XattrMode, Xattrs,
+    Attr, CAPABILITY_XATTR, Caller, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, InodeView, Kind,
+    NewInode, Refusal, Revocation, SetAttr, Token, XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,8 @@ use crate::{Draft, State, keys};
 const XATTR_BYTES_MAX: usize = 128 * KIB;
 const INODE_NUMBERS_SKIPPED: u64 = 1 << 28;
 const MODE_BITS: u16 = 0o7777;
-const SETGID: u16 = 0o2000;
+pub(crate) const SETGID: u16 = 0o2000;
+const GROUP_MAY_RUN: u16 = 0o0010;
 
 /// A shard's first records. Every founder must arrive at the same bytes.
 pub fn founding_batch(shard: ShardId) -> Batch {
@@ -82,8 +83,19 @@ impl State<'_> {
         Ok(InodeView { attr: attr?, xattrs, extents, mapped: from..end, must_ask_to_open: false })
     }
 
-    fn xattrs(self, ino: Ino) -> Xattrs {
+    pub(crate) fn xattrs(self, ino: Ino) -> Xattrs {
         self.get(keys::xattrs(ino)).unwrap_or_default()
+    }
+
+    /// As [`State::newborn`]. Nobody can make a setgid program for a group that is not theirs, by having it inherit one.
+    pub fn newborn_of(self, caller: Option<&Caller>, dir: Ino, inode: &NewInode) -> Result<Newborn, Refusal> {
+        let parent = self.directory(dir)?;
+        let loses_setgid = inode.kind != Kind::Directory
+            && inode.mode & GROUP_MAY_RUN != 0
+            && parent.mode & SETGID != 0
+            && caller.is_some_and(|caller| !caller.may_set_group_id(parent.uid, parent.gid));
+        let mode = if loses_setgid { inode.mode & !SETGID } else { inode.mode };
+        self.newborn(dir, &NewInode { mode, ..inode.clone() })
     }
 
     /// What `inode` would be if it were created in `dir`.
@@ -187,6 +199,11 @@ impl Draft<'_> {
         self.put(keys::inode(attr.ino), attr);
     }
 
+    /// A file needs no such note, because every intent that was judged by it makes its inode false.
+    fn note_new_rights(&mut self, attr: &Attr) {
+        self.effects.changes_rights_to = (attr.kind == Kind::Directory).then_some(attr.ino);
+    }
+
     /// Takes privileges from a file that is about to be changed.
     pub fn revoke(&mut self, ino: Ino, revocation: Revocation) -> Result<(), Refusal> {
         let mut attr = self.load_attr(ino)?;
@@ -207,6 +224,9 @@ impl Draft<'_> {
     pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
         self.revoke(ino, set.revoke)?;
         let mut attr = self.load_attr(ino)?;
+        if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+            self.note_new_rights(&attr);
+        }
         if let Some(size) = set.size {
             check_is_file(&attr)?;
             if size > FILE_BYTES_MAX {
@@ -249,6 +269,9 @@ impl Draft<'_> {
             // As on a local disk, an ACL that is not there can be removed.
             (false, _) if value.is_none() && !is_acl => return Err(Refusal::NoXattr),
             _ => {}
+        }
+        if is_acl {
+            self.note_new_rights(&attr);
         }
         self.effects.adds_metadata = value.is_some();
         let mut value = value.cloned();

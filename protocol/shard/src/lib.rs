@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `keys`, `draft` | how records are laid out, read and changed |
 //! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
+//! | `rights` | who may make it |
 //! | `pending` | overwriting or truncating any number of extents atomically, in a bounded change |
 //! | `segments` | which stored bytes are live, and the fence that makes "dead" final |
 //! | `losses` | which of the live segments cannot be read |
@@ -25,6 +26,7 @@ mod losses;
 mod names;
 mod open_lists;
 mod pending;
+mod rights;
 mod roll;
 mod segments;
 #[cfg(test)]
@@ -35,5 +37,6 @@ pub use inodes::{Newborn, founding_batch};
 pub use intents::{Decision, Intent, Ticket, TransactionId};
 pub use losses::{Loss, LossKind, LossSummary};
 pub use names::Step;
+pub use rights::{Right, is_sticky_for};
 pub use roll::{Enrolment, Presence, Receipt};
 pub use segments::{Fate, Move, PIECES_PER_RELOCATION_MAX, Piece, Usage};

@@ -24,8 +24,9 @@ impl Server {
         let CreateIn { flags, mode, umask, .. } = request.record()?;
         let (dir, name) = (request.ino(), request.name()?);
         let (mut reply, thread, began) = (Reply::default(), request.header.pid, self.host.now());
+        let client = self.client_for(request.header);
         let (mut stat, handle, is_new) = loop {
-            match self.client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
+            match client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
                 Ok((made, handle)) => break (made.stat, handle, true),
                 Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL as u32 == 0 => {}
                 Err(error) => return Err(error.into()),
@@ -64,7 +65,7 @@ impl Server {
         if flags & libc::O_TRUNC as u32 != 0 {
             attr.size = 0;
         }
-        match self.client.open(attr.ino, access_of(flags)).await {
+        match self.client_for(caller).open(attr.ino, access_of(flags)).await {
             Err(Error::Refused(Refusal::Stale)) => Ok(None),
             opened => Ok(Some((attr, opened?))),
         }

@@ -9,6 +9,7 @@ use rustix::io::Errno;
 use super::Server;
 use super::records::{kind_of, permissions_of};
 use crate::caller::{self, Phase};
+use crate::credentials::linker_of;
 use crate::errno::Result;
 use crate::guard::BY_NUMBER_NAME;
 use crate::moves::{LastLookup, Place};
@@ -148,7 +149,7 @@ impl Server {
             ),
         };
         let question = self.tree.question(Location { parent: request.ino(), name: name.clone() });
-        let made = self.client.make(request.ino(), &name, inode).await?.stat.attr;
+        let made = self.client_for(request.header).make(request.ino(), &name, inode).await?.stat.attr;
         let mut reply = Reply::of(&self.entry(&made));
         self.note_in_tree(&mut reply, request.header.pid, &question, Some(&made));
         Ok(reply)
@@ -156,7 +157,8 @@ impl Server {
 
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
         let (LinkIn { oldnodeid }, began) = (request.record()?, self.host.now());
-        let linked = self.client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
+        let client = self.client.on_behalf_of(linker_of(request.header));
+        let linked = client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
         self.copies.note_locked_call(Ino(oldnodeid));
         let answer = async || {
             let (mut reply, attr, thread) = (Reply::default(), linked.stat.attr, request.header.pid);
@@ -170,15 +172,15 @@ impl Server {
 
     pub(super) async fn remove(&self, mut request: Request) -> Result<Reply> {
         let name = request.name()?;
-        self.require_removable(request.header, request.ino(), &name).await?;
+        let client = self.client_for(request.header);
         let (reply, victim) = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
         if request.header.opcode == op::RMDIR {
             let location = Location { parent: request.ino(), name };
             let _changing = self.tree.begin_own_change(&location);
-            self.client.rmdir(location.parent, &location.name).await?;
+            client.rmdir(location.parent, &location.name).await?;
             self.tree.removed(&location);
         } else {
-            self.end_unlink(victim, self.client.unlink_and_count(request.ino(), &name).await?).await;
+            self.end_unlink(victim, client.unlink_and_count(request.ino(), &name).await?).await;
             self.grants.note_unlinked(request.header.pid, request.ino(), &name);
         }
         Ok(reply)
@@ -222,15 +224,13 @@ impl Server {
         }
         let (kernels_new_dir, new_dir) = (new_dir, self.moves.borrow().original(new_dir));
         let (name, new_name) = (request.name()?, request.name()?);
-        self.require_removable(request.header, request.ino(), &name).await?;
-        self.require_removable(request.header, new_dir, &new_name).await?;
+        let client = self.client_for(request.header);
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
         let (reply, victim) = self.begin_unlink(request.header.pid, to);
         let seen = self.moves.borrow().inode_at(from);
         let source = Location { parent: request.ino(), name: name.clone() };
         let _changing = self.tree.begin_own_change(&source);
-        let replaced =
-            self.client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        let replaced = client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
         self.end_unlink(victim, replaced).await;
         // The kernel gives the new name to the inode that it saw under the old, which another node may
         // have replaced since. A walk that is past the gate would find it there, so the name must run out first.

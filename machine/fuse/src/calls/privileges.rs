@@ -48,8 +48,7 @@ impl Server {
         if !names_an_owner && !self.is_changing_owner(caller.pid).await {
             return Ok(Revocation::Nothing);
         }
-        // Clearing the bits is a change of mode, which the kernel leaves to us to refuse.
-        self.require_owner(caller, ino).await.map(|()| Revocation::Everything)
+        Ok(Revocation::Everything)
     }
 
     /// Before a change to a file's contents. The commit would clear the setuid and setgid bits anyway, but no kernel
@@ -97,14 +96,5 @@ impl Server {
                 None => self.host.sleep(FALLING_ASLEEP_TIME).await,
             }
         }
-    }
-
-    /// For an ACL that is set by somebody outside the file's group.
-    pub(super) async fn drop_setgid(&self, ino: Ino) -> Result<()> {
-        let mode = self.client.getattr(ino).await?.attr.mode;
-        if mode & SETGID != 0 {
-            self.client.setattr(ino, SetAttr { mode: Some(mode & !SETGID), ..SetAttr::default() }).await?;
-        }
-        Ok(())
     }
 }

@@ -12,5 +12,6 @@ mod peak;
 mod random;
 mod renames;
 mod reservations;
+mod rights;
 mod situations;
 mod size_holds;

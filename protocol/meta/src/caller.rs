@@ -1,0 +1,74 @@
+//! On whose behalf a change is made.
+//!
+//! A kernel checks permissions before it asks for a change, but no lock of its own keeps other machines from taking
+//! the right away in between. So the change names its caller, and the manager judges it again as it commits it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Attr;
+
+/// The identity by which Linux judges a program's calls.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Caller {
+    pub uid: u32,
+    /// In ascending order, with the primary group among them.
+    pub groups: Vec<u32>,
+    /// Its node could not look at it. It may then belong to further groups, and have capabilities over its own files.
+    pub is_hidden: bool,
+    pub capabilities: Vec<Capability>,
+    /// Anybody can have every capability, by making a user namespace. They then count only over the ids that it maps.
+    pub namespace: Option<MappedIds>,
+    /// Whether its machine has `fs.protected_hardlinks` set. Only a link needs to say so.
+    pub protects_links: bool,
+}
+
+/// The capabilities of Linux that bear on changes to files.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Capability {
+    Chown,
+    DacOverride,
+    Fowner,
+    Fsetid,
+    Setfcap,
+}
+
+/// The ids that a user namespace maps, numbered as the cluster numbers them.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct MappedIds {
+    pub users: Vec<Range<u64>>,
+    pub groups: Vec<Range<u64>>,
+}
+
+impl Caller {
+    pub fn is_in(&self, group: u32) -> bool {
+        self.groups.binary_search(&group).is_ok()
+    }
+
+    pub fn may_be_in(&self, group: u32) -> bool {
+        self.is_hidden || self.is_in(group)
+    }
+
+    /// Whether the capability counts over an inode of this user and group.
+    pub fn has_over(&self, capability: Capability, uid: u32, gid: u32) -> bool {
+        let is_mapped = |ids: &MappedIds| maps(&ids.users, uid) && maps(&ids.groups, gid);
+        self.capabilities.contains(&capability) && self.namespace.as_ref().is_none_or(is_mapped)
+    }
+
+    /// Whether it may do what only the inode's owner may. For this, Linux does not ask whether the group is mapped.
+    pub fn acts_as_owner(&self, attr: &Attr) -> bool {
+        self.uid == attr.uid
+            || self.capabilities.contains(&Capability::Fowner)
+                && self.namespace.as_ref().is_none_or(|ids| maps(&ids.users, attr.uid))
+    }
+
+    /// Whether a setgid bit that it sets on an inode of this user and group stays set.
+    pub fn may_set_group_id(&self, uid: u32, gid: u32) -> bool {
+        self.may_be_in(gid) || self.has_over(Capability::Fsetid, uid, gid)
+    }
+}
+
+fn maps(ranges: &[Range<u64>], id: u32) -> bool {
+    ranges.iter().any(|range| range.contains(&id.into()))
+}

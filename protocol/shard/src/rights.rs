@@ -1,0 +1,164 @@
+//! Whether a caller may make a change, by the rules of Linux.
+//!
+//! These run in the plan that is committed, so nothing can come between a check and its change. A change that spans
+//! shards is judged by each of them as it prepares, and what was judged cannot change while the intent stands.
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_meta::{Attr, CAPABILITY_XATTR, Caller, Capability, Kind, Refusal, Revocation, SetAttr, Xattrs};
+use serde::{Deserialize, Serialize};
+
+use crate::acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
+use crate::inodes::SETGID;
+use crate::{Draft, Obstacle, State};
+
+const READ: u16 = 0o4;
+const WRITE: u16 = 0o2;
+const SEARCH: u16 = 0o1;
+const STICKY: u16 = 0o1000;
+
+/// What a change of names asks of its caller, over one of the inodes that its steps touch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Right {
+    /// To add and remove the directory's names.
+    ChangeNames,
+    /// To remove the names of other users' files from the directory. A change that was planned with this right, and
+    /// no longer has it, is planned again with [`Right::LeaveStickyDirectory`].
+    RemoveAnyName,
+    /// To take the inode's name from a sticky directory that is somebody else's.
+    LeaveStickyDirectory,
+    /// To move the directory into another, which rewrites its `..`.
+    ChangeParent,
+    /// To give the inode a further name.
+    Link,
+}
+
+/// Whether the caller may remove only its own files from the directory.
+pub fn is_sticky_for(caller: &Caller, dir: &Attr) -> bool {
+    dir.mode & STICKY != 0 && dir.uid != caller.uid
+}
+
+impl State<'_> {
+    pub fn check_rights(self, caller: &Caller, rights: &[(Ino, Right)]) -> Result<(), Obstacle> {
+        for &(ino, right) in rights {
+            let attr = self.attr(ino)?;
+            match right {
+                Right::ChangeNames => self.check_access(caller, &attr, WRITE | SEARCH)?,
+                Right::RemoveAnyName if is_sticky_for(caller, &attr) => return Err(Obstacle::Retry),
+                Right::RemoveAnyName => {}
+                Right::LeaveStickyDirectory => {
+                    permit(caller.uid == attr.uid || caller.has_over(Capability::Fowner, attr.uid, attr.gid))?
+                }
+                Right::ChangeParent => self.check_access(caller, &attr, WRITE)?,
+                Right::Link => permit(!caller.protects_links || self.is_safe_to_link(caller, &attr))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn is_safe_to_link(self, caller: &Caller, attr: &Attr) -> bool {
+        caller.acts_as_owner(attr)
+            || attr.kind == Kind::File
+                && !has_set_ids(attr)
+                && self.check_access(caller, attr, READ | WRITE).is_ok()
+    }
+
+    /// Returns as much of the change as the caller may make: a setgid bit is dropped without an error.
+    pub fn check_set_attr(self, caller: &Caller, ino: Ino, set: &SetAttr) -> Result<SetAttr, Refusal> {
+        let attr = self.attr(ino)?;
+        if set.uid.is_some() || set.gid.is_some() {
+            let is_owners_choice = caller.uid == attr.uid
+                && set.uid.is_none_or(|uid| uid == attr.uid)
+                && set.gid.is_none_or(|gid| gid == attr.gid || caller.may_be_in(gid));
+            permit(is_owners_choice || caller.has_over(Capability::Chown, attr.uid, attr.gid))?;
+        }
+        // A truncation sets the times and clears the setuid bit too, but needs only the right to write.
+        let truncates = set.size.is_some();
+        let sets_times = !truncates && (set.atime.is_some() || set.mtime.is_some());
+        let clears_set_ids = !truncates && set.revoke == Revocation::Everything && has_set_ids(&attr);
+        let is_owner = caller.acts_as_owner(&attr);
+        if set.mode.is_some() || clears_set_ids || sets_times && !set.is_touch {
+            permit(is_owner)?;
+        }
+        if truncates || sets_times && !is_owner {
+            self.check_access(caller, &attr, WRITE)?;
+        }
+        let keeps_setgid = caller.may_set_group_id(attr.uid, attr.gid) && set.gid.is_none()
+            || set.gid.is_some_and(|gid| caller.may_set_group_id(attr.uid, gid));
+        Ok(SetAttr { mode: set.mode.map(|mode| if keeps_setgid { mode } else { mode & !SETGID }), ..*set })
+    }
+
+    /// The namespaces that are left out need a privilege that no change to the inode can take away.
+    fn check_set_xattr(
+        self,
+        caller: &Caller,
+        attr: &Attr,
+        name: &[u8],
+        removes: bool,
+    ) -> Result<(), Refusal> {
+        if name == ACCESS_ACL || name == DEFAULT_ACL {
+            permit(caller.acts_as_owner(attr))
+        } else if name.starts_with(b"user.") {
+            permit(attr.kind != Kind::Directory || attr.mode & STICKY == 0 || caller.acts_as_owner(attr))?;
+            self.check_access(caller, attr, WRITE)
+        } else if name == CAPABILITY_XATTR && !removes {
+            // Kernels remove it in the name of whoever writes the file, so only setting it can be refused.
+            permit(is_hidden_owner(caller, attr) || caller.has_over(Capability::Setfcap, attr.uid, attr.gid))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// `wanted` includes [`WRITE`], so no capability that is only for reading could help.
+    fn check_access(self, caller: &Caller, attr: &Attr, wanted: u16) -> Result<(), Refusal> {
+        let is_allowed = caller.has_over(Capability::DacOverride, attr.uid, attr.gid)
+            || is_hidden_owner(caller, attr)
+            || self.is_granted(caller, attr, wanted);
+        if is_allowed { Ok(()) } else { Err(Refusal::Denied) }
+    }
+
+    fn is_granted(self, caller: &Caller, attr: &Attr, wanted: u16) -> bool {
+        let [to_owner, to_group, to_others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
+        if caller.uid == attr.uid {
+            return to_owner;
+        }
+        // With an ACL, the mode's bits for the group are its mask. Linux skips an ACL whose mask is empty.
+        let xattrs = if attr.mode & 0o070 == 0 { Xattrs::new() } else { self.xattrs(attr.ino) };
+        match xattrs.get(ACCESS_ACL).and_then(|acl| Acl::parse(acl).ok()) {
+            Some(acl) => acl.grants(caller, attr, wanted),
+            None => to_group && caller.may_be_in(attr.gid) || to_others && !caller.is_in(attr.gid),
+        }
+    }
+}
+
+impl Draft<'_> {
+    /// Before an extended attribute is set or removed. An ACL from outside the inode's group costs it its setgid bit.
+    pub fn admit_set_xattr(
+        &mut self,
+        caller: &Caller,
+        ino: Ino,
+        name: &Bytes,
+        value: Option<&Bytes>,
+    ) -> Result<(), Refusal> {
+        let mut attr = self.load_attr(ino)?;
+        self.state().check_set_xattr(caller, &attr, name, value.is_none())?;
+        let sets_mode = name == ACCESS_ACL && value.is_some();
+        if sets_mode && attr.mode & SETGID != 0 && !caller.may_set_group_id(attr.uid, attr.gid) {
+            attr.mode &= !SETGID;
+            self.store_attr(&mut attr);
+        }
+        Ok(())
+    }
+}
+
+/// It may have a capability that its node could not see, and it could give itself the right in any case.
+fn is_hidden_owner(caller: &Caller, attr: &Attr) -> bool {
+    caller.is_hidden && caller.uid == attr.uid
+}
+
+fn has_set_ids(attr: &Attr) -> bool {
+    attr.kind != Kind::Directory && Revocation::Everything.apply_to(attr.mode) != attr.mode
+}
+
+fn permit(is_allowed: bool) -> Result<(), Refusal> {
+    if is_allowed { Ok(()) } else { Err(Refusal::NotPermitted) }
+}
