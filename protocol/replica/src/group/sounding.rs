@@ -22,7 +22,7 @@ use larkfs_base::ReplicaId;
 use super::Replica;
 use crate::driver::{Input, Node};
 use crate::storage::{Log, Origin};
-use crate::wire::{Floor, Sound, Sounding};
+use crate::wire::{DiskHangs, Floor, Sound, Sounding};
 use crate::{Batch, RaftGroup};
 
 const PAUSE_MIN: Duration = Duration::from_millis(40);
@@ -32,6 +32,8 @@ const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 /// A fence spoils an election that is under way, so that gets a chance first. Safety does not depend on this.
 const FENCE_AFTER: Duration = Duration::from_secs(1);
 const TRUSTED_AFTER: Duration = Duration::from_secs(12);
+/// A disk that is only slow must go on answering, because it may be the one witness of what another has forgotten.
+const SYNC_HUNG_AFTER: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub(super) fn take_fence(&mut self, fence: u64) {
@@ -52,7 +54,16 @@ impl Replica {
 
 pub fn serve(node: &Rc<Node>) {
     let asked = node.clone();
-    node.rpc.serve(move |_, request: Sound| answer(asked.clone(), request));
+    node.rpc.serve(move |_, request: Sound| {
+        let node = asked.clone();
+        async move {
+            // Its log could set a floor that only it has reached, and it cannot lead. So it counts as down.
+            match node.store.wal.under_way(node.host().now()) >= SYNC_HUNG_AFTER {
+                true => Err(DiskHangs),
+                false => Ok(answer(node, request).await),
+            }
+        }
+    });
 }
 
 async fn answer(node: Rc<Node>, Sound { group, to, insists, fence }: Sound) -> Option<Sounding> {
@@ -194,7 +205,7 @@ async fn sound(
     others.remove(&node.me);
     let ask = async |to: ReplicaId| {
         let request = Sound { group, to, insists, fence };
-        let answer = node.rpc.call(to.node, &request, ANSWER_TIME_MAX).await.ok()?;
+        let answer = node.rpc.call(to.node, &request, ANSWER_TIME_MAX).await.ok()?.ok()?;
         answer.as_ref().is_none_or(|it| it.floor.is_plausible()).then_some((to, answer))
     };
     let replies: BTreeMap<_, _> = join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect();
