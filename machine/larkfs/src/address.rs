@@ -1,6 +1,6 @@
 //! Addresses on the command line: which one peers will know us by, and whether the seeds will have us.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use larkfs_net::{HandshakeError, Keys};
 const GREETING_LIMIT: Duration = Duration::from_secs(1);
 /// Longer than a network takes to be set up again as it was.
 const MOVE_BELIEVED_AFTER: Duration = Duration::from_secs(10);
+const LOOK_UP_INTERVAL: Duration = Duration::from_secs(3);
 const SEEDS_GREETED_MAX: usize = 8;
 /// Set aside for documentation, so only the default route leads there.
 const FAR_AWAY: [IpAddr; 2] =
@@ -29,11 +30,38 @@ pub fn parse_seed(text: &str) -> Result<String, String> {
 /// A member remembers its peers, so a name that cannot be found must not keep it from starting: the
 /// machine may have been retired, or the name server may still be booting.
 pub fn seeds(names: &[String], listen: SocketAddr, is_member: bool) -> Result<Vec<SocketAddr>> {
+    let seeds =
+        look_up(names, listen, |name, error| tracing::warn!(name, %error, "cannot look up a --join address"));
+    ensure!(
+        is_member || names.is_empty() || !seeds.is_empty(),
+        "--join names no other machine that can be found: correct it, or on the very first machine use --new"
+    );
+    Ok(seeds)
+}
+
+/// Looks the names up again every few seconds, for as long as `tell` returns true. After a power cut a seed may get its
+/// address, or its name, only after this node has begun to wait for it.
+pub fn keep_looking_up(
+    names: Vec<String>,
+    listen: SocketAddr,
+    tell: impl Fn(Vec<SocketAddr>) -> bool + Send + 'static,
+) -> io::Result<()> {
+    // A thread of its own, because a name server that is down holds each look-up for many seconds.
+    let looking = thread::Builder::new().name("seeds".into()).spawn(move || {
+        thread::sleep(LOOK_UP_INTERVAL);
+        while tell(look_up(&names, listen, |_, _| ())) {
+            thread::sleep(LOOK_UP_INTERVAL);
+        }
+    });
+    looking.map(drop)
+}
+
+fn look_up(names: &[String], listen: SocketAddr, report: impl Fn(&str, io::Error)) -> Vec<SocketAddr> {
     let mut seeds = Vec::new();
     for name in names {
         match name.to_socket_addrs().map(|found| found.min_by_key(SocketAddr::is_ipv6)) {
             Ok(found) => seeds.extend(found),
-            Err(error) => tracing::warn!(name, %error, "cannot look up a --join address"),
+            Err(error) => report(name, error),
         }
     }
     // Debian gives a machine's own name a loopback address.
@@ -42,11 +70,7 @@ pub fn seeds(names: &[String], listen: SocketAddr, is_member: bool) -> Result<Ve
             || listen.ip().is_unspecified() && seed.ip().is_loopback() && seed.port() == listen.port()
     };
     seeds.retain(|seed| !is_own(seed));
-    ensure!(
-        is_member || names.is_empty() || !seeds.is_empty(),
-        "--join names no other machine that can be found: correct it, or on the very first machine use --new"
-    );
-    Ok(seeds)
+    seeds
 }
 
 /// For `--listen 0.0.0.0:PORT`, the address from which this machine reaches a seed, or else the world.

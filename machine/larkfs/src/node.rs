@@ -26,7 +26,7 @@ use self::inbox::{Inbox, News, Post};
 use self::readiness::Readiness;
 use self::site::Site;
 use crate::options::NodeOptions;
-use crate::{http, key_file};
+use crate::{address, http, key_file};
 
 /// A stop that takes longer is waiting for a cluster that is not there.
 const STOP_LIMIT: Duration = Duration::from_secs(30);
@@ -55,6 +55,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
         Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host), node: OnceCell::new() })
     });
     start(&baton, config, post.clone());
+    follow_seeds_until_joined(&baton, &options)?;
     http.map(|listener| http::serve(listener, baton.clone())).transpose()?;
 
     let mut mount = None;
@@ -141,6 +142,16 @@ fn start(baton: &Baton<Rc<Parts>>, config: Config, post: Post) {
             post.send(News::Started(started.map_err(anyhow::Error::msg)));
         });
     });
+}
+
+fn follow_seeds_until_joined(baton: &Baton<Rc<Parts>>, options: &NodeOptions) -> std::io::Result<()> {
+    let baton = baton.clone();
+    address::keep_looking_up(options.join.clone(), options.listen, move |seeds| {
+        baton.enter(|parts, _| {
+            parts.rpc.set_found_seeds(seeds);
+            parts.node.get().is_none()
+        })
+    })
 }
 
 fn stop(baton: &Baton<Rc<Parts>>, inbox: &mut Inbox, post: Post) -> Result<()> {

@@ -167,3 +167,36 @@ fn a_hundred_nodes_serve_through_a_death_and_after_a_cold_start() {
         (0..nodes).for_each(|reader| check(reader, nodes - 1 - reader));
     });
 }
+
+/// The first machine boots last, so the others have by then looked its name up and got its old address.
+#[test]
+fn a_cluster_starts_when_every_machine_has_a_new_address_and_the_seed_is_known_by_name() {
+    const RENUMBER: &str = r#"
+        set -e
+        larkfs=$1
+        ip link set lo up && "$larkfs" keygen key && mkdir m1 m2 m3
+        echo 127.0.1.1 first > hosts && mount --bind hosts /etc/hosts
+        start() {
+            entry=--join=first:7400 && [ "$1" != 1 ] || entry=--new
+            "$larkfs" node $entry --listen "127.0.$2.$1:7400" --data "d$1" --mount "m$1" --key-file key --capacity 256MiB &
+            nodes="$nodes $!"
+        }
+        await() { until "$larkfs" status --json "$1" 2> /dev/null | grep -q '"health": *"ok"'; do sleep 0.2; done; }
+        start 1 1 && start 2 1 && start 3 1
+        await m1 && await m3 && echo saved > m1/scene
+        kill -9 $nodes && wait
+        start 2 2 && start 3 2 && sleep 2
+        echo 127.0.2.1 first > hosts && start 1 2
+        await m3 && grep -qx saved m3/scene"#;
+    if !larkfs_cluster::has_root() {
+        return;
+    }
+    let _alone = ONE_AT_A_TIME.lock();
+    let dir = tempfile::TempDir::new().unwrap();
+    let mut command = Command::new("timeout");
+    // Whatever the script has started or mounted ends with its namespaces.
+    command.args(["-sKILL", "180", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"]);
+    let output =
+        command.args(["sh", "-c", RENUMBER, "sh", common::LARKFS]).current_dir(&dir).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

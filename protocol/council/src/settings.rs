@@ -49,7 +49,7 @@ pub enum JoinError {
     Unreachable(Vec<SocketAddr>),
     #[error(
         "the data directory belongs to another cluster than the node at {0}: --join a node of its own \
-         cluster, or give this node an empty directory"
+         cluster. To join that other one, keep this directory and give the node a new one with --data"
     )]
     OtherCluster(SocketAddr),
     #[error("another running node has a copy of this data directory: give this node an empty one")]

@@ -38,7 +38,11 @@ impl Site {
         let is_member = disk.list().is_ok_and(|files| !files.is_empty());
         let seeds = address::seeds(&options.join, options.listen, is_member)?;
         let address = address::advertised(options.listen, &seeds)?;
-        address::check_seeds(&seeds, &keys)?;
+        match address::check_seeds(&seeds, &keys) {
+            // Anybody can send a refusal, and a member has the peers that it remembers.
+            Err(refusal) if is_member => tracing::warn!("{refusal}; trying the other members"),
+            checked => checked?,
+        }
         let address_watch = address::Watch::new(options.listen, address, &seeds);
         let (network, threads) = bind(options.listen, address, keys)?;
         let bind_http = |at| TcpListener::bind(at).with_context(|| format!("cannot serve --http on {at}"));
