@@ -7,7 +7,7 @@ use larkfs_base::codec::{self, DISK_VERSION, WIRE_VERSION};
 use larkfs_base::{Bytes, Ino, KIB, MIB};
 use larkfs_client::{Access, Client, Kind, Lookup, NewInode, NoKernel, Place, XattrMode};
 use larkfs_formats::{Definition, disk_definitions, recorded, wire_definitions};
-use larkfs_node::{Config, Entry, Node, Settings, Verdict};
+use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Verdict};
 use larkfs_world::{Computer, World};
 use serde::Serialize;
 
@@ -82,17 +82,8 @@ fn the_disks_of_this_disk_version_still_give_back_their_files() {
     let compressed = recorded(&format!("cluster-{DISK_VERSION}.deflate"), || {
         miniz_oxide::deflate::compress_to_vec(&codec::encode(&fill_a_cluster()), 9)
     });
-    let disks: Disks = codec::decode(&miniz_oxide::inflate::decompress_to_vec(&compressed).unwrap()).unwrap();
     let world = World::new(1);
-    let computers = world.add_computers(NODES);
-    for (computer, files) in computers.iter().zip(disks) {
-        let disk = computer.disk().mount();
-        for (name, bytes) in files {
-            let file = disk.open(&name).unwrap();
-            file.write_at(0, &[&bytes]).and_then(|()| file.sync()).unwrap();
-        }
-        disk.sync_names().unwrap();
-    }
+    let computers = computers_with(&world, &unpack(&compressed));
     let nodes = start(&world, &computers);
     // What is read after this has come through the recorded parity.
     computers[..2].iter().for_each(Computer::kill);
@@ -114,6 +105,41 @@ fn the_disks_of_this_disk_version_still_give_back_their_files() {
     });
 }
 
+#[test]
+fn the_disks_of_the_former_version_are_refused_and_left_untouched() {
+    let disks = unpack(&recorded("cluster-3.deflate", || unreachable!("only that version could make it")));
+    for is_founder in [false, true] {
+        let world = World::new(1);
+        let computers = computers_with(&world, &disks);
+        for (computer, files) in computers.iter().zip(&disks) {
+            let entry = if is_founder { Entry::New } else { Entry::Join(vec![computers[0].address()]) };
+            let (rpc, config) = (computer.rpc(), Config::new(Settings::new(entry, "ws", 1 << 30), 4 * MIB));
+            let started =
+                computer.run(async move { Node::start(&rpc, config, std::rc::Rc::new(NoKernel)).await });
+            assert!(matches!(started, Err(StartError::Join(JoinError::OtherFormat(3)))));
+            world.run_for(Duration::from_secs(30));
+            assert!(files_of(computer) == *files, "the disk was changed");
+        }
+    }
+}
+
+fn unpack(compressed: &[u8]) -> Disks {
+    codec::decode(&miniz_oxide::inflate::decompress_to_vec(compressed).unwrap()).unwrap()
+}
+
+fn computers_with(world: &World, disks: &Disks) -> Vec<Computer> {
+    let computers = world.add_computers(NODES);
+    for (computer, files) in computers.iter().zip(disks) {
+        let disk = computer.disk().mount();
+        for (name, bytes) in files {
+            let file = disk.open(name).unwrap();
+            file.write_at(0, &[bytes]).and_then(|()| file.sync()).unwrap();
+        }
+        disk.sync_names().unwrap();
+    }
+    computers
+}
+
 fn fill_a_cluster() -> Disks {
     let world = World::new(1);
     let computers = world.add_computers(NODES);
@@ -133,18 +159,20 @@ fn fill_a_cluster() -> Disks {
         }
     });
     world.run_for(Duration::from_secs(2));
-    let files_of = |computer: &Computer| {
-        computer.kill();
-        let disk = computer.disk().mount();
-        let read = |name: String| {
-            let file = disk.open(&name).unwrap();
-            let mut bytes = vec![0; file.size().unwrap() as usize];
-            file.read_at(0, &mut bytes).unwrap();
-            (name, bytes.into())
-        };
-        disk.list().unwrap().into_iter().map(read).collect()
-    };
     computers.iter().map(files_of).collect()
+}
+
+/// Kills the computer's node first.
+fn files_of(computer: &Computer) -> BTreeMap<String, Bytes> {
+    computer.kill();
+    let disk = computer.disk().mount();
+    let read = |name: String| {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        (name, bytes.into())
+    };
+    disk.list().unwrap().into_iter().map(read).collect()
 }
 
 fn start(world: &World, computers: &[Computer]) -> Vec<Node> {

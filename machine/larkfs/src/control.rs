@@ -43,11 +43,10 @@ pub struct Listener(UnixListener);
 
 impl Listener {
     /// The directory must be locked: whatever socket is there is taken to be a dead node's.
-    pub fn bind(data: &Path) -> io::Result<Listener> {
-        let listener = with_socket_path(data, |path| {
-            let _stale = fs::remove_file(path);
-            UnixListener::bind(path)
-        })?;
+    pub fn bind(data: impl AsFd) -> io::Result<Listener> {
+        let path = socket_path(&data);
+        let _stale = fs::remove_file(&path);
+        let listener = UnixListener::bind(path)?;
         listener.set_nonblocking(true)?;
         Ok(Listener(listener))
     }
@@ -90,13 +89,14 @@ impl Replier {
 /// Asks the node whose mount, or data directory, is `place`.
 pub fn ask<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<T> {
     let (data, shown) = (find_data_directory(place)?, place.display());
-    let stream =
-        with_socket_path(&data, |path| UnixStream::connect(path)).map_err(|error| match error.kind() {
+    let stream = File::open(data).and_then(|data| UnixStream::connect(socket_path(&data))).map_err(
+        |error| match error.kind() {
             io::ErrorKind::PermissionDenied => {
                 anyhow!("only the node's user and root may ask the node of {shown}")
             }
             _ => anyhow!("the node of {shown} is not running ({error}): start it with `larkfs node`"),
-        })?;
+        },
+    )?;
     let is_quick = matches!(request, Request::Status | Request::Meters);
     stream.set_read_timeout(Some(if is_quick { STATUS_LIMIT } else { ANSWER_LIMIT }))?;
     // A node that refuses us may do so before reading.
@@ -119,9 +119,8 @@ fn read_line<T: DeserializeOwned>(stream: impl Read) -> io::Result<T> {
 }
 
 /// A socket's path may be only 107 bytes long, and this one is, however deep the directory.
-fn with_socket_path<T>(data: &Path, use_path: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-    let directory = File::open(data)?;
-    use_path(Path::new(&format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd())))
+fn socket_path(data: &impl AsFd) -> PathBuf {
+    format!("/proc/self/fd/{}/{SOCKET_NAME}", data.as_fd().as_raw_fd()).into()
 }
 
 /// For a command that names no mount.

@@ -4,6 +4,7 @@
 //! operator's command, or news from the node.
 
 mod answers;
+mod disk_watch;
 mod fstab;
 mod inbox;
 mod readiness;
@@ -50,7 +51,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let (mut inbox, post) = Inbox::new(listener)?;
 
     let (source, network) = (disk.path().to_string_lossy().into_owned(), Arc::new(network));
-    let baton = larkfs_runtime::start(Arc::new(disk), network.clone(), threads, address)?;
+    let disk = Arc::new(disk);
+    disk_watch::start(disk.clone(), post.clone())?;
+    let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address)?;
     let baton = baton.map(|rpc, host| {
         Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host), node: OnceCell::new() })
     });
@@ -88,6 +91,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 mount = None;
                 break Ok(());
             }
+            News::DiskGone(error) => break Err(error),
             News::Terminate | News::Stopped { .. } => break Ok(()),
         }
     };

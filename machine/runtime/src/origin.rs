@@ -10,28 +10,32 @@
 //! a copy until one of the files is next written, which only makes a node more careful.
 
 use std::fs;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::time::UNIX_EPOCH;
+
+use rustix::fs::OFlags;
+
+use crate::directory::open_in;
 
 const NOTE: &str = "origin";
 const DRAFT: &str = "origin.new";
 const COPIED: &str = "copied\n";
 
 /// With no note, the files are claimed as they are: removing it is how an operator vouches for them.
-pub fn is_copy(directory: &Path, names: &[&str]) -> io::Result<bool> {
-    let path = directory.join(NOTE);
-    let note = match fs::read(&path) {
+pub fn is_copy(directory: &fs::File, names: &[&str]) -> io::Result<bool> {
+    let mut note_file = match open_in(directory, NOTE, OFlags::RDONLY) {
         Err(error) if error.kind() == ErrorKind::NotFound => return claim(directory, names).map(|()| false),
-        note => note?,
+        file => file?,
     };
+    let mut note = Vec::new();
+    note_file.read_to_end(&mut note)?;
     let files = inspect(directory, names)?;
     let is_backdated =
         |file: &fs::Metadata| (file.ctime(), file.ctime_nsec()) != (file.mtime(), file.mtime_nsec());
     let is_copy = note != describe(&files).as_bytes()
         || files.iter().max_by_key(|file| (file.ctime(), file.ctime_nsec())).is_some_and(is_backdated)
-        || fs::metadata(&path)?.modified()? != UNIX_EPOCH;
+        || note_file.metadata()?.modified()? != UNIX_EPOCH;
     // The next write would wipe out a change time.
     if is_copy && note != COPIED.as_bytes() {
         write_note(directory, COPIED)?;
@@ -39,9 +43,9 @@ pub fn is_copy(directory: &Path, names: &[&str]) -> io::Result<bool> {
     Ok(is_copy)
 }
 
-pub fn claim(directory: &Path, names: &[&str]) -> io::Result<()> {
+pub fn claim(directory: &fs::File, names: &[&str]) -> io::Result<()> {
     for name in names {
-        let file = fs::File::options().write(true).open(directory.join(name))?;
+        let file = open_in(directory, name, OFlags::WRONLY)?;
         let now = rustix::fs::Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
         rustix::fs::futimens(&file, &rustix::fs::Timestamps { last_access: now, last_modification: now })?;
         file.sync_all()?;
@@ -49,8 +53,8 @@ pub fn claim(directory: &Path, names: &[&str]) -> io::Result<()> {
     write_note(directory, &describe(&inspect(directory, names)?))
 }
 
-fn inspect(directory: &Path, names: &[&str]) -> io::Result<Vec<fs::Metadata>> {
-    names.iter().map(|name| fs::metadata(directory.join(name))).collect()
+fn inspect(directory: &fs::File, names: &[&str]) -> io::Result<Vec<fs::Metadata>> {
+    names.iter().map(|name| open_in(directory, name, OFlags::RDONLY)?.metadata()).collect()
 }
 
 fn describe(files: &[fs::Metadata]) -> String {
@@ -61,13 +65,13 @@ fn describe(files: &[fs::Metadata]) -> String {
     files.iter().map(line).collect()
 }
 
-fn write_note(directory: &Path, text: &str) -> io::Result<()> {
-    let mut draft = fs::File::create(directory.join(DRAFT))?;
+fn write_note(directory: &fs::File, text: &str) -> io::Result<()> {
+    let mut draft = open_in(directory, DRAFT, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
     draft.write_all(text.as_bytes())?;
     draft.set_modified(UNIX_EPOCH)?;
     draft.sync_all()?;
-    fs::rename(directory.join(DRAFT), directory.join(NOTE))?;
-    fs::File::open(directory)?.sync_all()
+    rustix::fs::renameat(directory, DRAFT, directory, NOTE)?;
+    directory.sync_all()
 }
 
 #[cfg(test)]
@@ -91,7 +95,7 @@ mod tests {
         ];
         for (put_back, is_noticed) in cases {
             let parent = tempfile::tempdir().unwrap();
-            let data = parent.path().join("data");
+            let data = || fs::File::open(parent.path().join("data")).unwrap();
             // The kernel's clock for file times moves in ticks.
             let run = |script: &str| {
                 let script = format!("sleep 0.02 && {script}");
@@ -100,14 +104,14 @@ mod tests {
                 );
             };
             run("mkdir data && echo old > data/log");
-            claim(&data, &LOG).unwrap();
+            claim(&data(), &LOG).unwrap();
             run("cp -a data backup && echo new >> data/log");
             run(put_back);
-            assert_eq!(is_copy(&data, &LOG).unwrap(), is_noticed, "{put_back}");
+            assert_eq!(is_copy(&data(), &LOG).unwrap(), is_noticed, "{put_back}");
             run("echo more >> data/log");
-            assert_eq!(is_copy(&data, &LOG).unwrap(), is_noticed, "{put_back}, and then a write");
-            claim(&data, &LOG).unwrap();
-            assert!(!is_copy(&data, &LOG).unwrap());
+            assert_eq!(is_copy(&data(), &LOG).unwrap(), is_noticed, "{put_back}, and then a write");
+            claim(&data(), &LOG).unwrap();
+            assert!(!is_copy(&data(), &LOG).unwrap());
         }
     }
 }

@@ -56,7 +56,10 @@ pub enum JoinError {
     IdentityInUse,
     #[error("the cluster has given up this node's metadata: start it again, and it will catch up")]
     Outdated,
-    #[error("the data directory has files but no sound larkfs identity: give this node an empty directory")]
+    #[error(
+        "the data directory has files but no sound larkfs identity: move them aside, and keep them until \
+         `larkfs status` says ok"
+    )]
     IdentityLost,
     #[error("the data directory is damaged ({0}), and no other node has a copy: found the cluster anew")]
     OnlyCopyDamaged(String),

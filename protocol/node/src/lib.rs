@@ -11,7 +11,7 @@ use larkfs_cache::Cache;
 use larkfs_cleaner::Cleaner;
 use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
-pub use larkfs_council::{Entry, JoinError, Settings, Verdict};
+pub use larkfs_council::{Entry, JoinError, Settings, Verdict, check_format};
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;

@@ -18,6 +18,7 @@ pub enum News {
     Terminate,
     Started(anyhow::Result<()>),
     Unmounted,
+    DiskGone(anyhow::Error),
     Stopped { in_time: bool },
 }
 

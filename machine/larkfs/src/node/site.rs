@@ -35,6 +35,7 @@ impl Site {
         let disk = DataDirectory::open(&options.data)
             .with_context(|| format!("cannot use the data directory {shown}"))?;
 
+        larkfs_node::check_format(&disk)?;
         let is_member = disk.list().is_ok_and(|files| !files.is_empty());
         let seeds = address::seeds(&options.join, options.listen, is_member)?;
         let address = address::advertised(options.listen, &seeds)?;
@@ -54,8 +55,8 @@ impl Site {
             "the mount would hide the data directory: choose a --data outside --mount"
         );
         let config = options.config(&disk, seeds)?;
-        let listener = Listener::bind(disk.path())
-            .with_context(|| format!("cannot write in the data directory {shown}"))?;
+        let listener =
+            Listener::bind(&disk).with_context(|| format!("cannot write in the data directory {shown}"))?;
         Ok(Site { disk, network, threads, address, address_watch, http, listener, config })
     }
 }

@@ -5,6 +5,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod dashboard;
+mod disks;
 mod loss;
 mod mount_point;
 mod upkeep;

@@ -42,19 +42,20 @@ impl Identity {
     /// `None` for an empty directory. Changes nothing.
     pub async fn read(host: &Host) -> Result<Option<Identity>, JoinError> {
         let disk = host.machine().disk();
-        host.blocking(Lane::Upkeep, move || {
-            let names = disk.list()?;
-            if !names.iter().any(|name| name == FILE) {
-                // Fragments without their identity could be mistaken for another cluster's.
-                let is_empty = names.iter().all(|name| name == DRAFT_FILE);
-                return if is_empty { Ok(None) } else { Err(JoinError::IdentityLost) };
-            }
-            let file = disk.open(FILE)?;
-            let mut bytes = vec![0; file.size()?.min(FILE_BYTES_MAX) as usize];
-            file.read_at(0, &mut bytes)?;
-            Identity::decode(&bytes).map(Some)
-        })
-        .await
+        host.blocking(Lane::Upkeep, move || Identity::read_from(&*disk)).await
+    }
+
+    fn read_from(disk: &dyn Disk) -> Result<Option<Identity>, JoinError> {
+        let names = disk.list()?;
+        if !names.iter().any(|name| name == FILE) {
+            // Fragments without their identity could be mistaken for another cluster's.
+            let is_empty = names.iter().all(|name| name == DRAFT_FILE);
+            return if is_empty { Ok(None) } else { Err(JoinError::IdentityLost) };
+        }
+        let file = disk.open(FILE)?;
+        let mut bytes = vec![0; file.size()?.min(FILE_BYTES_MAX) as usize];
+        file.read_at(0, &mut bytes)?;
+        Identity::decode(&bytes).map(Some)
     }
 
     /// Durable when it returns.
@@ -83,6 +84,15 @@ impl Identity {
             return Err(JoinError::OtherFormat(format));
         }
         codec::decode(fields).map_err(|_| JoinError::IdentityLost)
+    }
+}
+
+/// Refuses the directory of another version of larkfs, as a start does. It is for a caller that has something of its own to
+/// put there first. It blocks, and changes nothing.
+pub fn check_format(disk: &dyn Disk) -> Result<(), JoinError> {
+    match Identity::read_from(disk) {
+        Err(error @ JoinError::OtherFormat(_)) => Err(error),
+        _ => Ok(()),
     }
 }
 
