@@ -1,5 +1,5 @@
 """A loopback cluster whose nodes can each be given their own disk, options and environment. Needs root."""
-import hashlib, json, os, random, shutil, signal, subprocess, time, urllib.request
+import hashlib, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -143,3 +143,11 @@ class Cluster:
             for log in self.home.glob("*.log"):
                 shutil.copy(log, keep)
         shutil.rmtree(self.home)
+
+
+def judge(case, count, *options):
+    """Gives `case` a running cluster, and exits with what it returns: whether its bug shows, or 2 if it could not tell."""
+    with tempfile.TemporaryDirectory() as home, Cluster("larkfs", f"{home}/c", count, *options) as cluster:
+        cluster.up()
+        status = int(case(cluster))
+    sys.exit(status)

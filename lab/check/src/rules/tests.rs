@@ -205,6 +205,21 @@ fn a_change_in_doubt_may_not_apply_minutes_and_many_changes_later() {
     assert!(is_clean(0) && !is_clean(2));
 }
 
+#[larkfs_bugs::open(T1, "a crash an hour later excuses it")]
+#[test]
+fn a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later() {
+    const HOUR: u64 = 3_600_000_000_000;
+    let events = vec![
+        Event { node: DOOMED, call: Call::Load { at: LEFT }, began: 10, ended: u64::MAX, reply: None },
+        Event { node: 0, call: Call::Audit, began: 2 * HOUR, ended: 2 * HOUR + 5, reply: DONE },
+    ];
+    let is_clean =
+        |outages| check(&History { events: events.clone(), outages, may_fill: false }).violations.is_empty();
+    assert!(!is_clean(Vec::new()));
+    let crash = Outage { node: DOOMED, kind: OutageKind::Crash, from: HOUR, until: HOUR + 1000 };
+    assert!(!is_clean(vec![crash]), "a crash an hour later excuses it");
+}
+
 #[test]
 fn two_holders_of_one_lock_are_caught() {
     let swap = |node, seen, mark| (node, Call::Swap { counter: 0, seen, mark }, DONE);

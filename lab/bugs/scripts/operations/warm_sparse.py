@@ -1,0 +1,17 @@
+"""`larkfs warm` must end on a file of 1 PiB that is one hole, which any user can make.
+
+Exits 1 if it has not ended after 60 s.
+"""
+from common import *
+
+
+def main(cluster):
+    path = Path(cluster.mounts[0], "sparse")
+    path.touch()
+    os.truncate(path, 1 << 50)
+    status, output = run("larkfs", "warm", path, limit=60)
+    say("warm is still running after 60 s" if status is None else f"warm ended with status {status}: {output}")
+    return status is None
+
+
+judge(main, 3, "--capacity", "256MiB")

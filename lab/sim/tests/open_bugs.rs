@@ -1,0 +1,70 @@
+//! Seeds that have shown a bug which is still open. Any change to the protocol gives a seed another history, so each
+//! may also pass. A violation of any other kind fails the test.
+
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use larkfs_sim::{Scenario, run_seeds};
+
+/// Panics with the violations that contain none of the `known` words, if there are any, and otherwise with the rest.
+fn hold_every_promise(known: &[&str], scenarios: impl IntoIterator<Item = Scenario, IntoIter: Send>) {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let found = Mutex::new(Vec::new());
+    run_seeds(scenarios.into_iter(), threads, |scenario, verdict, _| {
+        let violations = verdict.report.violations.iter();
+        found.lock().unwrap().extend(violations.map(|it| format!("seed {}: {it}", scenario.seed)));
+        true
+    });
+    let is_known = |violation: &String| known.iter().any(|words| violation.contains(words));
+    let (known, others): (Vec<_>, Vec<_>) = found.into_inner().unwrap().into_iter().partition(is_known);
+    assert!(others.is_empty(), "{others:#?}");
+    assert!(known.is_empty(), "{known:#?}");
+}
+
+const NEVER_HEALTHY: &[&str] = &["after healing, the cluster never became healthy"];
+const STALLED: &[&str] = &["one fault stalled another node for over 5s"];
+
+/// Metadata fills five disks of nine, and the others are two thirds empty. A fragment must still be rebuilt.
+#[larkfs_bugs::race(B4, "never became healthy")]
+#[test]
+fn a_repair_ends_while_four_disks_of_nine_have_room() {
+    let heavy = |seed| Scenario { heavy: true, ..Scenario::draw(seed) };
+    hold_every_promise(NEVER_HEALTHY, [6090275, 6091521, 8600107].map(heavy));
+}
+
+/// One rewrite was refused in every round, and the news of that refusal ruled out all the others.
+#[larkfs_bugs::race(B4, "never became healthy")]
+#[test]
+fn a_repair_ends_though_its_first_rewrite_is_always_refused() {
+    hold_every_promise(NEVER_HEALTHY, [Scenario::draw(6010265)]);
+}
+
+#[larkfs_bugs::race(B4, "never became healthy")]
+#[test]
+fn a_repair_ends_among_four_nearly_full_disks() {
+    hold_every_promise(NEVER_HEALTHY, [Scenario::draw(8350009).with_nodes(4)]);
+}
+
+#[larkfs_bugs::race(B5, "stalled another node")]
+#[test]
+fn no_call_waits_over_five_seconds_for_room() {
+    let lone = |seed| Scenario::draw(seed).with_lone_fault(Duration::from_secs(8));
+    hold_every_promise(STALLED, [6031486, 6032821, 6051477, 8400368, 8400540].map(lone));
+}
+
+#[larkfs_bugs::race(B5, "stalled another node")]
+#[test]
+fn nor_behind_a_sick_disk() {
+    let lone = |seed| Scenario::draw(seed).with_lone_sickness(Duration::from_secs(14));
+    hold_every_promise(STALLED, [165, 8500008, 8500225, 8500251].map(lone));
+}
+
+/// The last stage takes a file for a survivor although `fsck` has named it as unavailable, and its read then fails.
+#[larkfs_bugs::race(T2, "the files that survived a loss could not be read")]
+#[test]
+fn the_last_stage_reads_only_the_files_that_survived() {
+    let known = ["the files that survived a loss could not be read", "a call failed on a healthy node"];
+    let slow = |seed| Scenario::draw(seed).with_stragglers(Duration::from_secs(8));
+    hold_every_promise(&known, [8700040, 8700147, 8700400, 8700443, 8700807].map(slow));
+}
