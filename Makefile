@@ -55,6 +55,7 @@ test-package: build
 lint: setup
 	lab/sim/planted/run --check
 	lab/sim/shrunk/run --check
+	lab/bugs/run --check
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 

@@ -25,9 +25,9 @@ def main(cluster):
         say("the node refuses:", (cluster.home / "0.log").read_text().strip())
         return 0
     cluster.start(1), cluster.start(2)
-    if not cluster.wait(lambda: all(map(cluster.is_mounted, range(3))) and status("larkfs", cluster.disk(0) / "data")["health"] == "ok"):
+    if not cluster.wait(lambda: all(map(cluster.is_mounted, range(3))) and run("mkdir", f"{cluster.mounts[0]}/new")[0] == 0):
         return 2
-    os.mkdir(f"{cluster.mounts[0]}/new"), os.mkdir(f"{cluster.mounts[0]}/taken")
+    os.mkdir(f"{cluster.mounts[0]}/taken")
     each(lambda job: Path(cluster.mounts[0], f"new/{job}").write_bytes(b""), range(JOBS))
     start = threading.Barrier(3, timeout=60)
     doubles = sum(sum(it) > 1 for it in zip(*each(lambda mount: list(claim(mount, start)), cluster.mounts)))
