@@ -28,6 +28,11 @@ fn nobody_notices_that_small_writes_are_answered_early() {
 }
 
 #[test]
+fn appends_and_asynchronous_writes_harm_no_save() {
+    run("appends");
+}
+
+#[test]
 fn rare_calls_work() {
     run("corners");
 }

@@ -25,6 +25,7 @@ mod patience;
 mod readers;
 mod recent;
 mod runs;
+mod system_call;
 mod tree;
 mod wire;
 mod write_behind;

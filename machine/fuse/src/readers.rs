@@ -17,6 +17,7 @@ use larkfs_runtime::Baton;
 use rustix::io::Errno;
 
 use crate::calls::Server;
+use crate::system_call::SystemCall;
 use crate::wire::abi::op;
 use crate::wire::{Device, Request};
 use crate::write_behind::Windows;
@@ -77,8 +78,16 @@ impl Readers {
 
     /// Returns whether the request was a write that has been queued and answered.
     fn write_behind(&self, request: &Request) -> bool {
-        let (ino, is_write) = (request.ino(), request.header.opcode == op::WRITE);
-        let Some(accepted) = is_write.then(|| self.windows.accept(request)).flatten() else { return false };
+        // The logic asks this of any write that it gets, and then need not wait for the caller to go to sleep.
+        let is_plain_write = request.header.opcode == op::WRITE
+            && matches!(
+                SystemCall::soon_of(request.header.pid),
+                Some(SystemCall::Write | SystemCall::Hidden)
+            );
+        let Some(accepted) = is_plain_write.then(|| self.windows.accept(request)).flatten() else {
+            return false;
+        };
+        let ino = request.ino();
         if accepted.needs_note {
             self.server.leave(move |server, _| server.take_queued_writes(ino));
         }

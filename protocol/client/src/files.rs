@@ -121,7 +121,8 @@ impl Drop for Reading {
 pub(crate) struct OpenFile {
     pub open: Open,
     pub writable: bool,
-    pub reading: Cell<Option<Reading>>,
+    /// A write-only handle counts too, since the kernel places its appends by the size.
+    _reading: Reading,
     /// The last owner to have locked through it.
     pub locker: Cell<Option<LockOwner>>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
@@ -186,7 +187,7 @@ impl OpenFiles {
         let opened = OpenFile {
             open,
             writable,
-            reading: Cell::new(Some(reading)),
+            _reading: reading,
             locker: Cell::new(None),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),

@@ -19,8 +19,8 @@ use crate::write_behind::{QUEUED_BYTES_MAX, QueuedWrites, SMALL_WRITE_BYTES_MAX}
 const WINDOWS_MAX: usize = 32;
 /// A window closes after this long without a write. Its timer also sees to it that no queued write waits for longer.
 const IDLE_TIME_MAX: Duration = Duration::from_millis(20);
-/// A write with any of these flags has to wait, to be placed, or to be sent without the inode's lock.
-const UNSUITABLE_FLAGS: u32 = (libc::O_APPEND | libc::O_DSYNC | libc::O_DIRECT) as u32;
+/// A write with any of these flags has to wait, or to be sent without the inode's lock.
+const UNSUITABLE_FLAGS: u32 = (libc::O_DSYNC | libc::O_DIRECT) as u32;
 
 /// The logic's side of an open window.
 pub(super) struct Stream {
@@ -87,6 +87,7 @@ impl Server {
         let end = offset + data.len() as u64;
         self.copies.note_extension(ino, last.offset..end, Delivery::watching(last.thread, last.unanswered));
         self.copies.extended(ino, end);
+        self.copies.note_written(ino, end);
         self.client.write_reserved(&mut stream.reservation, offset, data, stream.revoke, last.time)
             && self.can_queue_writes(ino, stream.revoke)
     }

@@ -80,6 +80,8 @@ pub(super) struct Entry {
     pub whole: Field<Whole>,
     /// The kernel's size is no larger, whichever answers it has kept.
     pub size_max: u64,
+    /// Nor has it been smaller since this machine's last write, so no append that is on its way begins before this.
+    pub size_min: u64,
     pub newest: Version,
     /// What last got a timeout, with the size to which the kernel has been raised since.
     pub granted: Option<Version>,
@@ -128,6 +130,7 @@ impl Ledger {
                 size: Field::new(shown.size, is_new),
                 whole: Field::new(whole, is_new),
                 size_max: if is_new { shown.size } else { u64::MAX },
+                size_min: if is_new { shown.size } else { 0 },
                 newest: shown,
                 granted: None,
                 refusals: 0,
@@ -143,6 +146,7 @@ impl Ledger {
         entry.whole.show(whole);
         entry.shown_at = now;
         entry.size_max = entry.size_max.max(shown.size);
+        entry.size_min = entry.size_min.min(shown.size);
         if shown.number > entry.newest.number {
             entry.newest = shown;
         }
@@ -197,6 +201,10 @@ impl Ledger {
         });
     }
 
+    pub fn note_written(&mut self, ino: Ino, end: u64) {
+        self.update(ino, |entry| entry.size_min = entry.size_min.max(end));
+    }
+
     pub fn allow_size(&mut self, ino: Ino, size: u64) {
         self.update(ino, |entry| entry.size_max = entry.size_max.max(size));
     }
@@ -204,6 +212,7 @@ impl Ledger {
     /// Not even a renewal that is under way makes the size sure again.
     pub fn doubt_size(&mut self, ino: Ino) {
         self.update(ino, |entry| {
+            entry.size_min = 0;
             entry.size.doubt();
             entry.whole.doubt();
         });
@@ -211,7 +220,9 @@ impl Ledger {
 
     /// A fill has found the end here, and the kernel has been seen to have no larger size.
     pub fn note_end(&mut self, ino: Ino, end: u64) {
-        self.update(ino, |entry| entry.size_max = entry.size_max.min(end));
+        self.update(ino, |entry| {
+            (entry.size_min, entry.size_max) = (entry.size_min.min(end), entry.size_max.min(end));
+        });
         if let Some((at, size)) = self.grown.get(&ino) {
             self.grown.insert(ino, (at, size.min(end)));
         }

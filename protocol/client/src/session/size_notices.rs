@@ -1,8 +1,8 @@
 //! Telling the kernel that an open file has grown.
 //!
 //! `sendfile`, `copy_file_range` and mappings stop at the size that the kernel saw last, and never
-//! ask. So for each file that is open for reading here, its manager has this node down for
-//! [`Token::Inode`] or [`Token::Size`]: whenever one goes back, the node says if it is still reading.
+//! ask. Appends begin there too. So for each file that has a handle here, even a write-only one, its manager has this
+//! node down for [`Token::Inode`] or [`Token::Size`]: whenever one goes back, the node says if it still has a handle.
 
 use larkfs_base::Ino;
 use larkfs_host::Budget;

@@ -1,0 +1,89 @@
+//! Where a write goes, and which truncations are a program's own.
+//!
+//! The kernel turns an append into a write at its own size of the file, and after a failed asynchronous write it
+//! truncates the file to that size. Another machine may have saved more by then, so neither request is taken at its word.
+
+use larkfs_base::Ino;
+use larkfs_client::{Handle, Place, Seek};
+use rustix::io::Errno;
+
+use super::Server;
+use crate::errno::Result;
+use crate::system_call::{SystemCall, is_asked_to_set_attributes};
+use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
+
+pub(super) struct Placement {
+    pub place: Place,
+    /// The write may be an append that has been given a fixed place. In the buffer it could be overtaken by another
+    /// machine's save, and would then land on top of that.
+    pub must_save: bool,
+}
+
+impl Server {
+    /// Must be called before the write is noted anywhere else.
+    pub(super) async fn place(&self, caller: InHeader, write: WriteIn) -> Result<Placement> {
+        let (ino, WriteIn { offset, flags, .. }) = (Ino(caller.nodeid), write);
+        let has_append_flag = flags & libc::O_APPEND as u32 != 0;
+        let is_at_kernels_end = self.copies.is_latest_size(ino, offset);
+        let may_extend = is_at_kernels_end || self.copies.shown_size(ino) < Some(offset);
+        let is_before_kernels_end = offset < *self.copies.possible_sizes(ino).start();
+        let place = match SystemCall::of(&self.host, caller.pid).await {
+            SystemCall::Append => Place::End,
+            SystemCall::WriteInPlace => Place::At(offset),
+            // Only `RWF_NOAPPEND` leads here. A kernel that lacks the flag gives this error too.
+            SystemCall::Other | SystemCall::Hidden if has_append_flag && is_before_kernels_end => {
+                Err(Errno::OPNOTSUPP)?
+            }
+            _ if has_append_flag || self.lapses.is_inflated_end(offset) => Place::End,
+            SystemCall::Other if may_extend => {
+                if is_at_kernels_end {
+                    self.require_nothing_at(ino, write).await?;
+                }
+                return Ok(Placement { place: Place::At(offset), must_save: true });
+            }
+            _ => Place::At(offset),
+        };
+        Ok(Placement { place, must_save: false })
+    }
+
+    /// The kernel has not yet heard of bytes that are there, so nobody can tell whether the write was meant for them.
+    async fn require_nothing_at(&self, ino: Ino, WriteIn { fh, offset, size, .. }: WriteIn) -> Result<()> {
+        if self.client.peek(ino).await?.size > offset
+            && self
+                .client
+                .seek(Handle(fh), offset, Seek::Data)
+                .await
+                .is_ok_and(|at| at < offset + u64::from(size))
+        {
+            Err(Errno::AGAIN)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_outcome_of_write(&self, handle: Handle, has_failed: bool) {
+        match has_failed {
+            true => self.failed_writers.borrow_mut().insert(handle),
+            false => self.failed_writers.borrow_mut().remove(&handle),
+        };
+    }
+
+    /// Refuses the kernel's own truncation, whose outcome it ignores. No `WRITE` need have come before it: a bad buffer
+    /// or a fatal signal fails a write too.
+    pub(super) async fn require_truncation_is_asked_for(
+        &self,
+        caller: InHeader,
+        given: &SetattrIn,
+    ) -> Result<()> {
+        if given.valid & set::SIZE == 0 || given.valid & set::FH == 0 {
+            return Ok(());
+        }
+        let follows_failure = self.failed_writers.borrow_mut().remove(&Handle(given.fh));
+        let may_be_kernels_size = self.copies.possible_sizes(Ino(caller.nodeid)).contains(&given.size);
+        let is_asked_for = match SystemCall::of(&self.host, caller.pid).await {
+            SystemCall::Truncate => true,
+            SystemCall::Hidden => !(follows_failure && may_be_kernels_size),
+            _ => is_asked_to_set_attributes(caller.pid),
+        };
+        if is_asked_for { Ok(()) } else { Err(Errno::IO.into()) }
+    }
+}

@@ -1,0 +1,133 @@
+//! Which system call a request comes from, for the requests that do not say.
+//!
+//! A `WRITE` carries its descriptor's flags but not its call's, so `RWF_APPEND` and `RWF_NOAPPEND` are not in it.
+//! And the truncation with which the kernel tidies up after a failed asynchronous write looks just like `ftruncate`.
+//! `/proc` shows a thread's call and its arguments, but only once the thread has gone to sleep on its request.
+
+use std::time::{Duration, Instant};
+
+use larkfs_host::Host;
+use libc::c_long;
+
+use crate::caller;
+
+/// A thread needs a few microseconds to go to sleep, unless it has lost its core.
+const SPIN_TIME_MAX: Duration = Duration::from_micros(200);
+const LOOK_INTERVAL: Duration = Duration::from_micros(200);
+
+const WRITES: &[c_long] = &[
+    libc::SYS_write,
+    libc::SYS_pwrite64,
+    libc::SYS_writev,
+    libc::SYS_pwritev,
+    libc::SYS_sendfile,
+    libc::SYS_splice,
+    libc::SYS_copy_file_range,
+];
+
+/// What a thread is doing, as far as writes and truncations are concerned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SystemCall {
+    /// A write that goes where its descriptor's flags say.
+    Write,
+    /// `pwritev2` with `RWF_APPEND`.
+    Append,
+    /// `pwritev2` with `RWF_NOAPPEND`.
+    WriteInPlace,
+    Truncate,
+    /// Chiefly AIO and io_uring, whose flags are not among a call's arguments.
+    Other,
+    /// The node may not look at this thread.
+    Hidden,
+}
+
+impl SystemCall {
+    /// Waits until the thread has gone to sleep.
+    pub async fn of(host: &Host, thread: u32) -> SystemCall {
+        loop {
+            match look(thread) {
+                Some(call) => return call,
+                None => host.sleep(LOOK_INTERVAL).await,
+            }
+        }
+    }
+
+    /// For a thread of ours that does not hold the baton. It yields, since it may have taken the caller's core.
+    pub fn soon_of(thread: u32) -> Option<SystemCall> {
+        let began = Instant::now();
+        loop {
+            match look(thread) {
+                None if began.elapsed() < SPIN_TIME_MAX => std::thread::yield_now(),
+                call => return call,
+            }
+        }
+    }
+}
+
+/// Whether a sleeping thread's kernel stack shows a change of attributes that was asked for from outside the FUSE
+/// driver. That covers a truncation by io_uring or for a core dump. Only root can read the stack.
+pub(crate) fn is_asked_to_set_attributes(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| stack.contains("notify_change"))
+}
+
+/// `None` while the thread is running.
+fn look(thread: u32) -> Option<SystemCall> {
+    match caller::read(thread, "syscall") {
+        Some(line) if line.starts_with("running") => None,
+        Some(line) => Some(parse(&line).unwrap_or(SystemCall::Other)),
+        None => Some(SystemCall::Hidden),
+    }
+}
+
+/// The line has the call's number, six arguments, the stack pointer and the program counter.
+fn parse(line: &str) -> Option<SystemCall> {
+    let mut words = line.split_whitespace();
+    let number = as_native(words.next()?.parse().ok()?);
+    let mut values = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    let (flags, program_counter) = (values.nth(5)?? as i32, values.nth(1)??);
+    Some(match number {
+        // A worker of io_uring shows whichever call its process was in when the worker was made.
+        _ if program_counter == 0 => SystemCall::Other,
+        libc::SYS_pwritev2 if flags & libc::RWF_APPEND != 0 => SystemCall::Append,
+        libc::SYS_pwritev2 if flags & libc::RWF_NOAPPEND != 0 => SystemCall::WriteInPlace,
+        libc::SYS_pwritev2 => SystemCall::Write,
+        libc::SYS_ftruncate => SystemCall::Truncate,
+        _ if WRITES.contains(&number) => SystemCall::Write,
+        _ => SystemCall::Other,
+    })
+}
+
+/// A 32-bit program has other numbers. The 64-bit calls that share them neither write nor truncate.
+fn as_native(number: c_long) -> c_long {
+    match number {
+        _ if !cfg!(target_arch = "x86_64") => number,
+        4 | 146 | 181 | 187 | 239 | 313 | 334 | 377 => libc::SYS_write,
+        379 => libc::SYS_pwritev2,
+        93 | 194 => libc::SYS_ftruncate,
+        _ => number,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn call(number: c_long, flags: i32, program_counter: u64) -> Option<SystemCall> {
+        parse(&format!("{number} 0x3 0x7f00 0x1 0x0 0x0 {flags:#x} 0x7ffc {program_counter:#x}\n"))
+    }
+
+    #[test]
+    fn only_pwritev2_has_flags() {
+        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_APPEND, 1), Some(SystemCall::Append));
+        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_NOAPPEND, 1), Some(SystemCall::WriteInPlace));
+        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_DSYNC, 1), Some(SystemCall::Write));
+        assert_eq!(call(libc::SYS_write, libc::RWF_APPEND, 1), Some(SystemCall::Write));
+    }
+
+    #[test]
+    fn a_worker_is_not_in_the_call_that_it_shows() {
+        assert_eq!(call(libc::SYS_ftruncate, 0, 1), Some(SystemCall::Truncate));
+        assert_eq!(call(libc::SYS_ftruncate, 0, 0), Some(SystemCall::Other));
+        assert_eq!(parse("-1 0x7ffc 0x1\n"), None);
+    }
+}
