@@ -498,3 +498,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - S3: `a_disk_of_another_cluster_is_refused_and_still_good_in_its_own` required the bug, that a member exits when its seed is of another cluster. It is now
   `a_member_that_is_told_to_join_another_cluster_goes_back_to_its_own`. That still requires the same identity and no erased disk, and the refusal of a founder that has no peers.
+
+- L2: `lab/bugs/scripts/writes/refused_write_lands_later.py` set its punch up with a `write` that had to succeed on a full cluster, which was the bug L2. It now stores the same bytes
+  through a mapping. `metadata/later_fsync.py` prints only the end of its program's output, since the runner took that program's `ENOSPC` for a crash of the script. Both judge as before.
+- L4: the simulator's mount makes a write with `O_DSYNC` by `Client::write_and_save`, as the real one now does. The planted bugs `dsync-ignored` and `dirty-pages-dropped` were remade for the new code.

@@ -9,7 +9,7 @@ use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_check::{Access, Fault, Grip, Label, LockKind, Mount, Nanos};
 use larkfs_client::{
     self as client, Allocate, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named,
-    NewInode, Place, Refusal, Seek, SetAttr, XattrMode,
+    NewInode, Place, Refusal, Revocation, Seek, SetAttr, XattrMode,
 };
 use larkfs_host::Host;
 
@@ -177,9 +177,14 @@ impl Mount for SimulatedMount {
 
     async fn write(&self, file: &OpenFile, offset: u64, bytes: Vec<u8>) -> Result<(), Fault> {
         let place = if file.access == Access::Append { Place::End } else { Place::At(offset) };
-        self.client.write(file.handle, place, bytes.into()).await.map_err(fault)?;
+        let (handle, revoke) = (file.handle, Revocation::Capabilities);
+        match file.access == Access::WriteThrough {
+            true => self.client.write_and_save(handle, place, bytes.into(), revoke).await,
+            false => self.client.write_revoking(handle, place, bytes.into(), revoke).await,
+        }
+        .map_err(fault)?;
         self.kernel.drop_stat(file.ino);
-        if file.access == Access::WriteThrough { self.fsync(file).await } else { Ok(()) }
+        Ok(())
     }
 
     async fn truncate(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {

@@ -13,6 +13,8 @@ pub enum Error {
     TooFewNodes,
     #[error("this node was away for too long and lost a lock on the file, with any writes under it")]
     LockLost,
+    #[error("this node was away for too long, and dropped writes whose program had gone")]
+    WritesLost,
     #[error("part of the file is lost")]
     DataLost,
     #[error("the handle is not open")]

@@ -5,6 +5,7 @@
 
 pub mod buffer;
 mod held_locks;
+mod lost_writes;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use larkfs_meta::{LockOwner, Token};
 
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
+use self::lost_writes::{LossNumber, LostWrites, Untold};
 use crate::{Error, Handle, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
@@ -28,6 +30,7 @@ const SEGMENTS_IN_FLIGHT_PER_FILE_MAX: usize = 8;
 pub(crate) struct OpenFiles {
     table: Rc<RefCell<Table>>,
     creation_ended: Rc<Signal>,
+    pub lost: Rc<LostWrites>,
 }
 
 #[derive(Default)]
@@ -78,12 +81,6 @@ impl File {
     pub fn check_no_lost_lock(&self, locker: Option<LockOwner>) -> Result<()> {
         if self.locks.borrow().may_rely_on_lost(locker) { Err(Error::LockLost) } else { Ok(()) }
     }
-
-    /// Drops the buffered writes, except those in a commit that has been sent.
-    pub fn discard_writes(&self) {
-        self.buffer.borrow_mut().batches.retain(|batch| batch.sent);
-        self.changed.notify();
-    }
 }
 
 /// Counts a file as open until it is dropped.
@@ -127,7 +124,10 @@ pub(crate) struct OpenFile {
     pub locker: Cell<Option<LockOwner>>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
     pub failure: Cell<Option<Error>>,
+    /// Whether a program has been told of that, by a call whose result it sees. The result of a `close` is often not seen.
     pub failure_reported: Cell<bool>,
+    /// Losses of the file's writes, whoever made them, since the handle was opened.
+    pub untold: Untold,
     pub read_ahead: RefCell<ReadAhead>,
     /// How much of the file has been read or prefetched, from its start and without a gap.
     pub covered: Cell<u64>,
@@ -142,6 +142,12 @@ impl OpenFile {
         &self.open.file
     }
 
+    pub fn fail(&self, error: Error) {
+        self.failure.set(Some(error));
+        self.failure_reported.set(false);
+    }
+
+    /// For a call whose result reaches its program.
     pub fn check(&self) -> Result<()> {
         self.failure.get().inspect(|_| self.failure_reported.set(true)).map_or(Ok(()), Err)
     }
@@ -191,6 +197,7 @@ impl OpenFiles {
             locker: Cell::new(None),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
+            untold: Untold::default(),
             read_ahead: RefCell::default(),
             covered: Cell::new(0),
             read_bytes: Cell::new(0),
@@ -210,6 +217,18 @@ impl OpenFiles {
 
     pub fn opened(&self, handle: Handle) -> Result<Rc<OpenFile>> {
         self.table.borrow().handles.get(&handle).cloned().ok_or(Error::BadHandle)
+    }
+
+    pub fn handles_of(&self, file: &File) -> Vec<Rc<OpenFile>> {
+        file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()).collect()
+    }
+
+    /// The file has been emptied, which makes its losses up to `through` moot.
+    pub fn forget_losses(&self, file: &File, through: LossNumber) {
+        self.lost.forget(file.ino, through);
+        if self.lost.error(file.ino).is_none() {
+            self.handles_of(file).iter().for_each(|opened| opened.untold.set(None));
+        }
     }
 
     pub fn file(&self, ino: Ino) -> Option<Rc<File>> {

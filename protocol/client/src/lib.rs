@@ -8,7 +8,7 @@
 //! | Part | What it does |
 //! |---|---|
 //! | `traffic` | Counts the bytes read and written, by file. |
-//! | `files` | Records what is open: handles, buffered writes and the locks that are held. |
+//! | `files` | Records what is open: handles, buffered writes and the locks that are held. Also which files have lost writes. |
 //! | `session` | Calls managers, caches their answers under tokens, and keeps the kernel's caches coherent. |
 //! | `metadata` | Looks up names and attributes. |
 //! | `readdir` | Lists directories. |

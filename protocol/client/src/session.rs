@@ -36,7 +36,7 @@ use larkfs_map::{HeldLease, View};
 use larkfs_meta::{ListShown, Router, Token};
 
 use self::calls::ShardSession;
-pub(crate) use self::calls::{Order, inode_in};
+pub(crate) use self::calls::{Order, Waiter, inode_in};
 use self::invalidations::PendingInvalidations;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
@@ -121,6 +121,15 @@ impl Session {
         }
     }
 
+    /// The same for work that submits a change, which should be withdrawn if the caller stops waiting.
+    pub async fn run_for_caller<T: 'static, F>(&self, work: impl FnOnce(Waiter) -> F) -> T
+    where
+        F: Future<Output = T> + 'static,
+    {
+        let waiting = Rc::new(());
+        self.run_detached(work(Waiter::new(&waiting))).await
+    }
+
     /// Returns the lease, if it is valid at this instant. If the lease has changed, this first drops every token and
     /// lock that was held under the earlier one. It must not wait, because callers rely on its answer in the same step.
     pub fn sync_lease(&self) -> Option<HeldLease> {
@@ -129,6 +138,8 @@ impl Session {
             self.let_go_of_all();
             self.0.shards.borrow_mut().values_mut().for_each(|state| state.last_call = None);
             self.lose_locks();
+            // Writes whose programs have gone do not outlast the lease.
+            self.0.files.all().iter().for_each(|file| file.changed.notify());
             if latest.is_some() {
                 self.follow_sizes_anew();
                 self.renew_owners();
@@ -174,25 +185,47 @@ impl Session {
         }
     }
 
-    /// Drops the writes that are not in a commit, and fails the handles that could have made them.
+    /// Drops the writes that are not in a commit, records the loss, and fails the handles that could have made them.
     pub fn give_up_writes(&self, file: &File, error: Error) {
-        let mut buffer = file.buffer.borrow_mut();
-        if let Some(last) = buffer.batches.back().filter(|last| !last.sent) {
-            buffer.lost = Some((last.number, error));
-            tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
-            self.host().meters().add("client_writes_failed", 1);
+        let dropped: Vec<_> = {
+            let batches = &mut file.buffer.borrow_mut().batches;
+            batches.split_off(batches.iter().take_while(|batch| batch.sent).count()).into()
+        };
+        dropped.iter().for_each(|batch| batch.tell_caller(Err(error)));
+        if let Some(last) = dropped.iter().rfind(|batch| !batch.is_tentative()) {
+            self.note_lost_batches(file, last.number, error);
         }
-        drop(buffer);
-        file.discard_writes();
+        file.changed.notify();
         self.fail_handles(file, error);
+    }
+
+    /// For bytes that a program was told had been written, and that will never reach the buffer.
+    pub fn lose_writes(&self, file: &File, error: Error) {
+        self.record_loss(file, error);
+        self.fail_handles(file, error);
+    }
+
+    /// Batches up to the number `last` have been taken out of the buffer unsaved.
+    pub fn note_lost_batches(&self, file: &File, last: u64, error: Error) {
+        let mut buffer = file.buffer.borrow_mut();
+        buffer.lost = Some((buffer.lost.map_or(last, |(earlier, _)| earlier.max(last)), error));
+        drop(buffer);
+        file.changed.notify();
+        self.record_loss(file, error);
+    }
+
+    fn record_loss(&self, file: &File, error: Error) {
+        tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
+        self.host().meters().add("client_writes_failed", 1);
+        self.0.files.lost.add(file.ino, error);
+        self.0.files.handles_of(file).iter().for_each(|opened| opened.untold.set(Some(error)));
     }
 
     /// Makes every handle that could have written the file report `error` from now on.
     pub fn fail_handles(&self, file: &File, error: Error) {
-        for opened in file.handles.borrow().iter().filter_map(|&handle| self.0.files.opened(handle).ok()) {
+        for opened in self.0.files.handles_of(file) {
             if opened.writable || opened.locker.get().is_some() && error == Error::LockLost {
-                opened.failure.set(Some(error));
-                opened.failure_reported.set(false);
+                opened.fail(error);
             }
         }
         // The kernel has seen the size and the bytes that they would have made.

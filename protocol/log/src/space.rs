@@ -24,6 +24,9 @@ const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
 const NEARLY_FULL_FREE_PERCENT: u64 = 8;
+/// Other nodes are saving too, and the figure for the free space is a little old.
+const MARGIN_PERCENT: u64 = 2;
+const MARGIN_BYTES_MAX: u64 = 16 << 30;
 /// By then a save that waits for the cleaner is as urgent as it gets. It is short because a program's save may
 /// wait for several segments in a row, and for a failover in between.
 const SENIORITY_TIME: Duration = Duration::from_millis(600);
@@ -84,6 +87,13 @@ impl Log {
     /// If so, writes and creates should fail at once. It clears by itself.
     pub fn is_full(&self) -> bool {
         self.0.failed_for_room.get().is_some_and(|at| self.0.view.host().now() - at < VERDICT_LIFETIME)
+    }
+
+    /// Whether saves of so many bytes are likely to succeed. Nothing is set aside for them, so that is no promise.
+    pub fn expects_room_for(&self, bytes: usize) -> bool {
+        let UserSpace { total_bytes, free_bytes } = self.space();
+        let margin_bytes = (total_bytes / 100 * MARGIN_PERCENT).min(MARGIN_BYTES_MAX);
+        self.0.failed_for_room.get().is_none() && free_bytes > margin_bytes + bytes as u64
     }
 
     /// Whether live data leaves so little room on the nodes that are up that they should not take over the share

@@ -18,7 +18,7 @@ def try_it(cluster):
     time.sleep(3)
     status, output = common.run("sh", "-c", f'{sys.executable} -c "{PROGRAM}" > {frame[0]} && sync {frame[0]}', limit=60)
     size = os.stat(frame[1]).st_size
-    print(f"`program > frame && sync frame` ends with status {status} {output!r}; the file has {size} of {16 * MIB} bytes")
+    print(f"`program > frame && sync frame` ends with status {status} {output[-60:]!r}; the file has {size} of {16 * MIB} bytes")
     return int(status == 0 and size != 16 * MIB)
 
 

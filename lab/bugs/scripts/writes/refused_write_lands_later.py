@@ -1,5 +1,5 @@
 """Calls fail with ENOSPC on a full cluster, and room is then made. Have the failed calls left the files alone?"""
-import ctypes, errno, os, shutil, signal, sys, tempfile, time, traceback
+import contextlib, ctypes, errno, mmap, os, shutil, signal, sys, tempfile, time, traceback
 from common import Cluster, say
 
 PUNCH_HOLE, RECORD = 3, b"r" * 500000
@@ -22,12 +22,17 @@ def fill(mount):
 def case(cluster):
     a, b, c = cluster.mounts[:3]
     log = os.open(f"{a}/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DSYNC)
-    image = os.open(f"{a}/image", os.O_WRONLY | os.O_CREAT)
+    image = os.open(f"{a}/image", os.O_RDWR | os.O_CREAT)
     os.write(image, b"saved" * 1000)
     os.fsync(image)
+    os.ftruncate(image, len(RECORD) + 5000)
     fill(b)
     fill(a)
-    os.write(image, RECORD)
+    # The punch must meet bytes that cannot be saved. A full cluster refuses a write, but it has to take stores to a mapping.
+    pages = mmap.mmap(image, 0)
+    pages[5000:] = RECORD
+    with contextlib.suppress(OSError):
+        pages.flush()
     refusals = 0
     while True:
         try:

@@ -9,7 +9,7 @@ use larkfs_meta::{FILE_BYTES_MAX, Revocation};
 
 use super::Writer;
 use crate::files::File;
-use crate::files::buffer::Batch;
+use crate::files::buffer::{Batch, Edit};
 use crate::{Handle, Place};
 
 /// A program that writes in small calls is no faster than the link, which would idle while a long batch fills.
@@ -31,7 +31,7 @@ pub struct Reservation {
 
 impl Writer {
     pub fn reserve(&self, handle: Handle, offset: u64, bytes: usize) -> Option<Reservation> {
-        let file = self.writable(handle).ok()?;
+        let file = self.writable_unheard(handle).ok()?;
         let room =
             self.can_write_unseen(&file, offset, bytes).then(|| self.dirty.bytes.try_take(bytes))??;
         Some(Reservation { handle, bytes, room: Some(room), _counted: self.dirty.reservations.try_take(1)? })
@@ -45,17 +45,18 @@ impl Writer {
         revoke: Revocation,
         mtime: Timestamp,
     ) -> bool {
-        let file = match self.writable(reservation.handle) {
+        let file = match self.writable_unheard(reservation.handle) {
             Ok(file) => file,
             Err(error) => {
                 let opened = self.files.opened(reservation.handle);
-                opened.inspect(|opened| self.session.fail_handles(opened.file(), error)).ok();
+                opened.inspect(|opened| self.session.lose_writes(opened.file(), error)).ok();
                 return false;
             }
         };
         let (place, end) = (Place::At(offset), offset + data.len() as u64);
         let room = self.dirty.bytes.try_take(Self::charge(&file, place, &data));
-        self.buffer_data(&file, place, data, room.or_else(|| reservation.room.take()), revoke, mtime);
+        let room = room.or_else(|| reservation.room.take());
+        self.buffer_data(reservation.handle, &file, Edit::Put(place, data.into()), room, revoke, mtime);
         let is_due = |batch: &mut Batch| batch.bytes >= EARLY_BATCH_BYTES;
         if end <= EARLY_FILE_BYTES_MAX && file.buffer.borrow_mut().open_batch().is_some_and(is_due) {
             self.seal(&file);
@@ -66,7 +67,7 @@ impl Writer {
     /// A writer under a lock is left out, so that it hears of the lock's loss at its very next write.
     fn can_write_unseen(&self, file: &File, offset: u64, bytes: usize) -> bool {
         offset.saturating_add(bytes as u64) <= FILE_BYTES_MAX
-            && !self.dirty.is_stopping.get()
+            && self.may_buffer()
             && self.check_space(file).is_ok()
             && file.locks.borrow().lease().is_none()
             && self.session.pages_held_since(file.ino).is_none()

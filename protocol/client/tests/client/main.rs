@@ -6,6 +6,7 @@ mod cluster;
 mod costs;
 mod kernel;
 mod locks;
+mod lost_writes;
 mod model;
 mod overtaken;
 mod peak;

@@ -1,0 +1,154 @@
+//! The record of the files to which this node has accepted writes, and then dropped them.
+//!
+//! Most programs leave their output for `exit` to close, and nobody hears the result of that. So the record outlives
+//! the file's handles, and no `close` clears it. The calls that vouch for a file consult it:
+//!
+//! - The next `fsync` fails, and so does the next unlock. Each handle that was open at the time gets an error of its
+//!   own. They cannot fail for ever, because a database must be able to recover.
+//! - A `rename` that would replace another file fails for as long as the record stands.
+//! - Any other `rename` or `link` fails once, because a log that has lost its tail must still be rotated.
+//!
+//! The record goes when the file is emptied or removed, or is written again after an `fsync` has reported the loss.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use larkfs_base::Ino;
+
+use super::OpenFile;
+use crate::{Error, Result};
+
+/// From here on each write is saved before it returns, so that only writes that were accepted already, and stores to
+/// mappings, can add to the record.
+const CROWDED_FILES: usize = 1 << 14;
+/// A loss that does not fit counts for every file, until the node is restarted.
+const FILES_MAX: usize = 1 << 18;
+
+#[derive(Default)]
+pub(crate) struct LostWrites {
+    by_ino: RefCell<BTreeMap<Ino, Loss>>,
+    overflow: Cell<Option<Error>>,
+    latest: Cell<LossNumber>,
+}
+
+/// Losses are numbered in the order in which they happen.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(crate) struct LossNumber(u64);
+
+struct Loss {
+    number: LossNumber,
+    error: Error,
+    untold: Untold,
+    has_refused_a_name: bool,
+}
+
+/// The errors that the next `fsync` and the next unlock must give: on a file, or through one handle.
+#[derive(Default)]
+pub(crate) struct Untold {
+    fsync: Cell<Option<Error>>,
+    unlock: Cell<Option<Error>>,
+}
+
+impl Untold {
+    pub fn set(&self, error: Option<Error>) {
+        self.fsync.set(error);
+        self.unlock.set(error);
+    }
+}
+
+impl LostWrites {
+    pub fn add(&self, ino: Ino, error: Error) {
+        self.latest.update(|LossNumber(latest)| LossNumber(latest + 1));
+        let mut by_ino = self.by_ino.borrow_mut();
+        if by_ino.len() >= FILES_MAX && !by_ino.contains_key(&ino) {
+            tracing::error!("too many files have lost writes, so none can be vouched for until a restart");
+            return self.overflow.set(Some(error));
+        }
+        let untold = Untold::default();
+        untold.set(Some(error));
+        by_ino.insert(ino, Loss { number: self.latest.get(), error, untold, has_refused_a_name: false });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_ino.borrow().is_empty() && self.overflow.get().is_none()
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.by_ino.borrow().len() >= CROWDED_FILES
+    }
+
+    pub fn latest(&self) -> LossNumber {
+        self.latest.get()
+    }
+
+    /// The first file in the record after `ino`.
+    pub fn next_after(&self, ino: Ino) -> Option<Ino> {
+        self.by_ino.borrow().range(ino..).map(|(&next, _)| next).find(|&next| next != ino)
+    }
+
+    /// Why the file must not replace another.
+    pub fn error(&self, ino: Ino) -> Option<Error> {
+        self.by_ino.borrow().get(&ino).map(|loss| loss.error).or(self.overflow.get())
+    }
+
+    /// The result of an `fsync` that reaches its program. An unlock need not repeat it.
+    pub fn tell_fsync(&self, opened: &OpenFile) -> Result<()> {
+        self.tell(opened, |untold| untold.fsync.take().inspect(|_| untold.unlock.set(None)))
+    }
+
+    /// The result of an unlock. Few programs look at that, so the next `fsync` fails as well.
+    pub fn tell_unlock(&self, opened: &OpenFile) -> Result<()> {
+        self.tell(opened, |untold| untold.unlock.take())
+    }
+
+    fn tell(&self, opened: &OpenFile, take: impl Fn(&Untold) -> Option<Error>) -> Result<()> {
+        let of_file = self.by_ino.borrow().get(&opened.file().ino).and_then(|loss| take(&loss.untold));
+        take(&opened.untold).or(of_file).or(self.overflow.get()).map_or(Ok(()), Err)
+    }
+
+    /// The result of giving the file a new name or path.
+    pub fn tell_naming(&self, ino: Ino) -> Result<()> {
+        if let Some(loss) = self.by_ino.borrow_mut().get_mut(&ino)
+            && !std::mem::replace(&mut loss.has_refused_a_name, true)
+        {
+            return Err(loss.error);
+        }
+        self.overflow.get().map_or(Ok(()), Err)
+    }
+
+    /// Whether [`LostWrites::tell_naming`] would fail for any file.
+    pub fn would_refuse_a_name(&self) -> bool {
+        self.overflow.get().is_some() || self.by_ino.borrow().values().any(|loss| !loss.has_refused_a_name)
+    }
+
+    /// A program that writes a file after it has been told of a loss has made the file what it wants it to be.
+    pub fn note_write(&self, ino: Ino) {
+        let mut by_ino = self.by_ino.borrow_mut();
+        if by_ino.get(&ino).is_some_and(|loss| loss.untold.fsync.get().is_none()) {
+            by_ino.remove(&ino);
+        }
+    }
+
+    /// The file has been emptied or removed, which makes its losses up to `through` moot.
+    pub fn forget(&self, ino: Ino, through: LossNumber) {
+        let mut by_ino = self.by_ino.borrow_mut();
+        if by_ino.get(&ino).is_some_and(|loss| loss.number <= through) {
+            by_ino.remove(&ino);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_that_does_not_fit_counts_for_every_file() {
+        let (lost, other) = (LostWrites::default(), Ino(u64::MAX));
+        (1..=FILES_MAX as u64).for_each(|ino| lost.add(Ino(ino), Error::NoSpace));
+        assert!(lost.is_crowded() && lost.error(other).is_none());
+        lost.add(Ino(FILES_MAX as u64 + 1), Error::NoSpace);
+        assert_eq!(lost.by_ino.borrow().len(), FILES_MAX);
+        assert_eq!([lost.tell_naming(other), lost.tell_naming(other)], [Err(Error::NoSpace); 2]);
+    }
+}

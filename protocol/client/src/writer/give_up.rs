@@ -1,0 +1,114 @@
+//! Giving up buffered writes that nobody is waiting for any more.
+//!
+//! A write is *abandoned* once its handle has gone, or its program has been killed. It is still saved if that can be
+//! done straight away. But it waits neither for room nor for a new lease: that could be hours, by when the job has been
+//! run again elsewhere, and the write would land on what has been saved since.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkfs_base::{Ino, LeaseId};
+use larkfs_meta::{Purpose, Query, Refusal, Token};
+
+use super::Writer;
+use crate::files::File;
+use crate::files::buffer::Batch;
+use crate::{Error, Handle, Result};
+
+/// A node that has been stopped needs a moment to hear which programs were killed meanwhile.
+const NEWS_OF_KILLS_TIME: Duration = Duration::from_millis(500);
+const CROWDING_LOOK_INTERVAL: Duration = Duration::from_secs(60);
+
+impl Writer {
+    /// A program has been killed, and has not waited for the writes that it made through `handle`.
+    pub fn abandon(&self, handle: Handle) -> Result<()> {
+        let opened = self.files.opened(handle)?;
+        for batch in &mut opened.file().buffer.borrow_mut().batches {
+            batch.has_killed_writer |= batch.handles.contains(&handle);
+        }
+        opened.file().changed.notify();
+        Ok(())
+    }
+
+    /// Whether some of the file's writes were made under a lease that is not valid at this instant.
+    pub fn has_writes_in_doubt(&self, file: &File) -> bool {
+        let lease = self.session.sync_lease().map(|lease| lease.id);
+        file.buffer.borrow().batches.iter().any(|batch| lease.is_none() || batch.lease != lease)
+    }
+
+    /// Returns the lease under which the file's writes may be committed.
+    pub(super) async fn lease_for_commit(&self, file: &File) -> LeaseId {
+        loop {
+            let lease = self.session.wait_for_lease().await.id;
+            if !self.has_writes_in_doubt(file) {
+                return lease;
+            }
+            self.session.host().sleep(NEWS_OF_KILLS_TIME).await;
+            if self.session.lease() == Some(lease) {
+                self.give_up_abandoned(file);
+                file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.lease = Some(lease));
+            }
+        }
+    }
+
+    /// Drops the writes that must not wait any longer. A commit that has been sent is left to its answer.
+    pub(super) fn give_up_abandoned(&self, file: &File) {
+        if file.buffer.borrow_mut().take_back_tentative() {
+            file.changed.notify();
+        }
+        let is_closed = |batch: &Batch| !batch.handles.is_subset(&file.handles.borrow());
+        let stuck = file.buffer.borrow().stuck();
+        if let Some(error) = stuck {
+            self.give_up_batches(file, error, is_closed);
+        }
+        let lease = self.session.lease();
+        let is_too_late =
+            |batch: &Batch| batch.lease != lease && (batch.has_killed_writer || is_closed(batch));
+        self.give_up_batches(file, Error::WritesLost, is_too_late);
+    }
+
+    /// Later writes through the same handles go too, so that no program's output is left with a gap in it.
+    fn give_up_batches(&self, file: &File, error: Error, is_chosen: impl Fn(&Batch) -> bool) {
+        let (mut handles, mut last, mut has_stores) = (BTreeSet::new(), None, false);
+        file.buffer.borrow_mut().batches.retain(|batch| {
+            let goes = !batch.sent
+                && !batch.is_tentative()
+                && (is_chosen(batch) || !batch.handles.is_disjoint(&handles));
+            if goes {
+                handles.extend(&batch.handles);
+                has_stores |= batch.has_stores();
+                last = Some(batch.number);
+            }
+            !goes
+        });
+        let Some(last) = last else { return };
+        self.session.note_lost_batches(file, last, error);
+        if has_stores {
+            // The kernel writes a mapping's pages through whichever handle it likes.
+            return self.session.fail_handles(file, error);
+        }
+        handles.into_iter().filter_map(|handle| self.files.opened(handle).ok()).for_each(|it| it.fail(error));
+        self.session.let_go(vec![Token::Inode(file.ino), Token::Pages(file.ino)]);
+    }
+
+    /// Takes the files that other nodes have removed out of the record of lost writes.
+    async fn forget_removed_files(&self) {
+        let mut last = Ino(0);
+        while let Some(ino) = self.files.lost.next_after(last) {
+            let answer = self.session.ask(Query::Inode { ino, from: 0, purpose: Purpose::Look }).await;
+            if answer.outcome == Err(Refusal::Stale) {
+                self.files.lost.forget(ino, self.files.lost.latest());
+            }
+            last = ino;
+        }
+    }
+
+    pub(super) async fn keep_record_short(self) {
+        loop {
+            self.session.host().sleep(CROWDING_LOOK_INTERVAL).await;
+            if self.files.lost.is_crowded() {
+                self.forget_removed_files().await;
+            }
+        }
+    }
+}

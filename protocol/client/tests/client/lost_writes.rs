@@ -1,0 +1,282 @@
+//! Success means saved, and failure means not done: on a full cluster, and for programs that are killed.
+
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino, KIB, MIB};
+use larkfs_client::{
+    Access, Allocate, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Place, Revocation, SetAttr,
+    XattrMode,
+};
+use larkfs_world::World;
+
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, cluster_with_disks, new, noise};
+
+const ROOT: Ino = Ino::ROOT;
+const NO_SPACE: Result<(), Error> = Err(Error::NoSpace);
+const LOST: Result<(), Error> = Err(Error::WritesLost);
+/// Too much for the scraps of room that a full cluster has left.
+const BIG: usize = 4 * MIB;
+const SETTLING_TIME: Duration = Duration::from_secs(30);
+const OWNER: LockOwner = LockOwner { family: LockFamily::Flock, id: 1 };
+const LOCK: Lock = Lock { owner: OWNER, range: 0..u64::MAX, exclusive: true, pid: 1 };
+
+fn small_cluster() -> (World, Vec<Workstation>) {
+    cluster_with_disks(15, 5, 24 * MIB as u64)
+}
+
+/// Node 0 saves until there is no room. Returns the file that has taken it.
+fn fill(world: &World, ws: &[Workstation]) -> Ino {
+    let ino = ws[0].save(ROOT, "filler", Bytes::new());
+    let handle = ws[0].open(ino, Access::Write);
+    for bytes in [MIB, 200 * KIB] {
+        ws[0].run(async move |fs| {
+            while fs.write(handle, Place::End, noise(1, bytes)).await.and(fs.fsync(handle).await).is_ok() {}
+        });
+        world.run_for(Duration::from_secs(5));
+    }
+    ws[0].run(async move |fs| fs.release(handle));
+    ino
+}
+
+fn make_room(world: &World, ws: &[Workstation], filler: Ino) {
+    ws[0].open(filler, Access::Truncate);
+    world.run_for(SETTLING_TIME);
+}
+
+/// Stores to a mapping are taken even on a full cluster, like writes that were made just before it filled.
+fn fail_to_save(ws: &Workstation, ino: Ino) -> Handle {
+    let handle = ws.open(ino, Access::Write);
+    ws.run(async move |fs| {
+        fs.write_back(handle, 0, noise(2, BIG)).await.unwrap();
+        assert_eq!(fs.flush(handle, None).await, NO_SPACE);
+    });
+    handle
+}
+
+/// A program on node 4 writes to each file, and is killed while that node is cut off.
+fn kill_writer(world: &World, ws: &[Workstation], files: &[Ino]) {
+    let handles: Vec<_> = files.iter().map(|&ino| ws[4].open(ino, Access::Write)).collect();
+    world.isolate(&ws[4].computer);
+    for handle in handles {
+        ws[4].run(async move |fs| {
+            fs.write(handle, Place::At(0), "STALE".into()).await.unwrap();
+            fs.release(handle);
+        });
+    }
+    world.run_for(LEASE_ENDS);
+}
+
+fn heal(world: &World) {
+    world.heal();
+    world.run_for(SETTLING_TIME);
+}
+
+fn contents(ws: &Workstation, ino: Ino) -> Bytes {
+    ws.read_all(ws.open(ino, Access::Read))
+}
+
+fn fsync_anew(ws: &Workstation, ino: Ino) -> Result<(), Error> {
+    let handle = ws.open(ino, Access::Read);
+    ws.run(async move |fs| fs.fsync(handle).await)
+}
+
+fn rename(ws: &Workstation, from: &'static str, to: &'static str) -> Result<(), Error> {
+    ws.run(async move |fs| fs.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), true).await)
+}
+
+#[test]
+fn a_loss_outlives_its_handles_and_no_close_clears_it() {
+    let (world, ws) = small_cluster();
+    let ino = ws[1].save(ROOT, "frame", noise(0, BIG));
+    let filler = fill(&world, &ws);
+    let handle = fail_to_save(&ws[1], ino);
+    ws[1].run(async move |fs| fs.release(handle));
+    make_room(&world, &ws, filler);
+    let other = ws[1].open(ino, Access::Write);
+    ws[1].run(async move |fs| fs.flush(other, None).await.map(|()| fs.release(other))).unwrap();
+    assert_eq!([fsync_anew(&ws[1], ino), fsync_anew(&ws[1], ino)], [NO_SPACE, Ok(())]);
+}
+
+#[test]
+fn each_handle_that_was_open_hears_of_a_loss_and_so_does_an_unlock() {
+    let (world, ws) = cluster(1, 5);
+    let ino = ws[0].save(ROOT, "frame", Bytes::new());
+    let viewer = ws[4].open(ino, Access::Read);
+    kill_writer(&world, &ws, &[ino]);
+    heal(&world);
+    let locker = ws[4].open(ino, Access::Write);
+    ws[4].run(async move |fs| {
+        for expected in [LOST, Ok(())] {
+            fs.lock(locker, LOCK, false).await.unwrap();
+            assert_eq!(fs.unlock(locker, OWNER, LOCK.range).await, expected);
+        }
+        assert_eq!([fs.fsync(locker).await, fs.fsync(viewer).await], [LOST; 2]);
+        assert_eq!([fs.fsync(locker).await, fs.fsync(viewer).await], [Ok(()); 2]);
+    });
+}
+
+#[test]
+fn a_childs_close_is_no_report_of_a_lost_lock() {
+    let (world, ws) = cluster(2, 5);
+    let ino = ws[0].save(ROOT, "db", "old".into());
+    let [handle, rival] = [4, 1].map(|node| ws[node].open(ino, Access::Write));
+    ws[4].run(async move |fs| fs.lock(handle, LOCK, true).await).unwrap();
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| fs.write(handle, Place::At(0), "new".into()).await).unwrap();
+    ws[1].run(async move |fs| fs.lock(rival, LOCK, true).await.map(|()| fs.release(rival))).unwrap();
+    heal(&world);
+    ws[4].run(async move |fs| {
+        assert!(fs.flush(handle, None).await.is_err() && fs.reserve(handle, 0, KIB).is_none());
+        assert_eq!(fs.unlock(handle, OWNER, LOCK.range).await, Err(Error::LockLost));
+        assert_eq!(fs.fsync(handle).await, Err(Error::LockLost));
+        // Now that it has heard, it can start afresh, as a database does.
+        fs.unlock(handle, OWNER, LOCK.range).await.unwrap();
+        fs.lock(handle, LOCK, true).await.unwrap();
+        fs.write(handle, Place::At(0), "new".into()).await.and(fs.fsync(handle).await).unwrap();
+    });
+}
+
+#[test]
+fn a_file_that_has_lost_writes_replaces_nothing_until_it_is_made_anew() {
+    let (world, ws) = cluster(3, 5);
+    let [scene, emptied, mended] =
+        ["scene", "emptied", "mended"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    kill_writer(&world, &ws, &[emptied, mended]);
+    heal(&world);
+    assert_eq!([fsync_anew(&ws[4], emptied), fsync_anew(&ws[4], mended)], [LOST; 2]);
+    for name in ["emptied", "mended", "emptied", "mended"] {
+        assert_eq!(rename(&ws[4], name, "scene"), LOST);
+    }
+    assert_eq!(ws[1].run(async |fs| fs.lookup(ROOT, b"scene").await).unwrap().ino(), Some(scene));
+    ws[4].open(emptied, Access::Truncate);
+    let handle = ws[4].open(mended, Access::Write);
+    ws[4].run(async move |fs| fs.write(handle, Place::At(0), "new".into()).await).unwrap();
+    assert_eq!([rename(&ws[4], "emptied", "scene"), rename(&ws[4], "mended", "scene")], [Ok(()); 2]);
+}
+
+#[test]
+fn a_new_name_or_path_for_such_a_file_is_refused_once() {
+    let (world, ws) = cluster(4, 5);
+    let [log, linked] = ["log", "linked"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
+    let frames = ws[0].mkdir(ws[0].mkdir(ROOT, "shot.new"), "frames");
+    let [first, second] = ["1", "2"].map(|name| ws[0].save(frames, name, Bytes::new()));
+    ws[0].save(ws[0].mkdir(ROOT, "sound.new"), "1", "whole".into());
+    kill_writer(&world, &ws, &[log, linked, first, second]);
+    heal(&world);
+    assert_eq!(rename(&ws[4], "sound.new", "sound"), Ok(()));
+    for expected in [LOST, Ok(())] {
+        assert_eq!(rename(&ws[4], "log", "log.1"), expected);
+        assert_eq!(rename(&ws[4], "shot.new", "shot"), expected);
+        assert_eq!(ws[4].run(async move |fs| fs.link(linked, ROOT, b"other").await.map(drop)), expected);
+    }
+    assert_eq!(fsync_anew(&ws[4], log), LOST);
+}
+
+#[test]
+fn a_directory_is_moved_only_once_the_writes_below_it_are_saved() {
+    let (world, ws) = small_cluster();
+    let ino = ws[1].save(ws[1].mkdir(ROOT, "shot.new"), "frame", noise(0, BIG));
+    ws[1].mkdir(ROOT, "other.new");
+    let handle = ws[1].open(ino, Access::Write);
+    ws[1].run(async move |fs| fs.write(handle, Place::At(0), noise(1, BIG)).await).unwrap();
+    rename(&ws[1], "shot.new", "shot").unwrap();
+    assert!(contents(&ws[2], ino) == noise(1, BIG));
+    fill(&world, &ws);
+    fail_to_save(&ws[1], ino);
+    assert_eq!([rename(&ws[1], "shot", "final"), rename(&ws[1], "other.new", "other")], [NO_SPACE, Ok(())]);
+}
+
+#[test]
+fn write_itself_fails_on_a_cluster_that_is_known_to_be_full() {
+    let (world, ws) = small_cluster();
+    let [frame, note] = ["frame", "note"].map(|name| ws[1].save(ROOT, name, Bytes::new()));
+    let filler = fill(&world, &ws);
+    let [handle, small] = [frame, note].map(|ino| ws[1].open(ino, Access::Write));
+    ws[1].run(async move |fs| {
+        assert!(fs.reserve(handle, 0, 256 * KIB).is_none());
+        assert_eq!(fs.write(small, Place::At(0), "fits in the shard".into()).await, Ok(()));
+        assert_eq!(fs.write(handle, Place::At(0), noise(1, BIG)).await, NO_SPACE);
+    });
+    make_room(&world, &ws, filler);
+    assert_eq!(ws[1].run(async move |fs| fs.flush(handle, None).await), Ok(()));
+    assert!(contents(&ws[2], frame).is_empty() && contents(&ws[2], note) == "fits in the shard");
+}
+
+#[test]
+fn a_refused_write_or_punch_never_lands() {
+    let (world, ws) = small_cluster();
+    let (log, image) = (ws[1].save(ROOT, "log", Bytes::new()), ws[1].save(ROOT, "image", noise(0, 2 * BIG)));
+    let filler = fill(&world, &ws);
+    let appender = ws[1].open(log, Access::Write);
+    let append = async move |fs: Client| {
+        fs.write_and_save(appender, Place::End, noise(3, BIG), Revocation::Nothing).await
+    };
+    assert_eq!(ws[1].run(append), NO_SPACE);
+    let stuck = fail_to_save(&ws[1], image);
+    let punch = Allocate { zero: true, grow: false, revoke: Revocation::Nothing };
+    assert_eq!(ws[1].run(async move |fs| fs.fallocate(stuck, 0..2 * BIG as u64, punch).await), NO_SPACE);
+    make_room(&world, &ws, filler);
+    assert_eq!(ws[1].run(append), Ok(()));
+    assert!(contents(&ws[2], log) == noise(3, BIG));
+    assert!(contents(&ws[2], image) == [&noise(2, BIG), &noise(0, 2 * BIG)[BIG..]].concat());
+}
+
+#[test]
+fn a_failed_save_waits_for_room_only_while_its_own_handle_is_open() {
+    let (world, ws) = small_cluster();
+    let ino = ws[1].save(ROOT, "scene", noise(0, BIG));
+    let filler = fill(&world, &ws);
+    let _others = [Access::Read, Access::Write].map(|access| ws[1].open(ino, access));
+    let handle = fail_to_save(&ws[1], ino);
+    ws[1].run(async move |fs| fs.release(handle));
+    make_room(&world, &ws, filler);
+    assert!(contents(&ws[2], ino) == noise(0, BIG));
+}
+
+#[test]
+fn a_killed_programs_writes_do_not_outlast_the_lease_but_a_live_ones_do() {
+    let (world, ws) = cluster(5, 5);
+    let [closed, inherited, live] = ["a", "b", "c"].map(|name| ws[0].save(ROOT, name, "saved".into()));
+    let [shared, own] = [inherited, live].map(|ino| ws[4].open(ino, Access::Write));
+    ws[4].run(async move |fs| {
+        fs.write(shared, Place::At(0), "STALE".into()).await.unwrap();
+        fs.write(own, Place::At(0), "fresh".into()).await.unwrap();
+    });
+    kill_writer(&world, &ws, &[closed]);
+    ws[4].run(async move |fs| fs.abandon_writes(shared)).unwrap();
+    heal(&world);
+    assert_eq!([closed, inherited, live].map(|ino| contents(&ws[1], ino)), ["saved", "saved", "fresh"]);
+    assert_eq!(ws[4].run(async move |fs| [fs.fsync(shared).await, fs.fsync(own).await]), [LOST, Ok(())]);
+}
+
+#[test]
+fn no_change_whose_caller_was_killed_is_made_when_its_node_returns() {
+    let (world, ws) = cluster(6, 5);
+    let inos = ["0", "1", "2", "3", "4", "5"].map(|name| ws[4].save(ROOT, name, "saved".into()));
+    let handles = inos.map(|ino| ws[4].open(ino, Access::Write));
+    let versions = || inos.map(|ino| ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.version);
+    let before = versions();
+    world.isolate(&ws[4].computer);
+    let host = ws[4].computer.host();
+    ws[4].run(async move |fs| {
+        let punch = Allocate { zero: true, grow: false, revoke: Revocation::Nothing };
+        let calls = async {
+            futures::join!(
+                fs.setattr(inos[0], SetAttr { size: Some(0), ..SetAttr::default() }),
+                fs.setxattr(inos[1], b"user.state", b"stale", XattrMode::Either),
+                fs.fallocate(handles[2], 0..5, punch),
+                fs.write_and_save(handles[3], Place::End, "stale".into(), Revocation::Nothing),
+                fs.link(inos[4], ROOT, b"linked"),
+                fs.rename(ROOT, b"5", ROOT, b"renamed", true),
+                fs.create(ROOT, b"created", new(Kind::File)),
+            )
+        };
+        assert!(host.timeout(Duration::from_secs(1), calls).await.is_err());
+    });
+    world.run_for(SETTLING_TIME);
+    heal(&world);
+    assert_eq!(versions(), before);
+    for name in ["linked", "renamed", "created"] {
+        assert_eq!(ws[1].run(async move |fs| fs.lookup(ROOT, name.as_bytes()).await).unwrap().ino(), None);
+    }
+}
