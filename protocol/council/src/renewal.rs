@@ -158,7 +158,9 @@ impl Local {
         // A founder that returns with its first disk knows nobody to ask.
         if self.chair().is_some() && map.members.contains_key(&FOUNDER.node) && !map.holds_lease(FOUNDER.node)
         {
-            self.view.rpc().cast_datagram(FOUNDER.node, &Hello { council: council.version });
+            self.view
+                .rpc()
+                .cast_datagram(FOUNDER.node, &Hello { council: council.version, ..Hello::default() });
         }
     }
 

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use larkfs_base::{LeaseId, Segment, SegmentId, ShardId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_map::View;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::place::Placement;
@@ -20,7 +21,10 @@ impl Request for LowestPending {
     type Reply = Option<SegmentId>;
 }
 
-#[derive(Default)]
+/// Each process counts from a random start below this. A council that was put back from old disks may give out a lease
+/// for a second time before anybody can tell, and the addresses made under it must still be new.
+const FIRST_COUNTER_MAX: u64 = 1 << 34;
+
 pub struct Ids {
     /// A lease belongs to one process, so this need not outlive the process.
     next_counter: Cell<u64>,
@@ -53,7 +57,8 @@ impl Drop for Saved {
 
 impl Ids {
     pub fn start(view: &View) -> Rc<Ids> {
-        let ids = Rc::new(Ids::default());
+        let first = view.host().random(|random| random.random_range(..FIRST_COUNTER_MAX));
+        let ids = Rc::new(Ids { next_counter: Cell::new(first), pending: RefCell::default() });
         let (served, own_view) = (ids.clone(), view.clone());
         view.rpc().serve(move |_, LowestPending(shard)| {
             std::future::ready(own_view.lease().map(|lease| served.lowest_pending(lease.id, shard)))

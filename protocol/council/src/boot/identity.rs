@@ -34,7 +34,7 @@ pub enum Phase {
     /// The council's first state may not be on the disk yet.
     Founding,
     Member,
-    /// Whatever Raft state is on the disk must never be used.
+    /// Whatever Raft state is on the disk must be set aside, and never vote again.
     Erased,
 }
 

@@ -18,14 +18,15 @@ use std::rc::Rc;
 use larkfs_base::{Instant, NodeId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::{Caller, Request};
-use larkfs_map::Ruling;
+use larkfs_map::{Edit, Reign, Ruling};
 use larkfs_replica::{Leader, RaftGroup};
+use rand::Rng;
 
 pub use self::losses::reported_verification;
 use self::planning::Plans;
 pub use self::quarantine::History;
 use crate::Health;
-use crate::calls::{Admission, AskHealth, Enrol, GiveBack};
+use crate::calls::{Admission, AreShardsSafe, AskHealth, Enrol, GiveBack};
 use crate::ledger::Draft;
 use crate::membership::Local;
 
@@ -60,6 +61,11 @@ impl Chair {
         serve(local, || Admission::NotChair, |chair, caller, request: Enrol| chair.admit(caller, request));
         serve(local, || None, |chair, _, GiveBack(lease)| chair.take_back(lease));
         serve(local, || Ruling::NotLeader, |chair, caller, petition| chair.rule_on(caller.node, petition));
+        serve(
+            local,
+            || None,
+            |chair, _, AreShardsSafe { since }| std::future::ready(Some(Some(chair.are_shards_safe(since)))),
+        );
         let local_too = local.clone();
         local
             .view
@@ -73,11 +79,13 @@ impl Chair {
         if leader.is_deposed() {
             return;
         }
-        let draft = match loaded {
+        let mut draft = match loaded {
             Ok(draft) => draft,
             Err(error) => return host.machine().halt(&format!("the council's state is unreadable: {error}")),
         };
         local.atlas.adopt(draft.map().clone());
+        let (from, tag) = (draft.next_version(), host.random(|random| random.random()));
+        draft.edit(Edit::Reign(Reign { from, began: host.wall_clock(), tag }));
         let chair = Rc::new(Chair {
             local: local.clone(),
             leader: leader.clone(),

@@ -230,6 +230,13 @@ impl Chair {
         Progress::of(&map, &self.local.seat.reports(), plans.shards_edited, is_planned, held_back)
     }
 
+    /// Whether every shard has a working majority of replicas that are current in version `since` of the map.
+    pub(super) fn are_shards_safe(&self, since: u64) -> bool {
+        let map = self.local.view.map();
+        !map.is_recovering
+            && Progress::of(&map, &self.local.seat.reports(), since, false, Vec::new()).are_shards_managed
+    }
+
     /// With the version of the map that was judged.
     pub(super) fn health(&self) -> (u64, Health) {
         let (map, now) = (self.local.view.map(), self.local.host().now());

@@ -1,6 +1,6 @@
-//! Making, reading back and erasing a node's files. These calls block.
+//! Making and reading back a node's files. These calls block.
 //!
-//! The database gets its name last and loses it first. So wherever a crash falls, the files are
+//! The database gets its name last. So wherever a crash falls, the files are
 //! either a whole store or none.
 
 use std::io;
@@ -15,11 +15,11 @@ use super::pages::read_or_report_damage;
 use super::wal::Cut;
 use super::{OpenError, frames};
 
-const DATABASE: &str = "raft.db";
+pub const DATABASE: &str = "raft.db";
 const UNFINISHED_DATABASE: &str = "raft.db.new";
-const LOGS: [&str; 2] = ["raft.log.0", "raft.log.1"];
+pub const LOGS: [&str; 2] = ["raft.log.0", "raft.log.1"];
 /// Left by a node that could not read its database.
-const CHECK_WANTED: &str = "raft.check";
+pub const CHECK_WANTED: &str = "raft.check";
 
 /// What a start can tell by itself of the promises that the files may lack.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -120,17 +120,6 @@ pub fn remove_unnamed_database(disk: &dyn Disk) -> io::Result<()> {
 
 pub fn claim(disk: &dyn Disk) -> io::Result<()> {
     disk.claim(&LOGS)
-}
-
-pub fn erase(disk: &dyn Disk) -> io::Result<()> {
-    let names = disk.list()?;
-    for name in [DATABASE, LOGS[0], LOGS[1], CHECK_WANTED] {
-        if names.iter().any(|other| other == name) {
-            disk.remove(name)?;
-            disk.sync_names()?;
-        }
-    }
-    Ok(())
 }
 
 /// If even this fails, the next read of the same page asks again.

@@ -131,7 +131,7 @@ impl Cluster {
     pub fn reincarnate(&mut self, node: usize) {
         self.computers[node].restart();
         let host = self.computers[node].host();
-        self.computers[node].run(async move { Storage::erase(&host).await }).unwrap();
+        self.computers[node].run(async move { Storage::set_aside(&host).await }).unwrap();
         self.down.borrow_mut().insert(self.ids[node]);
         self.ids[node].incarnation.0 += 1;
         self.restart(node);
