@@ -97,5 +97,6 @@ Each entry records a design decision: the problem, the options with their number
 - [differential.md](differential.md): The same random calls go to three mounts and a local directory. This found many wrong answers that no other test had.
 - [model.md](model.md): Leases and recalls are checked exhaustively in two models, and the simulator serves as the fuzzer.
 - [tiny-bounds.md](tiny-bounds.md): Running the simulator with its limits made tiny finds bugs that ordinary seeds cannot reach.
+- [open-bugs.md](open-bugs.md): Every open bug has a test that is expected to fail, and a line in the README. A busy host must not turn either into a false alarm.
 - [lost-verdict.md](lost-verdict.md): One failure of the checker went unrecorded. It was very probably a race that has been cured, and every failing history is now kept.
 - [lab.md](lab.md): A router namespace gives 1,000 nodes capped links on one host, and the benchmark reports even if a mount hangs.

@@ -486,6 +486,8 @@ The machines' clocks differed by up to 21 ms. I measured that ten times a second
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 
+- T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
+
 **Removed with `--cached-reads`** ([W1](bugs/W1-cached-reads.md)). Each ran only with that option, or called code that only it used.
 - `lab/posix/tests/scenarios.rs`: `cached_reads_are_never_stale_or_torn` and `cached_reads_harm_nothing_else`. The second repeated other scenario files, which still run without the option.
 - `lab/posix/scenarios/cached.py`: `pages_that_outlast_a_close_are_used_only_for_the_same_version`, `no_read_is_torn_or_stale_when_another_machine_overwrites_the_file`, `nor_when_this_machine_does`,

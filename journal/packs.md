@@ -53,7 +53,7 @@ The window is at least 192 KiB, and 2 ms of that link is 50 kB. So the 2.4 on se
 and `--wire 2 0.2` did give 3.0. But a control with next to no loss gave 2.9: on a busy host that measures the model, which cuts up every packet.
 
 ## 3. A crowd on a short pack (missed)
-`nor_with_four_times_as_many_nodes` was deleted in 5247465 while it was failing, and nothing recorded that. It is back unchanged, but marked as ignored, because it
+`nor_with_four_times_as_many_nodes` was deleted in 5247465 while it was failing, and nothing recorded that. It is back unchanged, but marked as expected to fail (T5), because it
 still fails: 2.54 against a limit of 2.0. A second test holds the same peak to 2.6, and its saves to 2.0.
 Its slowest loads are all of the first pack, which 64 readers begin at one instant. That pack is four files of 4 MB, and the
 test reads nothing ahead across files. So the time to fill the chain of readers is a third of the whole, and a save that lands on any reader holds up all behind it.
