@@ -49,20 +49,27 @@ impl Cleaner {
         segments: Vec<SegmentId>,
     ) -> Result<Vec<Fate>, Redirect> {
         let fates = || manager.applied(|state| segments.iter().map(|&id| state.fate(id)).collect::<Vec<_>>());
-        let mut earliest_open: BTreeMap<NodeId, SegmentId> = BTreeMap::new();
-        for (&id, _) in segments.iter().zip(fates().await).filter(|&(_, fate)| fate == Fate::Open) {
-            earliest_open.entry(id.writer.node).and_modify(|it| *it = id.min(*it)).or_insert(id);
-        }
-        if earliest_open.is_empty() {
-            return Ok(fates().await);
-        }
-        let fences =
-            join_all(earliest_open.into_values().map(|open| self.fence_past(manager.shard(), open))).await;
-        if fences.iter().any(Option::is_some) {
-            manager.record(|draft| fences.iter().flatten().for_each(|&it| draft.raise_fence(it))).await?;
+        let open = segments.iter().zip(fates().await).filter(|&(_, fate)| fate == Fate::Open);
+        let fences = self.fences_past(manager.shard(), open.map(|(&id, _)| id)).await;
+        if !fences.is_empty() {
+            manager.record(|draft| fences.iter().for_each(|&it| draft.raise_fence(it))).await?;
             self.0.view.host().meters().add("cleaner_fences", 1);
         }
         Ok(fates().await)
+    }
+
+    /// At most one fence for each writer of `unfenced`, which passes the earliest of its segments at least.
+    pub(crate) async fn fences_past(
+        &self,
+        shard: ShardId,
+        unfenced: impl Iterator<Item = SegmentId>,
+    ) -> Vec<SegmentId> {
+        let mut earliest: BTreeMap<NodeId, SegmentId> = BTreeMap::new();
+        for id in unfenced {
+            earliest.entry(id.writer.node).and_modify(|it| *it = id.min(*it)).or_insert(id);
+        }
+        let fences = join_all(earliest.into_values().map(|id| self.fence_past(shard, id))).await;
+        fences.into_iter().flatten().collect()
     }
 
     /// A fence above `open` that overtakes no live writer, if there is one.

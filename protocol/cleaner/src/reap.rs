@@ -2,12 +2,13 @@
 //!
 //! A segment stays on the replicated dead list until every holder that is up has deleted its part, so a new
 //! manager just carries on. A holder that is down finds out by its own sweep when it returns.
+//! The segment also stays until its writer's fence has passed it, so that it is never admitted again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use larkfs_base::{NodeId, Segment, SegmentId};
 use larkfs_manager::Manager;
 use larkfs_meta::Redirect;
@@ -36,15 +37,29 @@ impl Cleaner {
             }
             from = dead.get(SEGMENTS_PER_ROUND_MAX - 1).map_or(SegmentId::default(), |last| last.id);
 
-            let undeleted = self.delete_everywhere(&dead).await;
-            let deleted: Vec<_> = dead.iter().map(|it| it.id).filter(|id| !undeleted.contains(id)).collect();
+            let ids = || dead.iter().map(|it| it.id);
+            let unfenced: BTreeSet<SegmentId> =
+                manager.applied(|state| ids().filter(|&id| !state.is_fenced(id)).collect()).await;
+            let fencing = self.fences_past(manager.shard(), unfenced.iter().copied());
+            let (undeleted, fences) = join(self.delete_everywhere(&dead), fencing).await;
+            let fence_of: BTreeMap<NodeId, SegmentId> =
+                fences.iter().map(|&it| (it.writer.node, it)).collect();
+            let is_passed = |id: &SegmentId| fence_of.get(&id.writer.node).is_some_and(|fence| id < fence);
+            let is_done =
+                |id: &SegmentId| !undeleted.contains(id) && (!unfenced.contains(id) || is_passed(id));
+            let deleted: Vec<_> = ids().filter(is_done).collect();
             if deleted.is_empty() {
-                // A holder that has just died keeps these on the list, and must not hold up the next to die.
+                // A holder or writer that has just died keeps these on the list, and must not hold up the next to die.
                 let _or_retry = host.timeout(RETRY_PAUSE, changed).await;
                 host.sleep(GATHERING_TIME).await;
                 continue;
             }
-            manager.record(|draft| deleted.iter().for_each(|&id| draft.forget_dead(id))).await?;
+            manager
+                .record(|draft| {
+                    fences.iter().for_each(|&fence| draft.raise_fence(fence));
+                    deleted.iter().for_each(|&id| draft.forget_dead(id));
+                })
+                .await?;
             host.meters().add("cleaner_segments_deleted", deleted.len() as u64);
         }
     }

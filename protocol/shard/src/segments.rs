@@ -2,8 +2,8 @@
 //!
 //! Only this shard may point to its segments, so the count is exact. A segment is admitted by one
 //! change, and from then on only loses pointers. When it has none it goes on the dead list, and
-//! stays there until its fragments are deleted. A segment that was never admitted is dead once the
-//! fence for its writer has passed it.
+//! stays there until its fragments are deleted and the fence for its writer has passed it. A segment
+//! that was never admitted is dead once that fence has passed it.
 
 use itertools::Itertools;
 use larkfs_base::{Ino, Segment, SegmentId, Span, Timestamp};
@@ -106,7 +106,8 @@ impl State<'_> {
         }
     }
 
-    fn is_fenced(self, segment: SegmentId) -> bool {
+    /// Whether the shard will never admit it, even with no other record of it.
+    pub fn is_fenced(self, segment: SegmentId) -> bool {
         self.get(keys::fence(segment.writer.node)).is_some_and(|fence| segment < fence)
     }
 }
@@ -119,9 +120,12 @@ impl Draft<'_> {
         }
     }
 
-    /// Takes a segment whose fragments have been deleted off the dead list.
+    /// Takes a segment whose fragments have been deleted off the dead list, if it is fenced. Otherwise it would be
+    /// open again, and a request that is repeated late could point a file at it.
     pub fn forget_dead(&mut self, segment: SegmentId) {
-        self.delete(keys::dead(segment));
+        if self.state().is_fenced(segment) {
+            self.delete(keys::dead(segment));
+        }
         self.set_loss(segment, self.state().loss(segment).filter(Loss::outlives_segment));
     }
 
