@@ -10,6 +10,8 @@ use crate::View;
 
 const RULING_TIME_MAX: Duration = Duration::from_secs(2);
 const CONFIRMATION_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const PENDING_PAUSE: Duration = Duration::from_millis(200);
+const PENDING_TIME_MAX: Duration = Duration::from_secs(50);
 
 /// Each may be made twice, or late, without harm.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -23,7 +25,7 @@ pub enum Petition {
     SlotFilled { group: GroupId, version: u64, slot: usize },
     /// Moves a node's duties to others, or stops doing so.
     Drain { node: NodeId, draining: bool },
-    /// Gives up on a node that is down, without waiting for it any longer.
+    /// Gives up on a node that is down, once the managers have found that all saved data can be read without it.
     Forget(NodeId),
     /// Gives up on these nodes, and on all that are forgotten, even though data or metadata may be lost with them.
     WriteOff(Vec<NodeId>),
@@ -37,6 +39,8 @@ pub enum Ruling {
     /// With a reason for an operator to read.
     Denied(String),
     NotLeader,
+    /// The council is finding out, and should be asked again. The reason is as for a denial.
+    Pending(String),
 }
 
 impl Request for Petition {
@@ -68,17 +72,30 @@ impl View {
         false
     }
 
-    /// Tries each seat of the council once.
+    /// Tries each seat of the council once, and asks again for as long as the ruling is pending, up to a limit.
     pub async fn petition(&self, petition: &Petition) -> Result<(), PetitionError> {
+        let deadline = self.host().now() + PENDING_TIME_MAX;
+        loop {
+            match self.ask_seats(petition).await {
+                Ruling::Granted => return Ok(()),
+                Ruling::Pending(_) if self.host().now() < deadline => self.host().sleep(PENDING_PAUSE).await,
+                Ruling::Pending(reason) | Ruling::Denied(reason) => {
+                    return Err(PetitionError::Denied(reason));
+                }
+                Ruling::NotLeader => return Err(PetitionError::NoLeader),
+            }
+        }
+    }
+
+    async fn ask_seats(&self, petition: &Petition) -> Ruling {
         let mut seats: Vec<NodeId> = self.map().council.seats.iter().map(|seat| seat.node).collect();
         seats.sort_by_key(|&node| self.rpc().is_silent(node) || self.map().ailment_of(node).is_some());
         for node in seats {
             match self.rpc().call(node, petition, RULING_TIME_MAX).await {
-                Ok(Ruling::Granted) => return Ok(()),
-                Ok(Ruling::Denied(reason)) => return Err(PetitionError::Denied(reason)),
                 Ok(Ruling::NotLeader) | Err(_) => {}
+                Ok(ruling) => return ruling,
             }
         }
-        Err(PetitionError::NoLeader)
+        Ruling::NotLeader
     }
 }

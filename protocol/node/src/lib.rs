@@ -84,7 +84,7 @@ impl Node {
         Cleaner::start(&view, &store, &repair, &log, &managers, config.scrub_period);
         let cache = Cache::start(&view, &store, config.cache_bytes);
         let client = Client::start(&view, &log, &cache, kernel);
-        let operator = Operator::start(&view, &client, &cache, &log, &managers);
+        let operator = Operator::start(&view, &client, &cache, &log, &managers, &store);
         Ok(Node(Rc::new(Parts { membership, view, log, cache, client, operator })))
     }
 

@@ -30,6 +30,7 @@ use larkfs_log::Log;
 use larkfs_manager::Managers;
 use larkfs_map::{Petition, PetitionError, View};
 use larkfs_meta::Refusal;
+use larkfs_store::Store;
 
 pub use accept::Acceptance;
 pub use activity::{Activity, BusyNode};
@@ -60,16 +61,25 @@ pub struct Operator {
     cache: Cache,
     log: Log,
     managers: Managers,
+    store: Store,
 }
 
 impl Operator {
-    pub fn start(view: &View, client: &Client, cache: &Cache, log: &Log, managers: &Managers) -> Operator {
+    pub fn start(
+        view: &View,
+        client: &Client,
+        cache: &Cache,
+        log: &Log,
+        managers: &Managers,
+        store: &Store,
+    ) -> Operator {
         let operator = Operator {
             view: view.clone(),
             client: client.clone(),
             cache: cache.clone(),
             log: log.clone(),
             managers: managers.clone(),
+            store: store.clone(),
         };
         operator.serve_inspections();
         operator.serve_acceptance();

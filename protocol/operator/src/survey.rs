@@ -34,12 +34,30 @@ pub struct NodeSummary {
     pub state: NodeState,
     /// Nobody waits for it: an operator has said so, or its machine is up with another disk.
     pub forgotten: bool,
+    /// An operator wants its duties moved to others. `state` shows that only while it is well.
+    pub draining: bool,
     pub in_council: bool,
     pub shard_replicas: u32,
     /// Places in stripe groups, those that it is handing over included.
     pub slots: u32,
     /// `None` unless it answered.
     pub vitals: Option<Vitals>,
+}
+
+impl NodeSummary {
+    /// What the map has given it.
+    pub fn duties(&self) -> u64 {
+        u64::from(self.slots + self.shard_replicas + u32::from(self.in_council))
+    }
+
+    /// Whether its drain is over, so that its disk may be wiped.
+    ///
+    /// The map names an heir before that has anything. But a node lets go of a fragment only when the new owner has it,
+    /// and of a replica only when its group has dismissed it. So it takes the node's own word that it has none.
+    pub fn is_drained(&self) -> bool {
+        let is_empty = |vitals: &Vitals| vitals.fragments_held == 0 && vitals.replicas_held == 0;
+        self.draining && self.duties() == 0 && self.vitals.as_ref().is_some_and(is_empty)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +84,9 @@ pub struct Vitals {
     pub used_bytes: u64,
     pub cache_bytes: u64,
     pub shards_managed: u32,
+    /// What is on its disk, whatever the map says.
+    pub fragments_held: u64,
+    pub replicas_held: u64,
     pub fragments_missing: u64,
     pub fragments_restored: u64,
     pub cleaned_bytes: u64,
@@ -135,6 +156,7 @@ impl Operator {
                 zone: member.zone.clone(),
                 state,
                 forgotten: member.is_forgotten,
+                draining: member.standing == Standing::Draining,
                 in_council: map.council.seats.iter().any(|seat| seat.node == id),
                 shard_replicas: replicas.get(&id).copied().unwrap_or(0),
                 slots: slots.get(&id).copied().unwrap_or(0),
@@ -166,6 +188,8 @@ impl Operator {
             used_bytes: report.space.used_bytes,
             cache_bytes: meter("cache_used_bytes"),
             shards_managed: report.shards_managed,
+            fragments_held: self.store.fragment_count() as u64,
+            replicas_held: self.managers.replicas_held() as u64,
             // Others rebuild what a quarantined node lacks.
             fragments_missing: if self.view.map().is_up(self.view.me()) {
                 report.fragments_missing

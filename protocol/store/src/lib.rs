@@ -205,6 +205,10 @@ impl Store {
         self.0.index.borrow().list(group, after, limit)
     }
 
+    pub fn fragment_count(&self) -> usize {
+        self.0.index.borrow().fragment_count()
+    }
+
     /// The groups of which it has any fragment.
     pub fn groups(&self) -> Vec<GroupId> {
         self.0.index.borrow().groups()

@@ -5,13 +5,14 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use larkfs_map::Petition;
 use larkfs_node::{Status, Verdict};
-use larkfs_operator::{NodeState, NodeSummary, Survey};
+use larkfs_operator::{NodeSummary, Survey};
 
 use super::{Via, progress_bar, table, word};
 use crate::control::Request;
 use crate::units::size;
 
 const DRAIN_POLL: Duration = Duration::from_secs(1);
+const POLLS_PER_NOTE: u64 = 30;
 
 pub fn list(via: &Via) -> Result<()> {
     let row = |node: &NodeSummary| {
@@ -42,23 +43,26 @@ pub fn drain(via: &Via, wanted: &str, cancel: bool) -> Result<()> {
         let node = find(via, &node.id.to_string())?;
         return via.print(&node, |node| format!("{} takes its share of duties again", node.name));
     }
-    let duties =
-        |node: &NodeSummary| u64::from(node.slots + node.shard_replicas + u32::from(node.in_council));
-    let total = duties(&node);
+    let total = node.duties();
     let bar = progress_bar(total, "{pos} of {len} duties moved");
-    let mut is_held_up = false;
-    loop {
+    for poll in 1.. {
         std::thread::sleep(DRAIN_POLL);
         let status: Status = via.ask(Request::Status)?;
         node = find(via, &node.id.to_string())?;
-        ensure!(node.state != NodeState::Up, "the drain of {} was cancelled", node.name);
-        bar.set_position(total.saturating_sub(duties(&node)));
-        // The map names a shard's new replica before that has caught up, and says "settling" until it has.
-        if duties(&node) == 0 && status.health != Verdict::Settling {
-            break;
+        bar.set_position(total.saturating_sub(node.duties()));
+        // An isolated node's map may be older than the drain, or than its end.
+        if status.health != Verdict::Isolated {
+            ensure!(
+                node.draining,
+                "the drain of {} was cancelled, or the node was down for too long: its disk may still be needed",
+                node.name
+            );
+            if node.is_drained() {
+                break;
+            }
         }
-        if !std::mem::replace(&mut is_held_up, status.health > Verdict::Settling) && is_held_up {
-            bar.suspend(|| eprintln!("the drain may have to wait: {}", status.concerns.join("; ")));
+        if poll % POLLS_PER_NOTE == 0 {
+            bar.suspend(|| eprintln!("{}", describe_wait(&node, &status)));
         }
     }
     bar.finish_and_clear();
@@ -68,6 +72,14 @@ pub fn drain(via: &Via, wanted: &str, cancel: bool) -> Result<()> {
             node.name, node.id
         )
     })
+}
+
+fn describe_wait(node: &NodeSummary, status: &Status) -> String {
+    let held = node.vitals.as_ref().map_or("does not answer".into(), |it| {
+        format!("still has {} fragments and {} metadata replicas", it.fragments_held, it.replicas_held)
+    });
+    let concerns = status.concerns.iter().map(|concern| format!("; {concern}"));
+    format!("{} {held}{}", node.name, concerns.collect::<String>())
 }
 
 pub fn forget(via: &Via, wanted: &str) -> Result<()> {

@@ -5,6 +5,7 @@
 
 mod admission;
 mod endings;
+mod forgetting;
 mod losses;
 mod petitions;
 mod planning;
@@ -22,6 +23,7 @@ use larkfs_map::{Edit, Reign, Ruling};
 use larkfs_replica::{Leader, RaftGroup};
 use rand::Rng;
 
+use self::forgetting::Inquiry;
 pub use self::losses::reported_verification;
 use self::planning::Plans;
 pub use self::quarantine::History;
@@ -46,6 +48,7 @@ pub struct Chair {
     /// When each node last asked for its lease to be confirmed. What was said against the node before then is void.
     confirmed_at: RefCell<BTreeMap<NodeId, Instant>>,
     plans: RefCell<Plans>,
+    inquiry: RefCell<Inquiry>,
     health: RefCell<Option<(Instant, u64, Health)>>,
 }
 
@@ -99,6 +102,7 @@ impl Chair {
             news: Signal::default(),
             contested: RefCell::default(),
             confirmed_at: RefCell::default(),
+            inquiry: RefCell::default(),
             health: RefCell::default(),
         });
         local.chair.replace(Rc::downgrade(&chair));

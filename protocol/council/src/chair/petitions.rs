@@ -3,13 +3,14 @@
 use std::rc::Rc;
 
 use larkfs_base::{GroupId, NodeId};
-use larkfs_map::{Edit, LeaseState, Petition, Readability, Ruling, Standing};
+use larkfs_map::{Edit, LeaseState, Petition, Ruling, Standing};
 
 use super::Chair;
-use super::losses::{may_have_lost_data, stop_waiting_for, suspect_groups, write_off};
+use super::forgetting::Inquiry;
+use super::losses::{may_have_lost_data, suspect_groups, write_off};
 use crate::lease::TERM;
 use crate::ledger::Draft;
-use crate::placement::{NODES_MIN, groups, shards};
+use crate::placement::NODES_MIN;
 
 impl Chair {
     pub(super) async fn rule_on(self: Rc<Self>, petitioner: NodeId, petition: Petition) -> Option<Ruling> {
@@ -34,17 +35,17 @@ impl Chair {
             _ => {}
         }
         let edits_shards = matches!(petition, Petition::WriteOff(_));
-        let outcome = decide(&mut self.draft.borrow_mut(), petition);
-        if edits_shards && outcome.is_ok() {
+        let ruling = decide(&mut self.draft.borrow_mut(), &mut self.inquiry.borrow_mut(), petition);
+        if edits_shards && ruling == Ruling::Granted {
             self.plans.borrow_mut().shards_edited = self.draft.borrow().next_version();
         }
         self.commit().await?;
-        Some(outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted))
+        Some(ruling)
     }
 }
 
-fn decide(draft: &mut Draft, petition: Petition) -> Result<(), String> {
-    match petition {
+fn decide(draft: &mut Draft, inquiry: &mut Inquiry, petition: Petition) -> Ruling {
+    let outcome = match petition {
         Petition::EndLease(lease) | Petition::EndLeaseIfStillSick(lease) => {
             if draft.map().is_live(lease) {
                 tracing::warn!(%lease, "ending the lease of a node that does not answer its managers");
@@ -57,9 +58,10 @@ fn decide(draft: &mut Draft, petition: Petition) -> Result<(), String> {
         }
         Petition::SlotFilled { group, version, slot } => fill(draft, group, version, slot),
         Petition::Drain { node, draining } => drain(draft, node, draining),
-        Petition::Forget(node) => forget(draft, node),
+        Petition::Forget(node) => return inquiry.forget(draft, node),
         Petition::WriteOff(nodes) => write_off(draft, nodes),
-    }
+    };
+    outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted)
 }
 
 fn fill(draft: &mut Draft, id: GroupId, version: u64, slot: usize) -> Result<(), String> {
@@ -98,22 +100,5 @@ fn drain(draft: &mut Draft, node: NodeId, draining: bool) -> Result<(), String> 
     tracing::info!(%node, name = member.name, draining, "an operator has changed whether a node is drained");
     let standing = if draining { Standing::Draining } else { Standing::Serving };
     draft.edit_member(node, |member| member.standing = standing);
-    Ok(())
-}
-
-fn forget(draft: &mut Draft, node: NodeId) -> Result<(), String> {
-    let map = draft.map();
-    let Some(member) = map.members.get(&node) else { return Ok(()) };
-    if member.lease_state != LeaseState::Ended {
-        return Err(format!("{node} is up: drain it and stop it first"));
-    }
-    let needs_it = map.readability > Readability::Unverified && member.standing != Standing::Draining
-        || map.groups.iter().any(|group| groups::involves(group, node) && !groups::is_readable(map, group))
-        || map.shards.iter().any(|shard| shards::involves(shard, node) && !map.has_quorum(shard));
-    if needs_it {
-        return Err(format!("some data can be rebuilt only if {node} or another node that is down returns"));
-    }
-    tracing::info!(%node, name = member.name, "an operator has given up on a node");
-    stop_waiting_for(draft, node);
     Ok(())
 }

@@ -10,6 +10,7 @@ mod losses;
 mod lost_data;
 mod old_disks;
 mod requests;
+mod retiring;
 mod room;
 mod scale;
 mod sickness;

@@ -1,0 +1,114 @@
+//! A disk is given up only when what it really holds is safe elsewhere.
+
+use larkfs_base::{KIB, MIB, NodeId};
+use larkfs_map::{Petition, PetitionError};
+use larkfs_operator::NodeSummary;
+
+use crate::studio::{LOST_AFTER, Studio, seconds};
+
+const FILES: usize = 12;
+
+fn petition(studio: &Studio, asker: usize, petition: Petition) -> Result<(), PetitionError> {
+    let view = studio.node(asker).view().clone();
+    studio.finish(studio.computers[asker].spawn(async move { view.petition(&petition).await }))
+}
+
+fn summary(studio: &Studio, asker: usize, node: NodeId) -> NodeSummary {
+    let operator = studio.node(asker).operator().clone();
+    let survey = studio.finish(studio.computers[asker].spawn(async move { operator.survey(false).await }));
+    survey.nodes.into_iter().find(|it| it.id == node).unwrap()
+}
+
+fn await_summary(studio: &Studio, asker: usize, node: NodeId, holds: impl Fn(&NodeSummary) -> bool) {
+    let took = studio.stopwatch();
+    while !holds(&summary(studio, asker, node)) {
+        assert!(took() < seconds(300.0), "{:#?}\n{:#?}", summary(studio, asker, node), studio.status(asker));
+        studio.run_for(seconds(0.1));
+    }
+}
+
+fn save_files(studio: &Studio, writer: usize) {
+    (0..FILES).for_each(|number| studio.save(writer, &format!("scene {number}"), MIB + number * KIB));
+    studio.run_for(seconds(3.0));
+}
+
+fn assert_files(studio: &Studio, reader: usize) {
+    (0..FILES).for_each(|number| studio.assert_holds(reader, &format!("scene {number}"), MIB + number * KIB));
+}
+
+fn empty_the_store(studio: &Studio, index: usize) {
+    studio.stop(index);
+    let file = studio.computers[index].disk().mount().open("fragments").unwrap();
+    file.set_size(0).and_then(|()| file.sync()).unwrap();
+    studio.restart(index);
+}
+
+/// Node 7 has been replaced while two stores were emptied, and is back with the last copies. It is slow to hand them in.
+fn studio_with_last_copies(seed: u64) -> (Studio, NodeId) {
+    let studio = Studio::up(seed, 8);
+    save_files(&studio, 0);
+    let node = studio.id(7);
+    studio.stop(7);
+    [5, 6].into_iter().for_each(|index| empty_the_store(&studio, index));
+    studio.run_for(LOST_AFTER);
+    await_summary(&studio, 0, node, |it| it.duties() == 0);
+    studio.computers[7].set_link_rate(Some(500_000));
+    studio.restart(7);
+    studio.node(7);
+    while petition(&studio, 0, Petition::Drain { node, draining: true }).is_err() {
+        studio.run_for(seconds(0.05));
+    }
+    await_summary(&studio, 0, node, |it| it.draining && it.duties() == 0);
+    (studio, node)
+}
+
+#[test]
+fn a_drain_ends_only_once_the_last_copies_have_been_handed_in() {
+    let (studio, node) = studio_with_last_copies(1);
+    await_summary(&studio, 0, node, NodeSummary::is_drained);
+    studio.stop(7);
+    assert_files(&studio, 1);
+    petition(&studio, 0, Petition::Forget(node)).unwrap();
+}
+
+#[test]
+fn a_node_with_last_copies_and_no_duties_is_not_forgotten() {
+    let (studio, node) = studio_with_last_copies(2);
+    studio.stop(7);
+    assert!(matches!(petition(&studio, 0, Petition::Forget(node)), Err(PetitionError::Denied(_))));
+    studio.computers[7].set_link_rate(None);
+    studio.restart(7);
+    studio.wait_until_ok(0, seconds(120.0));
+    assert_files(&studio, 1);
+}
+
+/// By the map only one slot of each group is missing.
+#[test]
+fn a_dead_node_is_not_forgotten_while_two_others_are_still_being_rebuilt_from_it() {
+    let studio = Studio::up(3, 8);
+    save_files(&studio, 0);
+    let node = studio.id(7);
+    for index in [5, 6] {
+        studio.computers[index].set_link_rate(Some(500_000));
+        empty_the_store(&studio, index);
+    }
+    studio.run_for(seconds(10.0));
+    studio.stop(7);
+    assert!(matches!(petition(&studio, 0, Petition::Forget(node)), Err(PetitionError::Denied(_))));
+}
+
+#[test]
+fn a_node_is_not_drained_while_it_votes() {
+    let studio = Studio::up(4, 9);
+    let node = studio.id(8);
+    // Heirs cannot take their shards in a hurry.
+    (0..8).for_each(|index| studio.computers[index].set_disk_latency(seconds(0.2)));
+    petition(&studio, 0, Petition::Drain { node, draining: true }).unwrap();
+    await_summary(&studio, 0, node, NodeSummary::is_drained);
+    assert_eq!(studio.node(8).view().report().shards_managed, 0);
+    (0..8).for_each(|index| studio.computers[index].set_disk_latency(seconds(0.001)));
+    [8, 7, 6].into_iter().for_each(|index| studio.lose_power(index));
+    studio.run_for(seconds(4.0));
+    let managed: u32 = studio.running().map(|it| it.view().report().shards_managed).sum();
+    assert_eq!(managed as usize, studio.map(0).shards.len());
+}
