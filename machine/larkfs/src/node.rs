@@ -6,6 +6,7 @@
 mod answers;
 mod disk_watch;
 mod fstab;
+mod home;
 mod inbox;
 mod readiness;
 mod site;
@@ -23,6 +24,7 @@ use larkfs_node::{Config, Node};
 use larkfs_runtime::{Baton, memory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub use self::home::OtherMachine;
 use self::inbox::{Inbox, News, Post};
 use self::readiness::Readiness;
 use self::site::Site;
@@ -77,6 +79,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
             News::Reload => reload_keys(&options, &network),
             News::Started(Err(error)) => return Err(error),
             News::Started(Ok(())) => {
+                if let Err(error) = home::note(&disk) {
+                    tracing::warn!(%error, "cannot note this machine's id in the data directory");
+                }
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
                 match Mount::start(baton.clone(), |parts| &parts.bridge, &options.mount, &source, unmounted) {

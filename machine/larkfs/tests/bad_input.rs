@@ -174,6 +174,61 @@ fn a_data_directory_of_the_former_format() {
     assert_eq!(fs::read_dir(&attempt.data).unwrap().count(), disks[0].len());
 }
 
+/// A command that runs the node in a mount namespace of its own, once `script` has run there.
+fn after_mounts(script: &str, attempt: &Attempt) -> Command {
+    let mut command = Command::new("timeout");
+    command.args([
+        "60",
+        "unshare",
+        "--mount",
+        "sh",
+        "-c",
+        &format!(r#"{script} && exec "$@""#),
+        "sh",
+        LARKFS,
+    ]);
+    attempt.add_arguments(&mut command).current_dir(&attempt.dir);
+    command
+}
+
+#[test]
+fn a_directory_with_files_below_a_disk_that_is_not_mounted() {
+    if !larkfs_cluster::has_root() {
+        return;
+    }
+    let cluster = TestCluster::up(1, &[]);
+    let node = cluster.nodes()[0];
+    node.stop().unwrap();
+    let attempt = Attempt { data: node.data_dir(), ..Attempt::new() };
+    let fstab = format!("/dev/sdz1 {} ext4 nofail 0 2\n", attempt.data.display());
+    fs::write(attempt.dir.path().join("fstab"), fstab).unwrap();
+    let script = "mount -t tmpfs none /etc && cp fstab /etc";
+    assert_fails_saying(&mut after_mounts(script, &attempt), "that is not mounted");
+}
+
+#[test]
+fn a_clone_on_another_machine_is_refused_while_the_real_node_is_off() {
+    if !larkfs_cluster::has_root() {
+        return;
+    }
+    let cluster = TestCluster::up(3, &[]);
+    let (real, attempt) = (cluster.nodes()[1], Attempt::joining(&cluster));
+    real.stop().unwrap();
+    let mut copied = files(&real.data_dir());
+    // Whichever id this host has, the note is made to name the one that the clone's machine will have instead.
+    let noted = copied.insert("machine".into(), "/etc/machine-id 1111\n".into());
+    assert!(noted.is_some() || !fs::read("/etc/machine-id").is_ok_and(|id| id.len() > 1));
+    fs::create_dir(&attempt.data).unwrap();
+    copied.iter().for_each(|(name, contents)| fs::write(attempt.data.join(name), contents).unwrap());
+
+    let script = "mount -t tmpfs none /etc && mount -t tmpfs none /sys/class && echo 2222 > /etc/machine-id";
+    let output = after_mounts(script, &attempt).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("last used on another machine"));
+    assert_eq!(output.status.code(), Some(78));
+    assert!(files(&attempt.data) == copied, "the data directory was changed");
+    real.restart().unwrap();
+}
+
 #[test]
 fn garbage_on_the_port_is_logged_once_and_harms_nothing() {
     let cluster = TestCluster::up(3, &[]);

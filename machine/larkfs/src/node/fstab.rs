@@ -1,7 +1,7 @@
-//! Refusing to start as a new node when the data directory is empty only because its disk is not mounted.
+//! Refusing to start while the data directory's disk is not mounted.
 //!
 //! The node would store the cluster's data in the bare mount point, and the real disk would hide that data as soon as
-//! it was mounted.
+//! it was mounted. Files that are there already prove nothing: they may be from before the machine had that disk.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,15 +9,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 
 pub fn ensure_disk_is_mounted(data: &Path) -> Result<()> {
-    let is_empty = fs::read_dir(data).map_or(true, |mut names| names.next().is_none());
-    if is_empty
-        && let (Ok(fstab), Ok(mounts)) =
-            (fs::read_to_string("/etc/fstab"), fs::read_to_string("/proc/self/mounts"))
+    let read = |table| fs::read(table).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    if let (Ok(fstab), Ok(mounts)) = (read("/etc/fstab"), read("/proc/self/mounts"))
         && let Some(missing) = missing_mount(data, &fstab, &mounts)
     {
         bail!(
-            "the data directory {} is empty, and /etc/fstab lists a disk for {} that is not mounted: mount the \
-             disk, or take it out of /etc/fstab if it is gone for good",
+            "the data directory is {}, and /etc/fstab lists a disk for {} that is not mounted: mount the disk, or \
+             take it out of /etc/fstab if it is gone for good",
             data.display(),
             missing.display()
         );

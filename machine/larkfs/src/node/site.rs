@@ -10,7 +10,7 @@ use larkfs_net::{Keys, Network, Threads};
 use larkfs_node::Config;
 use larkfs_runtime::DataDirectory;
 
-use super::fstab;
+use super::{fstab, home};
 use crate::control::Listener;
 use crate::options::NodeOptions;
 use crate::{address, key_file};
@@ -36,6 +36,7 @@ impl Site {
             .with_context(|| format!("cannot use the data directory {shown}"))?;
 
         larkfs_node::check_format(&disk)?;
+        home::check(&disk)?;
         let is_member = disk.list().is_ok_and(|files| !files.is_empty());
         let seeds = address::seeds(&options.join, options.listen, is_member)?;
         let address = address::advertised(options.listen, &seeds)?;

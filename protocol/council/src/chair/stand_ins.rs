@@ -24,11 +24,14 @@ pub struct StandIns {
 impl StandIns {
     pub fn review(&mut self, draft: &Draft) {
         let map = draft.map();
-        // A node with a lower number than the one that it displaces is the real disk, which has come back.
+        // A node that has been a member for longer than the one that it displaces is the real disk, which has come back.
+        // A low number does not show that: the directory that a disk hides may be a node that left the map long ago.
+        let seniority = |node: NodeId| (draft.dossier(node).member_since, node);
         let stand_in_for = |(&old, member): (&NodeId, &Member)| {
-            let is_later_disk =
-                |(_, new): &(_, &Member)| !new.is_forgotten && new.machine() == member.machine();
-            Some((old, *map.members.range(old..).skip(1).find(is_later_disk)?.0))
+            let is_later_disk = |&(&node, new): &(&NodeId, &Member)| {
+                !new.is_forgotten && new.machine() == member.machine() && seniority(node) > seniority(old)
+            };
+            Some((old, *map.members.iter().find(is_later_disk)?.0))
         };
         let is_missing = |&(&node, member): &(&NodeId, &Member)| {
             member.lease_state == LeaseState::Ended && !draft.dossier(node).is_written_off
