@@ -47,6 +47,9 @@ pub struct Sim {
     /// Add a user who overwrites files of very many pieces, and lists files with very many attributes
     #[arg(long, conflicts_with = "fuzz")]
     heavy: bool,
+    /// Drain a node amid the faults, and wipe its disk as soon as the drain is over
+    #[arg(long, conflicts_with_all = ["fuzz", "lone_fault"])]
+    retire: bool,
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
@@ -67,6 +70,7 @@ impl Sim {
         let scenarios = seeds.take(self.runs).map(|seed| {
             let drawn =
                 Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
+            let drawn = if self.retire { drawn.with_retirement() } else { drawn };
             let late = self.stragglers.map(Duration::from_millis);
             let drawn = late.into_iter().fold(drawn, Scenario::with_stragglers);
             let struck = match self.lone_fault {

@@ -10,6 +10,7 @@ mod heavy;
 mod kernel;
 mod mount;
 mod nemesis;
+mod retirement;
 mod run;
 mod scenario;
 mod sickness;

@@ -8,6 +8,7 @@ use larkfs_map::Petition;
 use larkfs_world::{Computer, DiskFaults, DiskImage};
 
 use crate::Harm;
+use crate::retirement::Retirement;
 use crate::studio::{State, Studio};
 
 /// On both sides of a lease's term, and of the time that it takes to end one.
@@ -31,7 +32,8 @@ pub(crate) struct Nemesis {
     pub victim: Option<usize>,
     /// Copies of the disks from a while ago.
     backups: Vec<DiskImage>,
-    drained: Option<NodeId>,
+    pub drained: Option<NodeId>,
+    pub retirement: Option<Retirement>,
     /// Whether a disk may hold damage that its node has not met yet.
     pub has_damaged: bool,
 }
@@ -140,6 +142,13 @@ impl Nemesis {
         }
     }
 
+    pub fn wipe(&mut self, studio: &mut Studio, index: usize) {
+        studio.stations[index].computer.disk().wipe();
+        // The old identity must not come back beside the new.
+        self.backups.clear();
+        studio.first_backups.clear();
+    }
+
     pub fn later(&mut self, studio: &Studio, span: Duration, undo: impl FnOnce(&mut Studio) + 'static) {
         self.undos.push((studio.world.now() + span, Box::new(undo)));
     }
@@ -209,10 +218,7 @@ impl Nemesis {
             }
             Harm::EmptyDisk => {
                 studio.take_down(index, span);
-                disk.wipe();
-                // The old identity must not come back beside the new.
-                self.backups.clear();
-                studio.first_backups.clear();
+                self.wipe(studio, index);
             }
             _ if index < studio.first_backups.len() => {
                 studio.take_down(index, span);

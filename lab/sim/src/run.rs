@@ -117,6 +117,7 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     wait_for_rest(studio, "healing")?;
     let is_one_gone = studio.up().len() < studio.stations.len();
     let released = studio.world.now() + if is_one_gone { OPEN_FILES_KEPT } else { Duration::ZERO };
+    nemesis.finish_retirement(studio)?;
     nemesis.end_drain(studio);
     audit(studio, true)?;
     heavy.map_or(Ok(()), |heavy| heavy.finish(studio))?;
@@ -307,8 +308,12 @@ pub(crate) fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
     let mut next = start + studio.scenario.calm + Duration::from_millis(studio.random.u64(500..2000));
     nemesis.back_up(studio);
     studio.invite_latecomers(studio.scenario.duration);
+    if studio.scenario.retires {
+        nemesis.begin_retirement(studio);
+    }
     while studio.world.now() < start + studio.scenario.duration {
         studio.tick();
+        nemesis.pursue_retirement(studio);
         nemesis.undo_due(studio);
         if studio.world.now() >= next {
             if studio.scenario.drains {

@@ -111,6 +111,8 @@ pub struct Scenario {
     pub latecomers: usize,
     /// Whether an operator drains nodes amid the faults, and then thinks better of it.
     pub drains: bool,
+    /// Set to drain a node to the end amid the faults, and wipe its disk.
+    pub retires: bool,
     /// Whether each fault waits for a change to be under way, instead of striking at any time.
     pub aimed: bool,
     /// Multiplies how long faults last, so that some outlast the cleaner's patience.
@@ -130,6 +132,10 @@ pub(crate) fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
 impl Scenario {
     pub fn with_harms(self, harms: &[Harm]) -> Scenario {
         Scenario { harms: harms.to_vec(), lone_fault: false, ..self }
+    }
+
+    pub fn with_retirement(self) -> Scenario {
+        Scenario { retires: true, drains: false, lone_fault: false, ..self }
     }
 
     /// Later than any timer expects.
@@ -246,6 +252,7 @@ impl Scenario {
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,
             drains: false,
+            retires: false,
             aimed: false,
             stretch: 1,
             zones: 0,
