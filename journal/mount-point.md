@@ -20,7 +20,7 @@ only the last two were built:
 
 The flag does not protect subdirectories, and a machine that has already had this accident has some. Marking a whole tree, or moving it
 aside, would do real harm after a slip such as `mount = /home`. Refusing to start would leave the directory writable and take a store away.
-So a directory with contents gets the tmpfs and a warning, and nothing in it changes. Between a boot and the service's start it is unprotected.
+So a directory with contents gets the tmpfs and a warning, and nothing in it changes. A unit of its own covers it early in each boot ([L21](bugs/L21-stand-ins-clones-and-mount-points.md)).
 
 `larkfs node` does not set the flag by itself. Somebody who tries it on a scratch directory does not expect `rm -rf` to fail afterwards.
 

@@ -63,7 +63,7 @@ pub enum Command {
     },
     /// Move a node's data and duties to the others, so that it can be switched off or retired.
     ///
-    /// The drain goes on if this command is interrupted. A drained node can still use its mount.
+    /// It ends when the node itself reports that it holds nothing. The drain goes on if this command is interrupted. A drained node can still use its mount.
     Drain {
         /// Its name, id or address.
         node: String,
