@@ -498,6 +498,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
   `neither_cached_readers_nor_writers_that_never_pause_starve_the_other`.
 - The planted bugs `old-pages-are-kept`, `old-reads-go-on` and `reads-are-not-drained`.
 
+- L15: `the_disks_of_this_disk_version_still_give_back_their_files` shares its unpacking of the disks with a new test. What it checks is unchanged.
+
 - S3: `a_disk_of_another_cluster_is_refused_and_still_good_in_its_own` required the bug, that a member exits when its seed is of another cluster. It is now
   `a_member_that_is_told_to_join_another_cluster_goes_back_to_its_own`. That still requires the same identity and no erased disk, and the refusal of a founder that has no peers.
 
