@@ -28,7 +28,7 @@ struct Credentials {
 /// capabilities.
 pub(crate) fn caller_of(request: InHeader) -> Caller {
     let seen = Credentials::of(request);
-    let is_hidden = seen.is_none();
+    let is_hidden = seen.is_none() && request.uid != 0;
     let Credentials { mut groups, capabilities, namespace } = seen.unwrap_or(Credentials {
         groups: Vec::new(),
         capabilities: if request.uid == 0 { CapabilitySet::all() } else { CapabilitySet::empty() },
@@ -38,13 +38,12 @@ pub(crate) fn caller_of(request: InHeader) -> Caller {
     groups.sort_unstable();
     let held = CAPABILITIES.into_iter().filter(|&(bit, _)| capabilities.contains(bit));
     let capabilities = held.map(|(_, capability)| capability).collect();
-    Caller { uid: request.uid, groups, is_hidden, capabilities, namespace, protects_links: false }
+    Caller { uid: request.uid, groups, is_hidden, capabilities, namespace, ..Caller::default() }
 }
 
-/// As [`caller_of`], for a link. Nearly every system protects links, so one that does not say is taken to.
-pub(crate) fn linker_of(request: InHeader) -> Caller {
-    let is_off = fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|it| it.starts_with(b"0"));
-    Caller { protects_links: !is_off, ..caller_of(request) }
+/// Nearly every system protects hard links, so one that does not say is taken to.
+pub(crate) fn protects_links() -> bool {
+    !fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|setting| setting.starts_with(b"0"))
 }
 
 /// Whether the caller has the capability over every file. Of the callers that the node cannot see, only root does.

@@ -184,6 +184,7 @@ pub(crate) mod tests {
             ctime: time,
             parent: Ino(0),
             version: 0,
+            rights_version: 0,
         }
     }
 

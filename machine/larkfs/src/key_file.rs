@@ -25,10 +25,14 @@ pub fn read(path: &Path) -> Result<Keys> {
     let advice =
         || format!("cannot use the key file {shown} (copy the cluster's, or make one with `larkfs keygen`)");
     let file = File::open(path).with_context(advice)?;
-    let mode = file.metadata().with_context(advice)?.mode();
+    let metadata = file.metadata().with_context(advice)?;
     let mut text = Vec::new();
     file.take(FILE_BYTES_MAX).read_to_end(&mut text).with_context(advice)?;
-    if mode & 0o077 != 0 {
+    if !larkfs_runtime::is_trusted(metadata.uid()) {
+        let (owner, me) = (metadata.uid(), rustix::process::geteuid().as_raw());
+        bail!("the key file {shown} belongs to user {owner}, who can read it: run `chown {me} {shown}`");
+    }
+    if metadata.mode() & 0o077 != 0 {
         bail!("the key file {shown} is open to other users: run `chmod 600 {shown}`");
     }
     String::from_utf8_lossy(&text).parse().with_context(advice)

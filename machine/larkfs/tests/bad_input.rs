@@ -97,6 +97,14 @@ fn a_key_file_that_is_exposed_damaged_or_missing() {
 }
 
 #[test]
+fn a_data_directory_that_other_users_can_write() {
+    let attempt = Attempt::new();
+    fs::create_dir(&attempt.data).unwrap();
+    fs::set_permissions(&attempt.data, Permissions::from_mode(0o777)).unwrap();
+    attempt.fails_harmlessly_saying("chmod 700");
+}
+
+#[test]
 fn a_port_that_is_busy_or_an_address_that_is_not_ours() {
     let mut attempt = Attempt::new();
     let _busy = TcpListener::bind(&attempt.listen).unwrap();

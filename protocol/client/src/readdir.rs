@@ -3,6 +3,11 @@
 //! An offset means "after this name", so a listing skips and repeats nothing while the directory
 //! changes. Each open directory keeps the names that it has given out end to end, and an offset is
 //! where one of them starts: a million entries cost about 20 MB.
+//!
+//! Any user can open any number of directories, so all handles share two budgets. Those that have been idle longest
+//! lose their page, which can be fetched again, and at last their names, after which they can only be rewound.
+
+mod allowance;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -11,12 +16,15 @@ use std::rc::Rc;
 use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_meta::{Attr, Entry, Kind, Name, Refusal};
 
+use self::allowance::Allowance;
 use crate::files::{Open, OpenFiles};
 use crate::metadata::Metadata;
 use crate::{DirEntry, Error, Handle, Result};
 
 /// Beyond this, the older half of the offsets can no longer be gone back to.
 const TRAIL_BYTES_MAX: usize = 64 * MIB;
+const ALL_TRAILS_BYTES_MAX: usize = 96 * MIB;
+const ALL_PAGES_BYTES_MAX: usize = 16 * MIB;
 const AFTER_DOT: u64 = 1;
 const AFTER_DOTS: u64 = 2;
 
@@ -27,10 +35,28 @@ struct OpenDir {
     trail: Vec<u8>,
     /// The offset of the first name in `trail`.
     trail_start: u64,
-    /// The entries that follow offset `page_after`. The kernel seldom takes all that it is given.
-    page: Vec<DirEntry>,
-    page_after: Option<u64>,
-    page_is_last: bool,
+    page: Option<Page>,
+}
+
+/// The entries that follow a name, or else the first. The kernel seldom takes all that it is given.
+struct Page {
+    after: Option<Name>,
+    entries: Vec<(Name, Entry)>,
+    is_last: bool,
+}
+
+impl Page {
+    fn following(&self, name: Option<&Name>) -> Option<&[(Name, Entry)]> {
+        let first = match self.after.as_ref() == name {
+            true => 0,
+            false => self.entries.iter().position(|(listed, _)| Some(listed) == name)? + 1,
+        };
+        (first < self.entries.len() || self.is_last).then(|| &self.entries[first..])
+    }
+
+    fn bytes(&self) -> usize {
+        self.entries.iter().map(|listed| size_of_val(listed) + listed.0.as_bytes().len()).sum()
+    }
 }
 
 impl OpenDir {
@@ -56,23 +82,19 @@ impl OpenDir {
         offset
     }
 
-    fn set_page(&mut self, after: u64, entries: Vec<(Name, Entry)>, last: bool) {
+    /// Gives out up to `limit` of the entries that follow `name`, whose offset is `after`, if the page has any.
+    fn give(&mut self, name: Option<&Name>, after: u64, limit: usize) -> Option<Vec<DirEntry>> {
+        let given: Vec<_> = self.page.as_ref()?.following(name)?.iter().take(limit).cloned().collect();
         let mut next = after;
-        let numbered = entries.into_iter().map(|(name, entry)| {
+        let numbered = given.into_iter().map(|(name, entry)| {
             next = self.offset_of(name.as_bytes(), next);
             DirEntry { name: Bytes::copy_from_slice(name.as_bytes()), entry, next }
         });
-        self.page = numbered.collect();
-        (self.page_after, self.page_is_last) = (Some(after), last);
+        Some(numbered.collect())
     }
 
-    fn following(&self, offset: u64, limit: usize) -> Option<Vec<DirEntry>> {
-        let first = match self.page_after? == offset {
-            true => 0,
-            false => self.page.iter().position(|entry| entry.next == offset)? + 1,
-        };
-        (first < self.page.len() || self.page_is_last)
-            .then(|| self.page[first..].iter().take(limit).cloned().collect())
+    fn forget_trail(&mut self) {
+        self.trail_start += std::mem::take(&mut self.trail).len() as u64;
     }
 }
 
@@ -81,11 +103,19 @@ pub(crate) struct Listings {
     files: OpenFiles,
     metadata: Metadata,
     dirs: RefCell<BTreeMap<Handle, Rc<RefCell<OpenDir>>>>,
+    pages: RefCell<Allowance>,
+    trails: RefCell<Allowance>,
 }
 
 impl Listings {
     pub fn new(files: &OpenFiles, metadata: &Metadata) -> Listings {
-        Listings { files: files.clone(), metadata: metadata.clone(), dirs: RefCell::default() }
+        Listings {
+            files: files.clone(),
+            metadata: metadata.clone(),
+            dirs: RefCell::default(),
+            pages: Allowance::new(ALL_PAGES_BYTES_MAX).into(),
+            trails: Allowance::new(ALL_TRAILS_BYTES_MAX).into(),
+        }
     }
 
     pub async fn opendir(&self, dir: Ino) -> Result<Handle> {
@@ -94,9 +124,7 @@ impl Listings {
             dir: self.files.count_open(dir),
             trail: Vec::new(),
             trail_start: AFTER_DOTS + 1,
-            page: Vec::new(),
-            page_after: None,
-            page_is_last: false,
+            page: None,
         };
         self.dirs.borrow_mut().insert(handle, Rc::new(RefCell::new(open)));
         Ok(handle)
@@ -106,20 +134,21 @@ impl Listings {
         let open = self.dirs.borrow().get(&handle).cloned().ok_or(Error::BadHandle)?;
         let dir = open.borrow().dir.file.ino;
         if offset == 0 {
-            open.borrow_mut().page_after = None;
+            open.borrow_mut().page = None;
         }
         let after = offset.max(AFTER_DOTS);
+        let name = match after {
+            AFTER_DOTS => None,
+            _ => Some(Name::new(open.borrow().name_at(after).ok_or(Refusal::Invalid)?)?),
+        };
         let mut entries = loop {
-            if let Some(entries) = open.borrow().following(after, limit) {
+            if let Some(entries) = open.borrow_mut().give(name.as_ref(), after, limit) {
                 break entries;
             }
-            let name = match after {
-                AFTER_DOTS => None,
-                _ => Some(Name::new(open.borrow().name_at(after).ok_or(Refusal::Invalid)?)?),
-            };
-            let (entries, last) = self.metadata.page(dir, name.as_ref()).await?;
-            open.borrow_mut().set_page(after, entries, last);
+            let (entries, is_last) = self.metadata.page(dir, name.as_ref()).await?;
+            open.borrow_mut().page = Some(Page { after: name.clone(), entries, is_last });
         };
+        self.make_room_for(handle);
         if offset < AFTER_DOTS {
             let Attr { parent, nlink, .. } = self.metadata.inode(dir, None).await?.attr;
             // `rmdir` removes `.` and `..` too.
@@ -127,7 +156,10 @@ impl Listings {
                 return Ok(Vec::new());
             }
             if parent != dir {
-                self.metadata.list_ahead(parent, open.borrow().page.iter().map(|named| named.entry));
+                self.metadata.list_ahead(
+                    parent,
+                    open.borrow().page.iter().flat_map(|page| &page.entries).map(|&(_, entry)| entry),
+                );
             }
             let dots =
                 [(".", dir, AFTER_DOT), ("..", parent, AFTER_DOTS)].map(|(name, ino, next)| DirEntry {
@@ -141,7 +173,20 @@ impl Listings {
         Ok(entries)
     }
 
+    fn make_room_for(&self, handle: Handle) {
+        let dirs = self.dirs.borrow();
+        let Some(open) = dirs.get(&handle).map(|open| open.borrow()) else { return };
+        for idle in self.pages.borrow_mut().set(handle, open.page.as_ref().map_or(0, Page::bytes)) {
+            dirs[&idle].borrow_mut().page = None;
+        }
+        for idle in self.trails.borrow_mut().set(handle, open.trail.len()) {
+            dirs[&idle].borrow_mut().forget_trail();
+        }
+    }
+
     pub fn releasedir(&self, handle: Handle) {
+        self.pages.borrow_mut().remove(handle);
+        self.trails.borrow_mut().remove(handle);
         self.dirs.borrow_mut().remove(&handle);
     }
 }

@@ -5,9 +5,10 @@
 
 use std::ops::Range;
 
+use larkfs_base::Ino;
 use serde::{Deserialize, Serialize};
 
-use crate::Attr;
+use crate::{Attr, Refusal};
 
 /// The identity by which Linux judges a program's calls.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -17,6 +18,9 @@ pub struct Caller {
     pub groups: Vec<u32>,
     /// Its node could not look at it. It may then belong to further groups, and have capabilities over its own files.
     pub is_hidden: bool,
+    /// For a hidden caller, the inodes by which its kernel has allowed the call, each with the earliest
+    /// [`Attr::rights_version`] that it can have gone by. The kernel knows the groups, so its word holds for that version.
+    pub judged_by: Vec<(Ino, u64)>,
     pub capabilities: Vec<Capability>,
     /// Anybody can have every capability, by making a user namespace. They then count only over the ids that it maps.
     pub namespace: Option<MappedIds>,
@@ -46,8 +50,13 @@ impl Caller {
         self.groups.binary_search(&group).is_ok()
     }
 
-    pub fn may_be_in(&self, group: u32) -> bool {
-        self.is_hidden || self.is_in(group)
+    /// Takes a right over the inode as granted if it is `certain`, or if it is `possible` with further groups and the
+    /// kernel has vouched for it. [`Refusal::Stale`] has the kernel judge the call afresh.
+    pub fn is_granted(&self, attr: &Attr, certain: bool, possible: bool) -> Result<bool, Refusal> {
+        if certain || !(self.is_hidden && possible) {
+            return Ok(certain);
+        }
+        if self.judged_by.contains(&(attr.ino, attr.rights_version)) { Ok(true) } else { Err(Refusal::Stale) }
     }
 
     /// Whether the capability counts over an inode of this user and group.
@@ -63,9 +72,13 @@ impl Caller {
                 && self.namespace.as_ref().is_none_or(|ids| maps(&ids.users, attr.uid))
     }
 
-    /// Whether a setgid bit that it sets on an inode of this user and group stays set.
-    pub fn may_set_group_id(&self, uid: u32, gid: u32) -> bool {
-        self.may_be_in(gid) || self.has_over(Capability::Fsetid, uid, gid)
+    /// Whether a setgid bit stays set if it comes from the caller, and goes with the group of `attr`.
+    pub fn may_set_group_id(&self, attr: &Attr) -> Result<bool, Refusal> {
+        self.is_granted(
+            attr,
+            self.is_in(attr.gid) || self.has_over(Capability::Fsetid, attr.uid, attr.gid),
+            true,
+        )
     }
 }
 

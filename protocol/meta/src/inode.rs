@@ -40,6 +40,8 @@ pub struct Attr {
     pub parent: Ino,
     /// Rises with every change that a user could see. The cleaner's moves leave it alone.
     pub version: u64,
+    /// Rises whenever the mode, the owner, the group or an ACL is set.
+    pub rights_version: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,21 +55,22 @@ impl Acl {
     }
 
     /// For a caller who does not own the inode. The permissions of several groups do not add up.
-    pub fn grants(&self, caller: &Caller, attr: &Attr, wanted: u16) -> bool {
-        let (mut is_in_any, mut by_group) = (false, false);
+    pub fn grants(&self, caller: &Caller, attr: &Attr, wanted: u16) -> Result<bool, Refusal> {
+        let (mut is_in_any, mut by_own_group, mut by_some_group) = (false, false, false);
         for &[tag, _, permissions, _, id @ ..] in &self.rules {
             let id = if tag == OWNING_GROUP { attr.gid } else { u32::from_le_bytes(id) };
             let is_enough = u16::from(permissions) & attr.mode >> 3 & wanted == wanted;
             match tag {
-                NAMED_USER if id == caller.uid => return is_enough,
+                NAMED_USER if id == caller.uid => return Ok(is_enough),
                 OWNING_GROUP | NAMED_GROUP => {
                     is_in_any |= caller.is_in(id);
-                    by_group |= is_enough && caller.may_be_in(id);
+                    by_own_group |= is_enough && caller.is_in(id);
+                    by_some_group |= is_enough;
                 }
                 _ => {}
             }
         }
-        by_group || !is_in_any && attr.mode & wanted == wanted
+        caller.is_granted(attr, by_own_group || !is_in_any && attr.mode & wanted == wanted, by_some_group)
     }
 
     pub fn says_more_than_mode(&self) -> bool {

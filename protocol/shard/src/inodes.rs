@@ -91,9 +91,9 @@ impl State<'_> {
     pub fn newborn_of(self, caller: Option<&Caller>, dir: Ino, inode: &NewInode) -> Result<Newborn, Refusal> {
         let parent = self.directory(dir)?;
         let loses_setgid = inode.kind != Kind::Directory
-            && inode.mode & GROUP_MAY_RUN != 0
+            && inode.mode & (SETGID | GROUP_MAY_RUN) == SETGID | GROUP_MAY_RUN
             && parent.mode & SETGID != 0
-            && caller.is_some_and(|caller| !caller.may_set_group_id(parent.uid, parent.gid));
+            && !caller.map_or(Ok(true), |caller| caller.may_set_group_id(&parent))?;
         let mode = if loses_setgid { inode.mode & !SETGID } else { inode.mode };
         self.newborn(dir, &NewInode { mode, ..inode.clone() })
     }
@@ -170,6 +170,7 @@ impl Draft<'_> {
             ctime: self.now,
             parent: if is_directory { *parent } else { Ino::default() },
             version: 0,
+            rights_version: 0,
         };
         if size > 0 {
             self.add_extent(*ino, &Extent { offset: 0, data: Data::Inline(inode.contents.clone()) });
@@ -199,8 +200,9 @@ impl Draft<'_> {
         self.put(keys::inode(attr.ino), attr);
     }
 
-    /// A file needs no such note, because every intent that was judged by it makes its inode false.
-    fn note_new_rights(&mut self, attr: &Attr) {
+    fn note_new_rights(&mut self, attr: &mut Attr) {
+        attr.rights_version += 1;
+        // A file needs no such note, because every intent that was judged by it makes its inode false.
         self.effects.changes_rights_to = (attr.kind == Kind::Directory).then_some(attr.ino);
     }
 
@@ -225,7 +227,7 @@ impl Draft<'_> {
         self.revoke(ino, set.revoke)?;
         let mut attr = self.load_attr(ino)?;
         if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
-            self.note_new_rights(&attr);
+            self.note_new_rights(&mut attr);
         }
         if let Some(size) = set.size {
             check_is_file(&attr)?;
@@ -271,7 +273,7 @@ impl Draft<'_> {
             _ => {}
         }
         if is_acl {
-            self.note_new_rights(&attr);
+            self.note_new_rights(&mut attr);
         }
         self.effects.adds_metadata = value.is_some();
         let mut value = value.cloned();

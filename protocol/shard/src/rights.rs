@@ -49,27 +49,30 @@ impl State<'_> {
                     permit(caller.uid == attr.uid || caller.has_over(Capability::Fowner, attr.uid, attr.gid))?
                 }
                 Right::ChangeParent => self.check_access(caller, &attr, WRITE)?,
-                Right::Link => permit(!caller.protects_links || self.is_safe_to_link(caller, &attr))?,
+                Right::Link => permit(!caller.protects_links || self.is_safe_to_link(caller, &attr)?)?,
             }
         }
         Ok(())
     }
 
-    fn is_safe_to_link(self, caller: &Caller, attr: &Attr) -> bool {
-        caller.acts_as_owner(attr)
+    fn is_safe_to_link(self, caller: &Caller, attr: &Attr) -> Result<bool, Refusal> {
+        Ok(caller.acts_as_owner(attr)
             || attr.kind == Kind::File
                 && !has_set_ids(attr)
-                && self.check_access(caller, attr, READ | WRITE).is_ok()
+                && self.has_access(caller, attr, READ | WRITE)?)
     }
 
     /// Returns as much of the change as the caller may make: a setgid bit is dropped without an error.
     pub fn check_set_attr(self, caller: &Caller, ino: Ino, set: &SetAttr) -> Result<SetAttr, Refusal> {
         let attr = self.attr(ino)?;
         if set.uid.is_some() || set.gid.is_some() {
-            let is_owners_choice = caller.uid == attr.uid
-                && set.uid.is_none_or(|uid| uid == attr.uid)
-                && set.gid.is_none_or(|gid| gid == attr.gid || caller.may_be_in(gid));
-            permit(is_owners_choice || caller.has_over(Capability::Chown, attr.uid, attr.gid))?;
+            let may_choose = |gid| caller.is_granted(&attr, gid == attr.gid || caller.is_in(gid), true);
+            permit(
+                caller.has_over(Capability::Chown, attr.uid, attr.gid)
+                    || caller.uid == attr.uid
+                        && set.uid.is_none_or(|uid| uid == attr.uid)
+                        && set.gid.map_or(Ok(true), may_choose)?,
+            )?;
         }
         // A truncation sets the times and clears the setuid bit too, but needs only the right to write.
         let truncates = set.size.is_some();
@@ -82,9 +85,9 @@ impl State<'_> {
         if truncates || sets_times && !is_owner {
             self.check_access(caller, &attr, WRITE)?;
         }
-        let keeps_setgid = caller.may_set_group_id(attr.uid, attr.gid) && set.gid.is_none()
-            || set.gid.is_some_and(|gid| caller.may_set_group_id(attr.uid, gid));
-        Ok(SetAttr { mode: set.mode.map(|mode| if keeps_setgid { mode } else { mode & !SETGID }), ..*set })
+        let loses_setgid = set.mode.is_some_and(|mode| mode & SETGID != 0)
+            && !caller.may_set_group_id(&Attr { gid: set.gid.unwrap_or(attr.gid), ..attr })?;
+        Ok(SetAttr { mode: set.mode.map(|mode| if loses_setgid { mode & !SETGID } else { mode }), ..*set })
     }
 
     /// The namespaces that are left out need a privilege that no change to the inode can take away.
@@ -108,24 +111,26 @@ impl State<'_> {
         }
     }
 
-    /// `wanted` includes [`WRITE`], so no capability that is only for reading could help.
     fn check_access(self, caller: &Caller, attr: &Attr, wanted: u16) -> Result<(), Refusal> {
-        let is_allowed = caller.has_over(Capability::DacOverride, attr.uid, attr.gid)
-            || is_hidden_owner(caller, attr)
-            || self.is_granted(caller, attr, wanted);
-        if is_allowed { Ok(()) } else { Err(Refusal::Denied) }
+        if self.has_access(caller, attr, wanted)? { Ok(()) } else { Err(Refusal::Denied) }
     }
 
-    fn is_granted(self, caller: &Caller, attr: &Attr, wanted: u16) -> bool {
+    /// `wanted` includes [`WRITE`], so no capability that is only for reading could help.
+    fn has_access(self, caller: &Caller, attr: &Attr, wanted: u16) -> Result<bool, Refusal> {
+        if caller.has_over(Capability::DacOverride, attr.uid, attr.gid) || is_hidden_owner(caller, attr) {
+            return Ok(true);
+        }
         let [to_owner, to_group, to_others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
         if caller.uid == attr.uid {
-            return to_owner;
+            return Ok(to_owner);
         }
         // With an ACL, the mode's bits for the group are its mask. Linux skips an ACL whose mask is empty.
         let xattrs = if attr.mode & 0o070 == 0 { Xattrs::new() } else { self.xattrs(attr.ino) };
         match xattrs.get(ACCESS_ACL).and_then(|acl| Acl::parse(acl).ok()) {
             Some(acl) => acl.grants(caller, attr, wanted),
-            None => to_group && caller.may_be_in(attr.gid) || to_others && !caller.is_in(attr.gid),
+            None => {
+                caller.is_granted(attr, if caller.is_in(attr.gid) { to_group } else { to_others }, to_group)
+            }
         }
     }
 }
@@ -142,7 +147,7 @@ impl Draft<'_> {
         let mut attr = self.load_attr(ino)?;
         self.state().check_set_xattr(caller, &attr, name, value.is_none())?;
         let sets_mode = name == ACCESS_ACL && value.is_some();
-        if sets_mode && attr.mode & SETGID != 0 && !caller.may_set_group_id(attr.uid, attr.gid) {
+        if sets_mode && attr.mode & SETGID != 0 && !caller.may_set_group_id(&attr)? {
             attr.mode &= !SETGID;
             self.store_attr(&mut attr);
         }

@@ -24,7 +24,7 @@ impl Server {
         let CreateIn { flags, mode, umask, .. } = request.record()?;
         let (dir, name) = (request.ino(), request.name()?);
         let (mut reply, thread, began) = (Reply::default(), request.header.pid, self.host.now());
-        let client = self.client_for(request.header);
+        let client = self.client_for(request.header, &[dir], None).await?;
         let (mut stat, handle, is_new) = loop {
             match client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
                 Ok((made, handle)) => break (made.stat, handle, true),
@@ -65,7 +65,7 @@ impl Server {
         if flags & libc::O_TRUNC as u32 != 0 {
             attr.size = 0;
         }
-        match self.client_for(caller).open(attr.ino, access_of(flags)).await {
+        match self.client_for(caller, &[], None).await?.open(attr.ino, access_of(flags)).await {
             Err(Error::Refused(Refusal::Stale)) => Ok(None),
             opened => Ok(Some((attr, opened?))),
         }

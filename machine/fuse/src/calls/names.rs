@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Attr, Kind, Lookup, Name, Named, NewInode, SetAttr, Stat, Unlinked};
+use larkfs_client::{Attr, Caller, Kind, Lookup, Name, Named, NewInode, SetAttr, Stat, Unlinked};
 use rustix::io::Errno;
 
 use super::Server;
 use super::records::{kind_of, permissions_of};
 use crate::caller::{self, Phase};
-use crate::credentials::linker_of;
+use crate::credentials::protects_links;
 use crate::errno::Result;
 use crate::guard::BY_NUMBER_NAME;
 use crate::moves::{LastLookup, Place};
@@ -149,7 +149,13 @@ impl Server {
             ),
         };
         let question = self.tree.question(Location { parent: request.ino(), name: name.clone() });
-        let made = self.client_for(request.header).make(request.ino(), &name, inode).await?.stat.attr;
+        let made = self
+            .client_for(request.header, &[request.ino()], None)
+            .await?
+            .make(request.ino(), &name, inode)
+            .await?
+            .stat
+            .attr;
         let mut reply = Reply::of(&self.entry(&made));
         self.note_in_tree(&mut reply, request.header.pid, &question, Some(&made));
         Ok(reply)
@@ -157,7 +163,8 @@ impl Server {
 
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
         let (LinkIn { oldnodeid }, began) = (request.record()?, self.host.now());
-        let client = self.client.on_behalf_of(linker_of(request.header));
+        let caller = self.identify(request.header, &[request.ino()], Some(Ino(oldnodeid))).await?;
+        let client = self.client.on_behalf_of(Caller { protects_links: protects_links(), ..caller });
         let linked = client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
         self.copies.note_locked_call(Ino(oldnodeid));
         let answer = async || {
@@ -172,7 +179,7 @@ impl Server {
 
     pub(super) async fn remove(&self, mut request: Request) -> Result<Reply> {
         let name = request.name()?;
-        let client = self.client_for(request.header);
+        let client = self.client_for(request.header, &[request.ino()], None).await?;
         let (reply, victim) = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
         if request.header.opcode == op::RMDIR {
             let location = Location { parent: request.ino(), name };
@@ -224,7 +231,7 @@ impl Server {
         }
         let (kernels_new_dir, new_dir) = (new_dir, self.moves.borrow().original(new_dir));
         let (name, new_name) = (request.name()?, request.name()?);
-        let client = self.client_for(request.header);
+        let client = self.client_for_rename(request.header, &name, new_dir).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
         let (reply, victim) = self.begin_unlink(request.header.pid, to);
         let seen = self.moves.borrow().inode_at(from);

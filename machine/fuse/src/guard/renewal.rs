@@ -1,11 +1,13 @@
 //! Asking for an inode's attributes through the mount, until the kernel keeps an answer.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -94,11 +96,16 @@ pub(super) fn shorten(threads: &Threads, mount: &Path, ino: Ino, size: u64) -> S
 
 /// The kernel holds an inode's lock while it asks the node to remove an extended attribute.
 pub(super) fn try_inode_lock(threads: &Threads, mount: &Path, ino: Ino) {
+    /// One thread is enough to wait for each lock, however long that is held.
+    static WAITING: Mutex<BTreeMap<Ino, Notice>> = Mutex::new(BTreeMap::new());
     let Ok(inode) = find(mount, ino) else { return };
+    let mut waiting = WAITING.lock().unwrap_or_else(PoisonError::into_inner);
+    waiting.get(&ino).inspect(|earlier| earlier.await_end_or_page());
+    waiting.retain(|_, probe| probe.is_slow());
     let probe = move || {
         let _always_fails = fs::removexattr(format!("/proc/self/fd/{}", inode.as_raw_fd()), LOCK_PROBE_XATTR);
     };
-    Notice::start(threads, probe).await_end_or_page();
+    waiting.entry(ino).or_insert_with(|| Notice::start(threads, probe)).await_end_or_page();
 }
 
 /// Asks the node once, and says whether the kernel's copy then agrees with the answer.

@@ -4,6 +4,7 @@ mod bounded;
 mod busy_files;
 mod cluster;
 mod costs;
+mod greed;
 mod kernel;
 mod locks;
 mod lost_writes;

@@ -321,10 +321,29 @@ fn groups_acls_and_capabilities_count_as_on_linux() {
             if let Some(acl) = acl {
                 fs.setxattr(dir, ACCESS_ACL, &acl, XattrMode::Either).await?;
             }
+            let caller = Caller { judged_by: vec![(dir, 0)], ..caller };
             make(&fs.on_behalf_of(caller), dir, "f", new(Kind::File)).await
         });
         assert_eq!(made.err(), (!is_allowed).then_some(DENIED), "case {number}");
     }
+}
+
+#[test]
+fn a_kernels_word_for_a_hidden_caller_holds_only_for_the_rights_that_it_has_seen() {
+    let (_world, ws) = cluster(82, 3);
+    ws[0].run(async |root| {
+        let dir = make(&root, Ino::ROOT, "d", owned(Kind::Directory, 0, TEAM, 0o775)).await.unwrap();
+        let hidden = |version| Caller {
+            groups: vec![USER],
+            is_hidden: true,
+            judged_by: vec![(dir, version)],
+            ..user()
+        };
+        let present = root.setattr(dir, chown(0, STRANGER)).await.unwrap().attr.rights_version;
+        let made = make(&root.on_behalf_of(hidden(0)), dir, "f", new(Kind::File)).await;
+        assert_eq!(made, Err(Refusal::Stale.into()));
+        make(&root.on_behalf_of(hidden(present)), dir, "f", new(Kind::File)).await.unwrap();
+    });
 }
 
 #[test]

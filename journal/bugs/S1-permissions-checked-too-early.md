@@ -1,0 +1,31 @@
+# S1: a permission was checked before its change, and not in it
+
+**How it showed.** In a sticky directory, a user's `rename` replaced the file that another user had just made and saved. A former owner's `chmod 666` landed on root's file.
+A `rename` that its user had parked inside the kernel took effect ten seconds after root had closed the directory.
+
+**Cause.** The kernel and the node checked, and the manager then applied the change whatever had happened since. On a local disk an inode's lock joins the two; between machines nothing did.
+The user chose the length of the gap, with unsaved writes or with a page that is slow to fault in.
+
+**Fix.**
+1. A change names its caller: user, groups, capabilities and user namespace (`meta/caller.rs`). The manager applies the rules of Linux in the plan that it commits (`shard/rights.rs`):
+   write and search on directories, sticky directories, a moved directory's `..`, protected hard links, modes, owners, times, truncation by path and `O_TRUNC`, ACLs, `user.` attributes,
+   file capabilities, and the setgid bit. The node's own checks (`calls/owners.rs`) are gone. Nothing is compared with an earlier state, so a busy name starves nobody.
+2. Across shards, each shard judges its own inodes as it prepares. A change to a directory's rights waits for the intents that were judged by the old ones.
+   No new one is prepared meanwhile, or a user could keep a right by using it without a break.
+3. A new inode's group and ACL are worked out again in the plan that gives it its name.
+4. A `chmod` that shares a commit with writes is left out of it unless its caller is the owner then. The writes are saved either way.
+5. A caller that `/proc` does not show has unknown groups, which only its kernel knows. The kernel's word holds for one `rights_version` of each inode. Otherwise the answer is `ESTALE`,
+   and the kernel checks again (`fuse/calls/rights.rs`).
+
+Search permission on the directories further up is checked only during the walk, as on a local disk. `RENAME_EXCHANGE` is not supported at all.
+
+**Tests.** `protocol/client/tests/client/rights.rs` races each call with each way of losing its right, at 16 distances, within and across shards. Its tests fail if changes name no caller and
+inherit from an old state. The cases of S1 in `lab/bugs/cases` use real kernels, and `security/hidden_caller.py` covers the fifth point.
+The planted bugs are `changes-name-no-caller` and `rights-change-under-intents`.
+
+**Cost** (reasoned). Each change reads the caller's `status` and namespace in `/proc`, and carries its groups. One by somebody other than the owner reads the inode's extended attributes.
+A directory's `chmod` waits for the renames into it from other shards that are under way, and so for a coordinator that is down.
+A hidden caller that relies on a supplementary group makes one more attempt after each change of a directory's rights, and gets `ESTALE` if they change again during that one.
+A hidden caller other than root can no longer use `CAP_DAC_OVERRIDE` or `CAP_SETFCAP` to change the files of others.
+
+**Formats.** Wire: `Submit::caller`, `SetAttr::is_touch`, `Prepare::caller` and `rights`, `Peeked::dir`. Wire and disk: `Refusal::Denied`, `Attr::rights_version`.

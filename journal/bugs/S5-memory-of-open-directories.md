@@ -1,0 +1,16 @@
+# S5: open directories took a node's memory without bound
+
+**How it showed.** A user opened one directory of 1,000 long names 3,000 times, and read a little through each descriptor. The node grew from 21 MiB to 1,657 MiB.
+Also, 16,384 waiters for locks kept every other question from their manager's node.
+
+**Cause.** Each handle kept a whole page of names, and all of them again in its trail of offsets, under a limit that was for each handle.
+A wait for a lock was an ordinary `Ask`, and held one of that method's places for seconds at a time.
+
+**Fix.** A name enters the trail only when it is given out. All handles share 16 MiB for pages and 96 MiB for trails, and those that have been idle longest give way (`client/readdir/allowance.rs`).
+Waits for locks have a method of their own, `AskAndWait`, and so places of their own.
+
+**Tests.** The two cases of S5 in `lab/bugs/cases`, in which the node now grows by about 40 MiB. `protocol/client/tests/client/greed.rs` continues a listing that keeps losing its page,
+and times lookups beside 18,000 waiters; the second fails without the new method.
+
+**Cost** (reasoned). A handle that has lost its page asks again. One that has lost its trail gives `EINVAL` until it is rewound, and a user can bring that about for the idle listings of others on his machine.
+Each handle still costs a few hundred bytes, as in the kernel. Each unlock still wakes all the waiters of its shard. Wire format: the new method.

@@ -1,0 +1,38 @@
+"""A node must not keep its data where an ordinary user can read or replace it.
+
+The user owns the data directory; or it is sticky, and he owns the files in it. Needs root.
+Exits 1 if root's node serves from it.
+"""
+import os, shutil, sys, tempfile
+from common import Cluster, say
+
+USER = 60002
+
+
+def serves(cluster):
+    cluster.start(0, is_first=True)
+    cluster.wait(lambda: cluster.is_mounted(0) or cluster.processes[0].poll() is not None, 30)
+    return (cluster.is_mounted(0), cluster.stop(0))[0]
+
+
+home, served = tempfile.mkdtemp(), []
+try:
+    with Cluster("larkfs", f"{home}/c", 1, "--capacity", "256MiB") as cluster:
+        data = cluster.disk(0) / "data"
+        if not serves(cluster):
+            sys.exit(2)
+        files = [it for it in data.iterdir() if it.is_file()]
+        os.chown(data, USER, USER)
+        served += ["his directory"] * serves(cluster)
+        os.chown(data, 0, 0), os.chmod(data, 0o1777)
+        for file in files:
+            os.chown(file, USER, USER)
+        served += ["his files"] * serves(cluster)
+        for file in files:
+            os.chown(file, 0, 0)
+        if not serves(cluster) and not served:
+            sys.exit(2)
+finally:
+    shutil.rmtree(home, ignore_errors=True)
+say(f"the node has served from: {served}")
+sys.exit(1 if served else 0)

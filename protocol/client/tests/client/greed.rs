@@ -1,0 +1,59 @@
+//! One user's programs that hold as much of a node as they can get.
+
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino};
+use larkfs_client::{Access, Kind, Lock, LockFamily, LockOwner};
+
+use crate::cluster::{cluster, new};
+
+#[test]
+fn a_listing_goes_on_after_other_handles_have_taken_its_memory() {
+    let (_world, ws) = cluster(91, 3);
+    let dir = ws[0].mkdir(Ino::ROOT, "d");
+    ws[0].run(async move |fs| {
+        let names: Vec<_> = (0..300).map(|number| Bytes::from(format!("{number:0>250}"))).collect();
+        for name in &names {
+            fs.make(dir, name, new(Kind::Fifo)).await.unwrap();
+        }
+        let (handle, mut offset, mut listed) = (fs.opendir(dir).await.unwrap(), 2, Vec::new());
+        while let entries @ [.., last] = &fs.readdir(handle, offset, 70).await.unwrap()[..] {
+            listed.extend(entries.iter().map(|entry| entry.name.clone()));
+            offset = last.next;
+            for _ in 0..400 {
+                fs.readdir(fs.opendir(dir).await.unwrap(), 0, 3).await.unwrap();
+            }
+        }
+        assert_eq!(listed, names);
+    });
+}
+
+#[test]
+fn waiters_for_a_lock_keep_nobody_from_a_lookup() {
+    const FILES: u64 = 200;
+    const WAITERS_PER_FILE: u64 = 90;
+    let (world, ws) = cluster(92, 5);
+    let lock = |id| Lock {
+        owner: LockOwner { family: LockFamily::Flock, id },
+        range: 0..u64::MAX,
+        exclusive: true,
+        pid: 0,
+    };
+    let files: Vec<_> =
+        (0..FILES).map(|number| ws[0].save(Ino::ROOT, &number.to_string(), Bytes::new())).collect();
+    let handles =
+        files.iter().map(|&file| (ws[0].open(file, Access::Write), ws[1].open(file, Access::Write)));
+    for (holder, waiter) in Vec::from_iter(handles) {
+        ws[0].run(async move |fs| fs.lock(holder, lock(0), false).await).unwrap();
+        for id in 1..=WAITERS_PER_FILE {
+            let fs = ws[1].node.client();
+            ws[1].computer.host().spawn(async move { fs.lock(waiter, lock(id), true).await.unwrap() });
+        }
+    }
+    world.run_for(Duration::from_secs(1));
+    for number in 0..2 {
+        let began = world.now();
+        ws[2].run(async move |fs| fs.lookup(Ino::ROOT, format!("absent {number}").as_bytes()).await).unwrap();
+        assert!(world.now() - began < Duration::from_millis(50), "{:?}", world.now() - began);
+    }
+}
