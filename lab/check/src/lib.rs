@@ -20,4 +20,4 @@ pub use mount::{Access, Fault, Grip, Label, LockKind, Mount};
 pub use posix::PosixMount;
 pub use recorder::Recording;
 pub use rules::{Promise, Report, Violation, check};
-pub use workload::{Plan, Worker};
+pub use workload::{Part, Plan, Worker};

@@ -9,7 +9,7 @@ use std::thread;
 use futures::executor::block_on;
 
 use crate::workload::Sight;
-use crate::{Fault, Line, Plan, PosixMount, Worker};
+use crate::{Fault, Line, Part, Plan, PosixMount, Worker};
 
 /// Each line goes to the kernel at once, so it outlives the recorder.
 pub struct Recording(Mutex<File>);
@@ -45,11 +45,15 @@ impl Recording {
     }
 
     /// Runs one node's workers until `is_over`.
-    pub fn work(&self, dir: &Path, plan: Plan, node: usize, is_over: impl Fn() -> bool + Sync) {
+    pub fn work(&self, dir: &Path, plan: Plan, node: usize, part: Part, is_over: impl Fn() -> bool + Sync) {
         thread::scope(|scope| {
             for rank in 0..plan.workers_per_node {
                 let is_over = &is_over;
-                scope.spawn(move || block_on(self.worker(dir, plan, node).work(rank, is_over)));
+                scope.spawn(move || {
+                    let mut worker = self.worker(dir, plan, node);
+                    worker.part = part;
+                    block_on(worker.work(rank, is_over))
+                });
             }
         });
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
 
-use larkfs_check::{History, Plan, Promise, Recording, check};
+use larkfs_check::{History, Part, Plan, Promise, Recording, check};
 
 const STEPS: u32 = 3000;
 
@@ -30,12 +30,12 @@ fn a_local_disk_breaks_no_promise() {
     let own_steps = AtomicU32::new(0);
     let has_had_its_share = || own_steps.fetch_add(1, Ordering::Relaxed) > STEPS / 4;
     thread::scope(|scope| {
-        scope.spawn(|| recording.work(&dir, plan, 0, || has_had_its_share() & is_over()));
+        scope.spawn(|| recording.work(&dir, plan, 0, Part::All, || has_had_its_share() & is_over()));
         for _ in 0..3 {
             // Names, whole files and locks of descriptors are safe to race on.
             let names_only = Plan { mix: [0, 0, 0, 0, 3, 4, 0, 0, 1, 0, 1, 1, 0, 0, 1, 1], ..plan };
             let (recording, dir) = (&recording, &dir);
-            scope.spawn(move || recording.work(dir, names_only, 0, is_over));
+            scope.spawn(move || recording.work(dir, names_only, 0, Part::All, is_over));
         }
     });
     recording.audit(&dir, plan, 0);

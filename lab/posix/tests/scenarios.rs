@@ -43,6 +43,16 @@ fn locks_hold_across_nodes() {
 }
 
 #[test]
+fn a_lock_protects_all_that_its_holder_changes() {
+    run("holders");
+}
+
+#[test]
+fn databases_keep_their_commits_through_pauses_and_kills() {
+    run("databases");
+}
+
+#[test]
 fn a_stopped_or_dead_node_shows_nothing_stale() {
     run("faults");
 }

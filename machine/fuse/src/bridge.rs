@@ -2,6 +2,7 @@
 //! client, so the bridge is made first and each end is attached later.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -9,12 +10,14 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Client, Forgetting, Kernel, Name};
+use larkfs_client::{Client, Forgetting, Kernel, Lock, Name};
 use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::Baton;
 
 use crate::calls::Server;
+use crate::holders::{DESCRIPTORS_PER_TURN_MAX, lineage, open_among};
+use crate::lock_notes::LockNotes;
 use crate::tree::Location;
 use crate::wire::Device;
 
@@ -25,11 +28,17 @@ struct Ends {
     host: Host,
     node: OnceCell<(Client, View)>,
     server: OnceCell<Rc<Server>>,
+    lock_notes: OnceCell<LockNotes>,
 }
 
 impl Bridge {
     pub fn new(host: &Host) -> Bridge {
-        Bridge(Rc::new(Ends { host: host.clone(), node: OnceCell::new(), server: OnceCell::new() }))
+        Bridge(Rc::new(Ends {
+            host: host.clone(),
+            node: OnceCell::new(),
+            server: OnceCell::new(),
+            lock_notes: OnceCell::new(),
+        }))
     }
 
     pub fn kernel(&self) -> Rc<dyn Kernel> {
@@ -47,8 +56,10 @@ impl Bridge {
         dir: &Path,
         features: u64,
         baton: Baton<()>,
+        notes: LockNotes,
     ) -> Rc<Server> {
         let (client, view) = self.0.node.get().expect("a client is attached before mounting");
+        self.0.lock_notes.get_or_init(|| notes).inherit(&self.0.host, client);
         let server = || Server::new(&self.0.host, client, view, device, dir, features, baton);
         self.0.server.get_or_init(server).clone()
     }
@@ -99,6 +110,20 @@ impl Kernel for Ends {
 
     fn unfinished_resize(&self, ino: Ino) -> Option<LocalBoxFuture<'static, ()>> {
         Some(self.server.get()?.copies.unfinished_resize(ino)?.boxed_local())
+    }
+
+    fn lineage(&self, thread: u32) -> Option<Vec<u32>> {
+        lineage(thread)
+    }
+
+    fn has_any_open(&self, process: u32, files: &BTreeSet<Ino>) -> bool {
+        let is_ours =
+            |mount: &_| self.lock_notes.get().is_some_and(|notes| notes.mount.is_of_same_node(mount));
+        open_among(process, files, DESCRIPTORS_PER_TURN_MAX, is_ours).is_none_or(|open| !open.is_empty())
+    }
+
+    fn note_locks(&self, ino: Ino, locks: &mut dyn Iterator<Item = &Lock>) {
+        self.lock_notes.get().inspect(|notes| notes.write(ino, locks));
     }
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {

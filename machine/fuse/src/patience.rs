@@ -2,7 +2,7 @@
 //!
 //! The kernel reports the first signal that a caller gets, harmless or not, and then waits for the
 //! reply whatever else happens. Programs do not expect `EINTR` from a disk, so a harmless signal ends
-//! only a wait for a lock, or one that has gone on for longer than any failover. A caller that is
+//! only a wait for another owner's lock (`calls/locks.rs`), or one that has gone on for longer than any failover. A caller that is
 //! being killed is always let go, which we must find out for ourselves.
 
 use std::cell::Cell;
@@ -28,13 +28,17 @@ impl Patience {
         self.changed.notify();
     }
 
+    pub async fn until_interrupted(&self) {
+        self.changed.wait_until(|| self.interrupted.get()).await;
+    }
+
     /// Ends when the request should be answered with `EINTR`. Unless it `may_fail`, that takes a fatal signal.
     pub async fn run_out(&self, host: &Host, request: InHeader, may_fail: bool) {
         let began = host.now();
         loop {
             let _either = host.timeout(LOOK_INTERVAL, self.changed.notified()).await;
             let is_overdue = host.now() - began > FAILOVER_TIME_MAX && may_fail;
-            if self.interrupted.get() && (request.opcode == op::SETLKW || is_overdue) {
+            if self.interrupted.get() && is_overdue {
                 return;
             }
             // Nobody interrupts a read ahead, but its locked pages can keep a killed program from ending.

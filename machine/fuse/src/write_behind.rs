@@ -46,6 +46,8 @@ pub(crate) struct LastWrite {
 struct Window {
     /// The write that opened the window. Later ones must have the same handle and flags.
     first: WriteIn,
+    /// They must come from the same thread too, since another may rely on other locks.
+    thread: u32,
     next_offset: u64,
     queued: Option<QueuedWrites>,
 }
@@ -75,6 +77,7 @@ impl Windows {
         let charged_bytes = window.queued.as_ref().map_or(0, |queued| queued.charged_bytes)
             + data.len().max(WRITE_CHARGE_BYTES_MIN);
         if kind(&write) != kind(&window.first)
+            || request.header.pid != window.thread
             || write.offset != window.next_offset
             || !(1..=SMALL_WRITE_BYTES_MAX).contains(&data.len())
             || charged_bytes > QUEUED_BYTES_MAX
@@ -98,9 +101,9 @@ impl Windows {
     }
 
     /// Lets the writes that continue `first` be queued. The file must have no window.
-    pub fn open(&self, ino: Ino, first: WriteIn) {
+    pub fn open(&self, ino: Ino, first: WriteIn, thread: u32) {
         let next_offset = first.offset + u64::from(first.size);
-        self.lock().insert(ino, Window { first, next_offset, queued: None });
+        self.lock().insert(ino, Window { first, thread, next_offset, queued: None });
     }
 
     pub fn take_queued(&self, ino: Ino) -> Option<QueuedWrites> {

@@ -18,6 +18,7 @@ use larkfs_meta::{LockOwner, Token};
 
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
+pub(crate) use self::held_locks::{Holder, Holding};
 use self::lost_writes::{LossNumber, LostWrites, Untold};
 use crate::{Error, Handle, Result};
 
@@ -63,6 +64,14 @@ pub(crate) struct File {
     pub locks: RefCell<HeldLocks>,
     /// Lets one change of locks go at a time.
     pub locking: Budget,
+    /// The owners that are trying to lock, once for each attempt.
+    pub lock_attempts: RefCell<Vec<LockOwner>>,
+    /// Held from a call to the manager about locks until `locks` shows its outcome. Unlike `locking`, it is never held
+    /// during a commit, which may be waiting for locks to be reclaimed.
+    pub lock_calls: Budget,
+    pub is_reclaiming: Cell<bool>,
+    /// How often a lock has been lost that changes to the file's contents may have relied on.
+    pub lock_losses: Cell<u64>,
 }
 
 impl File {
@@ -120,6 +129,11 @@ pub(crate) struct OpenFile {
     pub writable: bool,
     /// A write-only handle counts too, since the kernel places its appends by the size.
     _reading: Reading,
+    /// The thread that opened it, and the last one to have closed a descriptor of it.
+    pub opener: Option<u32>,
+    pub closer: Cell<Option<u32>>,
+    /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
+    pub has_lost_stores: Cell<bool>,
     /// The last owner to have locked through it.
     pub locker: Cell<Option<LockOwner>>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
@@ -175,6 +189,10 @@ impl OpenFiles {
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             locks: RefCell::default(),
             locking: Budget::new(1),
+            lock_attempts: RefCell::default(),
+            lock_calls: Budget::new(1),
+            is_reclaiming: Cell::new(false),
+            lock_losses: Cell::new(0),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);
@@ -187,13 +205,16 @@ impl OpenFiles {
         Handle(files.last_number)
     }
 
-    pub fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
+    pub fn add_handle(&self, open: Open, reading: Reading, writable: bool, opener: Option<u32>) -> Handle {
         let handle = self.new_handle();
         open.file.handles.borrow_mut().insert(handle);
         let opened = OpenFile {
             open,
             writable,
             _reading: reading,
+            opener,
+            closer: Cell::new(None),
+            has_lost_stores: Cell::new(false),
             locker: Cell::new(None),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
@@ -210,7 +231,6 @@ impl OpenFiles {
     pub fn remove_handle(&self, handle: Handle) -> Option<Rc<OpenFile>> {
         let opened = self.table.borrow_mut().handles.remove(&handle)?;
         opened.file().handles.borrow_mut().remove(&handle);
-        opened.file().locks.borrow_mut().clear_lost_through(handle);
         opened.file().changed.notify();
         Some(opened)
     }

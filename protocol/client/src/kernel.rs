@@ -1,8 +1,10 @@
 //! How recalls reach the caches of the kernel above the client.
 
+use std::collections::BTreeSet;
+
 use futures::future::{self, FutureExt, LocalBoxFuture};
 use larkfs_base::Ino;
-use larkfs_meta::Name;
+use larkfs_meta::{Lock, Name};
 
 /// Ends once the kernel will no longer use what it was told to forget.
 pub type Forgetting = LocalBoxFuture<'static, ()>;
@@ -46,6 +48,20 @@ pub trait Kernel {
     fn relocate(&self, _dir: Ino, _moved_to: Option<(Ino, Name)>) -> Forgetting {
         future::ready(()).boxed_local()
     }
+
+    /// A thread's process, and then that one's ancestors. `None` if the thread has gone, or cannot be seen.
+    fn lineage(&self, thread: u32) -> Option<Vec<u32>> {
+        Some(vec![thread])
+    }
+
+    /// Whether a process may have a descriptor of any of these files.
+    fn has_any_open(&self, _process: u32, _files: &BTreeSet<Ino>) -> bool {
+        false
+    }
+
+    /// These are all the locks on a file that programs here believe that they hold. They outlive this process, so its
+    /// successor must be [told of them](crate::Client::inherit_lost_locks).
+    fn note_locks(&self, _ino: Ino, _locks: &mut dyn Iterator<Item = &Lock>) {}
 }
 
 /// For a client whose callers keep nothing.

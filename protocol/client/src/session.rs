@@ -12,31 +12,36 @@
 //! | `invalidations` | Tracking what the kernel has been told to drop, until it has done so. |
 //! | `size_notices` | Telling the kernel that an open file has grown. |
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
+//! | `holders` | Telling which changes rely on which locks. |
+//! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
 
 mod cached;
 mod calls;
+mod holders;
 mod invalidations;
 mod openers;
 mod recall;
+mod reclaim;
 mod size_notices;
 mod sweep;
 mod token_map;
 mod tokens;
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::channel::oneshot;
 use futures::{StreamExt, stream};
-use larkfs_base::{LeaseId, ShardId};
+use larkfs_base::{Ino, LeaseId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
 use larkfs_meta::{ListShown, Router, Token};
 
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
+pub(crate) use self::holders::Author;
 use self::invalidations::PendingInvalidations;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
@@ -49,7 +54,7 @@ const OWNERS_RENEWED_AT_ONCE: usize = 16;
 
 /// A handle on the session. Its clones share one state.
 #[derive(Clone)]
-pub(crate) struct Session(Rc<State>);
+pub(crate) struct Session(Rc<State>, Option<Author>);
 
 struct State {
     view: View,
@@ -71,11 +76,18 @@ struct State {
     sweeping: Cell<bool>,
     /// Whether a task is cutting the token table down to its bound.
     evicting: Cell<bool>,
+
+    /// Includes every file that has a lock which is lost or in doubt.
+    unsure_files: RefCell<BTreeSet<Ino>>,
+    locks_changed: Signal,
+    /// Changes to names and attributes, numbered like handles.
+    changes_under_way: RefCell<BTreeMap<u64, Author>>,
+    change_ended: Signal,
 }
 
 impl Session {
     pub fn start(view: &View, files: &OpenFiles, kernel: Rc<dyn Kernel>) -> Session {
-        let session = Session(Rc::new(State {
+        let state = Rc::new(State {
             view: view.clone(),
             files: files.clone(),
             kernel,
@@ -89,7 +101,12 @@ impl Session {
             invalidations: PendingInvalidations::new(view.host(), files),
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
-        }));
+            unsure_files: RefCell::default(),
+            locks_changed: Signal::default(),
+            changes_under_way: RefCell::default(),
+            change_ended: Signal::default(),
+        });
+        let session = Session(state, None);
         let (holder, opener) = (session.clone(), session.clone());
         view.rpc().serve(move |_, recall| holder.clone().answer_recall(recall));
         view.rpc().serve(move |_, which| opener.clone().answer_which_open(which));
@@ -127,17 +144,18 @@ impl Session {
         F: Future<Output = T> + 'static,
     {
         let waiting = Rc::new(());
-        self.run_detached(work(Waiter::new(&waiting))).await
+        let (under_way, work) = (self.begin_change(), work(Waiter::new(&waiting)));
+        self.run_detached(async move { (work.await, under_way).0 }).await
     }
 
-    /// Returns the lease, if it is valid at this instant. If the lease has changed, this first drops every token and
-    /// lock that was held under the earlier one. It must not wait, because callers rely on its answer in the same step.
+    /// Returns the lease, if it is valid at this instant. If the lease has changed, this first drops every token that
+    /// was held under the earlier one, and puts its locks in doubt. It must not wait, because callers rely on its answer in the same step.
     pub fn sync_lease(&self) -> Option<HeldLease> {
         let latest = self.0.view.lease().map(|lease| lease.id);
         if self.0.lease.replace(latest) != latest {
             self.let_go_of_all();
             self.0.shards.borrow_mut().values_mut().for_each(|state| state.last_call = None);
-            self.lose_locks();
+            self.reclaim_locks();
             // Writes whose programs have gone do not outlast the lease.
             self.0.files.all().iter().for_each(|file| file.changed.notify());
             if latest.is_some() {
@@ -175,16 +193,6 @@ impl Session {
         );
     }
 
-    /// The lease has ended, and others may have taken its locks and written under them.
-    fn lose_locks(&self) {
-        for file in self.0.files.all() {
-            if file.locks.borrow_mut().lose_all() {
-                self.host().meters().add("client_locks_lost", 1);
-                self.give_up_writes(&file, Error::LockLost);
-            }
-        }
-    }
-
     /// Drops the writes that are not in a commit, records the loss, and fails the handles that could have made them.
     pub fn give_up_writes(&self, file: &File, error: Error) {
         let dropped: Vec<_> = {
@@ -192,6 +200,9 @@ impl Session {
             batches.split_off(batches.iter().take_while(|batch| batch.sent).count()).into()
         };
         dropped.iter().for_each(|batch| batch.tell_caller(Err(error)));
+        if dropped.iter().any(|batch| batch.authors.contains(&Author::Mappers(file.ino))) {
+            self.note_lost_stores(file, error);
+        }
         if let Some(last) = dropped.iter().rfind(|batch| !batch.is_tentative()) {
             self.note_lost_batches(file, last.number, error);
         }
@@ -201,6 +212,9 @@ impl Session {
 
     /// For bytes that a program was told had been written, and that will never reach the buffer.
     pub fn lose_writes(&self, file: &File, error: Error) {
+        if self.1 == Some(Author::Mappers(file.ino)) {
+            self.note_lost_stores(file, error);
+        }
         self.record_loss(file, error);
         self.fail_handles(file, error);
     }
@@ -212,6 +226,14 @@ impl Session {
         drop(buffer);
         file.changed.notify();
         self.record_loss(file, error);
+    }
+
+    /// A program that keeps its state in a mapping makes no call that could fail. So its pages are not filled again.
+    fn note_lost_stores(&self, file: &File, error: Error) {
+        let handles = self.0.files.handles_of(file).into_iter();
+        handles
+            .filter(|it| it.writable && error == Error::LockLost)
+            .for_each(|it| it.has_lost_stores.set(true));
     }
 
     fn record_loss(&self, file: &File, error: Error) {

@@ -53,7 +53,17 @@ impl Plan {
     pub const LOANS: usize = 15;
 }
 
+/// Which of the steps one process takes. A process that has lost a lock can change no file, so the others must be taken
+/// elsewhere if they are never to fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    All,
+    Locks,
+    AllButLocks,
+}
+
 pub struct Worker<M: Mount, N> {
+    pub part: Part,
     mount: M,
     note: N,
     plan: Plan,
@@ -75,7 +85,14 @@ struct Pending(u64);
 
 impl<M: Mount, N: Fn(Line)> Worker<M, N> {
     pub fn new(mount: M, note: N, plan: Plan, node: usize, seed: u64) -> Self {
-        Worker { mount, note, plan, node, random: RefCell::new(fastrand::Rng::with_seed(seed)) }
+        Worker {
+            part: Part::All,
+            mount,
+            note,
+            plan,
+            node,
+            random: RefCell::new(fastrand::Rng::with_seed(seed)),
+        }
     }
 
     pub(crate) async fn attach(&self) -> Result<(), Fault> {
@@ -125,7 +142,10 @@ impl<M: Mount, N: Fn(Line)> Worker<M, N> {
             ticket >= 0
         });
         // A node's cells in a ledger have one writer; and `fcntl` does not keep threads apart.
-        match (kind.count(), rank) {
+        let kind = kind.count();
+        let takes_locks = matches!((kind, rank), (6, 0) | (11, _));
+        match (kind, rank) {
+            _ if self.part == if takes_locks { Part::AllButLocks } else { Part::Locks } => Ok(()),
             (0, 0) => self.write_ledger().await,
             (6, 0) => self.use_counter().await,
             (0 | 1 | 6, _) => self.read_ledger(readers).await,

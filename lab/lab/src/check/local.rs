@@ -26,6 +26,8 @@ const SCRUB_PERIOD_SECONDS: u32 = 30;
 const VOLUME_BYTES: u64 = 4 << 30;
 /// Longer than the last fragment of the last save takes to be stored.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
+const RECORD: &str = "record --locks=false";
+const RECORD_LOCKS: &str = "record --locks=true";
 
 #[derive(clap::Args)]
 pub struct Local {
@@ -181,13 +183,15 @@ impl Local {
         let mounts = cluster.mounts();
         let start = |step: &str, node: usize| {
             let mut command = Command::new("/proc/self/exe");
-            command.args(["check", step, &format!("--node={node}"), &format!("--nodes={}", self.nodes)]);
+            command.arg("check").args(step.split(' '));
+            command.args([&format!("--node={node}"), &format!("--nodes={}", self.nodes)]);
             command.arg(&mounts[node]).arg("--out").arg(dir.join(format!("node{node}.jsonl")));
             Ok(Recorder(command.args(self.load.arguments()).stdin(Stdio::piped()).spawn()?, node))
         };
         let on_all = |step| (0..mounts.len()).map(|node| start(step, node)).collect::<Result<Vec<_>>>();
         finish(vec![start("prepare", 0)?])?;
-        let (mut recorders, faults) = (on_all("record")?, Recording::append_to(&dir.join("faults.jsonl"))?);
+        let (mut recorders, mut lockers) = (on_all(RECORD)?, on_all(RECORD_LOCKS)?);
+        let faults = Recording::append_to(&dir.join("faults.jsonl"))?;
         let wait_healthy = || match self.may_fill {
             true => operator::wait_healthy(cluster, |node| finish(vec![start("thin-out", node)?])),
             false => Ok(cluster.wait_healthy()?),
@@ -205,19 +209,24 @@ impl Local {
                 if !bystanders.is_empty() {
                     wait_healthy()?;
                 }
-                let strike =
-                    || drill.run(&stage, span, self.at_leader, struck, |node| recorders[node].kill());
+                let strike = || {
+                    drill.run(&stage, span, self.at_leader, struck, |node| {
+                        recorders[node].kill().and(lockers[node].kill())
+                    })
+                };
                 let (run, bystander_wait) = bystanders::time_during(&bystanders, strike)?;
                 if run.drill == Drill::KillCallers {
                     // What the dead had asked for may still take effect, and a cell must have one writer.
                     sleep(BETWEEN_DRILLS);
-                    recorders[run.victims[0]] = start("record", run.victims[0])?;
+                    recorders[run.victims[0]] = start(RECORD, run.victims[0])?;
+                    lockers[run.victims[0]] = start(RECORD_LOCKS, run.victims[0])?;
                 }
                 struck.push(Struck { bystander_wait, ..run });
             }
             fastrand::shuffle(&mut drills);
         }
         sleep(BETWEEN_DRILLS);
+        recorders.append(&mut lockers);
         finish(recorders)?;
         finish(on_all("audit")?)?;
         if self.may_fill {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
-use larkfs_check::{History, Line, Nanos, Outage, OutageKind, Plan, Recording};
+use larkfs_check::{History, Line, Nanos, Outage, OutageKind, Part, Plan, Recording};
 
 use super::verdict::Verdict;
 
@@ -26,6 +26,9 @@ pub enum Step {
         /// For how long [default: until standard input is closed]
         #[arg(long)]
         seconds: Option<u64>,
+        /// Take only the steps that use locks (true), or only the others (false). A lost lock fails its whole process
+        #[arg(long)]
+        locks: Option<bool>,
     },
     /// Read everything back and save once more, after all recorders have ended and all faults have healed
     Audit(Recorder),
@@ -138,7 +141,7 @@ impl Step {
                 fs::create_dir(&dir).with_context(|| dir.display().to_string())?;
                 recording.prepare(&dir, plan)?;
             }
-            Step::Record { recorder, seconds } => {
+            Step::Record { recorder, seconds, locks } => {
                 let (recording, dir, plan) = recorder.open()?;
                 let (began, is_dismissed) = (Instant::now(), Arc::new(AtomicBool::new(false)));
                 if seconds.is_none() {
@@ -153,8 +156,12 @@ impl Step {
                     None => is_dismissed.load(Ordering::Relaxed),
                 };
                 thread::scope(|scope| {
-                    scope.spawn(|| recording.watch(&dir, plan, recorder.node, is_over));
-                    recording.work(&dir, plan, recorder.node, is_over);
+                    let part =
+                        locks.map_or(Part::All, |only| if only { Part::Locks } else { Part::AllButLocks });
+                    if part != Part::Locks {
+                        scope.spawn(|| recording.watch(&dir, plan, recorder.node, is_over));
+                    }
+                    recording.work(&dir, plan, recorder.node, part, is_over);
                 });
             }
             Step::Audit(recorder) => {

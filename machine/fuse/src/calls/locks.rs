@@ -1,6 +1,10 @@
 //! `fcntl` and `flock` locks. The kernel keeps none itself.
 
-use larkfs_client::{Handle, Lock, LockFamily, LockOwner};
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use larkfs_client::{Error, Handle, Lock, LockFamily, LockOwner, Refusal};
+use rustix::io::Errno;
 
 use super::Server;
 use crate::errno::Result;
@@ -14,11 +18,24 @@ impl Server {
     pub(super) async fn set_lock(&self, mut request: Request) -> Result<Reply> {
         let asked: LkIn = request.record()?;
         let (handle, lock) = (Handle(asked.fh), lock_of(asked));
-        match asked.lk.kind {
-            libc::F_UNLCK => self.client.unlock(handle, lock.owner, lock.range).await?,
-            _ => self.client.lock(handle, lock, request.header.opcode == op::SETLKW).await?,
+        let client = self.client.by(request.header.pid);
+        if asked.lk.kind == libc::F_UNLCK {
+            client.unlock(handle, lock.owner, lock.range).await?;
+            return Ok(Reply::default());
         }
-        Ok(Reply::default())
+        loop {
+            match client.lock(handle, lock.clone(), false).await {
+                Err(Error::Refused(Refusal::Locked)) if request.header.opcode == op::SETLKW => {}
+                outcome => return Ok(outcome.map(|()| Reply::default())?),
+            }
+            // As on a local disk, a signal ends the call only while another lock is in its way. Otherwise a program with
+            // a fast timer would never get even a free lock.
+            let patience = self.waiting.borrow().get(&request.header.unique).cloned().unwrap_or_default();
+            match select(pin!(patience.until_interrupted()), pin!(client.await_free(handle, &lock))).await {
+                Either::Left(_) => Err(Errno::INTR)?,
+                Either::Right((waited, _)) => waited?,
+            }
+        }
     }
 
     pub(super) async fn test_lock(&self, mut request: Request) -> Result<Reply> {

@@ -164,7 +164,10 @@ impl Server {
     pub(super) async fn link(&self, mut request: Request) -> Result<Reply> {
         let (LinkIn { oldnodeid }, began) = (request.record()?, self.host.now());
         let caller = self.identify(request.header, &[request.ino()], Some(Ino(oldnodeid))).await?;
-        let client = self.client.on_behalf_of(Caller { protects_links: protects_links(), ..caller });
+        let client = self
+            .client
+            .by(request.header.pid)
+            .on_behalf_of(Caller { protects_links: protects_links(), ..caller });
         let linked = client.link(Ino(oldnodeid), request.ino(), &request.name()?).await?;
         self.copies.note_locked_call(Ino(oldnodeid));
         let answer = async || {

@@ -21,7 +21,7 @@ impl Server {
         dirs: &[Ino],
         subject: Option<Ino>,
     ) -> Result<Client> {
-        Ok(self.client.on_behalf_of(self.identify(request, dirs, subject).await?))
+        Ok(self.client.by(request.pid).on_behalf_of(self.identify(request, dirs, subject).await?))
     }
 
     pub(super) async fn client_for_rename(
@@ -37,7 +37,7 @@ impl Server {
             let moved = self.client.lookup(dir, name).await?.ino();
             self.note_present_rights(&mut caller, moved).await?;
         }
-        Ok(self.client.on_behalf_of(caller))
+        Ok(self.client.by(request.pid).on_behalf_of(caller))
     }
 
     /// For a change to the names in `dirs`, and to the inode `subject`.

@@ -31,7 +31,7 @@ pub(super) struct Stream {
 
 impl Server {
     /// After `write` has been carried out in the ordinary way, and before it is answered.
-    pub(super) fn offer_window(&self, ino: Ino, write: WriteIn, revoke: Revocation) {
+    pub(super) fn offer_window(&self, ino: Ino, write: WriteIn, thread: u32, revoke: Revocation) {
         self.close_window(ino);
         // Most files are written in one call, so a first write opens no window.
         let is_suitable = write.offset > 0
@@ -40,12 +40,12 @@ impl Server {
             && self.streams.borrow().len() < WINDOWS_MAX
             && self.can_queue_writes(ino, revoke);
         let next = write.offset + u64::from(write.size);
-        let reserve = || self.client.reserve(Handle(write.fh), next, QUEUED_BYTES_MAX);
+        let reserve = || self.client.by(thread).reserve(Handle(write.fh), next, QUEUED_BYTES_MAX);
         let Some(reservation) = is_suitable.then(reserve).flatten() else { return };
         let was_used = Rc::new(Cell::new(false));
         let (server, is_open) = (self.this.clone(), Rc::downgrade(&was_used));
         self.streams.borrow_mut().insert(ino, Stream { reservation, revoke, was_used });
-        self.windows.open(ino, write);
+        self.windows.open(ino, write, thread);
         let host = self.host.clone();
         self.host.spawn(async move {
             loop {
@@ -88,7 +88,8 @@ impl Server {
         self.copies.note_extension(ino, last.offset..end, Delivery::watching(last.thread, last.unanswered));
         self.copies.extended(ino, end);
         self.copies.note_written(ino, end);
-        self.client.write_reserved(&mut stream.reservation, offset, data, stream.revoke, last.time)
+        let client = self.client.by(last.thread);
+        client.write_reserved(&mut stream.reservation, offset, data, stream.revoke, last.time)
             && self.can_queue_writes(ino, stream.revoke)
     }
 

@@ -1,113 +1,141 @@
 //! This node's record of the locks that it holds on one file.
 //!
 //! The manager decides who gets a lock. The record is kept so that a `close` without locks costs no call, and so that
-//! writes under a lock can be bound to the lease that holds it.
+//! changes under a lock can be bound to the lease that holds it.
 //!
-//! A lock that went with its lease stays in the record, as lost, until its owner gives it up. Until then the owner
-//! believes that it holds the lock, and may write through any descriptor, or have a child process write.
+//! When the lease ends, an owner's locks are *in doubt* until the manager has given them back or refused to
+//! (`session/reclaim.rs`). Locks that are refused stay in the record, as *lost*, until their owner gives them up. Until
+//! then the owner believes that it holds them, and may write through any descriptor, or have a child process write.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use larkfs_base::LeaseId;
-use larkfs_meta::LockOwner;
+use larkfs_base::{Ino, LeaseId};
+use larkfs_meta::{Lock, LockFamily, LockOwner};
 
 use crate::Handle;
 
 /// The locks that this node holds on one file.
 #[derive(Default)]
 pub(crate) struct HeldLocks {
-    lease: LeaseId,
     owners: BTreeMap<LockOwner, Holding>,
-    lost: BTreeMap<LockOwner, Holding>,
 }
 
 /// What one owner holds.
-struct Holding {
+pub(crate) struct Holding {
+    pub lease: LeaseId,
     /// The last handle that the owner locked through.
-    handle: Handle,
-    /// In order, and with a gap after each.
-    ranges: Vec<Range<u64>>,
+    pub handle: Handle,
+    pub holder: Holder,
+    /// No two of them overlap.
+    pub locks: Vec<Lock>,
+    pub is_lost: bool,
+    /// Whether writes to other files were dropped with these locks, and no unlock has said so yet.
+    pub has_dropped_writes: bool,
+}
+
+/// What is known of the programs that hold an owner's locks (`session/holders.rs`).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Holder {
+    pub ino: Ino,
+    pub family: LockFamily,
+    /// The process that took the latest of the locks.
+    pub locker: u32,
+    /// The thread that opened the handle through which it did.
+    pub opener: Option<u32>,
+}
+
+impl Holding {
+    pub fn new(lease: LeaseId, handle: Handle, holder: Holder) -> Holding {
+        Holding { lease, handle, holder, locks: Vec::new(), is_lost: false, has_dropped_writes: false }
+    }
+
+    pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {
+        !self.is_lost && Some(self.lease) != lease
+    }
+
+    pub fn within(&self, range: &Range<u64>) -> impl Iterator<Item = &Lock> {
+        self.locks.iter().filter(|held| held.range.start < range.end && range.start < held.range.end)
+    }
+
+    /// Locks of one kind that touch become one, as they do at the manager, whose limit then bounds this list too.
+    pub fn set(&mut self, mut lock: Lock) {
+        self.cut_out(&lock.range);
+        let Lock { range, exclusive, .. } = lock.clone();
+        let adjoins = |held: &mut Lock| {
+            held.exclusive == exclusive && (held.range.end == range.start || held.range.start == range.end)
+        };
+        for held in self.locks.extract_if(.., adjoins) {
+            lock.range = lock.range.start.min(held.range.start)..lock.range.end.max(held.range.end);
+        }
+        self.locks.push(lock);
+    }
+
+    fn cut_out(&mut self, hole: &Range<u64>) {
+        let sides = |held: &Lock| without(&held.range, hole).map(|range| Lock { range, ..held.clone() });
+        self.locks = self.locks.iter().flat_map(sides).filter(|side| !side.range.is_empty()).collect();
+    }
 }
 
 impl HeldLocks {
-    pub fn lease(&self) -> Option<LeaseId> {
-        (!self.owners.is_empty()).then_some(self.lease)
+    pub fn is_empty(&self) -> bool {
+        self.owners.is_empty()
     }
 
-    /// Returns the parts that the owner did not hold before.
-    pub fn add(
-        &mut self,
-        lease: LeaseId,
-        handle: Handle,
-        owner: LockOwner,
-        range: &Range<u64>,
-    ) -> Vec<Range<u64>> {
-        self.lease = lease;
-        let holding = self.owners.entry(owner).or_insert(Holding { handle, ranges: Vec::new() });
-        holding.handle = handle;
-        // Ranges that touch become one, as they do at the manager, whose limit on locks then bounds this list too.
-        let (mut joined, mut new, mut at) = (range.clone(), Vec::new(), range.start);
-        for held in holding.ranges.extract_if(.., |held| held.start <= range.end && range.start <= held.end) {
-            joined = joined.start.min(held.start)..joined.end.max(held.end);
-            new.push(at..held.start);
-            at = held.end;
-        }
-        new.push(at..range.end);
-        new.retain(|gap| !gap.is_empty());
-        holding.ranges.insert(holding.ranges.partition_point(|held| held.start < joined.start), joined);
+    pub fn all(&self) -> impl Iterator<Item = (LockOwner, &Holding)> {
+        self.owners.iter().map(|(&owner, holding)| (owner, holding))
+    }
+
+    pub fn of(&self, owner: LockOwner) -> Option<&Holding> {
+        self.owners.get(&owner)
+    }
+
+    pub fn of_mut(&mut self, owner: LockOwner) -> Option<&mut Holding> {
+        self.owners.get_mut(&owner)
+    }
+
+    /// Adds `lock` to its owner's earlier ones, and describes them all by `holding` from now on. Returns the parts that
+    /// the owner did not hold before.
+    pub fn add(&mut self, mut holding: Holding, lock: Lock) -> Vec<Range<u64>> {
+        holding.locks = self.owners.remove(&lock.owner).map(|earlier| earlier.locks).unwrap_or_default();
+        let new = holding.within(&lock.range).fold(vec![lock.range.clone()], |new, held| {
+            new.iter().flat_map(|part| without(part, &held.range)).filter(|part| !part.is_empty()).collect()
+        });
+        self.owners.entry(lock.owner).or_insert(holding).set(lock);
         new
     }
 
-    pub fn holds(&self, owner: LockOwner, range: &Range<u64>) -> bool {
-        let overlaps = |held: &Range<u64>| held.start < range.end && range.start < held.end;
-        self.owners.get(&owner).is_some_and(|holding| holding.ranges.iter().any(overlaps))
+    pub fn remove(&mut self, owner: LockOwner, range: &Range<u64>) {
+        self.owners.entry(owner).and_modify(|holding| holding.cut_out(range));
+        self.owners.retain(|_, holding| !holding.locks.is_empty());
     }
 
     /// The owners whose latest lock was taken through `handle`.
     pub fn owners_through(&self, handle: Handle) -> Vec<LockOwner> {
-        self.owners.iter().filter(|(_, holding)| holding.handle == handle).map(|(&owner, _)| owner).collect()
-    }
-
-    pub fn remove(&mut self, owner: LockOwner, range: &Range<u64>) {
-        cut_out(&mut self.owners, owner, range);
-    }
-
-    /// Marks every lock as lost, and says whether any was held.
-    pub fn lose_all(&mut self) -> bool {
-        let had_any = !self.owners.is_empty();
-        self.lost.append(&mut self.owners);
-        had_any
+        self.all().filter(|(_, holding)| holding.handle == handle).map(|(owner, _)| owner).collect()
     }
 
     pub fn has_lost(&self, owner: LockOwner) -> bool {
-        self.lost.contains_key(&owner)
+        self.of(owner).is_some_and(|holding| holding.is_lost)
     }
 
-    /// Whether a write might be relying on a lock that was lost. The kernel does not say on whose behalf a process
-    /// writes, so that is true of every write, except one through a handle whose `locker` holds a lock now.
+    /// A lock that another owner here has lost but still believes that it holds, and that conflicts with `wanted`.
+    pub fn lost_in_the_way(&self, wanted: &Lock) -> Option<Lock> {
+        let others =
+            self.all().filter(|&(owner, _)| owner != wanted.owner && owner.family == wanted.owner.family);
+        let mut lost = others.filter(|(_, it)| it.is_lost).flat_map(|(_, it)| it.within(&wanted.range));
+        lost.find(|lost| lost.exclusive || wanted.exclusive).cloned()
+    }
+
+    /// Whether a write to this file might be relying on a lock that was lost. That is true of every write, except one
+    /// through a handle whose `locker` holds a lock now.
     pub fn may_rely_on_lost(&self, locker: Option<LockOwner>) -> bool {
-        !self.lost.is_empty() && !locker.is_some_and(|owner| self.owners.contains_key(&owner))
-    }
-
-    /// The owner has unlocked `range`, so it no longer believes that it holds a lock there.
-    pub fn clear_lost(&mut self, owner: LockOwner, range: &Range<u64>) {
-        cut_out(&mut self.lost, owner, range);
-    }
-
-    /// The handle has been closed, which would have released the locks that were taken through it.
-    pub fn clear_lost_through(&mut self, handle: Handle) {
-        self.lost.retain(|_, holding| holding.handle != handle);
+        self.owners.values().any(|holding| holding.is_lost)
+            && locker.and_then(|owner| self.of(owner)).is_none_or(|holding| holding.is_lost)
     }
 }
 
-fn cut_out(holdings: &mut BTreeMap<LockOwner, Holding>, owner: LockOwner, range: &Range<u64>) {
-    holdings.entry(owner).and_modify(|holding| holding.ranges = without(&holding.ranges, range));
-    holdings.retain(|_, holding| !holding.ranges.is_empty());
-}
-
-fn without(ranges: &[Range<u64>], cut: &Range<u64>) -> Vec<Range<u64>> {
-    let sides =
-        |range: &Range<u64>| [range.start..range.end.min(cut.start), range.start.max(cut.end)..range.end];
-    ranges.iter().flat_map(sides).filter(|side| !side.is_empty()).collect()
+/// The parts of `range` on either side of `hole`, which may be empty.
+fn without(range: &Range<u64>, hole: &Range<u64>) -> [Range<u64>; 2] {
+    [range.start..range.end.min(hole.start), range.start.max(hole.end)..range.end]
 }

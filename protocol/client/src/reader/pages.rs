@@ -11,7 +11,7 @@ use larkfs_base::Rope;
 use larkfs_meta::{Purpose, Query};
 
 use super::{Destination, Reader};
-use crate::{Handle, Result};
+use crate::{Error, Handle, Result};
 
 impl Reader {
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
@@ -37,6 +37,10 @@ impl Reader {
                 self.session.lend_pages(ino, since);
             }
             let bytes = self.read_as(Destination::PageCache, &opened, offset, len).await?;
+            // A mapping that has lost stores would go back in time.
+            if self.files.handles_of(opened.file()).iter().any(|handle| handle.has_lost_stores.get()) {
+                return Err(Error::LockLost);
+            }
             if self.session.lend_pages(ino, since) {
                 let end = offset + bytes.len() as u64;
                 if bytes.len() < len {

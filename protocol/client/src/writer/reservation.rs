@@ -69,7 +69,7 @@ impl Writer {
         offset.saturating_add(bytes as u64) <= FILE_BYTES_MAX
             && self.may_buffer()
             && self.check_space(file).is_ok()
-            && file.locks.borrow().lease().is_none()
+            && file.locks.borrow().is_empty()
             && self.session.pages_held_since(file.ino).is_none()
             && !self.session.is_dropping_pages(file.ino)
     }

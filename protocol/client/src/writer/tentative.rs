@@ -33,6 +33,7 @@ impl Writer {
             let Some(batch) = buffer.open_batch() else { return Ok(()) };
             batch.outcome = Some(Rc::downgrade(&outcome));
             batch.lease = self.session.lease();
+            batch.authors.extend(self.session.author());
             let number = batch.number;
             buffer.flushes.push_back(number);
         }

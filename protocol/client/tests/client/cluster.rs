@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_client::{Access, Client, Handle, Kind, Lookup, NewInode, Place};
+use larkfs_client::{Access, Client, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, NewInode, Place};
 use larkfs_node::{Config, Entry, Node, Settings, Verdict};
 use larkfs_world::{Computer, World};
 
@@ -97,6 +97,16 @@ impl Workstation {
 
     pub fn open(&self, ino: Ino, access: Access) -> Handle {
         self.run(async move |fs| fs.open(ino, access).await).unwrap()
+    }
+
+    /// Takes a lock on the whole file and gives it up. A node that is away loses its locks only to such a rival.
+    pub fn contest_lock(&self, ino: Ino, family: LockFamily) {
+        let (handle, owner) = (self.open(ino, Access::Write), LockOwner { family, id: u64::MAX });
+        self.run(async move |fs| {
+            fs.lock(handle, Lock { owner, range: 0..u64::MAX, exclusive: true, pid: 1 }, true).await.unwrap();
+            fs.unlock(handle, owner, 0..u64::MAX).await.unwrap();
+            fs.release(handle);
+        });
     }
 
     pub fn read_all(&self, handle: Handle) -> Bytes {

@@ -5,6 +5,7 @@ mod busy_files;
 mod cluster;
 mod costs;
 mod greed;
+mod holders;
 mod kernel;
 mod locks;
 mod lost_writes;

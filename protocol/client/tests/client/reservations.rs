@@ -52,6 +52,7 @@ fn a_reserved_write_that_may_rely_on_a_lost_lock_is_not_made_and_fails_its_handl
     });
     world.isolate(&ws[4].computer);
     world.run_for(LEASE_ENDS);
+    ws[1].contest_lock(ino, LockFamily::Flock);
     world.heal();
     world.run_for(LEASE_ENDS);
     ws[4].run(async move |fs| {

@@ -1,0 +1,134 @@
+"""SQLite and LMDB keep every commit that they have confirmed, while their programs and nodes are killed and paused."""
+
+import itertools
+import sqlite3
+import threading
+
+from scenario import *
+
+# Debian installs the module only for its own interpreter.
+PYTHON = "/usr/bin/python3"
+# Each commit adds the next number, which it then prints. A program that meets an error ends, and is started again.
+SQLITE = """
+import sqlite3, sys, time
+db = sqlite3.connect(sys.argv[1], isolation_level=None, timeout=2)
+db.execute(f"pragma journal_mode={sys.argv[2]}")
+db.execute(f"pragma synchronous={sys.argv[3]}")
+for turn in range(int(sys.argv[5])):
+    db.execute("begin immediate")
+    (count,), = db.execute("select count from total")
+    db.execute("insert into rows values(?, ?, randomblob(9000))", (count, sys.argv[4]))
+    db.execute("update total set count = count + 1")
+    db.execute("commit")
+    print(count, flush=True)
+    time.sleep(0.02)
+"""
+LMDB = """
+import lmdb, sys, time
+db = lmdb.open(sys.argv[1], map_size=1 << 26)
+for turn in range(int(sys.argv[3])):
+    with db.begin(write=True) as change:
+        count = change.stat(db.open_db())["entries"]
+        change.put(b"%d" % count, sys.argv[2].encode())
+    print(count, flush=True)
+    time.sleep(0.02)
+"""
+READ_LMDB = """
+import lmdb, sys
+for key, writer in lmdb.open(sys.argv[1]).begin().cursor():
+    print(key.decode(), writer.decode())
+"""
+COMMITS_PER_RUN = 100
+
+
+class Writer(threading.Thread):
+    """Keeps one program running, and notes which of its runs has confirmed which commit."""
+
+    runs = itertools.count()
+
+    def __init__(self, *arguments):
+        super().__init__(daemon=True)
+        self.arguments, self.confirmed, self.process, self.is_over = arguments, [], None, False
+        self.start()
+
+    def run(self):
+        while not self.is_over:
+            name = f"run{next(self.runs)}"
+            command = [PYTHON, "-c", *self.arguments, name, str(COMMITS_PER_RUN)]
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as self.process:
+                for line in self.process.stdout:
+                    self.confirmed += [(int(line), name)] if line.endswith("\n") else []
+            time.sleep(0.2)
+
+    def kill(self):
+        self.process and self.process.kill()
+
+
+def await_progress(databases):
+    counts = lambda: [sum(len(writer.confirmed) for writer in writers) for writers in databases]
+    before = counts()
+    eventually(lambda: all(now >= then + 5 for now, then in zip(counts(), before)))
+
+
+def torment(databases):
+    """Strikes node 0, and the programs."""
+    writers = [writer for writers in databases for writer in writers]
+    try:
+        for strike in "pause", "programs", "pause", "kill", "programs", "pause", "kill-with-guard":
+            await_progress(databases)
+            if strike == "programs":
+                for writer in writers:
+                    writer.kill()
+            else:
+                with down(0, by=strike):
+                    time.sleep(4 if strike == "pause" else 0)
+                # A program that waits for another's mutex on a mount that has died is never woken.
+                for writer in writers if strike != "pause" else []:
+                    writer.arguments[0] is LMDB and writer.kill()
+        await_progress(databases)
+    finally:
+        for writer in writers:
+            writer.is_over = True
+        while any(writer.is_alive() for writer in writers):
+            for writer in writers:
+                writer.kill()
+            time.sleep(0.05)
+
+
+def assert_kept(writers, rows, what):
+    lost = sorted({commit for writer in writers for commit in writer.confirmed} - set(rows))
+    assert not lost, f"{what} has lost {lost}"
+    equal(sorted(number for number, _ in rows), list(range(len(rows))))
+
+
+def connect(path):
+    return contextlib.closing(sqlite3.connect(path, isolation_level=None, timeout=WAIT_SECONDS_MAX))
+
+
+def create(path, mode):
+    with connect(path) as db:
+        db.execute(f"pragma journal_mode={mode}")
+        db.executescript("create table rows(number unique, writer, data); create table total as select 0 as count")
+
+
+@scenario
+def databases_keep_their_commits(a, b, c, *_):
+    # The last two share memory among their programs, so each is for one machine at a time.
+    settings = [(mode, "full", (a, a, b)) for mode in ("delete", "truncate", "persist")] + [("wal", "full", (a, a))]
+    sqlite = {}
+    for mode, synchronous, dirs in settings:
+        create(a / mode, mode)
+        sqlite[mode] = [Writer(SQLITE, dir / mode, mode, synchronous) for dir in dirs]
+    sh(f"{PYTHON} -c 'import lmdb; lmdb.open(\"lmdb\")'", cwd=a)
+    lmdb = [Writer(LMDB, a / "lmdb") for _ in range(2)]
+    torment([*sqlite.values(), lmdb])
+    for mode, writers in sqlite.items():
+        with connect(c / mode) as db:
+            equal(db.execute("pragma integrity_check").fetchall(), [("ok",)])
+            assert_kept(writers, rows := db.execute("select number, writer from rows").fetchall(), mode)
+            equal(db.execute("select count from total").fetchall(), [(len(rows),)])
+    lines = subprocess.check_output([PYTHON, "-c", READ_LMDB, c / "lmdb"], text=True).splitlines()
+    assert_kept(lmdb, [(int(number), writer) for number, writer in map(str.split, lines)], "lmdb")
+
+
+main()

@@ -1,0 +1,131 @@
+"""A lock on one file protects the other files that its holder changes, also through its children."""
+
+import fcntl
+import mmap
+import signal
+import struct
+
+from scenario import *
+
+F_OFD_SETLKW = 38
+
+
+def ofd(file, how):
+    kind = fcntl.F_UNLCK if how == fcntl.LOCK_UN else fcntl.F_WRLCK if how == fcntl.LOCK_EX else fcntl.F_RDLCK
+    fcntl.fcntl(file, F_OFD_SETLKW, struct.pack("hhqqi", kind, 0, 0, 0, 0))
+
+
+FAMILIES = (fcntl.flock, fcntl.lockf, ofd)
+
+
+class Shell:
+    """Runs one line at a time. Its `prefix` may take a lock first."""
+
+    def __init__(self, dir, *prefix):
+        # It holds nothing on the mount but what it is told to.
+        self.process = subprocess.Popen([*prefix, "bash"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        assert self.does(f"d={dir}")
+
+    def does(self, line):
+        print(f"{{ {line}\n}} 2> /dev/null; echo $?", file=self.process.stdin)
+        return self.process.stdout.readline() == "0\n"
+
+    def end(self):
+        self.process.communicate()
+
+
+def holding_shells(dir):
+    """Each holds the lock file of its own number, in a way that scripts use."""
+    shells = [Shell(dir, "flock", dir / "0"), Shell(dir, "flock", "--close", dir / "1"), Shell(dir)]
+    assert shells[2].does("exec 9< $d/2; flock 9")
+    # The process that opened and locked the file has gone, and this one has inherited it.
+    shells.append(Shell(dir, "flock", dir / "3", "setsid", "--fork"))
+    shells[3].process.wait()
+    return shells
+
+
+def assert_can_change_nothing(shell):
+    for line in "/bin/echo x > $d/data", "echo x >> $d/data", "rm $d/data", "mv $d/data $d/moved", "mkdir $d/new":
+        assert not shell.does(line), line
+
+
+@scenario
+def giving_up_a_lock_saves_the_holders_other_files(a, b, *_):
+    (a / "lock").touch()
+    for number, (family, how) in enumerate((it, how) for it in FAMILIES for how in (fcntl.LOCK_UN, fcntl.LOCK_SH, None)):
+        with opened(a / "data", "wb") as data, opened(a / "lock") as lock, opened(b / "lock") as next:
+            family(lock, fcntl.LOCK_EX)
+            data.write(b"%d" % number * 1000000)
+            family(lock, how) if how else lock.close()
+            family(next, fcntl.LOCK_SH)
+            equal((b / "data").read_bytes(), b"%d" % number * 1000000)
+
+
+@scenario
+def children_of_a_holder_change_nothing_once_its_lock_is_lost(a, b, *_):
+    for name in "0", "1", "2", "3", "data":
+        (a / name).write_text("old")
+    shells, stranger = holding_shells(a), Shell(a)
+    with down(0, by="pause"):
+        sh("for lock in 0 1 2 3; do flock $lock true; done; echo -n fresh > data", cwd=b)
+    for number, shell in enumerate(shells):
+        assert_can_change_nothing(shell)
+        assert not stranger.does(f"flock --nonblock $d/{number} true")
+    assert stranger.does("echo own > $d/other")
+    equal((b / "data").read_text(), "fresh")
+    assert shells[2].does("flock --unlock 9; echo again > $d/other")
+    for shell in shells:
+        shell.end()
+    assert stranger.does(f"for lock in 0 1 2 3; do flock --timeout {WAIT_SECONDS_MAX} $d/$lock true || exit; done")
+    stranger.end()
+
+
+@scenario
+def children_of_a_holder_change_nothing_after_a_restart(a, b, *_):
+    for name in "0", "1", "2", "3", "released", "data":
+        (a / name).write_text("old")
+    shells, stranger = holding_shells(a), Shell(a)
+    assert stranger.does("exec 9< $d/released; flock 9; flock --unlock 9")
+    for _ in range(2):
+        with down(0):
+            pass
+        for number, shell in enumerate(shells):
+            assert_can_change_nothing(shell)
+            assert not stranger.does(f"flock --nonblock $d/{number} true")
+        assert stranger.does("flock $d/released touch $d/other")
+    equal((b / "data").read_text(), "old")
+    for shell in shells:
+        shell.end()
+    assert stranger.does(f"for lock in 0 1 2 3; do flock --timeout {WAIT_SECONDS_MAX} $d/$lock true || exit; done")
+    stranger.end()
+
+
+@scenario
+def a_mapping_keeps_its_stores_through_a_pause_or_fails(a, b, *_):
+    def store(path, stored, resumed):
+        with opened(path) as file, mmap.mmap(file.fileno(), 3) as mapping:
+            fcntl.lockf(file, fcntl.LOCK_SH)
+            mapping[:] = b"new"
+            stored.set()
+            resumed.wait()
+            # A read waits until it is known whether the lock is lost.
+            with contextlib.suppress(OSError):
+                file.read()
+            eventually(lambda: mapping[:] != b"new" or path.name == "alone")
+            equal(mapping[:], b"new")
+
+    holders, resumed = [], Event()
+    for name in "alone", "contested":
+        (a / name).write_text("old")
+        holders.append(start(store, a / name, stored := Event(), resumed))
+        assert stored.wait(WAIT_SECONDS_MAX)
+    with down(0, by="pause"), opened(b / "contested") as rival:
+        fcntl.lockf(rival, fcntl.LOCK_EX)
+    resumed.set()
+    for holder in holders:
+        holder.join()
+    equal([holder.exitcode for holder in holders], [0, -signal.SIGBUS])
+    equal([(b / name).read_text() for name in ("alone", "contested")], ["new", "old"])
+
+
+main()

@@ -1,0 +1,100 @@
+//! What `/proc` says about the processes that may hold a lock.
+//!
+//! Only `status`, `fdinfo` and `mountinfo` are read. Other files there wait for an `exec`, which may be waiting for us.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use larkfs_base::Ino;
+
+use crate::caller::read;
+
+/// A thread with more ancestors counts as hidden.
+const GENERATIONS_MAX: usize = 256;
+/// The node does nothing else while it looks. A process with more descriptors may have any file open.
+pub(crate) const DESCRIPTORS_PER_TURN_MAX: usize = 2048;
+
+/// A thread's process, and then its ancestors, other than the one from which all descend.
+pub(crate) fn lineage(thread: u32) -> Option<Vec<u32>> {
+    let (mut lineage, mut next) = (Vec::new(), thread);
+    while lineage.len() < GENERATIONS_MAX {
+        let status = read(next, "status")?;
+        lineage.push(field(&status, "Tgid:")?.parse().ok()?);
+        next = field(&status, "PPid:")?.parse().ok()?;
+        if next <= 1 {
+            return Some(lineage);
+        }
+    }
+    None
+}
+
+pub(crate) fn all_processes() -> impl Iterator<Item = u32> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+/// A mount as `mountinfo` describes it. Asking the mount itself would need it to be served.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct MountName {
+    device: String,
+    /// Its type and source, which are the same each time that one node mounts.
+    origin: Vec<String>,
+}
+
+impl MountName {
+    pub fn at(dir: &Path) -> Option<MountName> {
+        let escaped = dir.to_string_lossy().replace('\\', "\\134").replace(' ', "\\040");
+        let table = fs::read("/proc/self/mountinfo").ok()?;
+        let table = String::from_utf8_lossy(&table);
+        MountName::parse(table.lines().rfind(|line| line.split(' ').nth(4) == Some(&escaped))?)
+    }
+
+    fn parse(line: &str) -> Option<MountName> {
+        let origin = line.split_once(" - ")?.1.split(' ').take(2).map(str::to_owned).collect();
+        Some(MountName { device: line.split(' ').nth(2)?.to_owned(), origin })
+    }
+
+    pub fn is_of_same_node(&self, other: &MountName) -> bool {
+        self.origin == other.origin
+    }
+}
+
+/// Which of `files` a process has open, either on a mount that has been detached or on one that `is_ours`.
+/// `None` if it has more than `descriptors_max`.
+pub(crate) fn open_among(
+    process: u32,
+    files: &BTreeSet<Ino>,
+    descriptors_max: usize,
+    is_ours: impl Fn(&MountName) -> bool,
+) -> Option<BTreeSet<Ino>> {
+    let (mut found, mut mounts) = (BTreeSet::new(), None);
+    let entries = match fs::read_dir(format!("/proc/{process}/fdinfo")) {
+        Ok(entries) => entries,
+        // A node that may not look at another user's processes does not serve them either, as a rule.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+            return Some(found);
+        }
+        Err(_) => return None,
+    };
+    for (count, entry) in entries.flatten().enumerate() {
+        if count >= descriptors_max {
+            return None;
+        }
+        let Ok(info) = fs::read_to_string(entry.path()) else { continue };
+        let Some(ino) = field(&info, "ino:").and_then(|it| it.parse().ok()).map(Ino) else { continue };
+        if files.contains(&ino) {
+            let mounts = mounts.get_or_insert_with(|| read(process, "mountinfo").unwrap_or_default());
+            let mount = mounts.lines().find(|line| line.split(' ').next() == field(&info, "mnt_id:"));
+            if mount.and_then(MountName::parse).is_none_or(|mount| is_ours(&mount)) {
+                found.insert(ino);
+            }
+        }
+    }
+    Some(found)
+}
+
+fn field<'a>(text: &'a str, label: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(label)).map(str::trim)
+}

@@ -1,0 +1,163 @@
+//! Which changes rely on which locks.
+//!
+//! A lock on one file often protects others, and is often held by one process for its children. The kernel says only
+//! which thread makes each change. So every change is noted with its *author*, and an author counts as acting for a lock's
+//! holder if it is that process or descends from it. A lock that belongs to a descriptor is held by every process that has
+//! the descriptor. An author that cannot be seen acts for every holder.
+//!
+//! Processes are looked at only when a lock is given up while changes are unsaved, or after a lease has ended.
+
+use std::collections::BTreeSet;
+
+use larkfs_base::{Ino, LeaseId};
+use larkfs_meta::{Answer, Done, LockFamily};
+
+use super::calls::answer_without_manager;
+use super::{Order, Session};
+use crate::files::{File, Holder, Holding};
+use crate::{Error, Result};
+
+/// Who has made a change.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Author {
+    Thread(u32),
+    /// The kernel does not say who stored to a mapping. It was somebody who has this file open for writing.
+    Mappers(Ino),
+}
+
+impl Session {
+    /// The same session, for changes that `author` makes.
+    pub fn by(&self, author: Option<Author>) -> Session {
+        Session(self.0.clone(), author)
+    }
+
+    pub fn author(&self) -> Option<Author> {
+        self.1
+    }
+
+    pub fn thread(&self) -> Option<u32> {
+        if let Some(Author::Thread(thread)) = self.1 { Some(thread) } else { None }
+    }
+
+    /// Whether any of `authors` may be acting for any of `holders`.
+    pub fn acts_for(&self, authors: &BTreeSet<Author>, holders: &[Holder]) -> bool {
+        let by_thread = |thread, with_heirs| self.thread_acts_for(thread, with_heirs, holders);
+        !holders.is_empty()
+            && authors.iter().any(|&author| match author {
+                Author::Thread(thread) => by_thread(thread, false),
+                Author::Mappers(ino) => {
+                    let handles = self.0.files.file(ino).map(|file| self.0.files.handles_of(&file));
+                    let writable = handles.iter().flatten().filter(|opened| opened.writable);
+                    writable.filter_map(|opened| opened.opener).any(|opener| by_thread(opener, true))
+                }
+            })
+    }
+
+    /// `with_heirs` also counts the processes that may have inherited something from the thread.
+    fn thread_acts_for(&self, thread: u32, with_heirs: bool, holders: &[Holder]) -> bool {
+        let kernel = &self.0.kernel;
+        let Some(lineage) = kernel.lineage(thread) else { return true };
+        // One process may hold thousands of locks.
+        let lockers: BTreeSet<u32> = holders.iter().map(|holder| holder.locker).collect();
+        let mut gone = BTreeSet::new();
+        for locker in lockers {
+            match kernel.lineage(locker) {
+                _ if lineage.contains(&locker) => return true,
+                Some(its) if with_heirs && lineage.first().is_some_and(|it| its.contains(it)) => return true,
+                Some(_) => {}
+                None => _ = gone.insert(locker),
+            }
+        }
+        // The kernel does not say whether an `fcntl` lock belongs to a descriptor. One that outlives its process does.
+        let of_descriptors = holders
+            .iter()
+            .filter(|holder| holder.family == LockFamily::Flock || gone.contains(&holder.locker));
+        let openers: BTreeSet<u32> = of_descriptors.clone().filter_map(|holder| holder.opener).collect();
+        let files: BTreeSet<Ino> = of_descriptors.map(|holder| holder.ino).collect();
+        let mut opening_processes = openers.into_iter().filter_map(|it| kernel.lineage(it)?.first().copied());
+        opening_processes.any(|process| lineage.contains(&process))
+            || !files.is_empty() && lineage.iter().any(|&process| kernel.has_any_open(process, &files))
+    }
+
+    /// The holders of those locks that are lost or in doubt and that `is_chosen`.
+    fn unsure_holders(&self, is_chosen: impl Fn(&Holding) -> bool) -> Vec<Holder> {
+        let (mut holders, lease) = (Vec::new(), self.lease());
+        self.0.unsure_files.borrow_mut().retain(|&ino| {
+            let Some(file) = self.0.files.file(ino) else { return false };
+            let locks = file.locks.borrow();
+            let unsure = || locks.all().map(|(_, it)| it).filter(|it| it.is_lost || it.is_in_doubt(lease));
+            holders.extend(unsure().filter(|it| is_chosen(it)).map(|it| it.holder));
+            unsure().next().is_some()
+        });
+        holders
+    }
+
+    /// Fails if this session's author acts for the holder of a lost lock.
+    pub fn check_author(&self) -> Result<()> {
+        let Some(author) = self.1 else { return Ok(()) };
+        let lost = self.unsure_holders(|holding| holding.is_lost);
+        let has_lost = !lost.is_empty() && self.acts_for(&[author].into(), &lost);
+        if has_lost { Err(Error::LockLost) } else { Ok(()) }
+    }
+
+    pub fn has_locks_in_doubt(&self, file: &File) -> bool {
+        file.locks.borrow().all().any(|(_, holding)| holding.is_in_doubt(self.lease()))
+    }
+
+    /// Whether a change by `authors` must wait until it is known if a lock has been lost. The locks of `file` count too.
+    pub fn must_await_locks(&self, file: Option<&File>, authors: &BTreeSet<Author>) -> bool {
+        file.is_some_and(|file| self.has_locks_in_doubt(file))
+            || self.acts_for(authors, &self.unsure_holders(|holding| !holding.is_lost))
+    }
+
+    /// Returns a lease under which none of those locks is in doubt.
+    pub async fn await_locks(&self, file: Option<&File>, authors: &BTreeSet<Author>) -> LeaseId {
+        loop {
+            let lease = self.wait_for_lease().await.id;
+            if !self.must_await_locks(file, authors) {
+                return lease;
+            }
+            self.await_change_of_locks().await;
+        }
+    }
+
+    /// Like [`Session::submit`], but the answer is `Withdrawn` if the author has lost a lock before the change is made.
+    /// So it is if the change is to the contents of a file whose `lock_losses` have risen above the given count.
+    pub async fn submit_unless_lock_lost(
+        &self,
+        order: Order,
+        contents: Option<(&File, u64)>,
+    ) -> Answer<Done> {
+        loop {
+            let lease = self.await_locks(contents.map(|(file, _)| file), &self.1.into_iter().collect()).await;
+            if self.check_author().is_err()
+                || contents.is_some_and(|(file, losses)| file.lock_losses.get() != losses)
+                || order.waiter.as_ref().is_some_and(|waiter| waiter.has_gone())
+            {
+                return answer_without_manager(Ok(Done::Withdrawn));
+            }
+            let answer = self.submit(Order { only_under: Some(lease), ..order.clone() }).await;
+            if answer.outcome != Ok(Done::Withdrawn) {
+                return answer;
+            }
+        }
+    }
+
+    /// Counts a change as this session's author's until the result is dropped, even if the author has been killed.
+    pub(super) fn begin_change(&self) -> impl Drop + use<> {
+        let number = self.0.files.new_handle().0;
+        self.0.changes_under_way.borrow_mut().extend(self.1.map(|author| (number, author)));
+        scopeguard::guard(self.0.clone(), move |state| {
+            state.changes_under_way.borrow_mut().remove(&number);
+            state.change_ended.notify();
+        })
+    }
+
+    /// Waits for the changes to names and attributes that are under way for `holders`, but not for later ones.
+    pub async fn await_changes_for(&self, holders: &[Holder]) {
+        let mut changes = self.0.changes_under_way.borrow().clone();
+        changes.retain(|_, author| self.acts_for(&[*author].into(), holders));
+        let have_ended = || changes.keys().all(|it| !self.0.changes_under_way.borrow().contains_key(it));
+        self.0.change_ended.wait_until(have_ended).await;
+    }
+}

@@ -1,0 +1,107 @@
+//! Asking for this node's locks again after its lease has ended.
+//!
+//! The manager gives an owner's locks back if it has granted nothing that conflicts with them meanwhile. It is then as if
+//! they had been held throughout, and their programs notice nothing. Otherwise they are lost, with the unsaved writes that
+//! relied on them, in whichever file.
+
+use std::time::Duration;
+
+use larkfs_base::{Ino, LeaseId};
+use larkfs_meta::{Change, Done, Lock, LockOwner};
+
+use super::{Order, Session};
+use crate::Error;
+use crate::files::{File, Holder, Holding, Open};
+
+/// Thousands of locks may be settled one after another, and each waiter must not look at all of them every time.
+const LOOK_PAUSE: Duration = Duration::from_millis(10);
+
+impl Session {
+    /// The lease has changed.
+    pub(super) fn reclaim_locks(&self) {
+        for file in self.0.files.all().iter().filter(|file| self.has_locks_in_doubt(file)) {
+            self.0.unsure_files.borrow_mut().insert(file.ino);
+            if !file.is_reclaiming.replace(true) {
+                self.host().spawn(self.by(None).keep_reclaiming(self.0.files.count_open(file.ino)));
+            }
+        }
+    }
+
+    async fn keep_reclaiming(self, open: Open) {
+        let file = &open.file;
+        loop {
+            let _turn = file.lock_calls.take(1).await;
+            let in_doubt = |(owner, holding): (LockOwner, &Holding)| {
+                holding.is_in_doubt(self.lease()).then(|| (owner, holding.lease, holding.locks.clone()))
+            };
+            let Some((owner, from, locks)) = file.locks.borrow().all().find_map(in_doubt) else { break };
+            // An unlock must not wait for a lease in order to find out that it has nothing to send.
+            let Some(lease) = self.sync_lease().map(|lease| lease.id) else {
+                drop(_turn);
+                self.wait_for_lease().await;
+                continue;
+            };
+            let change = Change::Reclaim { ino: file.ino, from, locks };
+            let order = Order { only_under: Some(lease), ..Order::new(file.ino.shard(), change, Vec::new()) };
+            match self.submit(order).await.outcome {
+                Ok(Done::Withdrawn) => continue,
+                Ok(_) => {
+                    file.locks.borrow_mut().of_mut(owner).into_iter().for_each(|it| it.lease = lease);
+                    self.host().meters().add("client_locks_reclaimed", 1);
+                }
+                Err(_) => self.lose_locks(file, owner),
+            }
+            self.0.locks_changed.notify();
+        }
+        file.is_reclaiming.set(false);
+    }
+
+    /// Another node may have taken the owner's locks, and written under them.
+    fn lose_locks(&self, locked: &File, owner: LockOwner) {
+        let Some(holder) = locked.locks.borrow().of(owner).map(|holding| holding.holder) else { return };
+        tracing::warn!(ino = %locked.ino, process = holder.locker, "a lock was lost while this node was away");
+        self.host().meters().add("client_locks_lost", 1);
+        let mut has_dropped_writes = false;
+        for file in self.0.files.all() {
+            let is_other = file.ino != locked.ino;
+            if !is_other || self.acts_for(&file.buffer.borrow().authors(), &[holder]) {
+                has_dropped_writes |= is_other;
+                file.lock_losses.update(|losses| losses + 1);
+                self.give_up_writes(&file, Error::LockLost);
+            }
+        }
+        if let Some(holding) = locked.locks.borrow_mut().of_mut(owner) {
+            (holding.is_lost, holding.has_dropped_writes) = (true, has_dropped_writes);
+        }
+    }
+
+    /// Counts `locks`, which an earlier process of this node has granted, as lost until the result is dropped.
+    pub fn inherit_lost_locks(&self, ino: Ino, locks: Vec<Lock>) -> impl Drop + use<> {
+        let (open, handle) = (self.0.files.count_open(ino), self.0.files.new_handle());
+        for lock in locks {
+            let holder = Holder { ino, family: lock.owner.family, locker: lock.pid, opener: None };
+            let holding = Holding { is_lost: true, ..Holding::new(LeaseId::default(), handle, holder) };
+            open.file.locks.borrow_mut().add(holding, lock);
+        }
+        self.0.unsure_files.borrow_mut().insert(ino);
+        self.note_locks(&open.file);
+        scopeguard::guard(self.clone(), move |session| {
+            let owners = open.file.locks.borrow().owners_through(handle);
+            owners.into_iter().for_each(|owner| open.file.locks.borrow_mut().remove(owner, &(0..u64::MAX)));
+            session.note_locks(&open.file);
+        })
+    }
+
+    /// Must be called whenever a lock on the file has been taken or given up.
+    pub fn note_locks(&self, file: &File) {
+        let locks = file.locks.borrow();
+        self.0.kernel.note_locks(file.ino, &mut locks.all().flat_map(|(_, holding)| &holding.locks));
+        self.0.locks_changed.notify();
+    }
+
+    /// Ends a moment after a lock has been taken, given up, given back or lost.
+    pub async fn await_change_of_locks(&self) {
+        self.0.locks_changed.notified().await;
+        self.host().sleep(LOOK_PAUSE).await;
+    }
+}

@@ -1,0 +1,198 @@
+//! A lock on one file protects the other files that its holder changes.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use larkfs_base::{Bytes, Ino, MIB};
+use larkfs_client::{
+    Access, Error, Handle, Kind, Lock, LockFamily, LockOwner, Place, Refusal, SetAttr, XattrMode,
+};
+use larkfs_world::World;
+
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, new, noise};
+
+const ROOT: Ino = Ino::ROOT;
+const HOLDER: u32 = 10;
+const STRANGER: u32 = 20;
+const OWNER: LockOwner = LockOwner { family: LockFamily::Fcntl, id: 1 };
+const WHOLE: Lock = Lock { owner: OWNER, range: 0..u64::MAX, exclusive: true, pid: HOLDER };
+const SHARED: Lock = Lock { exclusive: false, ..WHOLE };
+const LOST: Result<(), Error> = Err(Error::LockLost);
+
+/// On node 4, `HOLDER` has a lock on one file, and another file open.
+struct Job {
+    world: World,
+    ws: Vec<Workstation>,
+    lock_file: Ino,
+    locked: Handle,
+    data_file: Ino,
+    data: Handle,
+}
+
+impl Job {
+    fn new(seed: u64, lock: Lock) -> Job {
+        let (world, ws) = cluster(seed, 5);
+        let [lock_file, data_file] = ["lock", "data"].map(|name| ws[0].save(ROOT, name, "old".into()));
+        let open = |ino| ws[4].run(async move |fs| fs.by(HOLDER).open(ino, Access::Write).await).unwrap();
+        let (locked, data) = (open(lock_file), open(data_file));
+        ws[4].run(async move |fs| fs.by(HOLDER).lock(locked, lock, false).await).unwrap();
+        Job { world, ws, lock_file, locked, data_file, data }
+    }
+
+    fn write(&self, bytes: Bytes) -> Result<(), Error> {
+        let data = self.data;
+        self.ws[4].run(async move |fs| fs.by(HOLDER).write(data, Place::At(0), bytes).await)
+    }
+
+    fn seen_elsewhere(&self) -> Bytes {
+        self.ws[2].read_all(self.ws[2].open(self.data_file, Access::Read))
+    }
+
+    fn cut_off(&self) {
+        self.world.isolate(&self.ws[4].computer);
+    }
+
+    fn heal(&self) {
+        self.world.run_for(LEASE_ENDS);
+        self.world.heal();
+        self.world.run_for(LEASE_ENDS);
+    }
+
+    fn contest(&self) {
+        self.ws[1].contest_lock(self.lock_file, OWNER.family);
+    }
+
+    fn try_elsewhere(&self, lock: Lock) -> Result<(), Error> {
+        let handle = self.ws[1].open(self.lock_file, Access::Write);
+        self.ws[1].run(async move |fs| fs.lock(handle, lock, false).await)
+    }
+}
+
+#[test]
+fn every_way_of_giving_up_a_lock_first_saves_the_holders_other_files() {
+    for way in 0..4 {
+        let job = Job::new(way, WHOLE);
+        job.write(noise(1, MIB)).unwrap();
+        let (fs, locked) = (job.ws[4].node.client().by(HOLDER), job.locked);
+        let _giving_up = job.ws[4].computer.spawn(async move {
+            match way {
+                0 => fs.unlock(locked, OWNER, WHOLE.range).await.unwrap(),
+                1 => fs.flush(locked, Some(OWNER)).await.unwrap(),
+                2 => fs.lock(locked, SHARED, false).await.unwrap(),
+                _ => fs.release(locked),
+            }
+        });
+        let next = job.ws[1].open(job.lock_file, Access::Write);
+        job.ws[1].run(async move |fs| fs.lock(next, SHARED, true).await).unwrap();
+        assert!(job.seen_elsewhere() == noise(1, MIB), "way {way}");
+    }
+}
+
+#[test]
+fn a_killed_holders_change_of_names_does_not_land_under_the_next_holder() {
+    let job = Job::new(5, WHOLE);
+    let dir = job.ws[0].mkdir(ROOT, "dir");
+    job.ws[0].save(dir, "journal", "old".into());
+    // The removal has to wait for the lease of a node that has seen the name.
+    job.ws[3].run(async move |fs| fs.lookup(dir, b"journal").await).unwrap();
+    job.world.isolate(&job.ws[3].computer);
+    let (host, locked) = (job.ws[4].computer.host(), job.locked);
+    job.ws[4].run(async move |fs| {
+        let fs = fs.by(HOLDER);
+        assert!(host.timeout(Duration::from_millis(100), fs.unlink(dir, b"journal")).await.is_err());
+        fs.flush(locked, Some(OWNER)).now_or_never();
+    });
+    job.world.run_for(Duration::from_millis(300));
+    assert_eq!(job.try_elsewhere(WHOLE), Err(Refusal::Locked.into()));
+    job.contest();
+}
+
+#[test]
+fn a_dead_owners_close_leaves_the_lock_of_its_successor_alone() {
+    let job = Job::new(6, WHOLE);
+    let (fs, locked) = (job.ws[4].node.client(), job.locked);
+    job.ws[4].run(async move |fs| {
+        fs.unlock(locked, OWNER, WHOLE.range).await.unwrap();
+        fs.write(locked, Place::At(0), noise(1, MIB)).await.unwrap();
+    });
+    let _close = job.ws[4].computer.spawn(async move { fs.flush(locked, Some(OWNER)).await });
+    job.ws[4].run(async move |fs| fs.lock(locked, WHOLE, false).await).unwrap();
+    job.world.run_for(Duration::from_secs(1));
+    assert_eq!(job.try_elsewhere(WHOLE), Err(Refusal::Locked.into()));
+}
+
+#[test]
+fn the_holder_of_a_lost_lock_changes_nothing_until_it_gives_the_lock_up() {
+    let job = Job::new(7, WHOLE);
+    let (fs, data_file, locked) = (job.ws[4].node.client(), job.data_file, job.locked);
+    let strangers = job.ws[4].open(job.ws[0].save(ROOT, "other", Bytes::new()), Access::Write);
+    job.cut_off();
+    job.write("stale".into()).unwrap();
+    job.ws[4]
+        .run(async move |fs| fs.by(STRANGER).write(strangers, Place::At(0), "own".into()).await)
+        .unwrap();
+    let in_flight = job.ws[4].computer.spawn(async move { fs.by(HOLDER).unlink(ROOT, b"data").await });
+    job.contest();
+    job.heal();
+    assert_eq!(in_flight.take(), Some(LOST));
+    job.ws[4].run(async move |node| {
+        let (fs, empty) = (node.by(HOLDER), SetAttr { size: Some(0), ..SetAttr::default() });
+        let again = fs.open(data_file, Access::Write).await.unwrap();
+        assert_eq!(fs.write(again, Place::At(0), "stale".into()).await, LOST);
+        assert_eq!(fs.setattr(data_file, empty).await.map(drop), LOST);
+        assert_eq!(fs.setxattr(data_file, b"user.a", b"", XattrMode::Either).await, LOST);
+        assert_eq!(fs.unlink(ROOT, b"data").await, LOST);
+        assert_eq!(fs.rename(ROOT, b"other", ROOT, b"data", true).await, LOST);
+        assert_eq!(fs.create(ROOT, b"new", new(Kind::File)).await.map(drop), LOST);
+        assert_eq!(node.by(STRANGER).fsync(strangers).await, Ok(()));
+        node.by(STRANGER).create(ROOT, b"new", new(Kind::File)).await.unwrap();
+        assert_eq!(fs.unlock(locked, OWNER, WHOLE.range).await, LOST);
+        assert_eq!(fs.unlink(ROOT, b"new").await, Ok(()));
+    });
+    assert_eq!(job.seen_elsewhere(), "old");
+}
+
+#[test]
+fn a_lock_that_nobody_else_has_taken_outlasts_its_lease() {
+    let job = Job::new(8, WHOLE);
+    let (locked, data) = (job.locked, job.data);
+    for text in ["one", "two"] {
+        job.cut_off();
+        job.write(text.into()).unwrap();
+        job.ws[4].run(async move |fs| fs.write_back(locked, 0, text.into()).await).unwrap();
+        job.heal();
+        job.ws[4].run(async move |fs| fs.fsync(locked).await.and(fs.fsync(data).await)).unwrap();
+        assert_eq!([job.seen_elsewhere(), job.ws[4].read_all(locked)], [text; 2]);
+        assert_eq!(job.try_elsewhere(SHARED), Err(Refusal::Locked.into()));
+    }
+}
+
+#[test]
+fn a_shared_lock_is_lost_to_a_writer_but_not_to_a_reader() {
+    for (exclusive, expected) in [(false, Ok(())), (true, LOST)] {
+        let job = Job::new(9, SHARED);
+        job.cut_off();
+        job.world.run_for(LEASE_ENDS);
+        let rival = job.ws[1].open(job.lock_file, Access::Write);
+        let lock = Lock { exclusive, range: 5..6, ..WHOLE };
+        job.ws[1].run(async move |fs| fs.lock(rival, lock, false).await.map(|()| fs.release(rival))).unwrap();
+        job.heal();
+        assert_eq!(job.write("new".into()), expected);
+    }
+}
+
+#[test]
+fn a_mapping_that_has_lost_stores_is_not_filled_again() {
+    let job = Job::new(10, WHOLE);
+    let data = job.data;
+    job.cut_off();
+    job.ws[4].run(async move |fs| fs.write_back(data, 0, "new".into()).await).unwrap();
+    job.contest();
+    job.heal();
+    let other = job.ws[4].open(job.data_file, Access::Read);
+    for handle in [data, other] {
+        assert_eq!(job.ws[4].run(async move |fs| fs.fill_pages(handle, 0, 3).await).map(drop), LOST);
+    }
+    job.ws[4].run(async move |fs| fs.release(data));
+    assert_eq!(job.ws[4].run(async move |fs| fs.fill_pages(other, 0, 3).await).unwrap().to_bytes(), "old");
+}
