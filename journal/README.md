@@ -62,7 +62,7 @@ Each entry records a design decision: the problem, the options with their number
 - [page-cache.md](page-cache.md): The first trial of reading through the page cache was 55 times as fast for small reads, but gave torn reads. Direct I/O was kept.
 - [cached-reads.md](cached-reads.md): The second trial makes a change wait for cached reads. It was an option, and was removed because a frozen machine can then give a stale read.
 - [kernel-copies.md](kernel-copies.md): The kernel discards attributes that anything overtakes, so the node holds an answer until the kernel's copy agrees with it.
-- [half-applied-answers.md](half-applied-answers.md): The kernel marks attributes valid before it stores them, so the node changes them only while no timeout is running.
+- [half-applied-answers.md](half-applied-answers.md): The kernel marks attributes valid before it stores them, which could be seen while they had timeouts.
 - [sizes-and-pages.md](sizes-and-pages.md): Copies on a cut-off node now wait instead of stopping short, and a page's padding never passes for contents.
 - [guard-handles.md](guard-handles.md): The guard holds files open, which lets it find their pages and keep appenders waiting while the node is stopped.
 - [written-pages.md](written-pages.md): A dirty page whose file another node has changed is written back as only the bytes that were stored to. Three gaps remain.

@@ -506,3 +506,13 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L2: `lab/bugs/scripts/writes/refused_write_lands_later.py` set its punch up with a `write` that had to succeed on a full cluster, which was the bug L2. It now stores the same bytes
   through a mapping. `metadata/later_fsync.py` prints only the end of its program's output, since the runner took that program's `ENOSPC` for a crash of the script. Both judge as before.
 - L4: the simulator's mount makes a write with `O_DSYNC` by `Client::write_and_save`, as the real one now does. The planted bugs `dsync-ignored` and `dirty-pages-dropped` were remade for the new code.
+**Changed with the removal of the kernel's timeouts** ([S2](bugs/S2-kernel-timeouts.md)).
+- `torn.py`: `an_answer_that_changes_the_kernels_copy_has_no_timeout` and `the_kernels_copy_does_not_change_while_a_timeout_is_running` required that there be timeouts.
+  `no_name_or_attribute_ever_has_a_timeout` takes their place.
+- `faults.py`: `a_reply_that_is_written_after_the_lease_has_ended_is_not_kept` stops the node as it sets a timer, which a `stat` no longer does. Its watcher now seeks to the end as well.
+- The simulator's mount keeps no names or attributes, as the real one keeps none. `GreedyKernel` is gone, so every step of a path reaches the client, and seeds may have other histories.
+- `client/random.rs` judged the names and attributes that each kernel was allowed to keep. It now asks each node again for all that it has seen, and judges every answer that comes without waiting.
+- `client/situations.rs`: `attributes_asked_for_before_a_file_was_opened_count_a_write_made_meanwhile` allowed an old size that had no timeout. It now requires the new size.
+- `node/leases.rs`: in `a_holder_that_is_slow_to_forget_keeps_its_lease_and_one_that_is_stuck_does_not`, the kernel is slow to drop a page, since it has no attributes to forget. The times are the same.
+- The planted bug `links-are-not-recalled` is gone with the lending of names. `kernel-keeps-rights` now gives attributes a timeout.
+

@@ -1,5 +1,7 @@
 # A stale size that asked nobody
 
+**Outcome.** The timeouts have since been [removed](bugs/S2-kernel-timeouts.md), and these rules with them.
+
 **Problem.** On a fresh machine with Linux 6.18, `lseek(SEEK_END)` once gave an old size after another node's `truncate` had returned
 (1 look of 800 in `overtaken.py`; the scenario then passed 20 times).
 

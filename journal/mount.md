@@ -1,5 +1,7 @@
 # The mount: what the kernel may keep, and how it is taken back
 
+The timeouts on names and attributes that this entry describes have since been [removed](bugs/S2-kernel-timeouts.md), with the gate and the watchdog.
+
 Figures are from Linux 7.3 on a shared 32-core VM. What is not marked as measured is reasoned.
 
 ## Speaking FUSE ourselves

@@ -138,7 +138,7 @@ def a_node_that_is_stopped_in_mid_reply_shows_no_stale_size(a, b, *_):
 
 @root_scenario
 def a_reply_that_is_written_after_the_lease_has_ended_is_not_kept(a, b, *_):
-    # Only a reply with a timeout sets a timer, so that is where to stop the node.
+    # Only the reply to a seek sets a timer, so that is where to stop the node.
     timer_settime = {"x86_64": "223"}.get(os.uname().machine, "110")
     names = [str(number) for number in range(300)]
     (a / "f").touch()
@@ -147,8 +147,11 @@ def a_reply_that_is_written_after_the_lease_has_ended_is_not_kept(a, b, *_):
     saved, done = multiprocessing.RawValue("i", 0), Event()
 
     def watch():
+        file = os.open(b / "f", os.O_RDONLY)
         while not done.is_set():
             for name in sorted(names * 2):
+                floor = saved.value
+                assert os.lseek(file, 0, os.SEEK_END) >= floor
                 floor = saved.value
                 assert (b / name).stat().st_size >= floor
             time.sleep(0.05)

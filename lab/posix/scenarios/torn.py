@@ -1,24 +1,19 @@
 """The kernel marks an inode's attributes valid before it has stored them. No call may look in between.
 
 The gap lasts for well under a microsecond. The first two scenarios aim at it, and need idle cores to hit it. The
-others check, on any machine, that the two conditions which open it never arise.
+last checks, on any machine, that no timeout ever opens it.
 """
 
-import ctypes
 import itertools
 import os
 import random
 import signal
-import struct
 import threading
 
 from scenario import *
 
 SECONDS = float(os.environ.get("TORN_SECONDS", 2))
 FOLLOWERS = 3
-TIMEOUT_SECONDS = 0.05
-# Longer than a manager withholds tokens after one change, and than the mount withholds timeouts.
-SETTLING_SECONDS = 0.4
 
 
 def size_by_fstat(descriptor):
@@ -27,13 +22,6 @@ def size_by_fstat(descriptor):
 
 def size_by_seek(descriptor):
     return os.lseek(descriptor, 0, os.SEEK_END)
-
-
-def size_in_kernel(descriptor):
-    """The kernel's own copy, for which it asks nobody."""
-    empty_path, dont_sync, size_field, found = 0x1000, 0x4000, 0x200, ctypes.create_string_buffer(256)
-    equal(ctypes.CDLL(None).statx(descriptor, b"", empty_path | dont_sync, size_field, found), 0)
-    return struct.unpack_from("Q", found, 40)[0]
 
 
 def aim(a, b, files, looks_before):
@@ -107,33 +95,28 @@ def needs_the_node(call):
         thread.join()
 
 
-@root_scenario
-def an_answer_that_changes_the_kernels_copy_has_no_timeout(a, b, *_):
-    with opened(b / "f", "wb") as file:
+@scenario
+def no_name_or_attribute_ever_has_a_timeout(a, b, *_):
+    (a / "d").mkdir()
+    directory = os.open(b / "d", os.O_RDONLY)
+    with opened(b / "d/f", "wb") as file:
+        looks = [
+            lambda: os.fstat(file.fileno()),
+            lambda: os.fstat(directory),
+            lambda: os.stat("f", dir_fd=directory),
+            lambda: os.access("absent", os.F_OK, dir_fd=directory),
+        ]
         for size in range(1, 4):
-            os.truncate(a / "f", size)
-            time.sleep(SETTLING_SECONDS)
+            os.truncate(a / "d/f", size)
+            time.sleep(0.4)
             equal(size_by_fstat(file.fileno()), size)
-            assert needs_the_node(lambda: os.fstat(file.fileno()))
-
-        def is_cached():
-            for _ in range(20):
-                os.fstat(file.fileno())
-            return not needs_the_node(lambda: os.fstat(file.fileno()))
-
-        eventually(is_cached)
-
-
-@root_scenario
-def the_kernels_copy_does_not_change_while_a_timeout_is_running(a, b, *_):
-    for name in map(str, range(5)):
-        began = time.monotonic()
-        with opened(b / name, "wb") as file:
-            os.truncate(a / name, 1)
-            equal(size_by_fstat(file.fileno()), 1)
-            # The kernel's clock is coarse.
-            assert size_in_kernel(file.fileno()) == 0 or time.monotonic() - began > TIMEOUT_SECONDS - 0.01
-            equal(size_by_seek(file.fileno()), 1)
+            for look in looks:
+                assert needs_the_node(look)
+                os.listdir(directory)
+                for _ in range(20):
+                    look()
+                assert needs_the_node(look)
+    os.close(directory)
 
 
 main()

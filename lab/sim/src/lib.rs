@@ -7,7 +7,6 @@
 mod batch;
 mod fuzz;
 mod heavy;
-mod kernel;
 mod mount;
 mod nemesis;
 mod retirement;

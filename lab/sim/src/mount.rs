@@ -8,12 +8,10 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_check::{Access, Fault, Grip, Label, LockKind, Mount, Nanos};
 use larkfs_client::{
-    self as client, Allocate, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, Lookup, Named,
-    NewInode, Place, Refusal, Revocation, Seek, SetAttr, XattrMode,
+    self as client, Allocate, Attr, Client, Error, Handle, Kind, Lock, LockFamily, LockOwner, NewInode,
+    Place, Refusal, Revocation, Seek, SetAttr, XattrMode,
 };
 use larkfs_host::Host;
-
-use crate::kernel::GreedyKernel;
 
 /// Small, so that listings take several calls.
 const ENTRIES_PER_READDIR: usize = 16;
@@ -22,7 +20,6 @@ const ENTRIES_PER_READDIR: usize = 16;
 pub(crate) struct SimulatedMount {
     pub(crate) host: Host,
     pub(crate) client: Client,
-    pub(crate) kernel: Rc<GreedyKernel>,
     pub(crate) stopwatch: Rc<dyn Fn() -> Duration>,
 }
 
@@ -73,80 +70,55 @@ pub(crate) fn new_inode(kind: Kind) -> NewInode {
     NewInode { kind, mode: 0o755, umask: 0, uid: 0, gid: 0, rdev: 0, contents: Bytes::new() }
 }
 
-/// Linux walks a path a second time after `ESTALE`, without its caches, and no more.
-async fn twice<T>(call: impl AsyncFn(bool) -> client::Result<T>) -> Result<T, Fault> {
-    match call(true).await {
-        Err(STALE) => call(false).await,
+/// Linux walks a path a second time after `ESTALE`, and no more.
+async fn twice<T>(call: impl AsyncFn() -> client::Result<T>) -> Result<T, Fault> {
+    match call().await {
+        Err(STALE) => call().await,
         outcome => outcome,
     }
     .map_err(fault)
 }
 
 impl SimulatedMount {
-    fn keep(&self, dir: Ino, name: &[u8], named: Named) -> Ino {
-        self.kernel.keep_name(dir, name, Some(named.stat.attr.ino), named.keep_until);
-        self.kernel.keep_stat(named.stat);
-        named.stat.attr.ino
+    async fn lookup(&self, dir: Ino, name: &[u8]) -> client::Result<Ino> {
+        self.client.lookup(dir, name).await?.ino().ok_or(NOT_FOUND)
     }
 
-    async fn lookup(&self, dir: Ino, name: &[u8], cached: bool) -> client::Result<Ino> {
-        if let Some(known) = self.kernel.name(dir, name, self.host.now()).filter(|_| cached) {
-            return known.ok_or(NOT_FOUND);
-        }
-        match self.client.lookup(dir, name).await? {
-            Lookup::Found(named) => Ok(self.keep(dir, name, named)),
-            Lookup::Absent { keep_until } => {
-                self.kernel.keep_name(dir, name, None, keep_until);
-                Err(NOT_FOUND)
-            }
-        }
-    }
-
-    async fn parent<'a>(&self, path: &'a str, cached: bool) -> client::Result<(Ino, &'a [u8])> {
+    async fn parent<'a>(&self, path: &'a str) -> client::Result<(Ino, &'a [u8])> {
         let mut names = path.split('/').map(str::as_bytes);
         let (mut dir, last) = (Ino::ROOT, names.next_back().unwrap_or_default());
         for name in names {
-            dir = self.lookup(dir, name, cached).await?;
+            dir = self.lookup(dir, name).await?;
         }
         Ok((dir, last))
     }
 
-    async fn find(&self, path: &str, cached: bool) -> client::Result<Ino> {
-        let (dir, name) = self.parent(path, cached).await?;
-        self.lookup(dir, name, cached).await
+    async fn find(&self, path: &str) -> client::Result<Ino> {
+        let (dir, name) = self.parent(path).await?;
+        self.lookup(dir, name).await
     }
 
     async fn attr(&self, ino: Ino) -> client::Result<Attr> {
-        if let Some(attr) = self.kernel.attr(ino, self.host.now()) {
-            return Ok(attr);
-        }
-        let stat = self.client.getattr(ino).await?;
-        self.kernel.keep_stat(stat);
-        Ok(stat.attr)
+        Ok(self.client.getattr(ino).await?.attr)
     }
 
     async fn allocate(&self, file: &OpenFile, bytes: Range<u64>, how: Allocate) -> Result<(), Fault> {
-        let outcome = self.client.fallocate(file.handle, bytes, how).await;
-        self.kernel.drop_stat(file.ino);
-        outcome.map_err(fault)
+        self.client.fallocate(file.handle, bytes, how).await.map_err(fault)
     }
 
-    async fn open_once(&self, path: &str, access: Access, cached: bool) -> client::Result<(Ino, Handle)> {
-        let (dir, name) = self.parent(path, cached).await?;
+    async fn open_once(&self, path: &str, access: Access) -> client::Result<(Ino, Handle)> {
+        let (dir, name) = self.parent(path).await?;
         let how = match access {
             Access::Read => client::Access::Read,
             Access::Write | Access::WriteThrough | Access::Append => client::Access::Write,
             Access::Truncate => client::Access::Truncate,
             Access::Create => {
                 let (named, handle) = self.client.create(dir, name, new_inode(Kind::File)).await?;
-                return Ok((self.keep(dir, name, named), handle));
+                return Ok((named.stat.attr.ino, handle));
             }
         };
-        let ino = self.lookup(dir, name, cached).await?;
+        let ino = self.lookup(dir, name).await?;
         let handle = self.client.open(ino, how).await?;
-        if access == Access::Truncate {
-            self.kernel.drop_stat(ino);
-        }
         Ok((ino, handle))
     }
 }
@@ -167,7 +139,7 @@ impl Mount for SimulatedMount {
     }
 
     async fn open(&self, path: &str, access: Access) -> Result<OpenFile, Fault> {
-        let (ino, handle) = twice(async |cached| self.open_once(path, access, cached).await).await?;
+        let (ino, handle) = twice(async || self.open_once(path, access).await).await?;
         Ok(OpenFile { client: self.client.clone(), ino, handle, access, lock_owner: Cell::new(None) })
     }
 
@@ -182,15 +154,12 @@ impl Mount for SimulatedMount {
             true => self.client.write_and_save(handle, place, bytes.into(), revoke).await,
             false => self.client.write_revoking(handle, place, bytes.into(), revoke).await,
         }
-        .map_err(fault)?;
-        self.kernel.drop_stat(file.ino);
-        Ok(())
+        .map_err(fault)
     }
 
     async fn truncate(&self, file: &OpenFile, size: u64) -> Result<(), Fault> {
         let set = SetAttr { size: Some(size), ..SetAttr::default() };
-        let stat = self.client.setattr_through(file.handle, set).await;
-        stat.map(|stat| self.kernel.keep_stat(stat)).map_err(fault)
+        self.client.setattr_through(file.handle, set).await.map(drop).map_err(fault)
     }
 
     async fn punch(&self, file: &OpenFile, bytes: Range<u64>, grow: bool) -> Result<(), Fault> {
@@ -249,7 +218,7 @@ impl Mount for SimulatedMount {
             SetAttr { mtime: Some(Timestamp { seconds: value as i64, nanos: 0 }), ..SetAttr::default() };
         let (client, name) = (&self.client, Label::XATTR.as_bytes());
         match label {
-            Label::Time => client.setattr(file.ino, set).await.map(|stat| self.kernel.keep_stat(stat)),
+            Label::Time => client.setattr(file.ino, set).await.map(drop),
             Label::Extended => client.setxattr(file.ino, name, &value.to_le_bytes(), XattrMode::Either).await,
         }
         .map_err(fault)
@@ -264,11 +233,11 @@ impl Mount for SimulatedMount {
     }
 
     async fn stat(&self, path: &str) -> Result<u64, Fault> {
-        twice(async |cached| Ok(self.attr(self.find(path, cached).await?).await?.size)).await
+        twice(async || Ok(self.attr(self.find(path).await?).await?.size)).await
     }
 
     async fn list(&self, dir: &str) -> Result<Vec<String>, Fault> {
-        let handle = twice(async |cached| self.client.opendir(self.find(dir, cached).await?).await).await?;
+        let handle = twice(async || self.client.opendir(self.find(dir).await?).await).await?;
         let _open = OpenDirectory(&self.client, handle);
         let (mut names, mut offset) = (Vec::new(), 0);
         loop {
@@ -281,62 +250,56 @@ impl Mount for SimulatedMount {
     }
 
     async fn mkdir(&self, path: &str) -> Result<(), Fault> {
-        twice(async |cached| {
-            let (dir, name) = self.parent(path, cached).await?;
-            self.keep(dir, name, self.client.make(dir, name, new_inode(Kind::Directory)).await?);
-            Ok(())
+        twice(async || {
+            let (dir, name) = self.parent(path).await?;
+            self.client.make(dir, name, new_inode(Kind::Directory)).await.map(drop)
         })
         .await
     }
 
     async fn rmdir(&self, path: &str) -> Result<(), Fault> {
-        twice(async |cached| {
-            let (dir, name) = self.parent(path, cached).await?;
-            self.client.rmdir(dir, name).await.map(|()| self.kernel.drop_name(dir, name))
+        twice(async || {
+            let (dir, name) = self.parent(path).await?;
+            self.client.rmdir(dir, name).await
         })
         .await
     }
 
     async fn link(&self, from: &str, to: &str) -> Result<(), Fault> {
-        twice(async |cached| {
-            let (target, (dir, name)) = (self.find(from, cached).await?, self.parent(to, cached).await?);
-            self.keep(dir, name, self.client.link(target, dir, name).await?);
-            Ok(())
+        twice(async || {
+            let (target, (dir, name)) = (self.find(from).await?, self.parent(to).await?);
+            self.client.link(target, dir, name).await.map(drop)
         })
         .await
     }
 
     async fn symlink(&self, target: &str, path: &str) -> Result<(), Fault> {
-        twice(async |cached| {
-            let (dir, name) = self.parent(path, cached).await?;
+        twice(async || {
+            let (dir, name) = self.parent(path).await?;
             let link = NewInode { contents: target.to_owned().into(), ..new_inode(Kind::Symlink) };
-            self.keep(dir, name, self.client.make(dir, name, link).await?);
-            Ok(())
+            self.client.make(dir, name, link).await.map(drop)
         })
         .await
     }
 
     async fn read_link(&self, path: &str) -> Result<String, Fault> {
-        let target = twice(async |cached| self.client.readlink(self.find(path, cached).await?).await).await?;
+        let target = twice(async || self.client.readlink(self.find(path).await?).await).await?;
         Ok(String::from_utf8_lossy(&target).into_owned())
     }
 
     async fn unlink(&self, path: &str) -> Result<(), Fault> {
-        twice(async |cached| {
-            let (dir, name) = self.parent(path, cached).await?;
-            self.client.unlink(dir, name).await.map(|()| self.kernel.drop_name(dir, name))
+        twice(async || {
+            let (dir, name) = self.parent(path).await?;
+            self.client.unlink(dir, name).await
         })
         .await
     }
 
     async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Fault> {
-        twice(async |cached| {
-            let (dir, name) = self.parent(from, cached).await?;
-            let (new_dir, new_name) = self.parent(to, cached).await?;
-            self.client.rename(dir, name, new_dir, new_name, replace).await?;
-            self.kernel.drop_name(dir, name);
-            self.kernel.drop_name(new_dir, new_name);
-            Ok(())
+        twice(async || {
+            let (dir, name) = self.parent(from).await?;
+            let (new_dir, new_name) = self.parent(to).await?;
+            self.client.rename(dir, name, new_dir, new_name, replace).await
         })
         .await
     }

@@ -8,7 +8,6 @@ use larkfs_node::{Entry, JoinError, Node, StartError};
 use larkfs_world::{DiskFaults, DiskHang, LinkFault, Outcome};
 
 use crate::Harm;
-use crate::kernel::GreedyKernel;
 use crate::nemesis::{FRAGMENT_FILES, Nemesis};
 use crate::studio::{RESTART_PAUSE, State, Studio};
 
@@ -92,7 +91,7 @@ impl Nemesis {
             machine.restart();
             let seeds = studio.stations.iter().map(|station| station.computer.address()).collect();
             let (rpc, config) = (machine.rpc(), studio.config(index, Entry::Join(seeds)));
-            let kernel = Rc::new(GreedyKernel::default());
+            let kernel = Rc::new(larkfs_client::NoKernel);
             started = Some(machine.spawn(async move { Node::start(&rpc, config, kernel).await }));
             true
         };

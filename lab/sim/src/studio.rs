@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use larkfs_base::Ino;
 use larkfs_check::{Line, Nanos, Outage, OutageKind, Worker};
-use larkfs_client::Lookup;
+use larkfs_client::{Lookup, NoKernel};
 use larkfs_host::{Host, Task};
 use larkfs_map::Petition;
 use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
 use larkfs_world::{Computer, DiskImage, Outcome, World};
 
 use crate::Scenario;
-use crate::kernel::GreedyKernel;
 use crate::mount::SimulatedMount;
 
 /// A node recovers from these by itself, which would hide a missing sync from the clients.
@@ -61,7 +60,7 @@ pub(crate) struct Station {
 
 pub(crate) enum State {
     Down { until: Duration },
-    Starting(Outcome<Result<Node, StartError>>, Rc<GreedyKernel>),
+    Starting(Outcome<Result<Node, StartError>>),
     Up { node: Node, mount: SimulatedMount, workers: Vec<(Task, Rc<Cell<bool>>)> },
     Stopping { stopped: Outcome<()>, pause: Duration },
 }
@@ -144,10 +143,10 @@ impl Studio {
         let (config, station) = (self.config(index, entry), &mut self.stations[index]);
         station.computer.restart();
         station.host = station.computer.host();
-        let (rpc, kernel) = (station.computer.rpc(), Rc::new(GreedyKernel::default()));
-        let for_node = kernel.clone();
-        let started = station.computer.spawn(async move { Node::start(&rpc, config, for_node).await });
-        station.state = State::Starting(started, kernel);
+        let rpc = station.computer.rpc();
+        let started =
+            station.computer.spawn(async move { Node::start(&rpc, config, Rc::new(NoKernel)).await });
+        station.state = State::Starting(started);
         if let Some(since) = station.down_since.take() {
             self.note_outage(index, OutageKind::Crash, since, self.world.now());
         }
@@ -331,8 +330,8 @@ impl Studio {
                 }
                 self.take_down(index, RESTART_PAUSE);
             }
-            State::Starting(started, kernel) => match started.take() {
-                Some(Ok(node)) => self.mount(index, node, kernel.clone()),
+            State::Starting(started) => match started.take() {
+                Some(Ok(node)) => self.mount(index, node),
                 Some(Err(error)) => self.failed_to_start(index, &error),
                 None => {}
             },
@@ -341,9 +340,9 @@ impl Studio {
         }
     }
 
-    fn mount(&mut self, index: usize, node: Node, kernel: Rc<GreedyKernel>) {
+    fn mount(&mut self, index: usize, node: Node) {
         let (host, stopwatch) = (self.stations[index].host.clone(), Rc::new(self.world.stopwatch()));
-        let mount = SimulatedMount { host, client: node.client(), kernel, stopwatch };
+        let mount = SimulatedMount { host, client: node.client(), stopwatch };
         tracing::info!(index, node = %node.view().replica(), "up");
         self.stations[index].state = State::Up { node, mount, workers: Vec::new() };
         self.start_workers(index);

@@ -79,21 +79,6 @@ impl Ends {
 }
 
 impl Kernel for Ends {
-    fn forget_attrs(&self, ino: Ino) -> Forgetting {
-        self.if_mounted(async move |server| server.grants.forget_attrs(ino).await)
-    }
-
-    fn forget_names(&self, dir: Ino, name: Option<&Name>) -> Forgetting {
-        // Now, so that names granted under a later token are not caught up in it.
-        let name = name.map(|name| Bytes::copy_from_slice(name.as_bytes()));
-        let any = self.server.get().is_some_and(|server| server.grants.revoke(dir, name.as_ref()));
-        self.if_mounted(async move |server| {
-            if any {
-                server.grants.forget_attrs(dir).await;
-            }
-        })
-    }
-
     fn drop_pages(&self, ino: Ino) -> Forgetting {
         self.if_mounted(async move |server| server.pages.drop_all(ino).await)
     }

@@ -12,7 +12,6 @@ mod fills;
 mod ledger;
 mod links;
 mod sizes;
-mod timeouts;
 mod unopened;
 
 use std::cell::RefCell;
@@ -28,11 +27,10 @@ use larkfs_host::{Host, Signal};
 use self::extensions::Extension;
 use self::fills::HeldFill;
 pub(crate) use self::fills::Impasse;
-use self::ledger::{Entry, Ledger, Rights, Whole};
+use self::ledger::{Entry, Ledger, Rights};
 use self::links::LinkCounts;
 use self::sizes::{FETCH_TIME_MAX, SizeChanges};
-use crate::delivery::Delivery;
-use crate::grants::Grants;
+use crate::delivery::{Deliveries, Delivery};
 use crate::guard::Guard;
 use crate::pages::Pages;
 use crate::wire::abi::InHeader;
@@ -49,7 +47,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(1);
 pub(crate) enum Need {
     Rights,
     Size,
-    Everything,
 }
 
 /// An answer to a change, which the kernel may not have taken in yet.
@@ -64,7 +61,7 @@ pub(crate) struct Copies {
     client: Client,
     device: Arc<Device>,
     guard: Rc<Guard>,
-    grants: Rc<Grants>,
+    deliveries: Rc<Deliveries>,
     pages: Rc<Pages>,
     /// Finding a directory by its number takes a privilege.
     pub is_privileged: bool,
@@ -85,7 +82,7 @@ impl Copies {
         client: &Client,
         device: Arc<Device>,
         guard: Rc<Guard>,
-        grants: Rc<Grants>,
+        deliveries: Rc<Deliveries>,
         pages: Rc<Pages>,
     ) -> Copies {
         let is_privileged = crate::guard::is_privileged();
@@ -99,7 +96,7 @@ impl Copies {
             client: client.clone(),
             device,
             guard,
-            grants,
+            deliveries,
             pages,
             is_privileged,
             ledger: RefCell::default(),
@@ -134,9 +131,6 @@ impl Copies {
 
     /// Waits until the kernel's copy is no older than `attr`, which has been shown.
     pub async fn renew(&self, attr: &Attr, need: Need) {
-        if self.is_news(attr, SetAttr::default()) {
-            self.outlast_timeout(attr.ino).await;
-        }
         self.renew_unless(attr.ino, || self.has(attr, need)).await;
     }
 
@@ -147,7 +141,6 @@ impl Copies {
 
     pub async fn renew_if_cached(&self, ino: Ino) {
         if self.device.has_inode(ino) {
-            self.outlast_timeout(ino).await;
             self.renew_unless(ino, || false).await;
         }
     }
@@ -218,15 +211,12 @@ impl Copies {
             if (is_prepared && !(self.has_growth(ino) && may_wait())) || self.host.now() > limit {
                 break;
             }
-            if self.is_news(&attr, change) {
-                self.outlast_timeout(ino).await;
-            }
             if change.size.is_some() && self.pages.would_cut_page(ino, attr.size) {
                 self.pages.drop_new_last_page(ino, attr.size).await;
             }
             self.pages.await_trims(ino, attr.size).await;
         }
-        let delivery = self.grants.follow(thread, reply);
+        let delivery = self.deliveries.follow(thread, reply);
         self.note(&attr);
         // Pages that disagree are newer than the answer, or else a notice will follow their drop. A truncation has
         // begun to drop the pages from before it, and must keep its size.
@@ -265,7 +255,7 @@ impl Copies {
     fn note(&self, attr: &Attr) -> Entry {
         self.count_taken();
         self.note_size_for_fills(attr.ino, attr.size);
-        self.ledger.borrow_mut().show(attr, self.host.now(), || !self.device.has_inode(attr.ino))
+        self.ledger.borrow_mut().show(attr, || !self.device.has_inode(attr.ino))
     }
 
     /// Whether the kernel's copy is sure to agree with `attr`.
@@ -273,7 +263,6 @@ impl Copies {
         self.entry(attr.ino).is_some_and(|entry| match need {
             Need::Rights => entry.rights.is(Rights::of(attr)),
             Need::Size => entry.size.is(attr.size),
-            Need::Everything => entry.whole.is(Whole::of(attr)),
         })
     }
 

@@ -1,15 +1,18 @@
 //! When the kernel has taken a reply in.
 //!
 //! Writing a reply only wakes its caller. It is the caller that puts the names and attributes into
-//! the kernel's caches and starts their timeouts, and on a busy machine it may wait for a core for
+//! the kernel's caches, and on a busy machine it may wait for a core for
 //! any length of time. So nothing is counted from the write, only from a sign that the caller has
 //! moved on: its next request, or else what `/proc` says of it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Weak;
 use std::time::Duration;
 
 use larkfs_base::Instant;
+use larkfs_host::Host;
 
 use crate::caller::{self, Activity};
 use crate::wire::Reply;
@@ -19,6 +22,48 @@ const WORK_TIME_MAX: Duration = Duration::from_millis(10);
 /// A thread that is blocked for this long is taken to be in its next call. It may be waiting there
 /// for a directory, whose holder waits for us.
 const BLOCKED_TIME_MAX: Duration = Duration::from_millis(200);
+const SWEEP_PERIOD: Duration = Duration::from_millis(100);
+
+/// The replies that are not known to have been taken in, by thread.
+pub(crate) struct Deliveries {
+    host: Host,
+    by_thread: RefCell<BTreeMap<u32, Rc<Delivery>>>,
+    is_sweeping: Cell<bool>,
+}
+
+impl Deliveries {
+    pub fn new(host: &Host) -> Rc<Deliveries> {
+        Rc::new(Deliveries {
+            host: host.clone(),
+            by_thread: RefCell::default(),
+            is_sweeping: Cell::new(false),
+        })
+    }
+
+    /// Finds out when the thread has taken the reply in.
+    pub fn follow(self: &Rc<Self>, thread: u32, reply: &mut Reply) -> Rc<Delivery> {
+        if !self.is_sweeping.replace(true) {
+            self.host.spawn(self.clone().sweep());
+        }
+        let mut by_thread = self.by_thread.borrow_mut();
+        by_thread.entry(thread).or_insert_with(|| Rc::new(Delivery::new(thread, reply))).clone()
+    }
+
+    /// The thread has begun another call, so it is done with the reply to its last.
+    pub fn heard_from(&self, thread: u32) {
+        if let Some(delivery) = self.by_thread.borrow_mut().remove(&thread) {
+            delivery.note_taken(self.host.now());
+        }
+    }
+
+    async fn sweep(self: Rc<Self>) {
+        while !self.by_thread.borrow().is_empty() {
+            self.host.sleep(SWEEP_PERIOD).await;
+            self.by_thread.borrow_mut().retain(|_, delivery| !delivery.is_taken());
+        }
+        self.is_sweeping.set(false);
+    }
+}
 
 /// One reply on its way into the kernel.
 pub(crate) struct Delivery {

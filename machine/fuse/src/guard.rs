@@ -17,7 +17,6 @@ mod register;
 mod renewal;
 mod survey;
 mod threads;
-mod watchdog;
 
 use std::ffi::OsString;
 use std::ops::Range;
@@ -104,8 +103,6 @@ enum Order {
         mount: OsString,
         ino: Ino,
     },
-    /// From now on, take back the node's grants whenever the node stops.
-    LookOut(watchdog::Lookout),
     /// The result is the error number, if the walk failed.
     Walk {
         ticket: u64,
@@ -122,10 +119,5 @@ enum Order {
     FindHeldUnopened {
         ticket: u64,
         mount: OsString,
-    },
-    ExpireNames {
-        ticket: u64,
-        dir: Ino,
-        names: Vec<Bytes>,
     },
 }

@@ -25,7 +25,7 @@ use crate::guard::{Guard, INFLATED_BYTES};
 
 /// The time that a caller has to take in an answer which inflation would spoil.
 const DELIVERY_TIME: Duration =
-    lease_times::KERNEL_GRANT_LEFT_MIN.saturating_sub(lease_times::KERNEL_DROP_LEAD);
+    lease_times::KERNEL_SIZE_LEFT_MIN.saturating_sub(lease_times::KERNEL_DROP_LEAD);
 /// Far more than can be appended to a file while the kernel takes it to be inflated.
 const APPENDED_BYTES_MAX: u64 = 1 << 40;
 /// Each takes one of the guard's threads.
@@ -77,11 +77,6 @@ impl Lapses {
             renewals: Budget::new(RENEWALS_AT_ONCE_MAX),
             herald: RefCell::default(),
         })
-    }
-
-    /// Whether [`Lapses::opened_for_reading`] would end at once.
-    pub fn has_time_left(&self) -> bool {
-        self.host.now() < self.next_deadline()
     }
 
     pub async fn opened_for_reading(self: &Rc<Self>, ino: Ino) {

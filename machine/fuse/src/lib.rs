@@ -1,10 +1,9 @@
 //! The mount: the kernel's FUSE requests, turned into calls of the client.
 //!
-//! Files are opened for direct I/O, so every `read` and `write` comes here. The kernel keeps three
-//! things by itself, and each has a file that says how it is taken back: names and attributes for
-//! a moment (`grants`), and the pages behind `mmap`, `exec` and `sendfile` (`pages`). It also goes by
-//! its own copy of an inode's rights and size, even just after asking (`copies`), and by its own tree
-//! of directories (`tree`). Whatever can block
+//! Files are opened for direct I/O, so that every `read` and `write` comes here. Names and attributes get no timeout,
+//! so that the kernel asks at every step of a path. It does keep the pages behind `mmap`, `exec` and `sendfile`, and
+//! `pages` says how those are taken back. It also goes by its own copy of an inode's rights and size, even just after
+//! asking (`copies`), and by its own tree of directories (`tree`). Whatever can block
 //! inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node
 //! (`lapses`).
 
@@ -15,7 +14,6 @@ mod copies;
 mod credentials;
 mod delivery;
 mod errno;
-mod grants;
 mod guard;
 mod holders;
 mod lapses;

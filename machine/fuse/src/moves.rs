@@ -3,8 +3,7 @@
 //! `rename(a, b)` looks up both names, and succeeds without asking us if they lead to one inode. If
 //! another node makes the same move between the two lookups, both callers would think that they had
 //! won. So when a renaming thread finds an inode that the kernel may have under another name, it is
-//! given a *double*: the same attributes under a new number, which the kernel may not keep. Nor may it
-//! keep such a name for anybody else: before Linux 6.1 that would spare it the second lookup.
+//! given a *double*: the same attributes under a new number.
 //!
 //! This file remembers the names of files. For directories, `tree` knows exactly where the kernel has each one.
 
@@ -27,8 +26,6 @@ pub(crate) struct Moves {
     given: Recent<Ino, Given>,
     inodes: Recent<Place, Entry>,
     last_lookups: Recent<u32, LastLookup>,
-    /// For each file, the last name that the kernel was allowed to keep.
-    kept_names: Recent<Ino, Location>,
     originals: Recent<Ino, Ino>,
     doubles_made: u64,
 }
@@ -80,16 +77,14 @@ impl Place {
 }
 
 impl Moves {
-    /// Returns whether the kernel may have the inode under another name too.
-    pub fn given(&mut self, place: Place, attr: &Attr, now: Instant) -> bool {
+    pub fn given(&mut self, place: Place, attr: &Attr, now: Instant) {
         self.inodes.insert(place, Entry { ino: attr.ino, kind: attr.kind });
         if attr.kind == Kind::Directory {
-            return false;
+            return;
         }
         let earlier = self.given.get(&attr.ino);
         let elsewhere_at = earlier.and_then(|given| given.away_from(place));
         self.given.insert(attr.ino, Given { place, at: now, elsewhere_at });
-        elsewhere_at.is_some_and(|at| now < at + RECENT)
     }
 
     /// The kernel has been told that a name leads nowhere.
@@ -108,28 +103,13 @@ impl Moves {
         }
     }
 
-    /// What the kernel was last told that a name leads to.
-    pub fn inode_at(&self, place: Place) -> Option<Ino> {
-        self.inodes.get(&place).map(|entry| entry.ino)
-    }
-
-    /// The same, unless that is a directory.
+    /// What the kernel was last told that a name leads to, unless that is a directory.
     pub fn file_at(&self, place: Place) -> Option<Ino> {
         self.inodes.get(&place).filter(|entry| entry.kind != Kind::Directory).map(|entry| entry.ino)
     }
 
     pub fn note_lookup(&mut self, thread: u32, lookup: LastLookup) {
         self.last_lookups.insert(thread, lookup);
-    }
-
-    pub fn note_kept_name(&mut self, ino: Ino, location: &Location) {
-        self.kept_names.insert(ino, location.clone());
-    }
-
-    /// The only name of a file that a rename can use without a lookup. While one name is recent, the kernel is allowed
-    /// to keep no other.
-    pub fn kept_name(&self, ino: Ino) -> Option<Location> {
-        self.kept_names.get(&ino)
     }
 
     /// The lookup of a rename's first name, if that found `ino`.
@@ -192,7 +172,7 @@ pub(crate) mod tests {
     fn a_second_lookup_that_waits_long_among_many_others_still_knows_of_the_first() {
         let (mut moves, start) = (Moves::default(), Instant::default());
         let (from, to) = (Place::new(Ino::ROOT, b"from"), Place::new(Ino::ROOT, b"to"));
-        assert!(!moves.given(from, &file(2), start));
+        moves.given(from, &file(2), start);
         let arrival = moves.arrival(start);
         assert!(!moves.has_other_name(to, &file(3), arrival));
         for number in 10..30_000 {

@@ -29,8 +29,8 @@ pub const COUNCIL_HICCUP: Duration = percent(TERM, 75);
 /// How long those nodes then have to renew, before any lease is ended.
 pub const HICCUP_GRACE: Duration = percent(TERM, 300);
 
-/// The kernel is allowed to cache nothing new when less than this is left of the lease.
-pub const KERNEL_GRANT_LEFT_MIN: Duration = Duration::from_millis(700);
+/// The kernel is given no size of an open file when less than this is left of the lease.
+pub const KERNEL_SIZE_LEFT_MIN: Duration = Duration::from_millis(700);
 /// Emptying the kernel's caches begins this long before the lease lapses, which is enough for some gigabytes of pages.
 pub const KERNEL_DROP_LEAD: Duration = Duration::from_millis(300);
 
@@ -56,7 +56,7 @@ const _: () = assert!(is_rising(&[
 ]));
 // The kernel's caches stay in use while renewals are on time, or even one round late, and are emptied before a lapse.
 const _: () =
-    assert!(is_rising(&[KERNEL_DROP_LEAD, KERNEL_GRANT_LEFT_MIN, TERM_HELD.saturating_sub(NEWS_TIME)]));
+    assert!(is_rising(&[KERNEL_DROP_LEAD, KERNEL_SIZE_LEFT_MIN, TERM_HELD.saturating_sub(NEWS_TIME)]));
 // Whoever waits for a dead node's lease to end waits long enough, and is given that time by its own caller.
 const _: () = assert!(is_rising(&[TERM, ENDED_AFTER_DEATH, UNREACHABLE_AFTER, MANAGER_ANSWER_MAX]));
 

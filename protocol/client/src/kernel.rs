@@ -9,18 +9,11 @@ use larkfs_meta::{Lock, Name};
 /// Ends once the kernel will no longer use what it was told to forget.
 pub type Forgetting = LocalBoxFuture<'static, ()>;
 
-/// The client asks only for what it has let the kernel keep.
+/// The kernel keeps no name or attribute without asking again, so nothing here takes those back.
 ///
 /// Each method covers every result that the client has already returned, also one that is still on
 /// its way to the kernel. None calls the client directly.
 pub trait Kernel {
-    /// Attributes and ACLs. Must not wait for any request to be answered.
-    fn forget_attrs(&self, ino: Ino) -> Forgetting;
-
-    /// One name or its absence, or all of the directory's. Must not wait for any request to be
-    /// answered: this node's own `unlink` and `rename` wait for it, with the directory locked.
-    fn forget_names(&self, dir: Ino, name: Option<&Name>) -> Forgetting;
-
     /// May wait for [`fill_pages`](crate::Client::fill_pages) and
     /// [`write_back`](crate::Client::write_back), and for nothing else.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
@@ -68,14 +61,6 @@ pub trait Kernel {
 pub struct NoKernel;
 
 impl Kernel for NoKernel {
-    fn forget_attrs(&self, _: Ino) -> Forgetting {
-        future::ready(()).boxed_local()
-    }
-
-    fn forget_names(&self, _: Ino, _: Option<&Name>) -> Forgetting {
-        future::ready(()).boxed_local()
-    }
-
     fn drop_pages(&self, _: Ino) -> Forgetting {
         future::ready(()).boxed_local()
     }

@@ -37,7 +37,7 @@ impl Metadata {
         loop {
             let (entry, attr) = self.entry(dir, &name).await?;
             let Some(entry) = entry else {
-                return Ok(Lookup::Absent { keep_until: self.session.lend_name(dir, &name, None) });
+                return Ok(Lookup::Absent);
             };
             let stat = match attr.filter(|_| !self.files.has_writes(entry.ino)) {
                 Some(attr) => Ok(self.session.shown(attr).await),
@@ -46,10 +46,7 @@ impl Metadata {
             match stat {
                 Ok(stat) if stat.attr.nlink > 0 => {
                     self.predictor.borrow_mut().note_found(dir, &name, &stat.attr);
-                    return Ok(Lookup::Found(Named {
-                        stat,
-                        keep_until: self.session.lend_name(dir, &name, Some(entry)),
-                    }));
+                    return Ok(Lookup::Found(Named { stat }));
                 }
                 // The name has gone since, or leads elsewhere.
                 Ok(_) | Err(Error::Refused(Refusal::Stale)) if vanished.replace(entry) != Some(entry) => {}
@@ -57,23 +54,6 @@ impl Metadata {
                 Err(error) => return Err(error),
             }
         }
-    }
-
-    pub fn lookup_cached(&self, dir: Ino, name: &[u8]) -> Option<Named> {
-        let name = Name::new(name).ok()?;
-        let entry = self.session.cached_entry(dir, &name)??;
-        let view = self.session.cached_inode(entry.ino, None)?;
-        if self.files.has_writes(entry.ino)
-            || self.files.is_behind(entry.ino, view.attr.size)
-            || self.session.is_dropping_pages(entry.ino)
-        {
-            return None;
-        }
-        self.predictor.borrow_mut().note_found(dir, &name, &view.attr);
-        Some(Named {
-            stat: self.session.stat(view.attr),
-            keep_until: self.session.lend_name(dir, &name, Some(entry)),
-        })
     }
 
     pub async fn getattr(&self, ino: Ino) -> Result<Stat> {

@@ -1,6 +1,6 @@
 //! The arguments and results of calls.
 
-use larkfs_base::{Bytes, Ino, Instant};
+use larkfs_base::{Bytes, Ino};
 use larkfs_meta::{Attr, Entry, Revocation};
 
 /// An open file or directory.
@@ -11,22 +11,18 @@ pub struct Handle(pub u64);
 pub struct Stat {
     /// With this node's buffered writes counted in.
     pub attr: Attr,
-    /// Until when the kernel may keep it, unless told to forget it. Never past the lease.
-    pub keep_until: Option<Instant>,
 }
 
 /// What a name leads to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Named {
     pub stat: Stat,
-    /// Until when the kernel may keep the name.
-    pub keep_until: Option<Instant>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lookup {
     Found(Named),
-    Absent { keep_until: Option<Instant> },
+    Absent,
 }
 
 impl Lookup {

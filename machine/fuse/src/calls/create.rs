@@ -5,7 +5,7 @@
 //! where the caller's right to the file is plain, it is opened here.
 
 use larkfs_base::Ino;
-use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal, SetAttr, Stat};
+use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal, SetAttr};
 use rustix::io::Errno;
 
 use super::Server;
@@ -25,25 +25,23 @@ impl Server {
         let (dir, name) = (request.ino(), request.name()?);
         let (mut reply, thread, began) = (Reply::default(), request.header.pid, self.host.now());
         let client = self.client_for(request.header, &[dir], None).await?;
-        let (mut stat, handle, is_new) = loop {
+        let (mut attr, handle, is_new) = loop {
             match client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
-                Ok((made, handle)) => break (made.stat, handle, true),
+                Ok((made, handle)) => break (made.stat.attr, handle, true),
                 Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL as u32 == 0 => {}
                 Err(error) => return Err(error.into()),
             }
             // Each turn of the loop means that some other node has got its own way.
             if let Some((attr, handle)) = self.open_existing(request.header, dir, &name, flags).await? {
-                break (Stat { attr, keep_until: None }, handle, false);
+                break (attr, handle, false);
             }
         };
-        // The token could be recalled during a wait.
-        stat.keep_until = stat.keep_until.filter(|_| self.lapses.has_time_left());
-        let opened = self.opened(stat.attr.ino, handle, flags, thread).await?;
+        let opened = self.opened(attr.ino, handle, flags, thread).await?;
         if !is_new {
-            self.lapses.await_deflation(stat.attr.ino).await;
-            stat.attr = self.copies.impose(stat.attr, SetAttr::default(), began, thread, &mut reply).await;
+            self.lapses.await_deflation(attr.ino).await;
+            attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
         }
-        let entry = self.granted_entry(&mut reply, thread, stat);
+        let entry = self.found_entry(&mut reply, thread, &attr);
         reply.push(&entry);
         reply.push(&opened.claim());
         Ok(reply)

@@ -1,12 +1,11 @@
 //! Requests that read a directory. The kernel keeps no listing.
 
-use larkfs_client::{Handle, Lookup};
+use larkfs_client::Handle;
 
 use super::Server;
 use super::records::kind_bits;
 use crate::errno::Result;
-use crate::tree::Location;
-use crate::wire::abi::{Dirent, EntryOut, HandleIn, OpenOut, ReadIn, op};
+use crate::wire::abi::{Dirent, HandleIn, OpenOut, ReadIn};
 use crate::wire::{Reply, Request};
 
 const ALIGNMENT: usize = 8;
@@ -21,29 +20,13 @@ impl Server {
 
     pub(super) async fn readdir(&self, mut request: Request) -> Result<Reply> {
         let ReadIn { fh, offset, size, .. } = request.record()?;
-        let with_attrs = request.header.opcode == op::READDIRPLUS;
-        let fixed = size_of::<Dirent>() + if with_attrs { size_of::<EntryOut>() } else { 0 };
+        let fixed = size_of::<Dirent>();
         let limit = (size as usize / (fixed + ALIGNMENT)).clamp(1, ENTRIES_PER_REPLY_MAX);
         let mut reply = Reply::default();
         for listed in self.client.readdir(Handle(fh), offset, limit).await? {
             let padded = listed.name.len().next_multiple_of(ALIGNMENT);
             if reply.len() + fixed + padded > size as usize {
                 break;
-            }
-            if with_attrs {
-                let is_dot = matches!(&*listed.name, b"." | b"..");
-                let known =
-                    if is_dot { None } else { self.client.lookup_cached(request.ino(), &listed.name) };
-                let location = Location { parent: request.ino(), name: listed.name.clone() };
-                // Moving a directory is left to a lookup, whose caller can be made to wait for it.
-                let is_usable = |ino| ino == listed.entry.ino && !self.tree.is_elsewhere(ino, &location);
-                match known.filter(|named| is_usable(named.stat.attr.ino)) {
-                    Some(named) => {
-                        let question = self.tree.question(location);
-                        self.push_lookup(&mut reply, request.header.pid, &question, Lookup::Found(named))
-                    }
-                    None => reply.push(&EntryOut::default()),
-                }
             }
             let kind = kind_bits(listed.entry.kind) >> libc::S_IFMT.trailing_zeros();
             reply.push(&Dirent {

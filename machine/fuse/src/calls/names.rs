@@ -1,7 +1,5 @@
 //! Requests that find, make, move and remove names.
 
-use std::time::Duration;
-
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Attr, Caller, Kind, Lookup, Name, Named, NewInode, SetAttr, Stat, Unlinked};
 use rustix::io::Errno;
@@ -19,8 +17,6 @@ use crate::wire::abi::{
 };
 use crate::wire::{Reply, Request};
 
-const RUNNING_OUT_LOOK_INTERVAL: Duration = Duration::from_millis(5);
-
 impl Server {
     pub(super) async fn lookup(&self, mut request: Request, is_in_double: bool) -> Result<Reply> {
         let (dir, name, thread) = (request.ino(), request.name()?, request.header.pid);
@@ -37,9 +33,9 @@ impl Server {
         }
         let (mut reply, mut phase) = (Reply::default(), None);
         loop {
-            let mut found = self.client.lookup(dir, &name).await?;
-            let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = found else {
-                self.push_lookup(&mut reply, thread, &question, found);
+            let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = self.client.lookup(dir, &name).await?
+            else {
+                self.push_lookup(&mut reply, thread, &question, None);
                 return Ok(reply);
             };
             // After each wait, what was found may have been recalled.
@@ -70,11 +66,10 @@ impl Server {
                     continue;
                 }
             };
-            let mut number = attr.ino;
-            if needs_double {
-                number = self.number_in_rename(thread, &question.location, &attr).await;
-                found = Lookup::Found(Named { stat: Stat { attr, keep_until: None }, keep_until: None });
-            }
+            let number = match needs_double {
+                true => self.number_in_rename(thread, &question.location, &attr).await,
+                false => attr.ino,
+            };
             if may_have_moved || !is_directory && attr.nlink > 1 {
                 let (location, at) = (question.location.clone(), self.host.now());
                 self.moves.borrow_mut().note_lookup(
@@ -83,7 +78,7 @@ impl Server {
                 );
             }
             if number == attr.ino {
-                self.push_lookup(&mut reply, thread, &question, found);
+                self.push_lookup(&mut reply, thread, &question, Some(&attr));
             } else {
                 self.note_in_tree(&mut reply, thread, &question, None);
                 self.tree.note_double(attr.ino, &question.location);
@@ -97,9 +92,7 @@ impl Server {
     /// no permissions, so the second lookup must get the same number as the first.
     async fn number_in_rename(&self, thread: u32, location: &Location, attr: &Attr) -> Ino {
         let first = self.moves.borrow().last_lookup(thread, attr.ino, self.host.now());
-        let first = first.map(|last| (last.location, last.number, last.is_for_rename));
-        let kept = || self.moves.borrow().kept_name(attr.ino).map(|kept| (kept, attr.ino, false));
-        if let Some((Location { parent, name }, number, is_for_rename)) = first.or_else(kept) {
+        if let Some(LastLookup { location: Location { parent, name }, number, is_for_rename, .. }) = first {
             let is_same_inode = match (parent, &name) == (location.parent, &location.name) {
                 true => is_for_rename,
                 false => {
@@ -191,7 +184,6 @@ impl Server {
             self.tree.removed(&location);
         } else {
             self.end_unlink(victim, client.unlink_and_count(request.ino(), &name).await?).await;
-            self.grants.note_unlinked(request.header.pid, request.ino(), &name);
         }
         Ok(reply)
     }
@@ -200,7 +192,7 @@ impl Server {
     fn begin_unlink(&self, thread: u32, place: Place) -> (Reply, Option<Ino>) {
         let (mut reply, victim) = (Reply::default(), self.moves.borrow().file_at(place));
         if let Some(ino) = victim {
-            self.copies.begin_unlink(ino, self.grants.follow(thread, &mut reply));
+            self.copies.begin_unlink(ino, self.deliveries.follow(thread, &mut reply));
         }
         (reply, victim)
     }
@@ -237,24 +229,13 @@ impl Server {
         let client = self.client_for_rename(request.header, &name, new_dir).await?;
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
         let (reply, victim) = self.begin_unlink(request.header.pid, to);
-        let seen = self.moves.borrow().inode_at(from);
         let source = Location { parent: request.ino(), name: name.clone() };
         let _changing = self.tree.begin_own_change(&source);
         let replaced = client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
         self.end_unlink(victim, replaced).await;
-        // The kernel gives the new name to the inode that it saw under the old, which another node may
-        // have replaced since. A walk that is past the gate would find it there, so the name must run out first.
-        if self.grants.has_name(request.ino(), &name)
-            && !self.leads_to(new_dir, &new_name, seen.unwrap_or_default()).await
-        {
-            while self.grants.has_name(request.ino(), &name) {
-                self.host.sleep(RUNNING_OUT_LOOK_INTERVAL).await;
-            }
-        }
         self.moves.borrow_mut().renamed(request.header.pid, from, to);
         // If the new parent is a double, the kernel's tree has the directory below that, and needs a repair.
         self.tree.renamed(&source, &Location { parent: kernels_new_dir, name: new_name.clone() });
-        self.grants.renamed(request.ino(), &name, new_dir, &new_name).await;
         Ok(reply)
     }
 }

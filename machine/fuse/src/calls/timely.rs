@@ -37,7 +37,7 @@ impl Server {
                 return Ok(Reply::sent());
             };
             self.copies.withdraw(ino);
-            self.grants.heard_from(caller.pid);
+            self.deliveries.heard_from(caller.pid);
         }
         answer().await
     }

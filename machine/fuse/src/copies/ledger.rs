@@ -1,6 +1,6 @@
 //! What the kernel has been shown of each inode, and from that, what its copy must hold.
 
-use larkfs_base::{Ino, Instant, Timestamp};
+use larkfs_base::{Ino, Instant};
 use larkfs_client::{Attr, Kind};
 
 use crate::recent::Recent;
@@ -15,24 +15,6 @@ pub(super) struct Rights {
 impl Rights {
     pub fn of(&Attr { mode, uid, gid, .. }: &Attr) -> Rights {
         Rights { mode, uid, gid }
-    }
-}
-
-/// Enough of an inode's attributes to tell any two states apart.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Whole {
-    /// Its times and counts change with every entry, so following those would leave it without timeouts.
-    Directory(Rights),
-    /// Buffered writes change the size and the time, but not the version.
-    Other { version: u64, size: u64, mtime: Timestamp },
-}
-
-impl Whole {
-    pub fn of(attr: &Attr) -> Whole {
-        match attr.kind {
-            Kind::Directory => Whole::Directory(Rights::of(attr)),
-            _ => Whole::Other { version: attr.version, size: attr.size, mtime: attr.mtime },
-        }
     }
 }
 
@@ -67,29 +49,18 @@ impl<T: PartialEq> Field<T> {
     pub fn is(&self, value: T) -> bool {
         self.is_sure && self.last_shown == value
     }
-
-    pub fn has_never_changed(&self) -> bool {
-        self.changes == 0
-    }
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
     pub rights: Field<Rights>,
     pub size: Field<u64>,
-    pub whole: Field<Whole>,
     /// The kernel's size is no larger, whichever answers it has kept.
     pub size_max: u64,
     /// Nor has it been smaller since this machine's last write, so no append that is on its way begins before this.
     pub size_min: u64,
     pub newest: Version,
-    /// What last got a timeout, with the size to which the kernel has been raised since.
-    pub granted: Option<Version>,
-    /// How often the present attributes have been refused a timeout.
-    pub refusals: u32,
-    shown_at: Instant,
-    /// When attributes other than the present ones were last shown.
-    pub other_shown_at: Option<Instant>,
+    is_directory: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -121,30 +92,21 @@ impl Ledger {
     }
 
     /// The answer that brings an inode `is_new` to the kernel is always kept.
-    pub fn show(&mut self, attr: &Attr, now: Instant, is_new: impl FnOnce() -> bool) -> Entry {
-        let (shown, whole) = (Version::of(attr), Whole::of(attr));
+    pub fn show(&mut self, attr: &Attr, is_new: impl FnOnce() -> bool) -> Entry {
+        let shown = Version::of(attr);
         let mut entry = self.get(attr.ino).unwrap_or_else(|| {
             let is_new = is_new();
             Entry {
                 rights: Field::new(shown.rights, is_new),
                 size: Field::new(shown.size, is_new),
-                whole: Field::new(whole, is_new),
                 size_max: if is_new { shown.size } else { u64::MAX },
                 size_min: if is_new { shown.size } else { 0 },
                 newest: shown,
-                granted: None,
-                refusals: 0,
-                shown_at: now,
-                other_shown_at: None,
+                is_directory: attr.kind == Kind::Directory,
             }
         });
         entry.rights.show(shown.rights);
         entry.size.show(shown.size);
-        if whole != entry.whole.last_shown {
-            (entry.other_shown_at, entry.refusals) = (Some(entry.shown_at), 0);
-        }
-        entry.whole.show(whole);
-        entry.shown_at = now;
         entry.size_max = entry.size_max.max(shown.size);
         entry.size_min = entry.size_min.min(shown.size);
         if shown.number > entry.newest.number {
@@ -154,20 +116,11 @@ impl Ledger {
         entry
     }
 
-    /// Records whether attributes that have been shown were allowed a timeout.
-    pub fn note_grant(&mut self, attr: &Attr, is_granted: bool) {
-        self.update(attr.ino, |entry| match is_granted {
-            true => entry.granted = Some(Version::of(attr)),
-            false => entry.refusals = entry.refusals.saturating_add(1),
-        });
-    }
-
     /// The kernel has kept an answer that it was shown since `earlier`, which voids all before it.
     pub fn confirm(&mut self, ino: Ino, earlier: Entry) {
         self.update(ino, |entry| {
             entry.rights.confirm(earlier.rights);
             entry.size.confirm(earlier.size);
-            entry.whole.confirm(earlier.whole);
             if entry.size.is_sure {
                 entry.size_max = entry.size.last_shown;
             }
@@ -195,10 +148,7 @@ impl Ledger {
     }
 
     pub fn extend(&mut self, ino: Ino, size: u64) {
-        self.update(ino, |entry| {
-            entry.size.last_shown = entry.size.last_shown.max(size);
-            entry.granted.iter_mut().for_each(|granted| granted.size = granted.size.max(size));
-        });
+        self.update(ino, |entry| entry.size.last_shown = entry.size.last_shown.max(size));
     }
 
     pub fn note_written(&mut self, ino: Ino, end: u64) {
@@ -214,7 +164,6 @@ impl Ledger {
         self.update(ino, |entry| {
             entry.size_min = 0;
             entry.size.doubt();
-            entry.whole.doubt();
         });
     }
 
@@ -236,9 +185,9 @@ impl Ledger {
     }
 
     fn put(&mut self, ino: Ino, entry: Entry) {
-        match entry.whole.last_shown {
-            Whole::Directory(_) => self.directories.insert(ino, entry),
-            Whole::Other { .. } => self.files.insert(ino, entry),
+        match entry.is_directory {
+            true => self.directories.insert(ino, entry),
+            false => self.files.insert(ino, entry),
         }
     }
 }
@@ -255,10 +204,10 @@ mod tests {
     #[test]
     fn rights_are_sure_only_if_no_others_were_shown_since_the_answer_that_was_kept() {
         let (mut ledger, open, shut) = (Ledger::default(), version(1, 0o755, 0), version(2, 0o700, 0));
-        assert!(ledger.show(&open, Instant(0), || true).rights.is(Rights::of(&open)));
-        let asked = ledger.show(&shut, Instant(0), || unreachable!());
-        ledger.show(&open, Instant(0), || unreachable!());
-        let asked_again = ledger.show(&shut, Instant(0), || unreachable!());
+        assert!(ledger.show(&open, || true).rights.is(Rights::of(&open)));
+        let asked = ledger.show(&shut, || unreachable!());
+        ledger.show(&open, || unreachable!());
+        let asked_again = ledger.show(&shut, || unreachable!());
         ledger.confirm(shut.ino, asked);
         assert!(!ledger.get(shut.ino).unwrap().rights.is(Rights::of(&shut)));
         ledger.confirm(shut.ino, asked_again);
@@ -267,14 +216,14 @@ mod tests {
 
     #[test]
     fn nothing_is_sure_of_an_inode_that_the_kernel_had_before() {
-        let entry = Ledger::default().show(&version(1, 0o755, 9), Instant(0), || false);
+        let entry = Ledger::default().show(&version(1, 0o755, 9), || false);
         assert!(!entry.rights.is_sure && !entry.size.is_sure && entry.size_max == u64::MAX);
     }
 
     #[test]
     fn a_late_answer_to_a_change_takes_on_later_rights_and_growth() {
         let (mut ledger, late) = (Ledger::default(), version(1, 0o755, 5));
-        ledger.show(&version(2, 0o700, 6), Instant(0), || true);
+        ledger.show(&version(2, 0o700, 6), || true);
         ledger.note_growth(late.ino, 7, Instant(10));
         assert_eq!(ledger.brought_up_to_date(late, Instant(9)), version(1, 0o700, 7));
         assert_eq!(ledger.brought_up_to_date(version(3, 0o600, 0), Instant(11)), version(3, 0o600, 0));

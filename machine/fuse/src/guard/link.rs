@@ -21,7 +21,6 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
 
 use super::register::Register;
-use super::watchdog::Watchdog;
 use super::{ORDER_BYTES_MAX, Order, Shortening, Watch};
 use crate::caller;
 use crate::wire::Device;
@@ -50,8 +49,6 @@ pub(crate) struct Guard {
     prepared: RefCell<BTreeSet<Ino>>,
     next_ticket: Cell<u64>,
     notices: Budget,
-    /// `None` if the process was out of descriptors.
-    pub watchdog: Option<Watchdog>,
 }
 
 struct Process {
@@ -84,7 +81,6 @@ impl Guard {
             prepared: RefCell::default(),
             next_ticket: Cell::default(),
             notices: Budget::new(NOTICES_AT_ONCE_MAX),
-            watchdog: Watchdog::new().ok(),
         }
     }
 
@@ -238,11 +234,9 @@ impl Guard {
         self.process.borrow().as_ref().is_some_and(|process| caller::belongs_to(thread, process.id))
     }
 
-    /// Returns whether the guard will take back a grant of the inode's attributes if this node stops. A node that is
-    /// only asked about the top directory, as by a health check, starts no guard for that.
-    pub fn oversees_grant(&self, ino: Ino) -> bool {
-        self.watchdog.as_ref().is_some_and(|watchdog| watchdog.add(ino))
-            && (ino == Ino::ROOT || self.attempt(|_| Ok(())).is_ok())
+    /// A guard without privilege must look into the top directory before any caller waits for it (see `renewal`).
+    pub fn start_in_advance(&self) {
+        let _or_it_is_started_later = self.attempt(|_| Ok(()));
     }
 
     /// Looks up each name in turn through the mount, from the directory `start` on.
@@ -283,14 +277,6 @@ impl Guard {
             if let Ok(result) = self.insist(|process| self.ask(process, &order)).await.await {
                 return result;
             }
-        }
-    }
-
-    /// Returns false if it could not be done.
-    pub async fn expire_names(&self, dir: Ino, names: Vec<Bytes>) -> bool {
-        match self.attempt(|process| self.ask(process, |ticket| Order::ExpireNames { ticket, dir, names })) {
-            Ok(done) => done.await.is_ok(),
-            Err(_) => false,
         }
     }
 
@@ -349,7 +335,6 @@ impl Guard {
             listened.listen(&baton);
             let _reaped = child.wait();
         })?;
-        self.watchdog.iter().try_for_each(|watchdog| line.send(&Order::LookOut(watchdog.lookout())))?;
         line.send(&Order::Register { descriptor: register.descriptor(), mount: self.mount.clone().into() })?;
         let untold = self.watched.borrow().keys().chain(self.appenders.borrow().keys()).copied().collect();
         Ok(Process { id, line, untold, deadline: Instant::default(), register })

@@ -21,7 +21,6 @@ use super::drain::await_readers;
 use super::handles::Handles;
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
 use super::threads::Threads;
-use super::watchdog::Lookout;
 use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
 use crate::wire::Device;
 
@@ -35,7 +34,6 @@ struct Shared {
     device: Device,
     socket: OwnedFd,
     threads: Threads,
-    lookout: OnceLock<Lookout>,
     handles: OnceLock<Arc<Handles>>,
     /// How many lapses the node has declared over. It is held while files are being inflated.
     lapses_ended: RwLock<u64>,
@@ -49,7 +47,6 @@ pub fn guard() -> io::Result<()> {
         device: Device(io::stdin().as_fd().try_clone_to_owned()?),
         socket: io::stdout().as_fd().try_clone_to_owned()?,
         threads: Threads::default(),
-        lookout: OnceLock::new(),
         handles: OnceLock::new(),
         lapses_ended: RwLock::default(),
     });
@@ -57,7 +54,6 @@ pub fn guard() -> io::Result<()> {
         return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
     }
     let (watched, being_read) = shared.obey()?;
-    shared.lookout.get().inspect(|lookout| lookout.take_back(&shared.device));
     // Nobody else will answer, and a page that is being filled cannot be dropped until somebody does.
     let refuser = shared.clone();
     thread::spawn(move || {
@@ -166,10 +162,6 @@ impl Shared {
                     let shared = self.clone();
                     self.carry_out(ticket, move |_| try_inode_lock(&shared.threads, mount.as_ref(), ino))
                 }
-                Order::LookOut(lookout) => {
-                    let shared = self.clone();
-                    thread::spawn(move || shared.lookout.get_or_init(|| lookout).keep(&shared.device));
-                }
                 Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
                     walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)
                 }),
@@ -179,11 +171,6 @@ impl Shared {
                 Order::FindHeldUnopened { ticket, mount } => {
                     self.carry_out(ticket, move |_| held_unopened(mount.as_ref()))
                 }
-                // The names run out by themselves.
-                Order::ExpireNames { .. } if self.threads.are_all_busy() => {}
-                Order::ExpireNames { ticket, dir, names } => self.carry_out(ticket, move |device| {
-                    names.iter().for_each(|name| device.expire_name(dir, name))
-                }),
             }
         }
     }

@@ -48,11 +48,6 @@ impl Register {
         }
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(Ino) -> bool) {
-        let gone: Vec<Ino> = self.slots.keys().copied().filter(|&ino| !is_kept(ino)).collect();
-        gone.into_iter().for_each(|ino| self.remove(ino));
-    }
-
     fn write(&self, slot: usize, number: u64) -> io::Result<()> {
         self.file.write_all_at(&number.to_ne_bytes(), (slot * SLOT_BYTES) as u64)
     }

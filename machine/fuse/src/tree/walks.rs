@@ -1,8 +1,8 @@
 //! Holding the path walks that depend on a repair.
 //!
 //! Before each step of a walk, `..` included, the kernel checks the caller's right to the directory. It asks for the
-//! directory's attributes to do so, unless they have been granted. So a repair keeps them from being granted, and the
-//! answer is held. The kernel also asks while it has directories locked, and the repair may need those very locks.
+//! directory's attributes to do so, and during a repair that answer is held.
+//! The kernel also asks while it has directories locked, and the repair may need those very locks.
 //! Only the caller's kernel stack tells the two apart.
 
 use std::collections::BTreeSet;
@@ -31,18 +31,6 @@ struct Hold {
 }
 
 impl Tree {
-    /// Whether the kernel may use these attributes without asking again. It must ask before a rename into a removed directory.
-    pub fn may_grant(&self, attr: &Attr) -> bool {
-        attr.kind != Kind::Directory
-            || attr.nlink > 0
-                && !self.has_wrong_parent(attr)
-                && self.repairs.borrow().iter().all(|(&ino, repair)| {
-                    ino != attr.ino
-                        && repair.destination.as_ref().is_none_or(|it| it.parent != attr.ino)
-                        && !repair.crowded.contains(&attr.ino)
-                })
-    }
-
     /// Waits until the thread may be shown an inode. Returns whether it had to wait, which may have outdated `attr`.
     pub async fn admit(self: &Rc<Self>, thread: u32, attr: &Attr) -> Result<bool> {
         if attr.kind != Kind::Directory {

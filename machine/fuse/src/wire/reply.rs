@@ -2,17 +2,13 @@
 
 use std::sync::{Arc, Weak};
 
-use larkfs_base::{Instant, Rope};
+use larkfs_base::Rope;
 use zerocopy::{Immutable, IntoBytes};
 
 #[derive(Default)]
 pub(crate) struct Reply {
     pub(super) records: Vec<u8>,
     pub(super) data: Rope,
-    /// Where `records` has a timeout, in nanoseconds.
-    timeouts: Vec<usize>,
-    /// The timeouts count from the moment of writing, and so are true only until then.
-    pub(super) write_by: Option<Instant>,
     watched: Option<Arc<()>>,
     pub(super) is_sent: bool,
 }
@@ -39,20 +35,8 @@ impl Reply {
         self.records.extend_from_slice(record.as_bytes());
     }
 
-    /// Says that the record which is pushed next has a timeout at this offset.
-    pub fn mark_timeout(&mut self, field: usize, write_by: Instant) {
-        self.timeouts.push(self.records.len() + field);
-        self.write_by.get_or_insert(write_by);
-    }
-
     /// The result dangles once the reply has been written, or thrown away.
     pub fn watch(&mut self) -> Weak<()> {
         Arc::downgrade(self.watched.get_or_insert_default())
-    }
-
-    pub fn zero_timeouts(&mut self) {
-        for at in self.timeouts.drain(..) {
-            self.records[at..at + size_of::<u32>()].fill(0);
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! The token table as the rest of the client sees it.
 //!
-//! A cached fact is returned only while the lease is valid. A fact that is passed on to the kernel is marked as lent,
-//! so that the kernel is told when its token goes.
+//! A cached fact is returned only while the lease is valid. Pages that are passed on to the kernel are marked as lent,
+//! so that the kernel is told when their token goes.
 
 use std::rc::Rc;
 
@@ -29,27 +29,10 @@ impl Session {
         self.cached(|tokens, now| tokens.page(dir, after, limit, now))
     }
 
-    /// Lets the kernel keep attributes, if they are the ones that a token covers.
+    /// These attributes, or the newer ones that a token covers.
     pub fn stat(&self, attr: Attr) -> Stat {
-        match self.cached_inode(attr.ino, None) {
-            Some(view) if view.attr.version >= attr.version => {
-                Stat { attr: view.attr, keep_until: self.lend(&Token::Inode(attr.ino)) }
-            }
-            _ => Stat { attr, keep_until: None },
-        }
-    }
-
-    /// Lets the kernel keep a name, if a token says that it leads to `entry`.
-    pub fn lend_name(&self, dir: Ino, name: &Name, entry: Option<Entry>) -> Option<Instant> {
-        let (known, token) = self.cached(|tokens, now| tokens.name(dir, name, now))?;
-        if known == entry { self.lend(&token) } else { None }
-    }
-
-    /// Until when the kernel may keep what it is about to be told under `token`.
-    pub fn lend(&self, token: &Token) -> Option<Instant> {
-        let lease = self.sync_lease()?;
-        self.0.tokens.borrow_mut().get(token, self.host().now())?.lent = true;
-        Some(lease.valid_until)
+        let newest = self.cached_inode(attr.ino, None).map(|view| view.attr);
+        Stat { attr: newest.filter(|it| it.version >= attr.version).unwrap_or(attr) }
     }
 
     /// Which call brought the token for the file's pages. An equal result later shows that it was held throughout.

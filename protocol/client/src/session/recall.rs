@@ -1,19 +1,15 @@
 //! Letting go of tokens: when they are recalled, when a term or the lease ends, and when the table is too large.
 //!
-//! A token leaves the table at once, and the kernel is told to drop what it was lent under that token.
+//! A token leaves the table at once, and the kernel is told to drop the pages that it was lent under that token.
 
 use std::collections::BTreeMap;
 
-use futures::StreamExt;
-use futures::channel::mpsc;
-use futures::future::join_all;
 use larkfs_base::{Ino, ShardId};
 use larkfs_host::Work;
-use larkfs_meta::{Answer, Name, Recall, Serial, Term, Token};
+use larkfs_meta::{Answer, Recall, Serial, Term, Token};
 
 use super::Session;
 use super::tokens::{Held, Ticket};
-use crate::Forgetting;
 
 /// A node may hold a hundred thousand tokens. Letting go of them all in one step would hold its lock for too long.
 const TOKENS_PER_STEP_MAX: usize = 512;
@@ -101,7 +97,7 @@ impl Session {
         shards.into_iter().for_each(|shard| self.let_go_of_shard(shard));
     }
 
-    /// The tokens leave the table at once. The kernel is told in steps, which all count as one invalidation.
+    /// The tokens leave the table at once. Their memory is freed in steps.
     fn let_go_of_shard(&self, shard: ShardId) {
         let mut tokens = self.0.tokens.borrow_mut().take_shard(shard);
         self.host().charge(Work::Items(tokens.len()));
@@ -112,50 +108,28 @@ impl Session {
             self.host().charge(Work::Operations(1));
             self.take_back_loan(&token, &held);
         }
-        let Some(term) = tokens.first_key_value().map(|(_, held)| held.serial.term) else { return };
-        let session = self.clone();
-        self.0.invalidations.track(shard, term, None, Box::pin(session.invalidate_in_steps(tokens)));
+        if !tokens.is_empty() {
+            self.host().spawn(self.clone().free_in_steps(tokens));
+        }
     }
 
-    async fn invalidate_in_steps(self, tokens: BTreeMap<Token, Held>) {
-        // No step waits for the kernel to finish the one before. The channel closes when it has finished them all.
-        let (unfinished, mut all_finished) = mpsc::channel::<()>(0);
+    async fn free_in_steps(self, tokens: BTreeMap<Token, Held>) {
         let mut tokens = tokens.into_iter();
         while tokens.len() > 0 {
             self.host().give_way().await;
-            let work = Work::Operations(tokens.len().min(TOKENS_PER_STEP_MAX));
-            let lent = tokens.by_ref().take(TOKENS_PER_STEP_MAX).filter(|(_, held)| held.lent);
-            let step = join_all(lent.map(|(token, _)| self.invalidate(&token)));
-            let (host, unfinished) = (self.host().clone(), unfinished.clone());
-            host.charge(work);
-            self.host().spawn(async move {
-                step.await;
-                host.charge(work);
-                drop(unfinished);
-            });
+            self.host().charge(Work::Operations(tokens.by_ref().take(TOKENS_PER_STEP_MAX).count()));
         }
-        drop(unfinished);
-        all_finished.next().await;
     }
 
     fn take_back_loan(&self, token: &Token, held: &Held) {
         if held.lent {
-            let pages = if let Token::Pages(ino) = token { Some(*ino) } else { None };
-            self.0.invalidations.track(token.ino().shard(), held.serial.term, pages, self.invalidate(token));
-        }
-    }
-
-    /// Tells the kernel to drop what it was lent under a token.
-    fn invalidate(&self, token: &Token) -> Forgetting {
-        let kernel = &self.0.kernel;
-        match token {
-            Token::Inode(ino) => kernel.forget_attrs(*ino),
-            Token::Name(dir, name) => kernel.forget_names(*dir, Some(name)),
-            Token::Listing(dir) => kernel.forget_names(*dir, None),
-            Token::Pages(ino) => kernel.drop_pages(*ino),
-            Token::Size(_) | Token::Owner(_) | Token::Location(_) | Token::Times(_) | Token::MinSize(_) => {
-                unreachable!("nothing is lent under it")
-            }
+            let ino = token.ino();
+            self.0.invalidations.track(
+                ino.shard(),
+                held.serial.term,
+                Some(ino),
+                self.0.kernel.drop_pages(ino),
+            );
         }
     }
 
@@ -168,21 +142,6 @@ impl Session {
         for (shard, surrendered) in by_shard {
             let session = self.clone();
             self.host().spawn(async move { session.surrender(shard, surrendered).await });
-        }
-    }
-
-    /// Takes back one of the names that the kernel may have under a listing, which stays held.
-    pub fn invalidate_listed_name(&self, dir: Ino, name: &Name) {
-        let now = self.host().now();
-        let held =
-            self.0.tokens.borrow_mut().get(&Token::Listing(dir), now).map(|held| (held.serial, held.lent));
-        if let Some((serial, true)) = held {
-            self.0.invalidations.track(
-                dir.shard(),
-                serial.term,
-                None,
-                self.0.kernel.forget_names(dir, Some(name)),
-            );
         }
     }
 

@@ -6,7 +6,7 @@
 
 use larkfs_base::Ino;
 use larkfs_host::Budget;
-use larkfs_meta::{Attr, Token};
+use larkfs_meta::Attr;
 
 use super::Session;
 use crate::{Handle, Result, Stat};
@@ -42,18 +42,14 @@ impl Session {
     /// would take the zeroes that pad a cached last page for contents. Or it would pass the size on
     /// to its caller but not keep it, as it does with any reply that a notice has overtaken.
     pub async fn catch_up(&self, stat: Stat, size: u64) -> Stat {
-        let Attr { ino, version, .. } = stat.attr;
+        let ino = stat.attr.ino;
         if self.0.files.is_behind(ino, size) {
             self.grow(ino, size);
         } else if let Some(file) = self.0.files.file(ino) {
             file.kernel_size.update(|size| size.min(stat.attr.size));
         }
-        if !self.0.invalidations.has_pages(ino) {
-            return stat;
-        }
         self.wait_for_pages(ino).await;
-        let is_current = self.cached_inode(ino, None).is_some_and(|view| view.attr.version == version);
-        Stat { keep_until: is_current.then(|| self.lend(&Token::Inode(ino))).flatten(), ..stat }
+        stat
     }
 
     pub async fn follow_size(&self, ino: Ino) -> Result<()> {

@@ -220,7 +220,7 @@ fn a_node_drops_very_many_tokens_in_steps() {
     look_for_names();
     ws[manager].computer.kill();
     ws[(manager + 2) % 5].run(async move |fs| fs.unlink(ROOT, b"69999").await).unwrap();
-    assert!(matches!(holder.run(async move |fs| fs.lookup(ROOT, b"69999").await), Ok(Lookup::Absent { .. })));
+    assert!(matches!(holder.run(async move |fs| fs.lookup(ROOT, b"69999").await), Ok(Lookup::Absent)));
     assert_no_long_turn(&ws);
 }
 

@@ -116,7 +116,7 @@ impl Workstation {
 
 /// As the kernel would: looks the name up, creates, writes and closes.
 pub async fn save(fs: &Client, dir: Ino, name: &str, bytes: Bytes) -> Ino {
-    assert!(matches!(fs.lookup(dir, name.as_bytes()).await, Ok(Lookup::Absent { .. })));
+    assert!(matches!(fs.lookup(dir, name.as_bytes()).await, Ok(Lookup::Absent)));
     let (named, handle) = fs.create(dir, name.as_bytes(), new(Kind::File)).await.unwrap();
     for (offset, piece) in (0..).step_by(MIB).zip(bytes.chunks(MIB)) {
         fs.write(handle, Place::At(offset), bytes.slice_ref(piece)).await.unwrap();

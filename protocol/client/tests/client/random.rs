@@ -1,9 +1,11 @@
 //! Random calls from several nodes, one at a time, against the model. After each, all that any
-//! kernel is still allowed to keep must agree with the model too.
+//! node or kernel still keeps must agree with the model too.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use larkfs_base::{Bytes, Ino, KIB};
 use larkfs_client::{
     Access, Allocate, Error, Handle, Kind, Lookup, Place, Refusal, Seek, SetAttr, XattrMode,
@@ -15,11 +17,19 @@ use crate::model::{Inode, Model};
 
 const CLIENTS: usize = 3;
 
+/// What one station has been told of, and may have cached.
+#[derive(Default)]
+struct Seen {
+    inodes: BTreeSet<Ino>,
+    names: BTreeSet<(Ino, Vec<u8>)>,
+}
+
 struct Run {
     world: World,
     stations: Vec<Workstation>,
     random: fastrand::Rng,
     model: Model,
+    seen: Vec<RefCell<Seen>>,
     handles: Vec<(usize, Ino, Handle)>,
     /// Files with writes that only one node is promised to see so far.
     unsaved: BTreeMap<Ino, (usize, Handle)>,
@@ -33,8 +43,17 @@ fn run(seed: u64, steps: usize, faults: bool) {
     let mode = stations[0].run(async |fs| fs.getattr(Ino::ROOT).await).unwrap().attr.mode;
     let model = Model([(Ino::ROOT, Inode { is_dir: true, mode, ..Inode::default() })].into());
     let random = fastrand::Rng::with_seed(seed);
-    let mut run =
-        Run { world, stations, random, model, handles: Vec::new(), unsaved: BTreeMap::new(), away: None };
+    let seen = stations.iter().map(|_| RefCell::default()).collect();
+    let mut run = Run {
+        world,
+        stations,
+        random,
+        model,
+        seen,
+        handles: Vec::new(),
+        unsaved: BTreeMap::new(),
+        away: None,
+    };
     for step in 0..steps {
         if faults {
             run.disturb();
@@ -67,19 +86,39 @@ impl Run {
         }
     }
 
+    fn note_name(&self, at: usize, dir: Ino, name: &[u8], target: Option<Ino>) {
+        let mut seen = self.seen[at].borrow_mut();
+        seen.names.insert((dir, name.into()));
+        seen.inodes.extend(target);
+    }
+
+    /// Judges the pages in each kernel, and whatever a node has seen and would still tell its kernel without waiting.
     fn stale_in_kernels(&self) -> Option<String> {
         self.stations.iter().enumerate().find_map(|(at, station)| {
             if station.node.view().valid_lease().is_none() {
                 station.kernel.kept.borrow_mut().pages.clear(); // As the mount's guard does.
             }
-            let (kept, now) = (station.kernel.kept.borrow(), station.computer.host().now());
             let is_settled = |ino: &Ino| self.unsaved.get(ino).is_none_or(|&(writer, _)| writer == at);
-            let attrs = kept.attrs.iter().filter(|(ino, (_, until))| now < *until && is_settled(ino));
-            let attrs = attrs.filter_map(|(_, (attr, _))| self.model.differs(attr));
-            let names = kept
-                .names
-                .iter()
-                .filter(|((dir, name), (ino, until))| now < *until && self.model.find(*dir, name) != *ino);
+            let Seen { inodes, names } = self.seen[at].take();
+            let (attrs, names) = station.run(async move |fs| {
+                let attr_of = |ino| Some(fs.getattr(ino).now_or_never()?.ok()?.attr);
+                let target_of = |(dir, name): (Ino, Vec<u8>)| {
+                    let target = fs.lookup(dir, &name).now_or_never()?.ok()?.ino();
+                    Some((dir, name, target))
+                };
+                (
+                    Vec::from_iter(inodes.into_iter().filter_map(attr_of)),
+                    Vec::from_iter(names.into_iter().filter_map(target_of)),
+                )
+            });
+            self.seen[at].replace(Seen {
+                inodes: attrs.iter().map(|attr| attr.ino).collect(),
+                names: names.iter().map(|(dir, name, _)| (*dir, name.clone())).collect(),
+            });
+            let kept = station.kernel.kept.borrow();
+            let attrs =
+                attrs.iter().filter(|attr| is_settled(&attr.ino)).filter_map(|attr| self.model.differs(attr));
+            let names = names.iter().filter(|(dir, name, ino)| self.model.find(*dir, name) != *ino);
             let pages = kept.pages.iter().filter(|((ino, offset), bytes)| {
                 is_settled(ino) && self.model.bytes(*ino, *offset, bytes.len()) != &bytes[..]
             });
@@ -124,7 +163,7 @@ impl Run {
                             Inode { is_dir: kind == Kind::Directory, mode: 0o755, ..Inode::default() };
                         assert!(self.model.0.insert(named.stat.attr.ino, inode).is_none());
                         self.model.inode(dir).names.insert(name.into(), named.stat.attr.ino);
-                        station.kernel.keep_lookup(dir, &name, Lookup::Found(named));
+                        self.note_name(at, dir, &name, Some(named.stat.attr.ino));
                     }
                     made => assert_eq!((made.err(), found.is_some()), (Some(Refusal::Exists.into()), true)),
                 }
@@ -152,9 +191,7 @@ impl Run {
                 let linked = station.run(async move |fs| fs.link(target, new_dir, &new_name).await);
                 assert_eq!(linked.err(), self.model.find(new_dir, &new_name).map(|_| Refusal::Exists.into()));
                 self.model.inode(new_dir).names.entry(new_name.into()).or_insert(target);
-                linked
-                    .into_iter()
-                    .for_each(|named| station.kernel.keep_lookup(new_dir, &new_name, Lookup::Found(named)));
+                self.note_name(at, new_dir, &new_name, Some(target));
             }
             11..13 => {
                 let listed = station.run(async move |fs| {
@@ -185,7 +222,7 @@ impl Run {
                     attr.map(|attr| (attr.ino, self.model.differs(&attr))),
                     found.map(|ino| (ino, None))
                 );
-                station.kernel.keep_lookup(dir, &name, lookup);
+                self.note_name(at, dir, &name, lookup.ino());
             }
         }
     }
@@ -211,7 +248,6 @@ impl Run {
                 let data = noise(self.random.u64(..), len);
                 self.model.write(ino, offset, &data);
                 station.run(async move |fs| fs.write(handle, place, data).await).unwrap();
-                station.kernel.kept.borrow_mut().attrs.remove(&ino);
                 self.unsaved.insert(ino, (at, handle));
             }
             7..11 => {
@@ -233,7 +269,8 @@ impl Run {
                     mode: Some(self.random.u16(..0o777)),
                     ..SetAttr::default()
                 };
-                station.kernel.keep_stat(station.run(async move |fs| fs.setattr(ino, set).await).unwrap());
+                station.run(async move |fs| fs.setattr(ino, set).await).unwrap();
+                self.seen[at].borrow_mut().inodes.insert(ino);
                 self.model.inode(ino).mode = set.mode.unwrap();
                 if flag {
                     self.model.inode(ino).bytes.resize(offset, 0);
@@ -277,7 +314,7 @@ impl Run {
             _ => {
                 let stat = station.run(async move |fs| fs.getattr(ino).await).unwrap();
                 assert_eq!(self.model.differs(&stat.attr), None);
-                station.kernel.keep_stat(stat);
+                self.seen[at].borrow_mut().inodes.insert(ino);
             }
         }
     }
