@@ -10,6 +10,19 @@ use rustix::process::{Pid, test_kill_process};
 
 const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(50);
 const PF_SIGNALED: u64 = 0x400;
+/// Fields of `/proc/PID/stat`, numbered as in its manual.
+const FLAGS_FIELD: usize = 9;
+const EXIT_CODE_FIELD: usize = 52;
+const KILL_BIT: u64 = 1 << (libc::SIGKILL - 1);
+/// The signals that end no process.
+const HARMLESS_SIGNAL_BITS: u64 = 1 << (libc::SIGCHLD - 1)
+    | 1 << (libc::SIGCONT - 1)
+    | 1 << (libc::SIGSTOP - 1)
+    | 1 << (libc::SIGTSTP - 1)
+    | 1 << (libc::SIGTTIN - 1)
+    | 1 << (libc::SIGTTOU - 1)
+    | 1 << (libc::SIGURG - 1)
+    | 1 << (libc::SIGWINCH - 1);
 
 #[cfg(target_arch = "x86_64")]
 const RENAMES: &[libc::c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
@@ -115,20 +128,37 @@ pub(crate) fn belongs_to(thread: u32, process: u32) -> bool {
     fs::exists(format!("/proc/{process}/task/{thread}")).unwrap_or(false)
 }
 
+/// Also true of the other threads of a process that is exiting, which Linux ends as if by `SIGKILL`.
 pub(crate) fn is_being_killed(thread: u32) -> bool {
     let Some(status) = read(thread, "status") else { return false };
     // Any fatal signal shows as SIGKILL in each thread.
-    let mut pending =
-        status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
-    if pending.any(|mask| {
-        u64::from_str_radix(mask.trim(), 16).is_ok_and(|mask| mask >> (libc::SIGKILL - 1) & 1 == 1)
-    }) {
-        return true;
+    (signals(&status, "SigPnd:") | signals(&status, "ShdPnd:")) & KILL_BIT != 0
+        || stat_in_exit(thread, &status, FLAGS_FIELD).is_some_and(|flags| flags & PF_SIGNALED != 0)
+}
+
+/// Whether a signal is ending the thread's process, which therefore cannot give status 0. False if we cannot tell.
+pub(crate) fn is_dying_of_signal(thread: u32) -> bool {
+    let Some(status) = read(thread, "status") else { return false };
+    let (own, shared) = (signals(&status, "SigPnd:"), signals(&status, "ShdPnd:"));
+    if let Some(code) = stat_in_exit(thread, &status, EXIT_CODE_FIELD) {
+        // The code reads as 0 if we may not see it.
+        return libc::WIFSIGNALED(code as i32) || shared & KILL_BIT != 0;
     }
-    // Reading `stat` waits for an `exec`, which may be waiting for us. A thread with no memory is past that.
-    let flags = |stat: String| stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse::<u64>().ok();
-    !status.contains("\nVmSize:")
-        && read(thread, "stat").and_then(flags).is_some_and(|flags| flags & PF_SIGNALED != 0)
+    // The signal that is to blame stays pending beside the thread's own SIGKILL.
+    let harmless = signals(&status, "SigBlk:") | signals(&status, "SigCgt:") | HARMLESS_SIGNAL_BITS;
+    own & KILL_BIT != 0 && ((own & !KILL_BIT | shared) & !harmless != 0 || status.contains("CoreDumping:\t1"))
+}
+
+fn signals(status: &str, label: &str) -> u64 {
+    let mask = status.lines().find_map(|line| line.strip_prefix(label));
+    mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0)
+}
+
+/// Reading `stat` waits for an `exec`, which may be waiting for us. A thread with no memory is past that.
+fn stat_in_exit(thread: u32, status: &str, field: usize) -> Option<u64> {
+    let stat = (!status.contains("\nVmSize:")).then(|| read(thread, "stat"))??;
+    // The second field is the thread's name, which may hold anything.
+    stat.rsplit_once(')')?.1.split_whitespace().nth(field - 3)?.parse().ok()
 }
 
 /// Whether some thread of this machine has been killed inside a call on a descriptor of `ino`, and is still there.

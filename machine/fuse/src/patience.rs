@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkfs_host::{Host, Signal};
 
-use crate::caller::{is_being_killed, is_gone};
+use crate::caller::{is_being_killed, is_dying_of_signal, is_gone};
 use crate::wire::abi::{InHeader, op};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,8 +33,12 @@ impl Patience {
     }
 
     /// Ends when the request should be answered with `EINTR`. Unless it `may_fail`, that takes a fatal signal.
-    pub async fn run_out(&self, host: &Host, request: InHeader, may_fail: bool) {
+    /// If it `is_urgent`, the first look at the caller is not put off.
+    pub async fn run_out(&self, host: &Host, request: InHeader, may_fail: bool, is_urgent: bool) {
         let began = host.now();
+        if is_urgent && self.is_killed(request) {
+            return;
+        }
         loop {
             let _either = host.timeout(LOOK_INTERVAL, self.changed.notified()).await;
             let is_overdue = host.now() - began > FAILOVER_TIME_MAX && may_fail;
@@ -47,17 +51,25 @@ impl Patience {
             if is_fill && (is_gone(request.pid) || is_being_killed(request.pid)) {
                 return;
             }
-            // A process that is already on its way out closes its files with no signal pending.
-            if (self.interrupted.get() || request.opcode == op::FLUSH) && is_being_killed(request.pid) {
+            if self.is_killed(request) {
                 return;
             }
         }
     }
+
+    fn is_killed(&self, request: InHeader) -> bool {
+        match request.opcode {
+            // A process that is already on its way out closes its files with no signal pending. If it is exiting of its
+            // own accord, its parent will take its output for saved.
+            op::FLUSH => is_dying_of_signal(request.pid),
+            _ => self.interrupted.get() && is_being_killed(request.pid),
+        }
+    }
 }
 
-/// A program that meets `EINTR` tries again, and the first try may yet take effect.
+/// A program that meets `EINTR` tries again, or takes the call for not done. Either way the first try must not take effect.
 pub(crate) fn can_be_repeated(opcode: u32) -> bool {
     use op::*;
     !matches!(opcode, CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR | RENAME | RENAME2 | FLUSH)
-        && !matches!(opcode, SETXATTR | REMOVEXATTR | WRITE)
+        && !matches!(opcode, SETATTR | SETXATTR | REMOVEXATTR | WRITE | FALLOCATE | COPY_FILE_RANGE)
 }

@@ -44,7 +44,7 @@ pub(crate) struct LastWrite {
 
 /// Permission to queue the writes that continue one earlier write.
 struct Window {
-    /// The write that opened the window. Later ones must have the same handle and flags.
+    /// The write that opened the window. Later ones must have the same handle, flags and process.
     first: WriteIn,
     /// They must come from the same thread too, since another may rely on other locks.
     thread: u32,
@@ -73,7 +73,7 @@ impl Windows {
         let data = arguments.bytes(write.size as usize).ok()?;
         let mut windows = self.lock();
         let window = windows.get_mut(&request.ino())?;
-        let kind = |write: &WriteIn| (write.fh, write.flags, write.write_flags);
+        let kind = |write: &WriteIn| (write.fh, write.flags, write.write_flags, write.lock_owner);
         let charged_bytes = window.queued.as_ref().map_or(0, |queued| queued.charged_bytes)
             + data.len().max(WRITE_CHARGE_BYTES_MIN);
         if kind(&write) != kind(&window.first)

@@ -31,10 +31,11 @@ mod tokens;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::{StreamExt, stream};
-use larkfs_base::{Ino, LeaseId, ShardId};
+use larkfs_base::{Ino, Instant, LeaseId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
 use larkfs_meta::{ListShown, Router, Token};
@@ -51,6 +52,8 @@ use crate::{Error, Kernel};
 
 /// Each takes a thread of the mount's guard.
 const OWNERS_RENEWED_AT_ONCE: usize = 16;
+/// A node that has been stopped finds the kernel's news of killed programs waiting, and needs a moment to take it in.
+const NEWS_OF_KILLS_TIME: Duration = Duration::from_millis(500);
 
 /// A handle on the session. Its clones share one state.
 #[derive(Clone)]
@@ -71,6 +74,8 @@ struct State {
 
     /// The lease under which `tokens` and the files' locks are held.
     lease: Cell<Option<LeaseId>>,
+    /// See [`Session::wait_for_news_of_kills`]. `None` before the first lease, which has no programs to hear of.
+    kills_known_at: Cell<Option<Instant>>,
     tokens: RefCell<Tokens>,
     invalidations: PendingInvalidations,
     sweeping: Cell<bool>,
@@ -97,6 +102,7 @@ impl Session {
             left_roll: Signal::default(),
             asking: RefCell::default(),
             lease: Cell::new(None),
+            kills_known_at: Cell::new(None),
             tokens: RefCell::default(),
             invalidations: PendingInvalidations::new(view.host(), files),
             sweeping: Cell::new(false),
@@ -159,6 +165,8 @@ impl Session {
             // Writes whose programs have gone do not outlast the lease.
             self.0.files.all().iter().for_each(|file| file.changed.notify());
             if latest.is_some() {
+                let wait = self.0.kills_known_at.get().map_or(Duration::ZERO, |_| NEWS_OF_KILLS_TIME);
+                self.0.kills_known_at.set(Some(self.host().now() + wait));
                 self.follow_sizes_anew();
                 self.renew_owners();
             }
@@ -176,6 +184,17 @@ impl Session {
 
     pub async fn wait_for_lease(&self) -> HeldLease {
         self.0.view.lease_changed().wait_for(|| self.sync_lease()).await
+    }
+
+    /// Waits for a lease that is old enough for the node to have heard which programs were killed before it began.
+    pub async fn wait_for_news_of_kills(&self) -> LeaseId {
+        loop {
+            let lease = self.wait_for_lease().await.id;
+            match self.0.kills_known_at.get().filter(|&known_at| known_at > self.host().now()) {
+                Some(known_at) => self.host().sleep_until(known_at).await,
+                None => return lease,
+            }
+        }
     }
 
     /// The lease under which tokens and locks are held, as of the last [`Session::sync_lease`]. It may have lapsed.

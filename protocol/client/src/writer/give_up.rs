@@ -13,21 +13,18 @@ use larkfs_meta::{Purpose, Query, Refusal, Token};
 use super::Writer;
 use crate::files::File;
 use crate::files::buffer::Batch;
-use crate::{Error, Handle, Result};
+use crate::{Error, Handle};
 
-/// A node that has been stopped needs a moment to hear which programs were killed meanwhile.
-const NEWS_OF_KILLS_TIME: Duration = Duration::from_millis(500);
 const CROWDING_LOOK_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Writer {
     /// A program has been killed, and has not waited for the writes that it made through `handle`.
-    pub fn abandon(&self, handle: Handle) -> Result<()> {
-        let opened = self.files.opened(handle)?;
+    pub fn abandon(&self, handle: Handle) {
+        let Ok(opened) = self.files.opened(handle) else { return };
         for batch in &mut opened.file().buffer.borrow_mut().batches {
             batch.has_killed_writer |= batch.handles.contains(&handle);
         }
         opened.file().changed.notify();
-        Ok(())
     }
 
     /// Whether some of the file's writes were made under a lease that is not valid at this instant.
@@ -38,17 +35,14 @@ impl Writer {
 
     /// Returns the lease under which the file's writes may be committed.
     pub(super) async fn lease_for_commit(&self, file: &File) -> LeaseId {
-        loop {
-            let lease = self.session.wait_for_lease().await.id;
-            if !self.has_writes_in_doubt(file) {
-                return lease;
-            }
-            self.session.host().sleep(NEWS_OF_KILLS_TIME).await;
-            if self.session.lease() == Some(lease) {
-                self.give_up_abandoned(file);
-                file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.lease = Some(lease));
-            }
+        let lease = self.session.wait_for_lease().await.id;
+        if !self.has_writes_in_doubt(file) {
+            return lease;
         }
+        let lease = self.session.wait_for_news_of_kills().await;
+        self.give_up_abandoned(file);
+        file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.lease = Some(lease));
+        lease
     }
 
     /// Drops the writes that must not wait any longer. A commit that has been sent is left to its answer.

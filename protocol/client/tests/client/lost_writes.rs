@@ -243,7 +243,7 @@ fn a_killed_programs_writes_do_not_outlast_the_lease_but_a_live_ones_do() {
         fs.write(own, Place::At(0), "fresh".into()).await.unwrap();
     });
     kill_writer(&world, &ws, &[closed]);
-    ws[4].run(async move |fs| fs.abandon_writes(shared)).unwrap();
+    ws[4].run(async move |fs| fs.abandon_writes(shared));
     heal(&world);
     assert_eq!([closed, inherited, live].map(|ino| contents(&ws[1], ino)), ["saved", "saved", "fresh"]);
     assert_eq!(ws[4].run(async move |fs| [fs.fsync(shared).await, fs.fsync(own).await]), [LOST, Ok(())]);
