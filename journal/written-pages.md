@@ -1,6 +1,6 @@
 # A page that is written back must not undo another node's save
 
-**Outcome: mostly cured.** Three gaps are left, and are listed as a known bug.
+**Outcome: replaced.** This cure left more gaps than the three below. [L11](bugs/L11-written-pages-undo-saves.md) describes the present one.
 
 ## The problem
 An independent check stored one byte through a shared mapping, and then had another node save the file over. That save dropped the first node's pages, so the kernel wrote the dirty page back, whole.

@@ -128,6 +128,7 @@ fn serve(cluster: &Cluster, line: &str) -> Result<Option<u32>> {
     match fault {
         "kill" => node.kill(Scope::NodeOnly)?,
         "kill-with-guard" => node.kill(Scope::WithGuard)?,
+        "stop" => node.stop()?,
         "pause" => node.pause(Scope::NodeOnly)?,
         "resume" => node.resume()?,
         "restart" => node.restart()?,

@@ -33,6 +33,11 @@ fn appends_and_asynchronous_writes_harm_no_save() {
 }
 
 #[test]
+fn stores_to_mappings_are_saved_like_writes() {
+    run("stores");
+}
+
+#[test]
 fn rare_calls_work() {
     run("corners");
 }

@@ -225,6 +225,9 @@ impl Copies {
             Some(size) => attr.size.min(fit.max.max(size)).min(self.pages.latest_fit(ino).max),
             None => attr.size.max(fit.min).min(fit.max),
         };
+        if change.size.is_some() {
+            self.pages.originals.note_end(ino, attr.size);
+        }
         self.pages.note_answer(attr.ino, attr.size, thread, reply);
         let entry = self.note(&attr);
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });

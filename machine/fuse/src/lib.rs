@@ -18,6 +18,8 @@ mod guard;
 mod holders;
 mod lapses;
 mod lock_notes;
+mod mapped_buffers;
+mod mappings;
 mod mount;
 mod moves;
 mod pages;

@@ -6,6 +6,7 @@
 pub mod buffer;
 mod held_locks;
 mod lost_writes;
+pub mod stores;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

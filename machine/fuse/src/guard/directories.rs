@@ -7,10 +7,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use larkfs_base::{Bytes, Ino};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 
 use super::renewal::open_by_number;
+use crate::mappings::identify;
 
 /// Looks up each name in turn, from the directory `start` on. Only root can start anywhere but at the top.
 pub(super) fn walk(mount: &Path, start: Ino, names: &[Bytes]) -> Result<()> {
@@ -38,10 +39,6 @@ pub(super) fn held_unopened(mount: &Path) -> BTreeSet<Ino> {
 }
 
 fn inodes_on(mount: &Path, links: impl Iterator<Item = PathBuf>) -> BTreeSet<Ino> {
-    let identify = |path: &Path| {
-        let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        Some(((found.stx_dev_major, found.stx_dev_minor), Ino(found.stx_ino)))
-    };
     let Some((our_device, _)) = identify(mount) else { return BTreeSet::new() };
     links
         .filter_map(|link| identify(&link))

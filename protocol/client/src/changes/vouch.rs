@@ -16,7 +16,8 @@ const ALL_SAVES_PATIENCE: Duration = Duration::from_millis(100);
 impl Changes {
     /// Returns the error that the `rename` must give rather than replace anything, if there is one.
     pub(super) async fn vouch_for_name(&self, dir: Ino, name: &Name) -> Result<Option<Error>> {
-        if !self.writer.has_any_writes() && self.files.lost.is_empty() {
+        let may_have_stores = self.writer.files_that_may_have_stores().next().is_some();
+        if !self.writer.has_any_writes() && !may_have_stores && self.files.lost.is_empty() {
             return Ok(None);
         }
         match self.metadata.entry(dir, name).await?.0 {
@@ -27,12 +28,14 @@ impl Changes {
     }
 
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
+        self.writer.collect_stores(ino).await;
         let committed = self.writer.commit_writes(ino).await;
         self.files.lost.tell_naming(ino).and(committed)
     }
 
     /// A file does not know its directories, so the tree is searched, but only if this node has a file in doubt.
     async fn vouch_for_tree(&self, top: Ino) -> Result<()> {
+        self.writer.collect_all_stores().await;
         let saves = self.writer.files_with_writes().into_iter().map(|ino| self.writer.commit_writes(ino));
         let saved = self.session.host().timeout(ALL_SAVES_PATIENCE, join_all(saves)).await;
         if saved.is_ok_and(|all| all.iter().all(Result::is_ok)) && !self.files.lost.would_refuse_a_name() {

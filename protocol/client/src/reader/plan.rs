@@ -6,8 +6,10 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use larkfs_base::{Bytes, KIB, Rope, Span};
 use larkfs_cache::Cache;
-use larkfs_host::{Class, Host, Work};
+use larkfs_host::{Class, Host, Lane, Work};
 use larkfs_meta::{Data, Extent};
+
+use crate::files::buffer::Paint;
 
 /// A read of more parts than this fetches them in steps. The largest read has 256 if each is a page.
 const PARTS_AT_ONCE_MAX: usize = 512;
@@ -15,11 +17,14 @@ const PARTS_AT_ONCE_MAX: usize = 512;
 static ZEROS: [u8; 64 * KIB] = [0; 64 * KIB];
 
 /// Where the bytes of a range of a file are to be had. What it leaves out is holes.
-pub(super) struct Plan {
+pub(crate) struct Plan {
     /// Ends at the end of the file, if that comes first.
     pub range: Range<u64>,
     pub file_size: u64,
     parts: BTreeMap<u64, Part>,
+    /// Stores to a mapping may have thousands of runs in a page. So they, and all that follows them, are painted over
+    /// the bytes once those have been fetched.
+    coats: Vec<(Range<u64>, Paint)>,
 }
 
 enum Part {
@@ -48,7 +53,7 @@ impl Part {
 impl Plan {
     /// A plan that is all holes so far.
     pub fn new(range: Range<u64>, file_size: u64) -> Plan {
-        let mut plan = Plan { range: range.clone(), file_size, parts: BTreeMap::new() };
+        let mut plan = Plan { range: range.clone(), file_size, parts: BTreeMap::new(), coats: Vec::new() };
         plan.set_file_size(&range, file_size);
         plan
     }
@@ -69,8 +74,13 @@ impl Plan {
         }
     }
 
-    /// Replaces what is planned for `range` with `bytes`, or with a hole.
-    pub fn paint(&mut self, range: Range<u64>, bytes: Option<Rope>) {
+    /// Replaces what is planned for `range`.
+    pub fn paint(&mut self, range: Range<u64>, paint: Paint) {
+        let bytes = match paint {
+            Paint::Bytes(bytes) if self.coats.is_empty() => Some(bytes),
+            Paint::Hole if self.coats.is_empty() => None,
+            coat => return self.coats.push((range, coat)),
+        };
         while let Some((&start, part)) = self.parts.range(..range.end).next_back()
             && start + part.len() > range.start
         {
@@ -91,7 +101,16 @@ impl Plan {
     }
 
     /// Fetches all the parts. On failure, returns a span that could not be read and its offset in the file.
-    pub async fn fetch(self, host: &Host, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
+    pub async fn fetch(mut self, host: &Host, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
+        let (start, coats) = (self.range.start, std::mem::take(&mut self.coats));
+        let bytes = self.fetch_parts(host, cache).await?;
+        if coats.is_empty() {
+            return Ok(bytes);
+        }
+        Ok(host.blocking(Lane::Compute, move || coat(start, &bytes, coats)).await)
+    }
+
+    async fn fetch_parts(self, host: &Host, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
         let fetch = async |(at, part)| match part {
             Part::Here(bytes) => Ok((at, bytes)),
             Part::Stored(span) => {
@@ -116,6 +135,20 @@ impl Plan {
             host.give_way().await;
         }
     }
+}
+
+/// Paints over `bytes`, which begin at the offset `start`.
+fn coat(start: u64, bytes: &Rope, coats: Vec<(Range<u64>, Paint)>) -> Rope {
+    let mut bytes = bytes.pieces().concat();
+    for (range, paint) in coats {
+        let [from, to] = [range.start, range.end].map(|at| (at - start).min(bytes.len() as u64) as usize);
+        match paint {
+            Paint::Bytes(new) => bytes[from..to].copy_from_slice(&new.slice(0..to - from).to_bytes()),
+            Paint::Hole => bytes[from..to].fill(0),
+            Paint::Stores(page, skipped) => page.paint(skipped, &mut bytes[from..to]),
+        }
+    }
+    Bytes::from(bytes).into()
 }
 
 fn pad(bytes: &mut Rope, len: u64) {

@@ -99,6 +99,12 @@ impl PendingInvalidations {
         .await;
     }
 
+    /// The same, however long a truncation takes.
+    pub async fn wait_for_all_pages(&self, ino: Ino) {
+        let before = self.0.next.get();
+        self.0.changed.wait_until(|| !self.has_pages_before(ino, before)).await;
+    }
+
     /// `is_pending` is told whether files that are being truncated still count.
     async fn wait_while(&self, is_pending: impl Fn(bool) -> bool) {
         let mut patient = true;

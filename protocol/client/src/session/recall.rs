@@ -153,6 +153,14 @@ impl Session {
         self.wait_for_pages(ino).await;
     }
 
+    /// As [`Session::drop_pages`], but it also waits for a truncation that keeps the kernel from dropping them.
+    pub async fn drop_pages_fully(&self, ino: Ino) {
+        if self.pages_held_since(ino).is_some() {
+            self.let_go(vec![Token::Pages(ino)]);
+        }
+        self.0.invalidations.wait_for_all_pages(ino).await;
+    }
+
     pub async fn wait_for_pages(&self, ino: Ino) {
         if self.0.invalidations.has_pages(ino) {
             self.0.invalidations.wait_for_pages(ino).await;

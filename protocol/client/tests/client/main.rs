@@ -18,3 +18,4 @@ mod reservations;
 mod rights;
 mod situations;
 mod size_holds;
+mod stores;
