@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
 use crate::chair::reported_verification;
-use crate::placement::{NODES_MIN, missed};
+use crate::placement::{NODES_MIN, Zones, missed};
 
 const NODES_NAMED_MAX: usize = 10;
 
@@ -49,6 +49,8 @@ pub struct Health {
 pub struct Progress {
     fragments_missing: u64,
     nodes_without_room: Vec<NodeId>,
+    /// Those that are up and have slots, but whose stores do not answer yet.
+    nodes_opening: Vec<NodeId>,
     /// Those that are up, but have a replica that has not caught up.
     pub nodes_lagging: BTreeSet<NodeId>,
     shards_without_room: u32,
@@ -87,6 +89,7 @@ impl Progress {
         let mut progress = Progress {
             fragments_missing: 0,
             nodes_without_room: Vec::new(),
+            nodes_opening: Vec::new(),
             nodes_lagging: BTreeSet::new(),
             shards_without_room: 0,
             usable_bytes: 0,
@@ -106,6 +109,9 @@ impl Progress {
         for node in map.members.keys().filter(|&&node| map.is_up(node)) {
             let Filed { report, map_version } = reports.get(node).copied().unwrap_or_default();
             progress.fragments_missing = progress.fragments_missing.saturating_add(report.fragments_missing);
+            if reports.contains_key(node) && !report.is_store_open {
+                progress.nodes_opening.push(*node);
+            }
             progress.nodes_lagging.extend(report.lagging_replica);
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
             progress.shards_without_room =
@@ -125,6 +131,11 @@ impl Progress {
                 managed += report.shards_managed as usize;
                 settled += report.shards_managed.saturating_sub(report.shards_moving) as usize;
             }
+        }
+        if !progress.nodes_opening.is_empty() {
+            let holders: BTreeSet<NodeId> =
+                map.groups.iter().flat_map(|group| &group.slots).flat_map(|slot| slot.holders()).collect();
+            progress.nodes_opening.retain(|node| holders.contains(node));
         }
         progress.live_bytes = progress.live_bytes.saturating_sub(garbage_bytes);
         progress.are_shards_managed = managed >= map.shards.len();
@@ -147,6 +158,10 @@ impl Health {
         if progress.fragments_missing > 0 {
             let missing = progress.fragments_missing;
             health.raise(Verdict::Degraded, format!("{missing} fragments are being rebuilt from parity"));
+        }
+        if !progress.nodes_opening.is_empty() {
+            let nodes = names(map, &progress.nodes_opening);
+            health.raise(Verdict::Degraded, format!("stores are still being opened on: {nodes}"));
         }
         if !progress.nodes_lagging.is_empty() {
             let nodes = names(map, &Vec::from_iter(progress.nodes_lagging.iter().copied()));
@@ -278,6 +293,12 @@ impl Health {
             "duties of lost nodes have found no other node: add one",
         );
         count(Verdict::Degraded, moving(false), "slots of stripe groups are being rebuilt from parity");
+        let zones = Zones::of(map);
+        count(
+            Verdict::Degraded,
+            map.groups.iter().filter(|group| zones.is_crowded(group)).count(),
+            "stripe groups have too many members in one zone to do without that zone",
+        );
         count(Verdict::Settling, moving(true), "slots of stripe groups are being copied to other nodes");
         health
     }

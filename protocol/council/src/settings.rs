@@ -52,7 +52,9 @@ pub enum JoinError {
          cluster. To join that other one, keep this directory and give the node a new one with --data"
     )]
     OtherCluster(SocketAddr),
-    #[error("another running node has a copy of this data directory: give this node an empty one")]
+    #[error(
+        "another running node has a copy of this data directory: give the clone an empty one, and keep the original"
+    )]
     IdentityInUse,
     #[error("the cluster has given up this node's metadata: start it again, and it will catch up")]
     Outdated,

@@ -10,7 +10,7 @@ use larkfs_base::{GroupId, Layout, NodeId, PARITY_FRAGMENTS};
 use larkfs_map::{ClusterMap, Edit, Group, Member, Slot, Standing};
 
 use super::spread::Spread;
-use super::{Absences, NODES_MIN, Scope, standing, working_count};
+use super::{Absences, NODES_MIN, Scope, Zones, standing, working_count};
 
 const SLOTS_PER_NODE: usize = 16;
 /// Slots beyond a full stripe, which let a writer leave out members that are down, slow or full.
@@ -51,7 +51,12 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     absences.overfull.iter().for_each(|&node| unburden(map, &mut spread, &mut groups, node));
     let is_grown = groups.len() == count && groups.iter().all(|group| group.slots.len() >= width);
     if scope >= Scope::Balance && (holds_data || is_grown) {
-        groups.iter_mut().for_each(|group| balance(map, absences, &mut spread, group));
+        let zones = Zones::of(map);
+        for group in &mut groups {
+            // Zones come before room, which repair can make.
+            let barred = if zones.is_crowded(group) { &[][..] } else { &absences.full };
+            balance(map, absences, &mut spread, group, barred);
+        }
     }
     let is_moving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous.is_some());
     if scope >= Scope::Grow && spread.open_count() >= NODES_MIN && !(holds_data && is_moving) {
@@ -144,13 +149,13 @@ fn widen(spread: &mut Spread, group: &mut Group, width: usize) {
     }
 }
 
-fn balance(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group) {
+fn balance(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &mut Group, barred: &[NodeId]) {
     if !is_whole(map, group) {
         return;
     }
     if let Some(place) = group.slots.iter().position(|slot| standing(map, slot.node) == Standing::Draining) {
         hand_on(map, absences, spread, group, place);
-    } else if let Some((place, node)) = spread.improve(&holders(group), &absences.full, 0) {
+    } else if let Some((place, node)) = spread.improve(&holders(group), barred, 0) {
         group.slots[place] = Slot { node, previous: Some(group.slots[place].node) };
     }
 }

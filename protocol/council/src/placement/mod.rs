@@ -9,11 +9,14 @@ pub mod shards;
 mod spread;
 #[cfg(test)]
 pub(crate) mod tests;
+mod zones;
 
 use std::collections::BTreeSet;
 
 use larkfs_base::{NodeId, PARITY_FRAGMENTS, ReplicaId};
 use larkfs_map::{ClusterMap, Standing};
+
+pub(crate) use self::zones::Zones;
 
 /// The narrowest stripe, and the smallest Raft group that survives a loss.
 pub const NODES_MIN: usize = PARITY_FRAGMENTS + 1;

@@ -112,3 +112,15 @@ fn a_node_is_not_drained_while_it_votes() {
     let managed: u32 = studio.running().map(|it| it.view().report().shards_managed).sum();
     assert_eq!(managed as usize, studio.map(0).shards.len());
 }
+
+/// Only the machine can tell this from a disk that has moved, and the simulated ones have no ids, like those of one image.
+#[larkfs_bugs::open(L21, "the clone has taken its place")]
+#[test]
+fn a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off() {
+    let mut studio = Studio::up(5, 5);
+    studio.stop(4);
+    let clone = studio.add_computer();
+    studio.kill(clone);
+    studio.computers[clone].disk().restore(&studio.computers[4].disk().copy());
+    assert!(studio.finish(studio.start(clone, studio.through(0))).is_err(), "the clone has taken its place");
+}

@@ -1,0 +1,17 @@
+# B1: status said better than the truth
+
+## A store that is still closed
+A restarted node has its lease before its store is open. Status said `settling` and `safe` meanwhile, because the seat only marked the node's report as old.
+It now says `degraded`, and names each node that has slots and no open store. Test: `data_is_not_called_safe_while_a_node_that_has_restarted_is_still_opening_its_store`.
+
+## Three members of a group in one zone
+After a new image on nearly full disks, the old disk's slots went to any node with room. Balancing never moves a slot to a full node, so some groups kept three members in one zone,
+and status did not look at zones.
+
+A group is now *crowded* if one zone has more of its members than there is parity, although no zone is too large for an even share to fit (`placement/zones.rs`). Status says `degraded` for such a group,
+and balancing may move its slot to a full node, where repair makes room. A rebuild still takes any heir, so a zone that is away does not stop it.
+Test: `a_whole_zone_may_go_once_a_new_image_on_nearly_full_disks_is_ok`, in which all nine cases reach `ok` with no crowded group.
+
+Zones of unequal size, as after one machine of 18 has died, are not judged: nothing is promised of them.
+
+**Cost.** Reasoned: more data moves on nearly full disks, and status is `degraded` for longer after a restart or a new image. No format has changed.
