@@ -140,13 +140,12 @@ pub(crate) fn is_being_killed(thread: u32) -> bool {
 pub(crate) fn is_dying_of_signal(thread: u32) -> bool {
     let Some(status) = read(thread, "status") else { return false };
     let (own, shared) = (signals(&status, "SigPnd:"), signals(&status, "ShdPnd:"));
-    if let Some(code) = stat_in_exit(thread, &status, EXIT_CODE_FIELD) {
-        // The code reads as 0 if we may not see it.
-        return libc::WIFSIGNALED(code as i32) || shared & KILL_BIT != 0;
-    }
-    // The signal that is to blame stays pending beside the thread's own SIGKILL.
+    // Unless it dumps a core, the signal that is to blame stays pending, beside a SIGKILL for each thread.
     let harmless = signals(&status, "SigBlk:") | signals(&status, "SigCgt:") | HARMLESS_SIGNAL_BITS;
-    own & KILL_BIT != 0 && ((own & !KILL_BIT | shared) & !harmless != 0 || status.contains("CoreDumping:\t1"))
+    let has_cause = (own & !KILL_BIT | shared) & !harmless != 0 || status.contains("CoreDumping:\t1");
+    // The exit code reads as 0 if we may not see it.
+    stat_in_exit(thread, &status, EXIT_CODE_FIELD).is_some_and(|code| libc::WIFSIGNALED(code as i32))
+        || has_cause && is_being_killed(thread)
 }
 
 fn signals(status: &str, label: &str) -> u64 {

@@ -244,6 +244,14 @@ impl OpenFiles {
         file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()).collect()
     }
 
+    /// A program that writes a file after an `fsync` has reported its loss is mending it. But while a handle that has lost
+    /// writes is open, its program may still take the file for whole.
+    pub fn note_write(&self, file: &File) {
+        if self.lost.was_told(file.ino) && self.handles_of(file).iter().all(|it| it.failure.get().is_none()) {
+            self.lost.forget(file.ino, self.lost.latest());
+        }
+    }
+
     /// The file has been emptied, which makes its losses up to `through` moot.
     pub fn forget_losses(&self, file: &File, through: LossNumber) {
         self.lost.forget(file.ino, through);

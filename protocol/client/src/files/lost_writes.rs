@@ -121,15 +121,12 @@ impl LostWrites {
         self.overflow.get().is_some() || self.by_ino.borrow().values().any(|loss| !loss.has_refused_a_name)
     }
 
-    /// A program that writes a file after it has been told of a loss has made the file what it wants it to be.
-    pub fn note_write(&self, ino: Ino) {
-        let mut by_ino = self.by_ino.borrow_mut();
-        if by_ino.get(&ino).is_some_and(|loss| loss.untold.fsync.get().is_none()) {
-            by_ino.remove(&ino);
-        }
+    /// Whether the file has a loss that an `fsync` has reported.
+    pub fn was_told(&self, ino: Ino) -> bool {
+        self.by_ino.borrow().get(&ino).is_some_and(|loss| loss.untold.fsync.get().is_none())
     }
 
-    /// The file has been emptied or removed, which makes its losses up to `through` moot.
+    /// The file has been emptied, mended or removed, which makes its losses up to `through` moot.
     pub fn forget(&self, ino: Ino, through: LossNumber) {
         let mut by_ino = self.by_ino.borrow_mut();
         if by_ino.get(&ino).is_some_and(|loss| loss.number <= through) {

@@ -155,6 +155,31 @@ fn a_file_that_has_lost_writes_replaces_nothing_until_it_is_made_anew() {
 }
 
 #[test]
+fn others_do_not_mend_a_file_while_the_handle_that_lost_writes_is_open() {
+    let (world, ws) = cluster(7, 5);
+    let [_, ino] = ["scene", "scene.new"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let [failed, other] = [(); 2].map(|()| ws[4].open(ino, Access::Write));
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| fs.write(failed, Place::At(0), "new".into()).await).unwrap();
+    ws[4].run(async move |fs| fs.abandon_writes(failed));
+    world.run_for(LEASE_ENDS);
+    heal(&world);
+    assert_eq!(ws[4].run(async move |fs| fs.fsync(other).await), LOST);
+    ws[4].run(async move |fs| fs.write(other, Place::End, "more".into()).await).unwrap();
+    assert_eq!([(); 2].map(|()| rename(&ws[4], "scene.new", "scene")), [LOST; 2]);
+}
+
+#[larkfs_bugs::open(L2, "another node has renamed it into place")]
+#[test]
+fn nor_does_another_node_rename_such_a_file_into_place() {
+    let (world, ws) = cluster(8, 5);
+    ws[0].save(ROOT, "scene", "old".into());
+    kill_writer(&world, &ws, &[ws[0].save(ROOT, "scene.new", Bytes::new())]);
+    heal(&world);
+    assert!(rename(&ws[1], "scene.new", "scene").is_err(), "another node has renamed it into place");
+}
+
+#[test]
 fn a_new_name_or_path_for_such_a_file_is_refused_once() {
     let (world, ws) = cluster(4, 5);
     let [log, linked] = ["log", "linked"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
@@ -200,6 +225,19 @@ fn write_itself_fails_on_a_cluster_that_is_known_to_be_full() {
     make_room(&world, &ws, filler);
     assert_eq!(ws[1].run(async move |fs| fs.flush(handle, None).await), Ok(()));
     assert!(contents(&ws[2], frame).is_empty() && contents(&ws[2], note) == "fits in the shard");
+}
+
+#[test]
+fn a_short_version_of_a_long_file_can_be_saved_on_a_full_cluster() {
+    let (world, ws) = small_cluster();
+    let ino = ws[1].save(ROOT, "scene", noise(0, 100 * KIB));
+    fill(&world, &ws);
+    let (handle, segments) = (ws[1].open(ino, Access::Write), ws[1].count("log_saved_bytes"));
+    ws[1].run(async move |fs| {
+        fs.setattr_through(handle, SetAttr { size: Some(0), ..SetAttr::default() }).await.unwrap();
+        fs.write(handle, Place::At(0), "short".into()).await.and(fs.fsync(handle).await).unwrap();
+    });
+    assert_eq!(ws[1].count("log_saved_bytes"), segments);
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# L5: a killed job's changes landed whenever its node returned
+
+**How it showed.** A job on a cut-off node hung in `rm` or a truncation, and was killed and run again elsewhere. When the node returned, the old call hit the new frame. Buffered writes came back in the same way.
+
+**Cause.** A change was sent again under each new lease, and nothing asked whether its caller was still there.
+
+**Fix.** Once a change's caller has gone, it is never sent again: `Withdraw` is sent under its id, which settles whether it was applied (`Order::waiter`).
+
+Each commit is bound to one lease. Writes of an earlier lease are dropped, and [recorded](L1-dropped-writes-were-forgotten.md), if their handle has gone or their program was killed (`client/writer/give_up.rs`).
+A killed program's handle may live on in its parent, so the mount notes which processes have written through each (`fuse/calls/unconfirmed.rs`). A live program's writes are still saved under the new lease.
+
+A node that was stopped hears of kills only when it runs again, from the kernel's queue, and could have a new lease first. So for the first 500 ms of a new lease it sends no change to a name or an
+attribute, and commits no older write. That is a timer, but a caller's liveness can only ever be known as of a moment ago.
+
+**Tests.** In `protocol/client`: `an_unlink_whose_caller_was_killed_does_not_take_a_file_that_is_made_an_hour_later`, `no_change_whose_caller_was_killed_is_made_when_its_node_returns` and
+`a_killed_programs_writes_do_not_outlast_the_lease_but_a_live_ones_do`. `killed_change.py` and the new `killed_writers.py`, under L5 in `lab/bugs/cases`. The planted bug `killed-changes-are-resent`.
+
+**Cost** (reasoned). Half a second for changes on a node that has just lost its lease. A parent that shares a descriptor with a killed writer gets `EIO` on it, if the lease ends before those writes are saved. No format changes.
+
+**Left.** A node that cannot see a caller in `/proc` does not know that it was killed (W11). Nor can any node know of a signal to a program that is already in `exit` ([L3](L3-exit-did-not-wait.md)).
