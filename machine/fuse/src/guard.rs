@@ -7,8 +7,10 @@
 mod appenders;
 mod batch;
 mod directories;
+mod dirty;
 mod drain;
 mod handles;
+mod hold;
 mod lapse;
 mod link;
 mod notice;

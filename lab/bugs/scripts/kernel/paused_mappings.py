@@ -84,6 +84,18 @@ def store_of_the_old_value(cluster, a, b, c):
     return synced and found != b"oooo", f"stored oooo after the save of busy; msync {synced or 'failed'}; the file has {found}"
 
 
+def copy_of_a_dirty_page(cluster, a, b, c):
+    """Unlike a load, sendfile does not wait for a page's lock."""
+    def program():
+        fd, (out, into) = os.open(a, os.O_RDWR), os.pipe()
+        Map(fd, 2 * PAGE).store(0, b"s")
+        yield
+        yield os.read(out, os.sendfile(into, fd, 2000, 3))
+    save(b, b"o" * 2 * PAGE)
+    early = through_a_pause(cluster, program, lambda: save(b, b"new", 2000))[0]
+    return early == b"ooo", f"after the other node's fsync, a copy gave {early}"
+
+
 def dirty_last_page(cluster, a, b, c):
     """The gap that the documents list: a copy stops at the old end, if the last page has a store."""
     def program():
@@ -130,4 +142,4 @@ def large(cluster, a, b, c):
     return old_for, f"loads gave the old byte for {old_for:.3f} s after the other node's fsync"
 
 
-main([clean_pages, dirty_pages, store_of_the_old_value, dirty_last_page, many_dirty_files, large])
+main([clean_pages, dirty_pages, store_of_the_old_value, copy_of_a_dirty_page, dirty_last_page, many_dirty_files, large])

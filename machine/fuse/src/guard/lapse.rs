@@ -6,13 +6,14 @@
 //! A few files cannot be surveyed. There, a range whose notice is slow is split, and its parts are dropped side by
 //! side, until only the pages being filled are left. That leaves a thread stuck at each of those pages.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::mpsc;
 
 use larkfs_base::Ino;
 
 use super::batch::{Batch, Progress, send_until_blocked};
+use super::dirty::Unwritten;
 use super::notice::Notice;
 use super::survey::Survey;
 use super::threads::Threads;
@@ -21,34 +22,32 @@ use super::{PAGE_BYTES, WHOLE_FILE};
 const PARTS: u64 = 4;
 
 /// Drops the clean pages that `survey` finds, and then calls `report` with whether the file has dirty ones.
-/// Returns the files that could not be surveyed.
+/// Returns the files that could not be surveyed, and the dirty pages of the others.
 pub(super) fn drop_surveyed(
     threads: &Threads,
     mut files: Vec<Ino>,
     survey: impl Fn(Ino) -> Option<Survey> + Clone + Send + 'static,
     drop_pages: impl Fn(Ino, Range<u64>) + Clone + Send + 'static,
     report: impl Fn(Ino, bool) + Clone + Send + 'static,
-) -> Vec<Ino> {
+) -> (Vec<Ino>, Vec<(Ino, Unwritten)>) {
     let ((note_unsurveyed, unsurveyed), (note_dirty, dirty)) = (mpsc::channel(), mpsc::channel());
-    let drop_dirty = drop_pages.clone();
     let drop_clean = move |ino| {
-        let Some(Survey { clean, dirty }) = survey(ino) else {
+        let Some(Survey { clean, dirty, being_written }) = survey(ino) else {
             let _caller_may_have_finished = note_unsurveyed.send(ino);
             return;
         };
         clean.into_iter().for_each(|range| drop_pages(ino, range));
         report(ino, !dirty.is_empty());
-        dirty.into_iter().for_each(|range| _ = note_dirty.send((ino, range)));
+        let _caller_may_have_finished = note_dirty.send((ino, Unwritten { pages: dirty, being_written }));
     };
     // A notice can still stick, if a page is made dirty or evicted just after the survey.
     while !files.is_empty() {
         threads.await_spare();
         files = send_until_blocked(threads, &files, drop_clean.clone());
     }
-    // A node that is only cut off still takes the bytes of dirty pages.
-    let dirty = Vec::from_iter(dirty.try_iter());
-    threads.spawn(move || dirty.into_iter().for_each(|(ino, range)| drop_dirty(ino, range)));
-    unsurveyed.try_iter().collect()
+    // A file's last survey counts.
+    let dirty = BTreeMap::from_iter(dirty.try_iter()).into_iter().filter(|(_, it)| !it.pages.is_empty());
+    (unsurveyed.try_iter().collect(), dirty.collect())
 }
 
 /// Returns the notices for single pages, which may still be running, or be stuck at a fill.

@@ -34,6 +34,8 @@ struct Shared {
     device: Device,
     socket: OwnedFd,
     threads: Threads,
+    /// Those that keep programs from dirty pages. They have a bound of their own.
+    page_keepers: Threads,
     handles: OnceLock<Arc<Handles>>,
     /// How many lapses the node has declared over. It is held while files are being inflated.
     lapses_ended: RwLock<u64>,
@@ -47,6 +49,7 @@ pub fn guard() -> io::Result<()> {
         device: Device(io::stdin().as_fd().try_clone_to_owned()?),
         socket: io::stdout().as_fd().try_clone_to_owned()?,
         threads: Threads::default(),
+        page_keepers: Threads::default(),
         handles: OnceLock::new(),
         lapses_ended: RwLock::default(),
     });
@@ -71,7 +74,7 @@ pub fn guard() -> io::Result<()> {
         shared.device.raise_size(ino, INFLATED_BYTES);
     }
     // A thread that is still in a notice needs the refuser too.
-    while shared.threads.busy() > 0 {
+    while shared.threads.busy() + shared.page_keepers.busy() > 0 {
         thread::sleep(Duration::from_millis(1));
     }
     Ok(())

@@ -34,6 +34,8 @@ pub(super) struct Survey {
     pub clean: Vec<Range<u64>>,
     /// These cannot be dropped until the node has taken their bytes.
     pub dirty: Vec<Range<u64>>,
+    /// Those of them that have been sent to the node.
+    pub being_written: Vec<Range<u64>>,
 }
 
 /// The guard's end. Dropping it waits for the process, which may be waiting for the node.
@@ -110,7 +112,13 @@ impl Survey {
         if unwritten == 0 {
             let pages = range.step_by(PAGE_BYTES as usize).zip(has_contents).filter(|&(_, &has)| has);
             pages.for_each(|(page, _)| append(&mut self.clean, page..page + PAGE_BYTES));
-        } else if unwritten >= has_contents.len() {
+        } else if unwritten >= has_contents.len()
+            && [0, has_contents.len()].contains(&(counts.being_written as usize))
+            || has_contents.len() == 1
+        {
+            if counts.being_written > 0 {
+                append(&mut self.being_written, range.clone());
+            }
             append(&mut self.dirty, range);
         } else {
             let [front, back] = halves(range);
