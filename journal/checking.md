@@ -516,3 +516,10 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - `node/leases.rs`: in `a_holder_that_is_slow_to_forget_keeps_its_lease_and_one_that_is_stuck_does_not`, the kernel is slow to drop a page, since it has no attributes to forget. The times are the same.
 - The planted bug `links-are-not-recalled` is gone with the lending of names. `kernel-keeps-rights` now gives attributes a timeout.
 
+**Changed with [L10](bugs/L10-lost-locks-guard-nothing-else.md).**
+- `a_child_closing_its_copy_of_a_descriptor_does_not_hide_a_lost_lock_from_its_parent` and `a_reserved_write_that_may_rely_on_a_lost_lock_is_not_made_and_fails_its_handle`:
+  another node now takes the lock during the cut, because a lock that nobody takes is no longer lost. Their assertions are the same.
+- `a_program_that_locks_afresh_can_write_beside_one_that_has_lost_its_lock` demanded the bug: that a neighbour gets a lost lock. It now locks another range, with the same assertions, as
+  `a_program_that_locks_another_range_can_write_beside_one_that_has_lost_its_lock`. A new test demands that the same range is refused.
+- `larkfs-lab check` runs the steps that take locks in a second process on each node, so that an error in any other step is still a violation. No rule of the checker has changed.
+- The planted bugs `unlock-before-saving`, `dsync-ignored` and `changes-name-no-caller` were remade to apply.

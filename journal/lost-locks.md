@@ -14,6 +14,8 @@ The price is that an unrelated program on that machine gets `EIO` if it writes t
 the alternative is a silent overwrite. Reads are judged by process, since failing everybody's reads would protect nothing more. They matter because
 SQLite shares one process's lock among all its connections, each with a descriptor of its own.
 
+Since [L10](bugs/L10-lost-locks-guard-nothing-else.md), a lost lock also stops its holder's changes to other files, and keeps out its machine's other programs.
+
 ## Two upgrades waited for ever
 Linux releases a shared `flock` before it waits for the exclusive one, and we did not. Now a refused upgrade releases it, with `LOCK_NB` too, as on a local disk.
 

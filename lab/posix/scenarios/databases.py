@@ -113,12 +113,11 @@ def create(path, mode):
 
 @scenario
 def databases_keep_their_commits(a, b, c, *_):
-    # The last two share memory among their programs, so each is for one machine at a time.
-    settings = [(mode, "full", (a, a, b)) for mode in ("delete", "truncate", "persist")] + [("wal", "full", (a, a))]
+    # WAL mode and LMDB share memory among their programs, so they are for one machine at a time.
     sqlite = {}
-    for mode, synchronous, dirs in settings:
+    for mode in "delete", "truncate", "persist", "wal":
         create(a / mode, mode)
-        sqlite[mode] = [Writer(SQLITE, dir / mode, mode, synchronous) for dir in dirs]
+        sqlite[mode] = [Writer(SQLITE, dir / mode, mode, "full") for dir in ((a, a) if mode == "wal" else (a, a, b))]
     sh(f"{PYTHON} -c 'import lmdb; lmdb.open(\"lmdb\")'", cwd=a)
     lmdb = [Writer(LMDB, a / "lmdb") for _ in range(2)]
     torment([*sqlite.values(), lmdb])
@@ -129,6 +128,21 @@ def databases_keep_their_commits(a, b, c, *_):
             equal(db.execute("select count from total").fetchall(), [(len(rows),)])
     lines = subprocess.check_output([PYTHON, "-c", READ_LMDB, c / "lmdb"], text=True).splitlines()
     assert_kept(lmdb, [(int(number), writer) for number, writer in map(str.split, lines)], "lmdb")
+
+
+@scenario
+def a_database_that_shares_memory_is_refused_to_a_second_machine(a, b, *_):
+    create(a / "wal", "wal")
+    for program, name, *arguments in (SQLITE, "wal", "wal", "normal"), (LMDB, "lmdb"):
+        command = lambda dir, commits: [PYTHON, "-c", program, dir / name, *arguments, "writer", str(commits)]
+        works = lambda dir: subprocess.run(command(dir, 1), capture_output=True).returncode == 0
+        # It keeps the database open when it has finished.
+        first = command(a, 1)
+        first[2] += "sys.stdin.read()"
+        with subprocess.Popen(first, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            assert process.stdout.readline()
+            assert not works(b) and works(a), name
+        assert works(b), name
 
 
 main()

@@ -14,10 +14,12 @@
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
 //! | `holders` | Telling which changes rely on which locks. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
+//! | `displaced` | Keeping out the late changes of a lock's former holder. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
 
 mod cached;
 mod calls;
+mod displaced;
 mod holders;
 mod invalidations;
 mod openers;
@@ -85,6 +87,7 @@ struct State {
     /// Includes every file that has a lock which is lost or in doubt.
     unsure_files: RefCell<BTreeSet<Ino>>,
     locks_changed: Signal,
+    displaced: RefCell<displaced::Displaced>,
     /// Changes to names and attributes, numbered like handles.
     changes_under_way: RefCell<BTreeMap<u64, Author>>,
     change_ended: Signal,
@@ -108,6 +111,7 @@ impl Session {
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),
+            displaced: RefCell::default(),
             locks_changed: Signal::default(),
             changes_under_way: RefCell::default(),
             change_ended: Signal::default(),

@@ -153,6 +153,54 @@ fn the_holder_of_a_lost_lock_changes_nothing_until_it_gives_the_lock_up() {
 }
 
 #[test]
+fn a_delayed_commit_does_not_land_under_the_next_holder_at_a_manager_that_is_late_with_the_news() {
+    for (seed, is_cached) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (world, ws) = cluster(seed, 8);
+        let chair = ws.iter().find(|it| it.node.is_council_leader()).unwrap();
+        let council = chair.node.view().map().council.clone();
+        let (seats, others): (Vec<_>, Vec<_>) =
+            ws.iter().partition(|it| council.seats.iter().any(|seat| seat.node == it.node.view().me()));
+        let [holder, next, late, prompt] = [others[0], others[1], others[2], chair];
+        let lock_file = prompt.save(prompt.mkdir(ROOT, "a"), "lock", Bytes::new());
+        let data_file = late.save(late.mkdir(ROOT, "b"), "data", "old".into());
+        let (locked, data) = (holder.open(lock_file, Access::Write), holder.open(data_file, Access::Write));
+        let (rival, reader) = (next.open(lock_file, Access::Write), next.open(data_file, Access::Read));
+        holder
+            .run(async move |fs| {
+                fs.write_and_save(data, Place::At(0), "one".into(), Default::default()).await
+            })
+            .unwrap();
+        holder.run(async move |fs| fs.by(HOLDER).lock(locked, WHOLE, false).await).unwrap();
+
+        if is_cached {
+            next.read_all(reader);
+        }
+        // The holder sends its commit in the last moment of its lease, and the network holds it up.
+        seats.iter().for_each(|seat| world.cut_one_way(&holder.computer, &seat.computer));
+        let (view, host) = (holder.node.view(), holder.computer.host());
+        let is_ending = || view.lease().unwrap().valid_until <= host.now() + Duration::from_millis(20);
+        while !is_ending() {
+            world.run_for(Duration::from_millis(5));
+        }
+        world.cut_one_way(&holder.computer, &late.computer);
+        seats.iter().for_each(|seat| world.cut_one_way(&seat.computer, &late.computer));
+        let fs = holder.node.client().by(HOLDER);
+        let _save = holder.computer.spawn(async move {
+            fs.write_and_save(data, Place::At(0), "new".into(), Default::default()).await
+        });
+        next.run(async move |fs| fs.lock(rival, WHOLE, true).await).unwrap();
+        let fs = next.node.client();
+        let first = next.computer.spawn(async move { fs.read(reader, 0, 3).await.unwrap().to_bytes() });
+        world.run_for(Duration::from_millis(20));
+        world.reconnect(&holder.computer);
+        world.run_for(LEASE_ENDS);
+        world.heal();
+        world.run_for(LEASE_ENDS);
+        assert_eq!(first.take(), Some(next.read_all(reader)), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_lock_that_nobody_else_has_taken_outlasts_its_lease() {
     let job = Job::new(8, WHOLE);
     let (locked, data) = (job.locked, job.data);
