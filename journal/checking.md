@@ -498,6 +498,9 @@ Each change to a test that existed before, with the verdict of somebody who did 
   `neither_cached_readers_nor_writers_that_never_pause_starve_the_other`.
 - The planted bugs `old-pages-are-kept`, `old-reads-go-on` and `reads-are-not-drained`.
 
+- The simulated disk kept a bad sector under a file's old name after a rename. Once damaged metadata was set aside by renaming, each new database inherited that sector, which no real disk does.
+  The sector now goes with the file. Seed 205 of `a_sick_machine_among_other_faults_breaks_no_promise` showed it; no seed, limit or rule has changed.
+
 - L15: `the_disks_of_this_disk_version_still_give_back_their_files` shares its unpacking of the disks with a new test. What it checks is unchanged.
 
 - S3: `a_disk_of_another_cluster_is_refused_and_still_good_in_its_own` required the bug, that a member exits when its seed is of another cluster. It is now

@@ -278,6 +278,9 @@ impl Disk for Mounted {
         let mut state = self.to_change()?;
         let inode = state.names.get(from).cloned().ok_or(ErrorKind::NotFound)?;
         state.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(inode))]);
+        // A bad sector goes with its file, and does not spoil the next file of that name.
+        let spoiled = state.bad_sectors.iter_mut().filter(|(name, _)| name == from);
+        spoiled.for_each(|(name, _)| *name = to.to_owned());
         Ok(())
     }
 
