@@ -88,7 +88,10 @@ pub enum Command {
     /// Name the files that have lost data. With --yes, accept the loss, so that the cluster carries on.
     ///
     /// Machines that have come up with empty disks, and are held back, are then given duties.
-    /// No file is deleted or changed: a read of a lost part goes on failing. Exits with 0 if nothing
+    /// If most of the council's disks are gone, or were put back from backups, the council is founded
+    /// anew, and every node restarts. A node that has not mounted is asked by its data directory.
+    /// No file is deleted or changed: a read of a lost part goes on failing. Only names that lead
+    /// to no file at all are removed. Exits with 0 if nothing
     /// is lost or the loss is accepted, with 2 if a loss has yet to be accepted, and with 3 on an error.
     AcceptLoss {
         /// A node that is down and will never return: its name, id or address. Machines that are
@@ -149,6 +152,12 @@ impl Command {
 impl Via {
     fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         control::ask(&self.mount.clone().map_or_else(control::only_mount, Ok)?, &request)
+    }
+
+    /// The same node, asked by its data directory, which outlasts its mount.
+    fn by_data_directory(&self) -> Result<Via> {
+        let place = self.mount.clone().map_or_else(control::only_mount, Ok)?;
+        Ok(Via { json: self.json, mount: Some(control::find_data_directory(&place)?) })
     }
 
     fn print<T: Serialize>(&self, report: &T, describe: impl FnOnce(&T) -> String) -> Result<()> {

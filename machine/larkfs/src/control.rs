@@ -35,7 +35,9 @@ pub enum Request {
     Locate(Ino),
     Warm { ino: Ino, offset: u64, everywhere: bool },
     Check(Place),
+    RemoveDangling(Place),
     AcceptLosses,
+    Refound { gone: Vec<String>, is_confirmed: bool },
     Petition(Petition),
 }
 
@@ -137,7 +139,7 @@ fn mounts() -> Result<Vec<(PathBuf, PathBuf)>> {
     Ok(mount_table::read()?.into_iter().filter(Entry::is_larkfs).map(|it| (it.source, it.dir)).collect())
 }
 
-fn find_data_directory(place: &Path) -> Result<PathBuf> {
+pub fn find_data_directory(place: &Path) -> Result<PathBuf> {
     let mounts = mounts()?;
     let source_of = |path: &Path| {
         mounts.iter().find(|(_, mount)| path.starts_with(mount)).map(|(source, _)| source.clone())

@@ -12,6 +12,8 @@ mod readiness;
 mod site;
 
 use std::cell::OnceCell;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,7 +57,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let (source, network) = (disk.path().to_string_lossy().into_owned(), Arc::new(network));
     let disk = Arc::new(disk);
     disk_watch::start(disk.clone(), post.clone())?;
-    let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address)?;
+    let restarter = post.clone();
+    let restart = move || restarter.send(News::Restart);
+    let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address, restart)?;
     let baton = baton.map(|rpc, host| {
         Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host), node: OnceCell::new() })
     });
@@ -91,6 +95,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 tracing::info!(%address, mount = %options.mount.display(), "serving");
                 readiness.report_mounted();
             }
+            News::Restart => return Err(begin_again()),
             News::Unmounted => {
                 tracing::warn!("somebody has unmounted the file system");
                 mount = None;
@@ -102,6 +107,16 @@ pub fn run(options: NodeOptions) -> Result<()> {
     };
     mount.iter().for_each(Mount::unmount);
     outcome.and(stop(&baton, &mut inbox, post.clone()))
+}
+
+/// Replaces this process by a new one with the same arguments, so that no supervisor is needed. To the mount, that is a
+/// crash. It returns only if it fails.
+fn begin_again() -> anyhow::Error {
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    let error =
+        std::env::current_exe().map(|program| Command::new(program).arg0(name).args(arguments).exec());
+    anyhow::Error::new(error.unwrap_or_else(|error| error)).context("cannot restart")
 }
 
 fn prepare_process() {

@@ -72,6 +72,11 @@ impl Local {
         self.host().spawn(self.clone().renew());
     }
 
+    /// A chair does not count, because one that is idle may not have noticed that its majority is gone.
+    pub fn hears_council(&self) -> bool {
+        self.view.valid_lease().is_some() || self.renewal.holder.borrow().is_in_touch(self.host().now())
+    }
+
     /// Holds `lease`, and each next one, for as long as it runs.
     pub async fn keep_leases(self: Rc<Self>, mut request: Enrol, mut chair: NodeId, mut lease: LeaseId) {
         let (host, view) = (self.host(), &self.view);

@@ -36,7 +36,10 @@ impl Local {
             let map = self.view.map();
             let pause = PAUSE_MIN.max(PAUSE_PER_MEMBER * map.members.len() as u32);
             match save(host, &map).await {
-                Ok(()) => self.contacts.set_saved_map(map),
+                Ok(()) => {
+                    self.view.note_saved_map(&map);
+                    self.contacts.set_saved_map(map);
+                }
                 Err(error) if !std::mem::replace(&mut has_warned, true) => {
                     tracing::warn!(%error, "cannot keep a copy of the cluster's map in the data directory");
                 }

@@ -40,3 +40,8 @@ pub async fn write(host: &Host, name: &'static str, value: &impl Serialize) -> i
     })
     .await
 }
+
+pub async fn remove(host: &Host, name: &'static str) -> io::Result<()> {
+    let disk = host.machine().disk();
+    host.blocking(Lane::Upkeep, move || disk.remove(name).and_then(|()| disk.sync_names())).await
+}

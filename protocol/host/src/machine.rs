@@ -124,4 +124,9 @@ pub trait Machine {
     /// The node can no longer keep its promises (an fsync failed, say) and must stop as in a crash:
     /// nothing that it sends from now on leaves the machine.
     fn halt(&self, reason: &str);
+
+    /// The node must end its process as in a crash, and has nothing against being started again at once.
+    fn restart(&self, reason: &str) {
+        self.halt(reason);
+    }
 }

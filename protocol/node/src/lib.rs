@@ -11,7 +11,9 @@ use larkfs_cache::Cache;
 use larkfs_cleaner::Cleaner;
 use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
-pub use larkfs_council::{Entry, JoinError, Settings, Verdict, check_format};
+pub use larkfs_council::{
+    Entry, JoinError, RefoundError, Refounding, Settings, Verdict, check_format, refound,
+};
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;
 use larkfs_manager::Managers;

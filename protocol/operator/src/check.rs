@@ -60,6 +60,15 @@ pub struct Checked {
 
 impl Operator {
     pub async fn check(&self, place: Place) -> Result<Checked, OperatorError> {
+        self.check_page(place, false).await
+    }
+
+    /// Like [`check`](Self::check), but it also removes the names that it reports as dangling.
+    pub async fn remove_dangling(&self, place: Place) -> Result<Checked, OperatorError> {
+        self.check_page(place, true).await
+    }
+
+    async fn check_page(&self, place: Place, removes_dangling: bool) -> Result<Checked, OperatorError> {
         let leased = self.view.host().timeout(CALL_TIME_MAX, self.view.wait_for_lease()).await;
         leased.map_err(|_| OperatorError::Isolated)?;
         let (entries, first) = self.look(&place).await?;
@@ -89,7 +98,12 @@ impl Operator {
                     checked.subdirectories.push((name, entry.ino))
                 }
                 Condition::Safe => {}
-                condition => checked.findings.push(Finding { name, condition }),
+                condition => {
+                    if condition == Condition::Dangling && removes_dangling {
+                        self.remove_dangling_name(place.dir, &name, entry).await?;
+                    }
+                    checked.findings.push(Finding { name, condition });
+                }
             }
         }
         Ok(checked)

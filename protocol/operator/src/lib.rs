@@ -14,6 +14,7 @@
 mod accept;
 mod activity;
 mod check;
+mod dangling;
 mod inspect;
 mod locate;
 mod survey;
@@ -83,6 +84,7 @@ impl Operator {
         };
         operator.serve_inspections();
         operator.serve_acceptance();
+        operator.serve_removals();
         operator.serve_vitals();
         operator.serve_residence();
         operator.serve_warming();

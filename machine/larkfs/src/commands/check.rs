@@ -40,7 +40,7 @@ impl Finding {
 }
 
 pub fn run(via: &Via) -> Result<Exit> {
-    let report = walk(via)?;
+    let report = walk(via, Request::Check)?;
     via.print(&report, describe)?;
     Ok(match (report.unreadable, report.reduced_redundancy) {
         (0, 0) => Exit::Ok,
@@ -49,13 +49,14 @@ pub fn run(via: &Via) -> Result<Exit> {
     })
 }
 
-pub fn walk(via: &Via) -> Result<Report> {
+/// `check` makes the request for one page.
+pub fn walk(via: &Via, check: fn(Place) -> Request) -> Result<Report> {
     let mut report = Report::default();
     let mut pending = vec![(PathBuf::from("/"), Place { dir: Ino::ROOT, after: None })];
     let bar = progress_bar(1, "{pos} of {len} pages of names found so far");
     while !pending.is_empty() {
         let round = pending.split_off(pending.len().saturating_sub(PAGES_AT_ONCE_MAX));
-        for ((path, _), page) in round.iter().zip(check_at_once(via, &round)) {
+        for ((path, _), page) in round.iter().zip(check_at_once(via, check, &round)) {
             let page = page.with_context(|| format!("cannot check {}", printable(path)))?;
             pending.extend(report.take(path, page));
             bar.inc(1);
@@ -67,10 +68,14 @@ pub fn walk(via: &Via) -> Result<Report> {
     Ok(report)
 }
 
-fn check_at_once(via: &Via, places: &[(PathBuf, Place)]) -> Vec<Result<Checked>> {
+fn check_at_once(
+    via: &Via,
+    check: fn(Place) -> Request,
+    places: &[(PathBuf, Place)],
+) -> Vec<Result<Checked>> {
     std::thread::scope(|scope| {
         let ask = |(_, place): &(_, Place)| {
-            let request = Request::Check(place.clone());
+            let request = check(place.clone());
             scope.spawn(|| via.ask(request))
         };
         let asking: Vec<_> = places.iter().map(ask).collect();

@@ -1,10 +1,12 @@
 //! `larkfs accept-loss`: names what is lost, and has the cluster carry on without it.
 
+mod council;
+
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use larkfs_map::Petition;
-use larkfs_node::{Status, Verdict};
+use larkfs_node::{Refounding, Status, Verdict};
 use larkfs_operator::{Acceptance, Condition, NodeState, NodeSummary};
 use serde::Serialize;
 
@@ -23,6 +25,8 @@ const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
 #[derive(Serialize)]
 struct Report {
     accepted: bool,
+    /// Set if the council was founded anew, or would be.
+    council: Option<Refounding>,
     /// The nodes whose disks are given up, or would be.
     nodes: Vec<String>,
     /// A directory stands for all that is below it.
@@ -34,14 +38,25 @@ struct Report {
 }
 
 pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
-    let before: Status = via.ask(Request::Status)?;
-    ensure!(before.health != Verdict::Isolated, "this node cannot reach the council: see `larkfs status`");
+    let via = &via.by_data_directory()?;
+    // A node that is waiting for its cluster has no status.
+    let before = via.ask::<Status>(Request::Status).map_or(Verdict::Isolated, |status| status.health);
+    if before >= Verdict::Unavailable
+        && let Some(refounding) = via.ask(Request::Refound { gone: gone.into(), is_confirmed })?
+    {
+        return refound(via, refounding, is_confirmed);
+    }
+    ensure!(
+        before != Verdict::Isolated,
+        "this node has yet to reach the council, but other nodes hear it: check this node's network, or ask one of those"
+    );
     let nodes = nodes_to_write_off(via, gone)?;
     let mut files = unreadable_files(via);
     // The check itself may have met a loss that nobody knew of.
     let mut status: Status = via.ask(Request::Status)?;
     let is_harmed = |status: &Status| matches!(status.health, Verdict::Lost | Verdict::Unavailable);
-    let accepted = is_confirmed && (is_harmed(&status) || has_waiting_stand_in(via, &nodes)?);
+    let has_dangling = files.iter().flatten().any(|file| file.condition == Condition::Dangling);
+    let accepted = is_confirmed && (is_harmed(&status) || has_dangling || has_waiting_stand_in(via, &nodes)?);
     if accepted {
         via.ask::<()>(Request::Petition(Petition::WriteOff(nodes.iter().map(|node| node.id).collect())))?;
         files = accept_and_name_files(via);
@@ -50,6 +65,7 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
     let exit = if is_harmed(&status) { Exit::Critical } else { Exit::Ok };
     let report = Report {
         accepted,
+        council: None,
         nodes: nodes.iter().map(|node| format!("{} ({})", node.name, node.id)).collect(),
         error: files.as_ref().err().map(|error| format!("{error:#}")),
         files: files.unwrap_or_default(),
@@ -58,6 +74,28 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
     };
     via.print(&report, describe)?;
     Ok(exit)
+}
+
+/// The files can be named only once the new council works.
+fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
+    let (files, health, concerns) = if accepted {
+        council::await_return(via, &refounding)?;
+        let (files, status) = (accept_and_name_files(via), await_verdict(via)?);
+        (files, status.health, status.concerns)
+    } else {
+        (Err(anyhow!("the files cannot be named until then")), Verdict::Isolated, Vec::new())
+    };
+    let report = Report {
+        accepted,
+        nodes: refounding.nodes_given_up.clone(),
+        council: Some(refounding),
+        error: files.as_ref().err().map(|error| format!("{error:#}")),
+        files: files.unwrap_or_default(),
+        health,
+        concerns,
+    };
+    via.print(&report, describe)?;
+    Ok(if health >= Verdict::Unavailable { Exit::Critical } else { Exit::Ok })
 }
 
 fn nodes_to_write_off(via: &Via, gone: &[String]) -> Result<Vec<NodeSummary>> {
@@ -80,7 +118,7 @@ fn has_waiting_stand_in(via: &Via, old: &[NodeSummary]) -> Result<bool> {
 }
 
 fn unreadable_files(via: &Via) -> Result<Vec<Finding>> {
-    let mut findings = walk(via).context("cannot name the files")?.findings;
+    let mut findings = walk(via, Request::Check).context("cannot name the files")?.findings;
     findings.retain(|finding| finding.condition > Condition::ReducedRedundancy);
     Ok(findings)
 }
@@ -98,6 +136,9 @@ fn accept_and_name_files(via: &Via) -> Result<Vec<Finding>> {
     loop {
         let files = unreadable_files(via)?;
         if via.ask::<Acceptance>(Request::AcceptLosses)?.segments == 0 {
+            if files.iter().any(|file| file.condition == Condition::Dangling) {
+                walk(via, Request::RemoveDangling).context("cannot remove the names that lead nowhere")?;
+            }
             return Ok(files);
         }
     }
@@ -115,11 +156,16 @@ fn await_verdict(via: &Via) -> Result<Status> {
 }
 
 fn describe(report: &Report) -> String {
-    let mut text: String = report.files.iter().map(Finding::line).collect();
+    let mut text =
+        report.council.as_ref().map(|it| council::describe(it, report.accepted)).unwrap_or_default();
+    text.extend(report.files.iter().map(Finding::line));
     text += &match &report.error {
         Some(error) => format!("{error}\n"),
         None => format!("{} cannot be read\n", counted(report.files.len() as u64, "name")),
     };
+    if report.accepted && report.files.iter().any(|file| file.condition == Condition::Dangling) {
+        text += "the dangling names led nowhere, and have been removed\n";
+    }
     let is_harmed = report.health >= Verdict::Unavailable;
     if !report.nodes.is_empty() && (is_harmed || report.accepted) {
         let verb = if report.accepted { "gave up" } else { "accepting would give up" };
@@ -130,6 +176,9 @@ fn describe(report: &Report) -> String {
         text.extend(report.concerns.iter().map(|concern| format!("  {concern}\n")));
     }
     text + match (report.accepted, is_harmed) {
+        (false, false) if report.files.iter().any(|file| file.condition == Condition::Dangling) => {
+            "nothing was changed. Run this again with --yes to remove the names that lead nowhere"
+        }
         (false, false) => "there is no loss to accept",
         (false, true) => {
             "nothing was changed. If a missing disk still exists, start its node, and its data comes back.\n\

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use anyhow::{Context, Result};
+use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Readings};
-use larkfs_node::{Node, Status};
+use larkfs_node::{Node, Status, refound};
 use larkfs_operator::Survey;
 use larkfs_runtime::{Baton, defer};
 use serde_json::{Value, json};
@@ -15,26 +16,29 @@ use crate::control::{Replier, Request};
 use crate::http;
 
 pub(super) fn answer(parts: &Parts, host: &Host, request: Request, replier: Replier) {
-    let (node, own_host) = (parts.node.get().cloned(), host.clone());
+    let (node, rpc) = (parts.node.get().cloned(), parts.rpc.clone());
     host.spawn(async move {
-        let answer = carry_out(node, &own_host, request).await.map_err(|error| error.to_string());
+        let answer = carry_out(node, &rpc, request).await.map_err(|error| error.to_string());
         defer(move || replier.reply(answer));
     });
 }
 
-async fn carry_out(node: Option<Node>, host: &Host, request: Request) -> Result<Value> {
+async fn carry_out(node: Option<Node>, rpc: &Rpc, request: Request) -> Result<Value> {
     let node = || {
-        node.as_ref().context("the node is waiting to hear from its cluster: start most of the other nodes")
+        node.as_ref().context("the node is waiting to hear from its cluster: start most of the other nodes. If their disks are gone, \
+             or were put back from backups, run `larkfs accept-loss`")
     };
     let operator = || node().map(Node::operator);
     Ok(match request {
-        Request::Meters => meters_as_json(host.meters().read()),
+        Request::Meters => meters_as_json(rpc.host().meters().read()),
         Request::Status => json!(node()?.status().await),
         Request::Survey { with_files } => json!(operator()?.survey(with_files).await),
         Request::Locate(ino) => json!(operator()?.locate(ino).await?),
         Request::Warm { ino, offset, everywhere } => json!(operator()?.warm(ino, offset, everywhere).await),
         Request::Check(place) => json!(operator()?.check(place).await?),
+        Request::RemoveDangling(place) => json!(operator()?.remove_dangling(place).await?),
         Request::AcceptLosses => json!(operator()?.accept_losses().await),
+        Request::Refound { gone, is_confirmed } => json!(refound(rpc, &gone, is_confirmed).await?),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })
 }

@@ -17,6 +17,7 @@ pub enum News {
     Reload,
     Terminate,
     Started(anyhow::Result<()>),
+    Restart,
     Unmounted,
     DiskGone(anyhow::Error),
     Stopped { in_time: bool },

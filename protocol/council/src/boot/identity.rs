@@ -23,6 +23,8 @@ const FILE_BYTES_MAX: u64 = 16 << 20;
 pub struct Identity {
     pub cluster: ClusterId,
     pub replica: ReplicaId,
+    /// Of the council that began this incarnation.
+    pub era: u64,
     /// The version of the map that began this incarnation.
     pub since: u64,
     pub phase: Phase,
@@ -113,7 +115,8 @@ mod tests {
     fn any_one_flipped_bit_is_survived_and_no_truncation_panics() {
         let replica = ReplicaId { node: NodeId(7), incarnation: Incarnation(2) };
         let book = AddressBook::default();
-        let identity = Identity { cluster: ClusterId(99), replica, since: 12, phase: Phase::Member, book };
+        let identity =
+            Identity { cluster: ClusterId(99), replica, era: 0, since: 12, phase: Phase::Member, book };
         let file = identity.record().repeat(2);
         for bit in 0..file.len() * 8 {
             let mut damaged = file.clone();

@@ -16,6 +16,7 @@ use crate::placement::groups;
 
 /// While a shard changes hands, reports may count it twice and another shard not at all. They are newer than this.
 const CONFIRMATION_TIME: Duration = Duration::from_secs(1);
+const WRITTEN_OFF_MAX: usize = 4096;
 
 /// Keeps the map's [`Readability`] in line with the managers' reports.
 #[derive(Default)]
@@ -66,7 +67,7 @@ pub fn stop_waiting_for(draft: &mut Draft, node: NodeId) {
 
 /// Gives up for good the metadata on `nodes`, and on all forgotten nodes. Their fragments stay welcome.
 ///
-/// Each begins a new incarnation, so if it does return it erases its replicas first. That is what makes it safe for
+/// Each begins a new incarnation, and the old one is shut out, in case it is still running. That makes it safe for
 /// the survivors of a shard to go on without a majority of its old replicas.
 pub fn write_off(draft: &mut Draft, mut nodes: Vec<NodeId>) -> Result<(), String> {
     let map = draft.map();
@@ -83,6 +84,7 @@ pub fn write_off(draft: &mut Draft, mut nodes: Vec<NodeId>) -> Result<(), String
             tracing::warn!(%node, name, "an operator has accepted the loss of a node's disk");
             stop_waiting_for(draft, node);
             draft.edit_member(node, |member| member.incarnation.0 += 1);
+            shut_out(draft, node);
             draft.set_dossier(node, Dossier { is_written_off: true, ..draft.dossier(node) });
         }
     }
@@ -95,6 +97,15 @@ pub fn write_off(draft: &mut Draft, mut nodes: Vec<NodeId>) -> Result<(), String
     suspect_groups(draft, |_, _, _| !narrowed.is_empty());
     narrowed.into_iter().chain([Edit::Recovering(true)]).for_each(|edit| draft.edit(edit));
     Ok(())
+}
+
+/// When the list is full, the node that joined first makes way.
+fn shut_out(draft: &mut Draft, node: NodeId) {
+    let written_off = &draft.map().written_off;
+    if let Some(&first) = written_off.keys().next().filter(|_| written_off.len() >= WRITTEN_OFF_MAX) {
+        draft.edit(Edit::WrittenOff(first, None));
+    }
+    draft.edit(Edit::WrittenOff(node, Some(draft.map().members[&node].incarnation)));
 }
 
 /// The shard without its forgotten replicas, if it has others and those are not a majority.

@@ -1,6 +1,6 @@
 //! The called side: a handler for each method, and a bound on the requests in hand.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -9,7 +9,7 @@ use larkfs_base::{Rope, codec};
 
 use super::hail::DATAGRAM_BYTES_MAX;
 use super::wire::Kind;
-use super::{Caller, Method, Refusal, Request, Rpc};
+use super::{Caller, Method, Refusal, Request, Rpc, Service};
 use crate::{Budget, Message, Permit};
 
 /// Requests of one method that a node works on at once. More are refused as [`Refusal::Overloaded`]. Each method has
@@ -29,6 +29,7 @@ pub(super) enum ReplyTo {
 pub(super) struct Server {
     handlers: RefCell<BTreeMap<Method, Rc<Handler>>>,
     serving: RefCell<BTreeMap<Method, Budget>>,
+    stopped: Cell<Option<Service>>,
 }
 
 impl Server {
@@ -63,6 +64,11 @@ impl Rpc {
         self.0.server.handlers.borrow_mut().insert(R::METHOD, handler);
     }
 
+    /// Refuses every request of `service` from now on, also those whose handlers are yet to come.
+    pub fn stop_serving(&self, service: Service) {
+        self.0.server.stopped.set(Some(service));
+    }
+
     pub(super) fn start(
         &self,
         caller: Caller,
@@ -71,7 +77,9 @@ impl Rpc {
         request: &[u8],
         body: Rope,
     ) -> Result<(), Refusal> {
-        let handler = self.0.server.handlers.borrow().get(&method).cloned().ok_or(Refusal::NotServing)?;
+        let handler = self.0.server.handlers.borrow().get(&method).cloned();
+        let handler =
+            handler.filter(|_| self.0.server.stopped.get() != Some(method.0)).ok_or(Refusal::NotServing)?;
         let place = self.0.server.admit(method).ok_or(Refusal::Overloaded)?;
         let reply = handler(caller, request, body)?;
         let rpc = self.clone();

@@ -3,6 +3,7 @@
 use larkfs_base::{ClusterId, Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::Life;
 use crate::Class;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ pub enum Refusal {
     /// Sending the request again would not help.
     #[error("the request or its reply is too long to send")]
     TooLong,
+    #[error("the cluster has gone on without the peer's metadata, or without this node's")]
+    OtherLife,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +51,7 @@ pub(super) struct Envelope {
     pub cluster: ClusterId,
     pub from: NodeId,
     pub to: NodeId,
+    pub life: Option<Life>,
     pub kind: Kind,
 }
 
@@ -81,6 +85,8 @@ pub(super) enum Kind {
     },
     /// A datagram: the sender has lost a connection with the receiver, and perhaps some replies with it.
     ConnectionLost,
+    /// A datagram in answer to any message from a life that the sender has shut out.
+    LifeIsOver(Life),
 }
 
 impl Envelope {

@@ -9,6 +9,7 @@ mod leases;
 mod losses;
 mod lost_data;
 mod old_disks;
+mod refounding;
 mod requests;
 mod retiring;
 mod room;

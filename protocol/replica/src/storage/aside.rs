@@ -4,8 +4,9 @@
 //! renamed, to `aside.N.` and their former names, and are kept until every group is known to be safe without them.
 
 use std::io;
+use std::sync::Arc;
 
-use larkfs_host::disk::Disk;
+use larkfs_host::disk::{Disk, DiskSpace, File};
 
 use super::recovery::{CHECK_WANTED, DATABASE, LOGS};
 
@@ -42,4 +43,50 @@ pub fn has_any(disk: &dyn Disk) -> io::Result<bool> {
 pub fn discard_all(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?.iter().filter(|name| name.starts_with(PREFIX)).try_for_each(|name| disk.remove(name))?;
     disk.sync_names()
+}
+
+pub fn all(disk: Arc<dyn Disk>) -> io::Result<Vec<Aside>> {
+    Ok(numbers(&*disk)?.into_iter().map(|number| Aside { disk: disk.clone(), number }).collect())
+}
+
+/// One store, under the names that its files once had.
+pub struct Aside {
+    disk: Arc<dyn Disk>,
+    number: u32,
+}
+
+impl Disk for Aside {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&name_in(self.number, name))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let prefix = name_in(self.number, "");
+        Ok(self.disk.list()?.iter().filter_map(|name| Some(name.strip_prefix(&prefix)?.into())).collect())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(&name_in(self.number, from), &name_in(self.number, to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(&name_in(self.number, name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.disk.sync_names()
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        self.disk.space()
+    }
+
+    /// It never votes, so that does not matter.
+    fn is_copy(&self, _: &[&str]) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    fn claim(&self, _: &[&str]) -> io::Result<()> {
+        Ok(())
+    }
 }

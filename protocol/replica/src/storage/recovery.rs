@@ -42,7 +42,8 @@ pub struct Recovered {
     pub next_frame: u64,
 }
 
-pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
+/// With `is_doubted`, every page of the database is checked.
+pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError> {
     let names = disk.list()?;
     let exists = |name: &str| names.iter().any(|other| other == name);
     if !exists(DATABASE) {
@@ -66,7 +67,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
         true => Origin::Found,
     };
 
-    let database = Database::open(disk.open(DATABASE)?, exists(CHECK_WANTED))?;
+    let database = Database::open(disk.open(DATABASE)?, is_doubted || exists(CHECK_WANTED))?;
     let checkpoint = database.load()?;
     if exists(CHECK_WANTED) {
         disk.remove(CHECK_WANTED)?;

@@ -16,14 +16,17 @@ use super::{SharedLog, Store};
 
 /// Metadata is small, and a workstation that is switched off every night must still get its turn.
 const PERIOD_MAX: Duration = Duration::from_secs(4 * 3600);
+/// So must one that restarts more often than that, and a start does not read the whole database.
+const FIRST_PAUSE_MAX: Duration = Duration::from_secs(600);
 const PAIRS_PER_STEP: usize = 2048;
 const SECTORS_PER_STEP: u64 = 2048;
 const STEP_PAUSE: Duration = Duration::from_millis(20);
 
 impl Store {
     pub async fn keep_scrubbing(&self, period: Duration) {
+        let mut pause = period.min(FIRST_PAUSE_MAX);
         loop {
-            self.host.sleep(self.host.jitter(period.min(PERIOD_MAX))).await;
+            self.host.sleep(self.host.jitter(std::mem::replace(&mut pause, period.min(PERIOD_MAX)))).await;
             if let Err(error) = self.scrub().await {
                 return self.tables.fail_database("scrubbing metadata", &error);
             }

@@ -1,0 +1,152 @@
+//! Founding the council anew on an operator's word, from whatever disks are left.
+//!
+//! This is for a cluster that can no longer start or grant leases: most of its seats are gone, or have come back from
+//! backups. No vote can be taken then, so one node does it all, in three steps.
+//! 1. It asks every node that it can find what it holds (`holdings`). It goes on only if nobody hears a council, and
+//!    every member that has duties has answered, is up with an empty disk, or was named as gone.
+//! 2. It asks again, and each node first stops its replicas, so that the answers stay true.
+//! 3. It works out the first map of a new *era* (`plan`), and hands it out as a `charter`. Each node writes that down,
+//!    and starts afresh under it.
+//!
+//! Nothing is deleted on the way, so after a failure at any point the operator simply asks again. A node that was left out
+//! is of an earlier era: nobody hears it, and when it starts again it sets its metadata aside as any old disk does.
+
+pub(crate) mod charter;
+pub(crate) mod holdings;
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use larkfs_host::rpc::{Peer, Rpc};
+use larkfs_map::ClusterMap;
+use serde::{Deserialize, Serialize};
+
+use self::charter::Charter;
+use self::holdings::{AskHoldings, AskLatestMap, Held, Holdings};
+use self::plan::Census;
+
+const ASKED_AT_ONCE_MAX: usize = 64;
+/// A node reads through all the metadata that it has set aside before it answers.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// What founding the council anew does, or would do. The fields' names are what `--json` prints.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Refounding {
+    /// How many nodes bring their disks.
+    pub nodes_kept: usize,
+    /// Their machines are up with empty disks, or were named as gone.
+    pub nodes_given_up: Vec<String>,
+    /// They have duties, do not answer, and were not named. Nothing is done while there are any.
+    pub nodes_awaited: Vec<String>,
+    /// They have run in a cluster that was started from old disks. What was saved there is given up.
+    pub nodes_forked: Vec<String>,
+    pub shards: usize,
+    /// They go on from a copy that may lack their last changes.
+    pub shards_in_doubt: usize,
+    /// No disk that answers has a copy of them.
+    pub shards_missing: usize,
+}
+
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+pub enum RefoundError {
+    #[error("this node has no metadata of its own, or is still opening it: ask one that has kept its disk")]
+    NoHoldings,
+    #[error("no node that answers has a map of the cluster")]
+    NoMap,
+    #[error("no node is called {0}")]
+    Unknown(String),
+    #[error("{0} is up, so it is not gone")]
+    NotGone(String),
+    #[error("these nodes do not answer: {}. Start them, or name them with --gone", .0.join(", "))]
+    Awaited(Vec<String>),
+    #[error(
+        "{0} has stopped answering, or cannot write to its disk. Nothing was deleted: run the command again"
+    )]
+    Interrupted(String),
+}
+
+/// `gone` are names, ids or addresses. Unless `is_confirmed`, nothing is changed. Otherwise every node that answers
+/// restarts, this one too.
+///
+/// Returns `None`, and does nothing, while any node hears a council that can do the job: that is, unless backups have left
+/// some shard without a copy that it can go on from.
+pub async fn refound(
+    rpc: &Rpc,
+    gone: &[String],
+    is_confirmed: bool,
+) -> Result<Option<Refounding>, RefoundError> {
+    let census = take_census(rpc, gone, false).await?;
+    if !census.needs_refounding() {
+        return Ok(None);
+    }
+    let outlook = census.outlook()?;
+    if !is_confirmed {
+        return Ok(Some(outlook));
+    }
+    if !outlook.nodes_awaited.is_empty() {
+        return Err(RefoundError::Awaited(outlook.nodes_awaited));
+    }
+
+    let census = take_census(rpc, gone, true).await?;
+    let outlook = census.outlook()?;
+    if let Some(silent) = outlook.nodes_awaited.first() {
+        return Err(RefoundError::Interrupted(silent.clone()));
+    }
+    let charter = rpc.host().random(|random| census.charter(rpc.address(), random))?;
+    tracing::warn!(?outlook, "an operator is founding the council anew");
+    // This node has the only seat, and goes last: it could not hand out the charter after its restart.
+    let others = census.addresses().filter(|&address| address != rpc.address());
+    hand_out(rpc, &charter, others).await?;
+    hand_out(rpc, &charter, [rpc.address()].into_iter()).await?;
+    Ok(Some(outlook))
+}
+
+/// Asks this node, and then every address that any answer names.
+async fn take_census(rpc: &Rpc, gone: &[String], freezes: bool) -> Result<Census, RefoundError> {
+    let (mut asked, mut next) = (BTreeSet::new(), BTreeSet::from([rpc.address()]));
+    let (mut held, mut emptied) = (BTreeMap::<SocketAddr, Held>::new(), Vec::new());
+    while !next.is_empty() {
+        asked.extend(&next);
+        let ask = async |address| {
+            (address, rpc.call(Peer::Address(address), &AskHoldings { freezes }, ANSWER_TIME_MAX).await)
+        };
+        let mut answers =
+            stream::iter(std::mem::take(&mut next)).map(ask).buffer_unordered(ASKED_AT_ONCE_MAX);
+        while let Some((address, answer)) = answers.next().await {
+            match answer {
+                Ok(Holdings::Held(mut it)) => {
+                    next.extend(std::mem::take(&mut it.acquaintances).difference(&asked));
+                    held.insert(address, *it);
+                }
+                Ok(Holdings::Empty { name }) => emptied.push((address, name)),
+                Ok(Holdings::Unknown) | Err(_) => {}
+            }
+        }
+    }
+    let own = held.get_key_value(&rpc.address()).ok_or(RefoundError::NoHoldings)?;
+    let (&address, latest) =
+        held.iter().fold(own, |best, it| if it.1.is_later_than(best.1) { it } else { best });
+    let map: ClusterMap = (rpc.call(Peer::Address(address), &AskLatestMap, ANSWER_TIME_MAX).await)
+        .map_err(|_| RefoundError::Interrupted(latest.name.clone()))?;
+    if map.version == 0 {
+        return Err(RefoundError::NoMap);
+    }
+    Ok(Census::new(map, held, emptied, gone.into()))
+}
+
+async fn hand_out(
+    rpc: &Rpc,
+    charter: &Charter,
+    addresses: impl Iterator<Item = SocketAddr>,
+) -> Result<(), RefoundError> {
+    let hand = async |address| {
+        let is_taken = rpc.call(Peer::Address(address), charter, ANSWER_TIME_MAX).await == Ok(true);
+        (!is_taken).then_some(address)
+    };
+    let missed: Vec<_> =
+        stream::iter(addresses).map(hand).buffer_unordered(ASKED_AT_ONCE_MAX).collect().await;
+    missed.into_iter().flatten().next().map_or(Ok(()), |it| Err(RefoundError::Interrupted(it.to_string())))
+}
