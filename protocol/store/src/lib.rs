@@ -32,7 +32,7 @@ mod sample;
 mod serve;
 mod tables;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
@@ -85,6 +85,8 @@ struct Shared {
     suspects_counted: Missing,
     subscribers: RefCell<Vec<Subscriber>>,
     pace: pace::Pace,
+    has_last_read_failed: Cell<bool>,
+    read_failed: Signal,
 }
 
 type Subscriber = Box<dyn Fn(Fragment)>;
@@ -106,6 +108,8 @@ impl Store {
             suspects_counted: Missing::new(view, 0),
             subscribers: RefCell::default(),
             pace: pace::Pace::default(),
+            has_last_read_failed: Cell::new(false),
+            read_failed: Signal::default(),
         }));
         let (opening, found_batch) =
             (view.host().random(|random| random.next_u32()), recovered.next_batch - 1);
@@ -170,7 +174,12 @@ impl Store {
                 (format::read_blocks(&*file, place.offset, fragment, range), origin)
             };
             let (read, origin) = host.blocking(Lane::FragmentRead, read).await;
-            match read.inspect_err(|_| host.meters().add(disk::ERRORS_METER, 1)).ok().flatten() {
+            self.0.has_last_read_failed.set(read.is_err());
+            if read.is_err() {
+                host.meters().add(disk::ERRORS_METER, 1);
+                self.0.read_failed.notify();
+            }
+            match read.ok().flatten() {
                 Some(blocks) => {
                     host.meters().add("store_read_bytes", blocks.data().len() as u64);
                     return Ok((blocks, origin));

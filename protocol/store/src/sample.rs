@@ -2,9 +2,14 @@
 //!
 //! Nobody reads from a node that is quarantined. So its errors would stop, it would be taken back, and its readers
 //! would meet them again. Instead it goes on reading a few of its own fragments, whose errors count like any others.
+//!
+//! It does the same after any failed read, until one succeeds. Otherwise a disk that fails every read would be found out
+//! only if its readers happened to come often enough.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::select;
 use larkfs_map::Ailment;
 use rand::seq::IteratorRandom;
 
@@ -19,13 +24,16 @@ impl Store {
         let (view, host) = (&self.0.view, self.0.view.host());
         loop {
             let is_failing = || view.map().ailment_of(view.me()) == Some(Ailment::FailingDisk);
-            view.map_changed().wait_until(is_failing).await;
+            let quarantined = pin!(view.map_changed().wait_until(is_failing));
+            select(quarantined, pin!(self.0.read_failed.wait_until(|| self.0.has_last_read_failed.get())))
+                .await;
             let sample = host.random(|random| {
                 let group = self.groups().into_iter().choose(random)?;
                 self.list(group, None, CANDIDATES_MAX).into_iter().choose(random)
             });
-            if let Some(fragment) = sample {
-                let _damage_is_reported_for_mending = self.read(fragment, 0..fragment.blocks()).await;
+            match sample {
+                Some(fragment) => drop(self.read(fragment, 0..fragment.blocks()).await),
+                None => self.0.has_last_read_failed.set(false),
             }
             host.sleep(SAMPLE_INTERVAL).await;
         }
