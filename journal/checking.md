@@ -526,3 +526,4 @@ Each change to a test that existed before, with the verdict of somebody who did 
   `a_program_that_locks_another_range_can_write_beside_one_that_has_lost_its_lock`. A new test demands that the same range is refused.
 - `larkfs-lab check` runs the steps that take locks in a second process on each node, so that an error in any other step is still a violation. No rule of the checker has changed.
 - The planted bugs `unlock-before-saving`, `dsync-ignored` and `changes-name-no-caller` were remade to apply.
+- L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.

@@ -6,7 +6,7 @@ catches up before it votes or answers. But after a power cut every disk is in do
 ## Three lines of defence
 | | Catches | Then |
 |---|---|---|
-| **Stamps** (`boot/vouching.rs`). A majority of the council must answer; the Raft peers are asked once. | Any disk that is older than its last renewal, 400 ms | It erases its Raft state, and returns as a new member |
+| **Stamps** (`boot/vouching.rs`). A majority of the council must answer; the Raft peers are asked once. | Any disk that is older than its last renewal, 400 ms | It sets its Raft state aside ([L17](bugs/L17-metadata-erased-on-one-word.md)), and returns as a new member |
 | **Probation** (`group/probation.rs`, `sounding.rs`). After *every* start each replica sits out, sounds the other voters, and takes the latest that they know as its floor. | Any disk, if one replica that has the forgotten entry answers | It votes for nobody below the floor, and catches up as any follower does |
 | **Signs of a copy** (`runtime/origin.rs`): the log files' birth and change times | Files put back by `cp`, `tar` or `rsync`, in place too | It waits for a witness without limit |
 
