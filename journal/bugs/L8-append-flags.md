@@ -11,7 +11,7 @@ and the second as an append. A write-only handle was never told that its file ha
 3. AIO and io_uring keep their flags where `/proc` does not show them. Without `O_APPEND`, their writes at or past the end are saved at once, because in the buffer they could be overtaken.
    One that lands on bytes which the kernel is only just being told of gets `EAGAIN`. With `O_APPEND`, one that surely lies before the end gets `EOPNOTSUPP`.
 
-**Tests.** The last six scenarios of `lab/posix/scenarios/appends.py`, which all fail at `d214d2e`, and the scripts under L8 in `lab/bugs/cases`.
+**Tests.** The six scenarios about flags and positions in `lab/posix/scenarios/appends.py`, which all fail at `d214d2e`, and the scripts under L8 in `lab/bugs/cases`.
 
 **Cost** (reasoned). Each write reads one file of `/proc`. Each save recalls the file's size from the machines that have it open only for writing, and waits for the lease of one that has died.
 An asynchronous write that extends a file waits for a save. No format changes.

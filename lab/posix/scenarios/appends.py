@@ -134,6 +134,24 @@ def appends_by_flag_that_race_are_all_kept(a, b, c, *_):
 
 
 @root_scenario
+def an_append_of_many_parts_stays_whole(a, b, c, *_):
+    # A request holds 256 parts at most.
+    shapes = [(300, 10), (1024, 1), (256, 3), (257, 3), (600, 800)]
+
+    def append_lines(directory, letter):
+        with descriptor(directory / "f", os.O_APPEND) as log, descriptor(directory / "f") as plain:
+            for turn, (parts, size) in enumerate(shapes * 6):
+                file, flag = (log, 0) if turn % 2 else (plain, os.RWF_APPEND)
+                line = [letter * size] * (parts - 1) + [b"\n"]
+                equal(os.pwritev(file, line, -1, flag | os.RWF_DSYNC), (parts - 1) * size + 1)
+
+    (a / "f").write_bytes(b"")
+    together(append_lines, [a, b], [b"a", b"b"])
+    expected = [letter * size * (parts - 1) for letter in (b"a", b"b") for parts, size in shapes * 6]
+    equal(sorted((c / "f").read_bytes().split(b"\n")[:-1]), sorted(expected))
+
+
+@root_scenario
 def a_write_that_is_not_to_append_does_not(a, b, *_):
     for write in ALL_WRITES * HAS_NOAPPEND:
         with descriptor(a / "f", os.O_TRUNC | os.O_APPEND) as file:

@@ -9,8 +9,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.syscall.restype = ctypes.c_long
 _AIO_SETUP, _AIO_DESTROY, _AIO_EVENTS, _AIO_SUBMIT = {"x86_64": (206, 207, 208, 209), "aarch64": (0, 1, 4, 2)}[os.uname().machine]
 _RING_SETUP, _RING_ENTER = 425, 426
-_RING_WRITE, _RING_RENAME, _RING_TRUNCATE = 23, 35, 55
-_AT_FDCWD = -100
+_RING_WRITE, _RING_TRUNCATE = 23, 55
 
 
 def _checked(result, error=None):
@@ -67,11 +66,6 @@ def ring_write(descriptor, data, offset, flags=0):
 
 def ring_truncate(descriptor, size):
     _through_ring(_RING_TRUNCATE, descriptor, size)
-
-
-def ring_rename(old, new):
-    old, new = _Buffer(bytes(old)), _Buffer(bytes(new))
-    _through_ring(_RING_RENAME, _AT_FDCWD, new.address, old.address, _AT_FDCWD % 2**32)
 
 
 def works(call):

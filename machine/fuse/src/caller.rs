@@ -63,7 +63,10 @@ pub(crate) fn is_gone(thread: u32) -> bool {
 
 /// `None` until the thread has gone to sleep on its request. False if we may not look.
 pub(crate) fn is_renaming(thread: u32) -> Option<bool> {
-    is_in_one_of(RENAMES, thread)
+    // A worker of io_uring is in no system call, and a 32-bit program has other numbers.
+    Some(
+        is_in_one_of(RENAMES, thread)? || read(thread, "stack").is_some_and(|stack| stack.contains("rename")),
+    )
 }
 
 /// As [`is_renaming`], for `chown`.
@@ -75,6 +78,8 @@ fn is_in_one_of(calls: &[libc::c_long], thread: u32) -> Option<bool> {
     let call = read(thread, "syscall").unwrap_or_default();
     match call.split_whitespace().next() {
         Some("running") => None,
+        // A worker has no program counter, and shows whichever call its process was in when the worker was made.
+        _ if call.ends_with(" 0x0\n") => Some(false),
         number => {
             Some(number.and_then(|number| number.parse().ok()).is_some_and(|call| calls.contains(&call)))
         }

@@ -82,7 +82,7 @@ impl Readers {
         let is_plain_write = request.header.opcode == op::WRITE
             && matches!(
                 SystemCall::soon_of(request.header.pid),
-                Some(SystemCall::Write | SystemCall::Hidden)
+                Some(SystemCall::Write(_) | SystemCall::Hidden)
             );
         let Some(accepted) = is_plain_write.then(|| self.windows.accept(request)).flatten() else {
             return false;

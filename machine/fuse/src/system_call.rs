@@ -15,23 +15,23 @@ use crate::caller;
 const SPIN_TIME_MAX: Duration = Duration::from_micros(200);
 const LOOK_INTERVAL: Duration = Duration::from_micros(200);
 
-const WRITES: &[c_long] = &[
-    libc::SYS_write,
-    libc::SYS_pwrite64,
-    libc::SYS_writev,
-    libc::SYS_pwritev,
-    libc::SYS_sendfile,
-    libc::SYS_splice,
-    libc::SYS_copy_file_range,
-];
+const WRITES: &[c_long] =
+    &[libc::SYS_write, libc::SYS_pwrite64, libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
+
+/// The table of a `writev`, in its caller's memory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Vectors {
+    pub address: u64,
+    pub count: u64,
+}
 
 /// What a thread is doing, as far as writes and truncations are concerned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SystemCall {
     /// A write that goes where its descriptor's flags say.
-    Write,
+    Write(Option<Vectors>),
     /// `pwritev2` with `RWF_APPEND`.
-    Append,
+    Append(Vectors),
     /// `pwritev2` with `RWF_NOAPPEND`.
     WriteInPlace,
     Truncate,
@@ -84,15 +84,16 @@ fn parse(line: &str) -> Option<SystemCall> {
     let mut words = line.split_whitespace();
     let number = as_native(words.next()?.parse().ok()?);
     let mut values = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
-    let (flags, program_counter) = (values.nth(5)?? as i32, values.nth(1)??);
+    let vectors = Vectors { address: values.nth(1)??, count: values.next()?? };
+    let (flags, program_counter) = (values.nth(2)?? as i32, values.nth(1)??);
     Some(match number {
         // A worker of io_uring shows whichever call its process was in when the worker was made.
         _ if program_counter == 0 => SystemCall::Other,
-        libc::SYS_pwritev2 if flags & libc::RWF_APPEND != 0 => SystemCall::Append,
+        libc::SYS_pwritev2 if flags & libc::RWF_APPEND != 0 => SystemCall::Append(vectors),
         libc::SYS_pwritev2 if flags & libc::RWF_NOAPPEND != 0 => SystemCall::WriteInPlace,
-        libc::SYS_pwritev2 => SystemCall::Write,
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => SystemCall::Write(Some(vectors)),
         libc::SYS_ftruncate => SystemCall::Truncate,
-        _ if WRITES.contains(&number) => SystemCall::Write,
+        _ if WRITES.contains(&number) => SystemCall::Write(None),
         _ => SystemCall::Other,
     })
 }
@@ -118,10 +119,11 @@ mod tests {
 
     #[test]
     fn only_pwritev2_has_flags() {
-        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_APPEND, 1), Some(SystemCall::Append));
+        let vectors = Vectors { address: 0x7f00, count: 1 };
+        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_APPEND, 1), Some(SystemCall::Append(vectors)));
         assert_eq!(call(libc::SYS_pwritev2, libc::RWF_NOAPPEND, 1), Some(SystemCall::WriteInPlace));
-        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_DSYNC, 1), Some(SystemCall::Write));
-        assert_eq!(call(libc::SYS_write, libc::RWF_APPEND, 1), Some(SystemCall::Write));
+        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_DSYNC, 1), Some(SystemCall::Write(Some(vectors))));
+        assert_eq!(call(libc::SYS_write, libc::RWF_APPEND, 1), Some(SystemCall::Write(None)));
     }
 
     #[test]

@@ -6,7 +6,7 @@ Exits 1 if an append on another machine takes over 5 s, or if the user's machine
 import signal, sys, tempfile
 from common import *
 
-USER, BUSY_LOOPS, ROUNDS = 60002, 64, 4
+USER, BUSY_LOOPS, ROUNDS = 60002, 64, 6
 
 
 def starve(path):
@@ -17,12 +17,7 @@ def starve(path):
         if not os.fork():
             while True:
                 pass
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     while True:
-        # The more it has run before it sleeps, the longer it must wait after the answer.
-        until = time.thread_time() + 0.0005
-        while time.thread_time() < until:
-            pass
         os.utime(file)
 
 
@@ -38,7 +33,9 @@ def main(cluster):
                 os._exit(1)
         try:
             for size in range(2, 2 + ROUNDS):
-                time.sleep(2)
+                for policy in os.SCHED_OTHER, os.SCHED_IDLE:
+                    os.sched_setscheduler(user, policy, os.sched_param(0))
+                    time.sleep(1.5)
                 began = time.monotonic()
                 with open(here, "ab") as log:
                     log.write(b"x")

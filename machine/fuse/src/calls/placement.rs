@@ -9,7 +9,7 @@ use rustix::io::Errno;
 
 use super::Server;
 use crate::errno::Result;
-use crate::system_call::{SystemCall, is_asked_to_set_attributes};
+use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes};
 use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
 
 pub(super) struct Placement {
@@ -17,6 +17,8 @@ pub(super) struct Placement {
     /// The write may be an append that has been given a fixed place. In the buffer it could be overtaken by another
     /// machine's save, and would then land on top of that.
     pub must_save: bool,
+    /// Those of an append.
+    pub vectors: Option<Vectors>,
 }
 
 impl Server {
@@ -27,8 +29,9 @@ impl Server {
         let is_at_kernels_end = self.copies.is_latest_size(ino, offset);
         let may_extend = is_at_kernels_end || self.copies.shown_size(ino) < Some(offset);
         let is_before_kernels_end = offset < *self.copies.possible_sizes(ino).start();
-        let place = match SystemCall::of(&self.host, caller.pid).await {
-            SystemCall::Append => Place::End,
+        let call = SystemCall::of(&self.host, caller.pid).await;
+        let place = match call {
+            SystemCall::Append(_) => Place::End,
             SystemCall::WriteInPlace => Place::At(offset),
             // Only `RWF_NOAPPEND` leads here. A kernel that lacks the flag gives this error too.
             SystemCall::Other | SystemCall::Hidden if has_append_flag && is_before_kernels_end => {
@@ -39,11 +42,15 @@ impl Server {
                 if is_at_kernels_end {
                     self.require_nothing_at(ino, write).await?;
                 }
-                return Ok(Placement { place: Place::At(offset), must_save: true });
+                return Ok(Placement { place: Place::At(offset), must_save: true, vectors: None });
             }
             _ => Place::At(offset),
         };
-        Ok(Placement { place, must_save: false })
+        let vectors = match (place, call) {
+            (Place::End, SystemCall::Append(vectors) | SystemCall::Write(Some(vectors))) => Some(vectors),
+            _ => None,
+        };
+        Ok(Placement { place, must_save: false, vectors })
     }
 
     /// The kernel has not yet heard of bytes that are there, so nobody can tell whether the write was meant for them.

@@ -1,0 +1,14 @@
+# W9: a short `writev` append was interleaved, and a `rename` through io_uring had two winners
+
+**How it showed.** Two machines appended lines of 4,000 bytes, each with one `writev` of 400 parts, and most lines were mixed. Of 2,000 jobs that three machines claimed by `rename` through io_uring, 39 had two winners.
+
+**Cause.** A request holds 256 pages, and each part takes at least one, so the kernel sent such a line as two appends. And the node knew a `rename` only by the number of its system call, which a worker of io_uring does not show.
+
+**Fix.** For an append with enough parts to be split, the node reads the whole record from its caller's memory, and appends it for the first request (`fuse/calls/long_vectors.rs`). Holding the first request's bytes back
+would have been simpler, but the kernel would report them as written if the last request then failed. A `rename` is now also recognised by the caller's kernel stack.
+
+**Tests.** `an_append_of_many_parts_stays_whole` in `appends.py`, which fails at `d214d2e`, and the scripts under W9 in `lab/bugs/cases`.
+
+**Cost** (reasoned). An append of over 64 parts may start a thread. If 64 such readings are waiting for pages at once, a further one gets `EAGAIN`. No format changes.
+
+**Left.** The parts of a 32-bit program's `writev`, and of a vectored append through AIO or io_uring, cannot be found in this way. Over 256 pages of those can still be split, as semantics.md says.
