@@ -25,5 +25,8 @@ The later build also has the cure for [L8](L8-append-flags.md), which is what th
 
 Each name in a path costs two requests to the node, and none to another machine. No format changes.
 
-**Left open.** The answer to a change sets the kernel's size whenever its caller next runs. So a notice of growth must wait for a thread that has just changed the same file, or the kernel
-would go back to the smaller size. A user can starve that thread (`security/starved_change.py`). The other half of W11, nodes that are not root, is untouched.
+**A second wait.** The answer to a change sets the kernel's size whenever its caller next runs. So a notice of growth must wait for a thread that has just changed the same file, or the kernel
+would go back to the smaller size. A user who starved that thread held up another machine's append for 8.9 s (`security/starved_change.py`). After 250 ms the node now lends the thread the highest
+ordinary priority, until it has taken the answer in (`fuse/hurry.rs`). That has not been tried against a user who throttles a control group of his own, and does not help against real-time programs.
+
+**Left open.** The other half of W11, nodes that are not root, is untouched.

@@ -9,6 +9,6 @@ would have been simpler, but the kernel would report them as written if the last
 
 **Tests.** `an_append_of_many_parts_stays_whole` in `appends.py`, which fails at `d214d2e`, and the scripts under W9 in `lab/bugs/cases`.
 
-**Cost** (reasoned). An append of over 64 parts may start a thread. If 64 such readings are waiting for pages at once, a further one gets `EAGAIN`. No format changes.
+**Cost** (reasoned). An append of over 64 parts may start a thread. One user has at most 16 of those. No format changes.
 
 **Left.** The parts of a 32-bit program's `writev`, and of a vectored append through AIO or io_uring, cannot be found in this way. Over 256 pages of those can still be split, as semantics.md says.

@@ -32,6 +32,7 @@ use self::links::LinkCounts;
 use self::sizes::{FETCH_TIME_MAX, SizeChanges};
 use crate::delivery::{Deliveries, Delivery};
 use crate::guard::Guard;
+use crate::hurry::Hurry;
 use crate::pages::Pages;
 use crate::wire::abi::InHeader;
 use crate::wire::{Device, Reply};
@@ -40,6 +41,8 @@ use crate::wire::{Device, Reply};
 const HOLD_MAX: Duration = Duration::from_secs(1);
 /// A guard without privilege may have to wait for the top directory, whose holder may be waiting for our caller.
 const UNPRIVILEGED_HOLD_MAX: Duration = Duration::from_secs(5);
+/// A caller that has not taken in the answer to a change by then is [hurried](Hurry).
+const STARVED_AFTER: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
 /// What the kernel is about to go by.
@@ -242,8 +245,14 @@ impl Copies {
     async fn await_imposed(&self, ino: Ino, matters: impl Fn(&Entry) -> bool) {
         let delivery = |it: &Imposed| (it.ino == ino && matters(&it.entry)).then(|| it.delivery.clone());
         let deliveries: Vec<_> = self.imposed.borrow().iter().filter_map(delivery).collect();
-        while !deliveries.iter().all(|delivery| delivery.is_applied()) {
-            self.host.sleep(RETRY_PAUSE).await;
+        for delivery in deliveries {
+            let (began, mut hurry) = (self.host.now(), None);
+            while !delivery.is_applied() {
+                if hurry.is_none() && delivery.is_written() && self.host.now() > began + STARVED_AFTER {
+                    hurry = Hurry::new(delivery.thread());
+                }
+                self.host.sleep(RETRY_PAUSE).await;
+            }
         }
         self.count_taken();
     }

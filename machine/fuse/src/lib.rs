@@ -16,6 +16,7 @@ mod delivery;
 mod errno;
 mod guard;
 mod holders;
+mod hurry;
 mod lapses;
 mod lock_notes;
 mod mapped_buffers;

@@ -1,7 +1,8 @@
 """A user whose thread gets no core after `futimens` must not stall another machine's append to that file.
 
 The user pins 64 busy loops and one SCHED_IDLE thread to one core. The idle thread sets the times of a shared log again and again.
-Exits 1 if an append on another machine takes over 5 s, or if the user's machine then sends less of the log than was saved.
+Exits 1 if an append on another machine takes over 5 s, if the user's machine then sends less of the log than was saved,
+or if the thread is left with another priority.
 """
 import signal, sys, tempfile
 from common import *
@@ -41,7 +42,9 @@ def main(cluster):
                     log.write(b"x")
                 took, sent = time.monotonic() - began, os.sendfile(copy.fileno(), reader.fileno(), 0, 100)
                 say(f"the append took {took:.1f} s, and {sent} of {size} bytes were sent")
-                if took > 5 or sent != size:
+                time.sleep(0.5)
+                has_own_priority = (os.sched_getscheduler(user), os.getpriority(os.PRIO_PROCESS, user)) == (os.SCHED_IDLE, os.nice(0))
+                if took > 5 or sent != size or not has_own_priority:
                     return 1
         finally:
             os.killpg(user, signal.SIGKILL), os.waitpid(user, 0)

@@ -19,13 +19,13 @@ use crate::errno::Result;
 use crate::guard::PAGE_BYTES;
 use crate::system_call::Vectors;
 use crate::wire::WRITE_BYTES_MAX;
-use crate::wire::abi::WriteIn;
+use crate::wire::abi::{InHeader, WriteIn};
 
 /// Longer appends are not promised to stay whole.
 const RECORD_BYTES_MAX: u64 = 512 * KIB as u64;
 const VECTORS_MAX: u64 = libc::UIO_MAXIOV as u64;
-/// Reading a caller's memory can wait for a page for any length of time, so each reading has a thread of its own.
-const READINGS_AT_ONCE_MAX: usize = 64;
+/// For each user. Reading a caller's memory can wait for a page for ever, so each reading has a thread of its own.
+const READINGS_AT_ONCE_MAX: usize = 16;
 
 /// The part of a record that has been appended, and that the kernel has yet to send.
 pub(super) struct Rest {
@@ -34,15 +34,10 @@ pub(super) struct Rest {
     bytes: Bytes,
 }
 
+#[derive(Default)]
 pub(super) struct LongVectors {
     rests: RefCell<BTreeMap<Handle, Rest>>,
-    readings: Budget,
-}
-
-impl Default for LongVectors {
-    fn default() -> LongVectors {
-        LongVectors { rests: RefCell::default(), readings: Budget::new(READINGS_AT_ONCE_MAX) }
-    }
+    readings: RefCell<BTreeMap<u32, Budget>>,
 }
 
 impl LongVectors {
@@ -73,7 +68,7 @@ impl Server {
     /// The whole record of which `data` is the beginning, or else just `data`.
     pub(super) async fn whole_record(
         &self,
-        thread: u32,
+        caller: InHeader,
         vectors: Option<Vectors>,
         data: Bytes,
     ) -> Result<Bytes> {
@@ -82,13 +77,15 @@ impl Server {
             it.count <= VECTORS_MAX && (2 * it.count * PAGE_BYTES) as usize + data.len() >= WRITE_BYTES_MAX
         };
         let Some(vectors) = vectors.filter(may_be_split) else { return Ok(data) };
-        let turn = self.long_vectors.readings.try_take(1).ok_or(Errno::AGAIN)?;
+        let new = || Budget::new(READINGS_AT_ONCE_MAX);
+        let readings = self.long_vectors.readings.borrow_mut().entry(caller.uid).or_insert_with(new).clone();
+        let turn = readings.take(1).await;
         let ((report, outcome), baton) = (oneshot::channel(), self.baton.clone());
         let read = move || {
-            let record = read_record(thread, vectors);
+            let record = read_record(caller.pid, vectors);
             baton.enter(|_, _| report.send(record).is_ok());
         };
-        thread::Builder::new().name("writev".into()).spawn(read).map_err(|_| Errno::AGAIN)?;
+        thread::Builder::new().name("writev".into()).spawn(read).map_err(|_| Errno::NOMEM)?;
         // The thread counts until it has ended, even if the caller is killed.
         let (pass_on, record) = oneshot::channel();
         self.host.spawn(async move {

@@ -4,7 +4,7 @@
 //! truncates the file to that size. Another machine may have saved more by then, so neither request is taken at its word.
 
 use larkfs_base::Ino;
-use larkfs_client::{Handle, Place, Seek};
+use larkfs_client::{Handle, Place};
 use rustix::io::Errno;
 
 use super::Server;
@@ -12,11 +12,19 @@ use crate::errno::Result;
 use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes};
 use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
 
+/// A write whose flags cannot be seen may be an append that the kernel has given a fixed place.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Caution {
+    None,
+    /// In the buffer it could be overtaken by another machine's save, and would then land on top of that.
+    SaveAtOnce,
+    /// The kernel may have taken its place for the end of the file, so it must also find no bytes there.
+    SaveIntoHole,
+}
+
 pub(super) struct Placement {
     pub place: Place,
-    /// The write may be an append that has been given a fixed place. In the buffer it could be overtaken by another
-    /// machine's save, and would then land on top of that.
-    pub must_save: bool,
+    pub caution: Caution,
     /// Those of an append.
     pub vectors: Option<Vectors>,
 }
@@ -26,8 +34,8 @@ impl Server {
     pub(super) async fn place(&self, caller: InHeader, write: WriteIn) -> Result<Placement> {
         let (ino, WriteIn { offset, flags, .. }) = (Ino(caller.nodeid), write);
         let has_append_flag = flags & libc::O_APPEND as u32 != 0;
-        let is_at_kernels_end = self.copies.is_latest_size(ino, offset);
-        let may_extend = is_at_kernels_end || self.copies.shown_size(ino) < Some(offset);
+        let (is_at_kernels_end, shown_size) =
+            (self.copies.is_latest_size(ino, offset), self.copies.shown_size(ino));
         let is_before_kernels_end = offset < *self.copies.possible_sizes(ino).start();
         let call = SystemCall::of(&self.host, caller.pid).await;
         let place = match call {
@@ -38,11 +46,20 @@ impl Server {
                 Err(Errno::OPNOTSUPP)?
             }
             _ if has_append_flag || self.lapses.is_inflated_end(offset) => Place::End,
-            SystemCall::Other if may_extend => {
-                if is_at_kernels_end {
-                    self.require_nothing_at(ino, write).await?;
-                }
-                return Ok(Placement { place: Place::At(offset), must_save: true, vectors: None });
+            SystemCall::Other => {
+                self.copies.forget_outgrown(ino);
+                // A whole notice of growth can overtake a request, so a handle stays suspect while it keeps moving on.
+                let mut last_ends = self.unseen_appends.borrow_mut();
+                let moves_on = last_ends.remove(&Handle(write.fh)).is_some_and(|last| last < offset);
+                let caution = if is_at_kernels_end || (moves_on && !is_before_kernels_end) {
+                    last_ends.insert(Handle(write.fh), offset);
+                    Caution::SaveIntoHole
+                } else if shown_size < Some(offset) {
+                    Caution::SaveAtOnce
+                } else {
+                    Caution::None
+                };
+                return Ok(Placement { place: Place::At(offset), caution, vectors: None });
             }
             _ => Place::At(offset),
         };
@@ -50,21 +67,7 @@ impl Server {
             (Place::End, SystemCall::Append(vectors) | SystemCall::Write(Some(vectors))) => Some(vectors),
             _ => None,
         };
-        Ok(Placement { place, must_save: false, vectors })
-    }
-
-    /// The kernel has not yet heard of bytes that are there, so nobody can tell whether the write was meant for them.
-    async fn require_nothing_at(&self, ino: Ino, WriteIn { fh, offset, size, .. }: WriteIn) -> Result<()> {
-        if self.client.peek(ino).await?.size > offset
-            && self
-                .client
-                .seek(Handle(fh), offset, Seek::Data)
-                .await
-                .is_ok_and(|at| at < offset + u64::from(size))
-        {
-            Err(Errno::AGAIN)?;
-        }
-        Ok(())
+        Ok(Placement { place, caution: Caution::None, vectors })
     }
 
     pub(super) fn note_outcome_of_write(&self, handle: Handle, has_failed: bool) {
