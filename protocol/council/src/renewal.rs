@@ -89,8 +89,9 @@ impl Local {
                 .wait_until(|| view.map().version >= lease.epoch && !view.map().is_live(lease))
                 .await;
 
-            // The kernel may have been told that it can cache until then.
-            host.sleep_until(self.renewal.release().1).await;
+            // Others wait until the lease has run out. If it has ended sooner than that, this machine's clock has stood still.
+            let has_ended = view.map_changed().wait_until(|| view.map().has_ended(lease));
+            let _or_has_run_out = host.until(self.renewal.release().1, has_ended).await;
             view.set_lease(None);
             view.lease_resumed_at().set(None);
             host.meters().add("council_leases_lost", 1);
