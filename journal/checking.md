@@ -527,3 +527,5 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - `larkfs-lab check` runs the steps that take locks in a second process on each node, so that an error in any other step is still a violation. No rule of the checker has changed.
 - The planted bugs `unlock-before-saving`, `dsync-ignored` and `changes-name-no-caller` were remade to apply.
 - L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.
+- `read_while` in the client's `busy_files.rs` always read on the last node, and required that its reads had needed a scan. A change of the simulated history made that node the file's manager, whose reads
+  need none. It now reads on the last node that is not the manager, as its comment always said. No assertion or limit has changed.

@@ -14,6 +14,7 @@ use larkfs_shard::{Intent, Obstacle, Right, Step, Ticket, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::Enquire;
+use crate::patience::Seniority;
 use crate::{Failure, Manager};
 
 const ENQUIRE_AFTER: Duration = Duration::from_millis(250);
@@ -88,7 +89,7 @@ impl Manager {
         }
         let ticket = Ticket(self.next_serial());
         let prepared = self.commit_then(
-            prepare.now,
+            Seniority(prepare.now, prepare.transaction.coordinator),
             None,
             |draft| {
                 let prepared = draft.prepare(ticket, prepare.transaction, &prepare.steps)?;
@@ -124,8 +125,8 @@ impl Manager {
         Ok(())
     }
 
-    pub(crate) fn watch_intent(self: &Rc<Self>, Intent { ticket, transaction, effects, .. }: Intent) {
-        self.prepared.borrow_mut().insert(ticket, effects);
+    pub(crate) fn watch_intent(self: &Rc<Self>, Intent { ticket, transaction, effects, now, .. }: Intent) {
+        self.prepared.borrow_mut().insert(ticket, (effects, Seniority(now, transaction.coordinator)));
         let (manager, shard) = (self.clone(), self.shard);
         self.spawn(async move {
             loop {

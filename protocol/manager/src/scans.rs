@@ -2,7 +2,8 @@
 //!
 //! A reader that began again at each new version would never finish, and one that held the writers back would slow
 //! saves. So the manager logs which ranges of the file are rewritten while somebody is scanning it. Each answer brings
-//! the part that the reader already has up to date, and then goes further.
+//! the part that the reader already has up to date, and then goes further. Only a scan that falls behind even so holds
+//! the writers back ([`crate::scan_turns`]).
 //!
 //! The log is only a hint. Without it, or after a failover, an answer starts again from the beginning of the range.
 

@@ -74,21 +74,23 @@ fn read_while(seed: u64, change: Change) {
         }
     });
     // The reader is further from the manager than the writer is, so the file changes during each of its calls.
-    ws[6].computer.set_link_delay(Duration::from_millis(3));
-    let reading = ws[6].open(ino, Access::Read);
+    let manager = ws[0].node.view().map().shard(ino.shard()).unwrap().replicas[0];
+    let reader = ws.iter().rfind(|ws| ws.node.view().replica() != manager).unwrap();
+    reader.computer.set_link_delay(Duration::from_millis(3));
+    let reading = reader.open(ino, Access::Read);
     for _ in 0..20 {
         let confirmed = versions.borrow().len() - 1;
         versions.borrow_mut().drain(..confirmed);
-        let fs = ws[6].node.client();
+        let fs = reader.node.client();
         let read =
-            ws[6].computer.spawn(async move { fs.read(reading, 0, 1 << 20).await.unwrap().to_bytes() });
+            reader.computer.spawn(async move { fs.read(reading, 0, 1 << 20).await.unwrap().to_bytes() });
         assert!(world.run_until(Duration::from_secs(1), || read.is_ready()), "the read has not ended");
         // The read may have seen a change that its writer has not yet heard of.
         let (read, noted) = (read.take().unwrap(), versions.borrow().len());
         assert!(world.run_until(Duration::from_secs(1), || versions.borrow().len() > noted));
         assert!(versions.borrow().iter().any(|version| *version == read), "the file never looked like that");
     }
-    assert!(ws[6].count("client_scans") > 0);
+    assert!(reader.count("client_scans") > 0);
 }
 
 #[test]
@@ -106,4 +108,45 @@ fn a_read_sees_one_version_while_its_range_is_overwritten_punched_and_resized() 
             _ => Edit::Overwrite(random.usize(..size - PIECE_BYTES)),
         });
     }
+}
+
+/// Each save brings more corrections than fit in an answer. Neither the readers nor the writers may starve.
+#[test]
+fn reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places() {
+    let (world, ws) = cluster(6, 7);
+    let ino = ws[0].save(Ino::ROOT, "table", vec![0; FILE_BYTES].into());
+    let longest_save = Rc::new(RefCell::new(Duration::ZERO));
+    let _writers = Vec::from_iter((1..4).map(|node| {
+        let (writing, fs, host) =
+            (ws[node].open(ino, Access::Write), ws[node].node.client(), ws[node].computer.host());
+        let (mut random, longest_save) = (fastrand::Rng::with_seed(node as u64), longest_save.clone());
+        ws[node].computer.spawn(async move {
+            loop {
+                for _ in 0..2000 {
+                    let at = Place::At(random.u64(..FILE_BYTES as u64 / 8) * 8);
+                    fs.write(writing, at, Bytes::from_static(b"12345678")).await.unwrap();
+                }
+                let began = host.now();
+                fs.fsync(writing).await.unwrap();
+                longest_save.replace_with(|longest| (*longest).max(host.now() - began));
+            }
+        })
+    }));
+    world.run_for(Duration::from_millis(500));
+    let read = |node: usize| {
+        let (reading, fs) = (ws[node].open(ino, Access::Read), ws[node].node.client());
+        ws[node].computer.set_link_delay(Duration::from_millis(3));
+        ws[node].computer.spawn(async move { fs.read(reading, 0, 1 << 20).await.unwrap().len() })
+    };
+    let reads = [4, 5].map(read);
+    assert!(
+        world.run_until(Duration::from_secs(5), || reads.iter().all(|read| read.is_ready())),
+        "a read has not ended"
+    );
+
+    let _abandoned = read(6);
+    world.run_for(Duration::from_millis(200));
+    ws[6].computer.kill();
+    world.run_for(Duration::from_secs(4));
+    assert!(*longest_save.borrow() < Duration::from_secs(3), "a save took {longest_save:?}");
 }

@@ -1,0 +1,20 @@
+# H9: A read never ended amid small writes
+
+## How it showed
+Four programs updated records of 8 bytes in one table, and saved after each 2,000. A read of the table's 1,000 KiB on a fifth machine was still waiting after 60 s.
+
+## The cause
+A scan's answer first corrects what the reader has, and carries about a thousand corrections ([busy-reads.md](../busy-reads.md)). One save brought more, so each answer set the reader back.
+
+## The fix
+A scan that has been set back three times gets a turn, in which changes to that file's contents wait (`manager/src/scan_turns.rs`). The turn ends with the scan, after a second with no question
+from the reader, or after two seconds. That last limit doubles for a reader that kept asking and did not finish, so a slow link gets its time in the end.
+All the waiting changes go ahead when a turn ends, and only they can cause the next, so readers cannot starve writers.
+
+Serving the scan from a picture of the shard would hold up nobody. But its extents could be cleaned away before they were read, and the picture would pin the database for as long as a reader chose.
+
+## The tests
+`reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places` fails without the fix. It also kills a reader in its turn. `known/busy_read.py` is the case that first showed it.
+
+## The cost
+Saves to such a file wait for the scan, which was 1.1 to 1.7 s in that case. Behind a very slow reader they can wait up to a minute. Other files are not affected.
