@@ -529,3 +529,5 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.
 - `read_while` in the client's `busy_files.rs` always read on the last node, and required that its reads had needed a scan. A change of the simulated history made that node the file's manager, whose reads
   need none. It now reads on the last node that is not the manager, as its comment always said. No assertion or limit has changed.
+- `a_file_made_in_a_huge_directory_is_kept_for_a_creator_that_is_paused` needs a creator that does not manage the root, and went by the map's first choice. In the present history the root is handed over during
+  the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change. No assertion or limit has changed.
