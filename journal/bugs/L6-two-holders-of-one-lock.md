@@ -16,6 +16,8 @@ After a restart of the node, the command of `flock FILE command` overwrote what 
   The notes are not in the data directory, because a lock would then wait for a disk that hangs, and they need not survive a boot.
 - Such a lock cannot even be shared. A newcomer to LMDB would otherwise join a mapping whose other users are on a dead mount.
 
+`/proc` does not say which descriptor held a lock. So any program that has the file open on an old mount keeps it lost, and changes nothing, until it closes the file.
+Old mounts are known by their devices, since another cluster's files have the same numbers.
 A node that cannot see the holder in `/proc`, such as one in a process namespace of its own, takes the file for closed.
 
 ## Tests

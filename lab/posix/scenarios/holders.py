@@ -92,7 +92,7 @@ def children_of_a_holder_change_nothing_after_a_restart(a, b, *_):
         for number, shell in enumerate(shells):
             assert_can_change_nothing(shell)
             assert not stranger.does(f"flock --nonblock $d/{number} true")
-        assert stranger.does("flock $d/released touch $d/other")
+        assert stranger.does(f"exec 8< $d/released; flock --timeout {WAIT_SECONDS_MAX} 8 && touch $d/other && flock --unlock 8")
     equal((b / "data").read_text(), "old")
     for shell in shells:
         shell.end()

@@ -16,7 +16,7 @@ use larkfs_map::View;
 use larkfs_runtime::Baton;
 
 use crate::calls::Server;
-use crate::holders::{DESCRIPTORS_PER_TURN_MAX, lineage, open_among};
+use crate::holders::{DESCRIPTORS_PER_TURN_MAX, MountName, lineage, open_among};
 use crate::lock_notes::LockNotes;
 use crate::tree::Location;
 use crate::wire::Device;
@@ -102,8 +102,9 @@ impl Kernel for Ends {
     }
 
     fn has_any_open(&self, process: u32, files: &BTreeSet<Ino>) -> bool {
+        let own = self.lock_notes.get().map(|notes| &notes.mount);
         let is_ours =
-            |mount: &_| self.lock_notes.get().is_some_and(|notes| notes.mount.is_of_same_node(mount));
+            |mount: Option<MountName>, _: &_| mount.zip(own).is_none_or(|(it, own)| it.is_of_same_node(own));
         open_among(process, files, DESCRIPTORS_PER_TURN_MAX, is_ours).is_none_or(|open| !open.is_empty())
     }
 

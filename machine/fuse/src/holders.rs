@@ -1,13 +1,16 @@
 //! What `/proc` says about the processes that may hold a lock.
 //!
-//! Only `status`, `fdinfo` and `mountinfo` are read. Other files there wait for an `exec`, which may be waiting for us.
+//! Under the node's lock only `status`, `fdinfo` and `mountinfo` are read. Other files there wait for an `exec`, which may
+//! be waiting for us.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
 use larkfs_base::Ino;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::caller::read;
 
@@ -38,7 +41,8 @@ pub(crate) fn all_processes() -> impl Iterator<Item = u32> {
 /// A mount as `mountinfo` describes it. Asking the mount itself would need it to be served.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct MountName {
-    device: String,
+    /// As `major:minor`.
+    pub device: String,
     /// Its type and source, which are the same each time that one node mounts.
     origin: Vec<String>,
 }
@@ -61,13 +65,20 @@ impl MountName {
     }
 }
 
-/// Which of `files` a process has open, either on a mount that has been detached or on one that `is_ours`.
-/// `None` if it has more than `descriptors_max`.
+/// The device of one of a process's descriptors. The file system is asked nothing, but this does wait for an `exec`.
+pub(crate) fn device_behind(process: u32, descriptor: &OsStr) -> Option<String> {
+    let link = Path::new(&format!("/proc/{process}/fd")).join(descriptor);
+    let status = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+    Some(format!("{}:{}", status.stx_dev_major, status.stx_dev_minor))
+}
+
+/// Which of `files` a process has open, through a descriptor that `is_ours`. A mount that has been detached has no name.
+/// `None` if the process has more than `descriptors_max`.
 pub(crate) fn open_among(
     process: u32,
     files: &BTreeSet<Ino>,
     descriptors_max: usize,
-    is_ours: impl Fn(&MountName) -> bool,
+    is_ours: impl Fn(Option<MountName>, &OsStr) -> bool,
 ) -> Option<BTreeSet<Ino>> {
     let (mut found, mut mounts) = (BTreeSet::new(), None);
     let entries = match fs::read_dir(format!("/proc/{process}/fdinfo")) {
@@ -87,7 +98,7 @@ pub(crate) fn open_among(
         if files.contains(&ino) {
             let mounts = mounts.get_or_insert_with(|| read(process, "mountinfo").unwrap_or_default());
             let mount = mounts.lines().find(|line| line.split(' ').next() == field(&info, "mnt_id:"));
-            if mount.and_then(MountName::parse).is_none_or(|mount| is_ours(&mount)) {
+            if is_ours(mount.and_then(MountName::parse), &entry.file_name()) {
                 found.insert(ino);
             }
         }

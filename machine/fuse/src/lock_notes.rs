@@ -17,7 +17,7 @@ use larkfs_base::Ino;
 use larkfs_client::{Client, Lock, LockFamily, LockOwner};
 use larkfs_host::{Host, Lane};
 
-use crate::holders::{MountName, all_processes, open_among};
+use crate::holders::{MountName, all_processes, device_behind, open_among};
 
 /// An owner with more is noted as holding the whole file.
 const LOCKS_PER_OWNER_MAX: usize = 16;
@@ -26,13 +26,21 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// For each file that is still open on an old mount, one process that has it open.
 type Keepers = BTreeMap<Ino, u32>;
 
-/// The notes of one mount point.
+/// What tells this node's earlier mounts from those of other clusters, whose files have the same numbers.
+#[derive(Clone)]
+struct OldMounts {
+    present: MountName,
+    devices: BTreeSet<String>,
+}
+
+/// The notes of one mount point. Each has a line of the devices on which its locks may be held, and a line for each lock.
 pub(crate) struct LockNotes {
     /// Shared with this user's other nodes.
     dir: PathBuf,
     /// Each note's name is this, followed by the number of its file.
     prefix: String,
     pub mount: MountName,
+    old: OldMounts,
     /// Of the files that earlier processes have noted.
     keepers: Keepers,
 }
@@ -60,8 +68,16 @@ impl LockNotes {
             (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
         });
         let mount = MountName::at(mount_point).unwrap_or_default();
-        let mut notes = LockNotes { dir, prefix: format!("{hash:016x}-"), mount, keepers: Keepers::new() };
-        notes.keepers = find_keepers(notes.read_all().into_keys().collect(), &notes.mount);
+        let old = OldMounts { present: mount.clone(), devices: BTreeSet::new() };
+        let mut notes =
+            LockNotes { dir, prefix: format!("{hash:016x}-"), mount, old, keepers: Keepers::new() };
+        let found = notes.read_all();
+        let devices = found.values().flat_map(|text| text.lines().next().unwrap_or_default().split(' '));
+        notes.old.devices = devices.map(str::to_owned).collect();
+        notes.keepers = find_keepers(found.into_keys().collect(), &notes.old);
+        if notes.keepers.is_empty() {
+            notes.old.devices.clear();
+        }
         Ok(notes)
     }
 
@@ -71,7 +87,9 @@ impl LockNotes {
 
     /// Replaces the file's note.
     pub fn write(&self, ino: Ino, locks: &mut dyn Iterator<Item = &Lock>) {
-        let (locks, mut text) = (Vec::from_iter(locks), String::new());
+        let (locks, mut text) = (Vec::from_iter(locks), self.mount.device.clone());
+        self.old.devices.iter().for_each(|device| text += &format!(" {device}"));
+        text.push('\n');
         for own in locks.chunk_by(|one, next| one.owner == next.owner) {
             let whole = Lock { range: 0..u64::MAX, exclusive: true, ..own[0].clone() };
             let whole = [&whole];
@@ -83,7 +101,7 @@ impl LockNotes {
                 text += &format!("{is_flock} {} {} {} {exclusive} {pid}\n", owner.id, range.start, range.end);
             }
         }
-        if text.is_empty() {
+        if locks.is_empty() {
             let _there_may_be_none = fs::remove_file(self.path(ino.0));
         } else if let Err(error) =
             fs::write(self.path("new"), text).and_then(|()| fs::rename(self.path("new"), self.path(ino.0)))
@@ -92,10 +110,10 @@ impl LockNotes {
         }
     }
 
-    fn read_all(&self) -> BTreeMap<Ino, Vec<Lock>> {
+    fn read_all(&self) -> BTreeMap<Ino, String> {
         let note = |entry: fs::DirEntry| {
             let ino = Ino(entry.file_name().to_str()?.strip_prefix(&self.prefix)?.parse().ok()?);
-            Some((ino, fs::read_to_string(entry.path()).ok()?.lines().filter_map(parse).collect()))
+            Some((ino, fs::read_to_string(entry.path()).ok()?))
         };
         fs::read_dir(&self.dir).into_iter().flatten().flatten().filter_map(note).collect()
     }
@@ -106,33 +124,40 @@ impl LockNotes {
         let (kept, closed): (Vec<_>, Vec<_>) =
             self.read_all().into_iter().partition(|(ino, _)| self.keepers.contains_key(ino));
         closed.into_iter().for_each(|(ino, _)| self.write(ino, &mut std::iter::empty()));
-        let mut lost: BTreeMap<_, _> =
-            kept.into_iter().map(|(ino, locks)| (ino, client.inherit_lost_locks(ino, locks))).collect();
-        let (mut keepers, mount, clock) = (self.keepers.clone(), self.mount.clone(), host.clone());
+        let mut lost: BTreeMap<_, _> = kept
+            .into_iter()
+            .map(|(ino, text)| {
+                (ino, client.inherit_lost_locks(ino, text.lines().skip(1).filter_map(parse).collect()))
+            })
+            .collect();
+        let (mut keepers, old, clock) = (self.keepers.clone(), self.old.clone(), host.clone());
         host.spawn(async move {
             while !lost.is_empty() {
                 clock.sleep(LOOK_INTERVAL).await;
-                let mount = mount.clone();
-                keepers = clock.blocking(Lane::Compute, move || look_again(keepers, &mount)).await;
+                let old = old.clone();
+                keepers = clock.blocking(Lane::Compute, move || look_again(keepers, &old)).await;
                 lost.retain(|ino, _| keepers.contains_key(ino));
             }
         });
     }
 }
 
-fn open_on_old_mounts(process: u32, files: &BTreeSet<Ino>, present: &MountName) -> BTreeSet<Ino> {
-    let is_old = |mount: &MountName| mount.is_of_same_node(present) && mount != present;
+fn open_on_old_mounts(process: u32, files: &BTreeSet<Ino>, old: &OldMounts) -> BTreeSet<Ino> {
+    let is_old = |mount: Option<MountName>, descriptor: &_| match mount {
+        Some(mount) => mount.is_of_same_node(&old.present) && mount != old.present,
+        None => device_behind(process, descriptor).is_none_or(|device| old.devices.contains(&device)),
+    };
     open_among(process, files, usize::MAX, is_old).unwrap_or_else(|| files.clone())
 }
 
 /// It searches twice, since a process may hand a descriptor to a child and end in the middle of a search.
-fn find_keepers(mut files: BTreeSet<Ino>, present: &MountName) -> Keepers {
+fn find_keepers(mut files: BTreeSet<Ino>, old: &OldMounts) -> Keepers {
     let mut keepers = Keepers::new();
     for process in (0..2).flat_map(|_| all_processes()) {
         if files.is_empty() {
             break;
         }
-        for ino in open_on_old_mounts(process, &files, present) {
+        for ino in open_on_old_mounts(process, &files, old) {
             files.remove(&ino);
             keepers.insert(ino, process);
         }
@@ -140,14 +165,14 @@ fn find_keepers(mut files: BTreeSet<Ino>, present: &MountName) -> Keepers {
     keepers
 }
 
-fn look_again(mut keepers: Keepers, present: &MountName) -> Keepers {
+fn look_again(mut keepers: Keepers, old: &OldMounts) -> Keepers {
     let (files, processes) =
         (keepers.keys().copied().collect(), BTreeSet::from_iter(keepers.values().copied()));
     let open: BTreeMap<_, _> =
-        processes.into_iter().map(|it| (it, open_on_old_mounts(it, &files, present))).collect();
+        processes.into_iter().map(|it| (it, open_on_old_mounts(it, &files, old))).collect();
     let closed =
         keepers.extract_if(.., |ino, process| !open[process].contains(ino)).map(|(ino, _)| ino).collect();
-    keepers.extend(find_keepers(closed, present));
+    keepers.extend(find_keepers(closed, old));
     keepers
 }
 
