@@ -13,8 +13,9 @@ A node that was stopped hears of kills only when it runs again, from the kernel'
 attribute, and commits no older write. That is a timer, but a caller's liveness can only ever be known as of a moment ago.
 
 **Tests.** In `protocol/client`: `an_unlink_whose_caller_was_killed_does_not_take_a_file_that_is_made_an_hour_later`, `no_change_whose_caller_was_killed_is_made_when_its_node_returns` and
-`a_killed_programs_writes_do_not_outlast_the_lease_but_a_live_ones_do`. `killed_change.py` and the new `killed_writers.py`, under L5 in `lab/bugs/cases`. The planted bug `killed-changes-are-resent`.
+`a_killed_programs_writes_do_not_outlast_the_lease_but_a_live_ones_do`, with `a_live_program_loses_nothing_with_a_killed_one_that_wrote_before_it`. `killed_change.py` and the new `killed_writers.py`, under L5 in `lab/bugs/cases`. The planted bug `killed-changes-are-resent`.
 
-**Cost** (reasoned). Half a second for changes on a node that has just lost its lease. A parent that shares a descriptor with a killed writer gets `EIO` on it, if the lease ends before those writes are saved. No format changes.
+**Cost** (reasoned). Half a second for changes on a node that has just lost its lease. The file's next `fsync` on that node fails, whoever makes it. A live program whose writes were in one batch with a killed
+program's loses them too, and gets `EIO`. No format changes.
 
 **Left.** A node that cannot see a caller in `/proc` does not know that it was killed (W11). Nor can any node know of a signal to a program that is already in `exit` ([L3](L3-exit-did-not-wait.md)).

@@ -244,9 +244,11 @@ impl Session {
 
     /// Batches up to the number `last` have been taken out of the buffer unsaved.
     pub fn note_lost_batches(&self, file: &File, last: u64, error: Error) {
-        let mut buffer = file.buffer.borrow_mut();
-        buffer.lost = Some((buffer.lost.map_or(last, |(earlier, _)| earlier.max(last)), error));
-        drop(buffer);
+        // The writes of a program that has gone fail no other program's `close` or `chmod`.
+        if error != Error::WritesLost {
+            let mut buffer = file.buffer.borrow_mut();
+            buffer.lost = Some((buffer.lost.map_or(last, |(earlier, _)| earlier.max(last)), error));
+        }
         file.changed.notify();
         self.record_loss(file, error);
     }

@@ -23,6 +23,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
             Some(Reply::Failed(Fault::NoSpace)) if history.may_fill && !must_go_on_when_full(&event.call) => {
             }
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
+            Some(Reply::Failed(Fault::Other(_))) if reports_killed_writers(history, event) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
                     report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
@@ -52,6 +53,29 @@ pub(super) fn check(history: &History, report: &mut Report) {
     if !report.checked.contains_key(&Promise::Progress) {
         report.fail(Promise::Progress, "no node finished an audit");
     }
+}
+
+/// A node drops the writes of programs that were killed while it was away, and the file's next `fsync` there says so.
+/// Once an `fsync` of that file has succeeded, well after the node's return, there is nothing left to say.
+fn reports_killed_writers(history: &History, failed: &Event) -> bool {
+    let events = || history.events.iter().filter(|event| event.node == failed.node);
+    let synced_file = |event: &Event| {
+        let Call::Save { session, close: false } = event.call else { return None };
+        events().find_map(|write| match write.call {
+            Call::Write { file, session: its, .. } if its == session => Some(file),
+            _ => None,
+        })
+    };
+    let Some(file) = synced_file(failed) else { return false };
+    let outages = |kind| history.outages.iter().filter(move |it| it.node == failed.node && it.kind == kind);
+    let news_end = |outage: &Outage| outage.until.saturating_add(LOCK_NEWS_TIME);
+    outages(OutageKind::Absence).filter(|absence| absence.from <= failed.ended).any(|absence| {
+        let is_near = |kill: &Outage| kill.from <= news_end(absence) && absence.from <= news_end(kill);
+        let is_later_success =
+            |event: &&Event| event.is_done() && event.began > news_end(absence) && event.ended < failed.began;
+        outages(OutageKind::Crash).any(is_near)
+            && !events().filter(is_later_success).any(|event| synced_file(event) == Some(file))
+    })
 }
 
 /// Reads and deletes. But a node must place its own appends before it can read past them.

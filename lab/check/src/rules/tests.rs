@@ -323,6 +323,28 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
 }
 
 #[test]
+fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
+    let is_clean = |kinds: &[OutageKind], close, earlier: Option<Reply>| {
+        let at = |seconds: u64, call, reply| {
+            let began = seconds * 1_000_000_000;
+            Event { node: 0, call, began, ended: began + 5, reply }
+        };
+        let events = vec![
+            at(30, Call::Write { file: LEDGER, session: 1, cell: 0, mark: A }, DONE),
+            at(31, Call::Save { session: 1, close: false }, earlier),
+            at(32, Call::Save { session: 1, close }, Some(Reply::Failed(Fault::Other("EIO".into())))),
+            at(33, Call::Audit, DONE),
+        ];
+        let outages = kinds.iter().map(|&kind| Outage { node: 0, kind, from: 0, until: 1000 }).collect();
+        check(&History { events, outages, may_fill: true }).violations.is_empty()
+    };
+    let (both, full) = ([OutageKind::Absence, OutageKind::Crash], Some(Reply::Failed(Fault::NoSpace)));
+    assert!(is_clean(&both, false, full.clone()));
+    assert!(!is_clean(&both, false, DONE) && !is_clean(&both, true, full.clone()));
+    assert!(!is_clean(&both[..1], false, full.clone()) && !is_clean(&both[1..], false, full));
+}
+
+#[test]
 fn a_full_cluster_may_refuse_a_save_but_not_a_read_or_a_delete() {
     let is_clean = |call| {
         let event = |call, reply| Event { node: 0, call, began: 0, ended: 5, reply };

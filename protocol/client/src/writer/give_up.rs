@@ -27,6 +27,10 @@ impl Writer {
         opened.file().changed.notify();
     }
 
+    pub(super) fn is_abandoned(file: &File, batch: &Batch) -> bool {
+        batch.has_killed_writer || !batch.handles.is_subset(&file.handles.borrow())
+    }
+
     /// Whether some of the file's writes were made under a lease that is not valid at this instant.
     pub fn has_writes_in_doubt(&self, file: &File) -> bool {
         let lease = self.session.sync_lease().map(|lease| lease.id);
@@ -56,8 +60,7 @@ impl Writer {
             self.give_up_batches(file, error, is_closed);
         }
         let lease = self.session.lease();
-        let is_too_late =
-            |batch: &Batch| batch.lease != lease && (batch.has_killed_writer || is_closed(batch));
+        let is_too_late = |batch: &Batch| batch.lease != lease && Self::is_abandoned(file, batch);
         self.give_up_batches(file, Error::WritesLost, is_too_late);
     }
 

@@ -288,6 +288,23 @@ fn a_killed_programs_writes_do_not_outlast_the_lease_but_a_live_ones_do() {
 }
 
 #[test]
+fn a_live_program_loses_nothing_with_a_killed_one_that_wrote_before_it() {
+    let (world, ws) = cluster(9, 5);
+    let ino = ws[0].save(ROOT, "log", "saved".into());
+    let [killed, live] = [(); 2].map(|()| ws[4].open(ino, Access::Write));
+    world.isolate(&ws[4].computer);
+    let fs = ws[4].node.client();
+    let closed = ws[4].computer.spawn(async move {
+        fs.write(killed, Place::At(0), "STALE".into()).await.map(|()| fs.release(killed))?;
+        fs.write(live, Place::End, ", and more".into()).await?;
+        fs.flush(live, None).await
+    });
+    world.run_for(LEASE_ENDS);
+    heal(&world);
+    assert_eq!((closed.take(), contents(&ws[1], ino)), (Some(Ok(())), "saved, and more".into()));
+}
+
+#[test]
 fn no_change_whose_caller_was_killed_is_made_when_its_node_returns() {
     let (world, ws) = cluster(6, 5);
     let inos = ["0", "1", "2", "3", "4", "5"].map(|name| ws[4].save(ROOT, name, "saved".into()));
