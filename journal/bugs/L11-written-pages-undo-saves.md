@@ -17,7 +17,8 @@ that its page is still current at its own commit. Originals were also forgotten 
 
 **Tests.** `stores.rs` in `protocol/client/tests`, `stores.py` in `lab/posix`, and the scripts under L11 in `lab/bugs/cases`, which fail at `d214d2e`.
 
-**Cost.** `Write` and `Refusal` each have a new case, which changes the wire format. The rest is reasoned. A file's batches of stores are saved one after another, and dense pages are read before they are written.
+**Cost.** `Write` and `Refusal` each have a new case, which changes the wire format. 256 MiB of integers took 6.3 s to store and save, in one run of a development build on an overloaded host;
+the release build of `d214d2e` had taken 1.1 s. The rest is reasoned. A file's batches of stores are saved one after another, and dense pages are read before they are written.
 A program that goes through more than 64 MiB of a file that is open for writing has its pages filled again from the node's cache, also if it only reads them.
 
 **What remains.** A store of the value that a byte already has cannot be seen. It counts as having come before any other machine's save to that byte.

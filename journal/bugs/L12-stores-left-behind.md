@@ -7,8 +7,9 @@ So did one whose program closed its descriptor, filled the mapping and exited wi
 
 **Fix.**
 1. An unlock, a downgrade, `rename` (of a directory too), `link`, a change of the modification time and a clean stop first drop the pages that may hold stores (`Writer::collect_stores`).
+   An unlock does so for every file that its holder may have mapped, after it has saved the holder's writes.
 2. Once a descriptor of a handle that could map the file has been closed, a write-back is answered only when it is saved (`fuse/calls/stores.rs`). A page cannot be dropped meanwhile, and two machines could wait
-   for each other in that way. So when a drop begins, the write-back waits only until its commit has been sent, and for half a second at most.
+   for each other in that way. So when a drop begins, the write-back waits only until its commit has been sent, and for half a second at most (three after a lapse).
 
 **Tests.** The first six scenarios of `stores.py` in `lab/posix`, and the scripts under L12 in `lab/bugs/cases`.
 

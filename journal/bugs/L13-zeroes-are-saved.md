@@ -12,7 +12,8 @@ In the second case a page was filled with contents past the kernel's size. Writi
 
 **Tests.** `every_kind_of_read_fills_a_mapping_whose_pages_are_being_dropped` in `stores.py`, `what_the_kernel_has_cleared_is_not_taken_for_stores`, and the scripts under L13 in `lab/bugs/cases`.
 
-**Cost** (reasoned). While a file that is open for reading and writing has been mapped, every read on that node starts a thread and reads up to three files of `/proc`. A read into a mapping drops that file's pages. No format changes.
+**Cost.** While a file that is open for reading and writing has been mapped, every read on that node starts a thread and reads up to three files of `/proc`. In one run of a development build,
+on a host with four times as much load as cores, a small read then took 2.1 ms against 18 µs. It has not been timed on a quiet host. A read into a mapping drops that file's pages. No format changes.
 
 **Left open.** Direct I/O whose buffer the node cannot see: an `O_DIRECT` read of another file system, AIO, io_uring, a 32-bit program, or a node that may not look at its callers.
 The first sends the node no request at all, and `fuse_file_mmap` drops the pinned pages by itself, so only refusing shared mappings would cure it. `kernel/read_into_mapping.py from_a_local_disk` shows it.
