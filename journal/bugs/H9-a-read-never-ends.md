@@ -8,7 +8,8 @@ A scan's answer first corrects what the reader has, and carries about a thousand
 
 ## The fix
 A scan that has been set back three times gets a turn, in which changes to that file's contents wait (`manager/src/scan_turns.rs`). The turn ends with the scan, after a second with no question
-from the reader, or after two seconds. That last limit doubles for a reader that kept asking and did not finish, so a slow link gets its time in the end.
+from the reader, or after two seconds. Both limits double for a reader that did not finish, so a slow link gets its time in the end.
+A first version forgot a scan after a second of silence. On an overloaded host single questions waited that long behind saves, and the read still did not end. A scan is now remembered for ten seconds.
 All the waiting changes go ahead when a turn ends, and only they can cause the next, so readers cannot starve writers.
 
 Serving the scan from a picture of the shard would hold up nobody. But its extents could be cleaned away before they were read, and the picture would pin the database for as long as a reader chose.

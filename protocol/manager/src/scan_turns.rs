@@ -12,11 +12,12 @@ use larkfs_host::{Host, Signal};
 
 /// One large save may set a scan back once, and is no reason to hold up the next.
 const SETBACKS_BORNE: u32 = 2;
-/// A reader that has not asked for this long has probably gone.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
-/// It doubles whenever a reader that kept asking has not finished in it, so that a slow one does in the end.
+/// A scan is remembered for this long after its last question, which may have waited behind many saves.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+/// It doubles whenever a reader has not finished in it, so that a slow one does in the end. A reader that is silent for
+/// half of its turn has probably gone, and holds nobody back until it asks again.
 const FIRST_TURN_TIME: Duration = Duration::from_secs(2);
-const DOUBLINGS_MAX: u32 = 5;
+const TURN_TIME_MAX: Duration = Duration::from_secs(64);
 /// Of one shard.
 const SCANS_WATCHED_MAX: usize = 1024;
 
@@ -34,13 +35,14 @@ struct Struggling {
     scanner: Scanner,
     asked_at: Instant,
     setbacks: u32,
-    turns: u32,
+    /// Of the last turn. Zero before the first.
+    turn_time: Duration,
     turn_ends: Instant,
 }
 
 impl Struggling {
-    fn is_gone(&self, now: Instant) -> bool {
-        now - self.asked_at >= SILENCE_MAX
+    fn holds_changes_until(&self) -> Instant {
+        self.turn_ends.min(self.asked_at + self.turn_time / 2)
     }
 }
 
@@ -55,13 +57,13 @@ impl ScanTurns {
     /// Must be told of each answer to a scan.
     pub fn note(&self, ino: Ino, scanner: Scanner, progress: Progress, now: Instant) {
         let mut scans = self.scans.borrow_mut();
-        scans.retain(|_, scan| !scan.is_gone(now));
+        scans.retain(|_, scan| now - scan.asked_at < FORGOTTEN_AFTER);
         if progress == Progress::SetBack && scans.len() < SCANS_WATCHED_MAX {
             scans.entry(ino).or_insert(Struggling {
                 scanner,
                 asked_at: now,
                 setbacks: 0,
-                turns: 0,
+                turn_time: Duration::ZERO,
                 turn_ends: now,
             });
         }
@@ -71,8 +73,8 @@ impl ScanTurns {
             Progress::SetBack if now >= scan.turn_ends => {
                 scan.setbacks += 1;
                 if scan.setbacks > SETBACKS_BORNE {
-                    scan.turn_ends = now + FIRST_TURN_TIME * (1 << scan.turns.min(DOUBLINGS_MAX));
-                    (scan.setbacks, scan.turns) = (0, scan.turns + 1);
+                    scan.turn_time = (scan.turn_time * 2).clamp(FIRST_TURN_TIME, TURN_TIME_MAX);
+                    (scan.setbacks, scan.turn_ends) = (0, now + scan.turn_time);
                 }
             }
             Progress::SetBack | Progress::Advanced => {}
@@ -85,8 +87,7 @@ impl ScanTurns {
 
     /// Before a change to the file's contents.
     pub async fn wait(&self, host: &Host, ino: Ino) {
-        let turn_ends =
-            || self.scans.borrow().get(&ino).map(|it| it.turn_ends.min(it.asked_at + SILENCE_MAX));
+        let turn_ends = || self.scans.borrow().get(&ino).map(Struggling::holds_changes_until);
         while let Some(until) = turn_ends().filter(|&until| host.now() < until) {
             let _or_the_turn_has_run_out = host.until(until, self.ended.notified()).await;
         }

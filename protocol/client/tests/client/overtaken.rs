@@ -62,7 +62,8 @@ fn a_file_made_in_a_huge_directory_is_kept_for_a_creator_that_is_paused() {
             async |name: u32| fs.make(ROOT, name.to_string().as_bytes(), new(Kind::Fifo)).await.unwrap();
         stream::iter(0..100_000).map(make).buffer_unordered(500).count().await
     });
-    // The root's manager may have handed it over under that load, so the map cannot say who is not the manager.
+    // The root's manager may have handed it over under that load. The creator's one request must find it back in its place.
+    world.run_for(Duration::from_secs(60));
     let creator = ws[1..].iter().find(|ws| ws.count("manager_changes") == 0).unwrap();
     let (fs, submits) = (creator.node.client(), creator.count("client_submits"));
     let created = creator.computer.spawn(async move {
