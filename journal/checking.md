@@ -486,6 +486,9 @@ The machines' clocks differed by up to 21 ms. I measured that ten times a second
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 
+- L11: the differential's `UnsavedStores` quotes a new sentence of docs/semantics.md, since pages are no longer written whole. What it allows is unchanged.
+  The planted bugs `dirty-pages-dropped` and `stop-saves-nothing` were remade for the new code.
+
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
 
 **Removed with `--cached-reads`** ([W1](bugs/W1-cached-reads.md)). Each ran only with that option, or called code that only it used.

@@ -77,10 +77,7 @@ impl Difference {
         ),
         (Difference::DirectoryLocks, "A lock on a directory holds only on its own machine"),
         (Difference::UnsavedWrites, "Other machines see a write once it is saved"),
-        (
-            Difference::UnsavedStores,
-            "Stores to a shared mapping are written as whole pages, at `msync` or when the kernel chooses.",
-        ),
+        (Difference::UnsavedStores, "Until they are saved, stores are written when the kernel chooses"),
         (Difference::AppendPosition, "The file position afterwards is this machine's guess."),
         (Difference::DirectorySize, "A directory's size is its number of entries"),
         (Difference::DirectoryTimes, "A directory's times and size may lag by a second on other machines."),
