@@ -15,3 +15,10 @@ Test: `a_whole_zone_may_go_once_a_new_image_on_nearly_full_disks_is_ok`, in whic
 Zones of unequal size, as after one machine of 18 has died, are not judged: nothing is promised of them.
 
 **Cost.** Reasoned: more data moves on nearly full disks, and status is `degraded` for longer after a restart or a new image. No format has changed.
+
+## Metadata that has no room
+Status went back to `ok` within seconds of a flood's `ENOSPC`, with nothing deleted and room for only two more changes. `nor_do_extended_attributes` therefore failed in about one history of forty.
+A shortage ended at the very amount of room at which changes begin to be refused, and each checkpoint gives back a few dozen KiB. A reported shortage now lasts until there is four times that room,
+which is 1 MiB of disk (`manager/room.rs`). Changes that fit still go ahead meanwhile.
+
+Test: `status_stays_full_after_a_flood_until_something_is_deleted`. Its seed 23 showed the bug in the history of that day, and another history may need another seed. With the fix, 128 seeds of 128 stayed `full`.

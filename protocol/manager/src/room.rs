@@ -17,8 +17,11 @@ const ROOM_WAIT_MAX: Duration = Duration::from_secs(2);
 /// Early enough for the council to know of a shortage by the time that a user does.
 const REPORTED_AFTER: Duration = Duration::from_secs(1);
 const ROOM_POLL: Duration = Duration::from_millis(100);
-/// A shortage is over once there is room for a change of this size.
-const AMPLE_BYTES: usize = 64 * KIB;
+/// A brief shortage is over once there is room for a change of this size.
+const ENOUGH_BYTES: usize = 64 * KIB;
+/// One that was reported lasts until there is room for this much. Each checkpoint gives a little back, which the next
+/// change or two would take again.
+const AMPLE_BYTES: usize = 256 * KIB;
 
 /// Whether the shard is short of room.
 #[derive(Default)]
@@ -47,22 +50,22 @@ impl Manager {
             let since = self.shortage.began.wait_for(|| self.shortage.since.get()).await;
             let mut is_over = false;
             while !is_over && self.host().now() - since < REPORTED_AFTER {
-                is_over = self.has_room_after(ROOM_POLL).await?;
+                is_over = self.has_room_after(ROOM_POLL, ENOUGH_BYTES).await?;
             }
             if !is_over {
                 tracing::warn!(shard = %self.shard, "a replica of the shard has no room for more metadata");
                 self.view.update_report(|report| report.shards_without_room += 1);
                 scopeguard::defer!(self.view.update_report(|report| report.shards_without_room -= 1));
-                while !self.has_room_after(REPORTED_AFTER / 2).await? {}
+                while !self.has_room_after(REPORTED_AFTER / 2, AMPLE_BYTES).await? {}
             }
             self.shortage.since.set(None);
         }
     }
 
-    async fn has_room_after(&self, pause: Duration) -> Result<bool, Redirect> {
+    async fn has_room_after(&self, pause: Duration, bytes: usize) -> Result<bool, Redirect> {
         self.host().sleep(pause).await;
         // The followers' answers bring news of their room.
         self.barrier().await?;
-        Ok(self.leader.has_room_for(AMPLE_BYTES))
+        Ok(self.leader.has_room_for(bytes))
     }
 }
