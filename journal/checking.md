@@ -527,7 +527,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   another node now takes the lock during the cut, because a lock that nobody takes is no longer lost. Their assertions are the same.
 - `a_program_that_locks_afresh_can_write_beside_one_that_has_lost_its_lock` demanded the bug: that a neighbour gets a lost lock. It now locks another range, with the same assertions, as
   `a_program_that_locks_another_range_can_write_beside_one_that_has_lost_its_lock`. A new test demands that the same range is refused.
-- `a_node_with_a_sick_link_loses_a_wanted_lock_once_and_keeps_the_next_after_it_has_healed` relied on the same bug. Its first program now unlocks before the second one locks. Its assertions are the same.
+- `a_node_with_a_sick_link_loses_a_wanted_lock_once_and_keeps_the_next_after_it_has_healed` relied on the same bug. Its first program now unlocks, which must fail, before the second one locks. Its other assertions are the same.
 - `larkfs-lab check` runs the steps that take locks in a second process on each node, so that an error in any other step is still a violation. No rule of the checker has changed.
 - The planted bugs `unlock-before-saving`, `dsync-ignored` and `changes-name-no-caller` were remade to apply.
 - L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.

@@ -12,6 +12,7 @@ Only the locked file was guarded. The machine's other programs could take the lo
   Until it has answered, the holder's changes and its reads of the locked file wait. Without this, the rules below would stop any program with an idle lock after every pause.
 - **The holder of a lost lock changes nothing** until it gives the lock up. [L9](L9-locks-released-before-saving.md) says who the holder is. Each change is sent under one lease only, and is judged again before
   it is sent under the next. Hearing of the loss is not enough: SQLite answers an error by rolling back, which removes the journal of the next holder.
+- **An unlock fails if its lock was lost and the program has not heard** (L22). A program that stored to a mapping made no other call that could fail, and took its update for made.
 - **A lost lock keeps out the machine's other programs.** This takes back a choice of [lost-locks.md](../lost-locks.md).
 - **A mapping that has lost stores is not filled again,** so its program gets `SIGBUS`.
 - **SQLite's WAL mode and LMDB are refused to a second machine** (`locks/shared_memory.rs`). They are known by the byte that each of their programs locks, and by the file's size or first bytes.

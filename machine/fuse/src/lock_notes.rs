@@ -123,6 +123,9 @@ impl LockNotes {
     pub fn inherit(&self, host: &Host, client: &Client) {
         let (kept, closed): (Vec<_>, Vec<_>) =
             self.read_all().into_iter().partition(|(ino, _)| self.keepers.contains_key(ino));
+        for (ino, process) in &self.keepers {
+            tracing::warn!(%ino, process, "a lock from before the restart stays in the way until this process closes its file");
+        }
         closed.into_iter().for_each(|(ino, _)| self.write(ino, &mut std::iter::empty()));
         let mut lost: BTreeMap<_, _> = kept
             .into_iter()

@@ -201,6 +201,17 @@ fn a_delayed_commit_does_not_land_under_the_next_holder_at_a_manager_that_is_lat
 }
 
 #[test]
+fn an_unlock_tells_of_a_loss_that_no_other_call_has() {
+    let job = Job::new(11, WHOLE);
+    job.cut_off();
+    job.contest();
+    job.heal();
+    let locked = job.locked;
+    let unlock = || job.ws[4].run(async move |fs| fs.unlock(locked, OWNER, WHOLE.range).await);
+    assert_eq!([unlock(), unlock()], [LOST, Ok(())]);
+}
+
+#[test]
 fn a_lock_that_nobody_else_has_taken_outlasts_its_lease() {
     let job = Job::new(8, WHOLE);
     let (locked, data) = (job.locked, job.data);
