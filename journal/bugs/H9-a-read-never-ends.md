@@ -7,10 +7,12 @@ Four programs updated records of 8 bytes in one table, and saved after each 2,00
 A scan's answer first corrects what the reader has, and carries about a thousand corrections ([busy-reads.md](../busy-reads.md)). One save brought more, so each answer set the reader back.
 
 ## The fix
-A scan that has been set back three times gets a turn, in which changes to that file's contents wait (`manager/src/scan_turns.rs`). The turn ends with the scan, after a second with no question
+A scan that has gone on for a second gets a turn, in which changes to that file's contents wait (`manager/src/scan_turns.rs`). The turn ends with the scan, after a second with no question
 from the reader, or after two seconds. Both limits double for a reader that did not finish, so a slow link gets its time in the end.
-A first version forgot a scan after a second of silence. On an overloaded host single questions waited that long behind saves, and the read still did not end. A scan is now remembered for ten seconds.
-All the waiting changes go ahead when a turn ends, and only they can cause the next, so readers cannot starve writers.
+All the waiting changes go ahead when a turn ends, and no turn begins for a second, so readers cannot starve writers.
+
+A first version gave the turn only after three setbacks, and forgot a scan after a second of silence. It passed in the simulator, but the real case still showed in 3 of 9 runs on an overloaded host.
+Each question there waited up to half a second behind saves, so a scan took ten seconds to meet its first setback, and a change of manager began it again.
 
 Serving the scan from a picture of the shard would hold up nobody. But its extents could be cleaned away before they were read, and the picture would pin the database for as long as a reader chose.
 
@@ -18,4 +20,4 @@ Serving the scan from a picture of the shard would hold up nobody. But its exten
 `reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places` fails without the fix. It also kills a reader in its turn. `known/busy_read.py` is the case that first showed it.
 
 ## The cost
-Saves to such a file wait for the scan, which was 1.1 to 1.7 s in that case. Behind a very slow reader they can wait up to a minute. Other files are not affected.
+Saves to such a file wait for the scan. That is 1.1 to 1.7 s in that case on a quiet host, and was up to 4 s at a time in a development build on an overloaded one. Behind a very slow reader they can wait up to a minute. Other files are not affected.

@@ -1,7 +1,7 @@
 //! Letting a scan end although its file changes faster than the corrections can be sent.
 //!
-//! Such a scan is given a turn, in which the file's contents stay as they are. The changes that have waited all go ahead
-//! when it ends, and only they can cause another turn, so readers and writers alternate.
+//! A scan that has gone on for a while is given a turn, in which the file's contents stay as they are. The changes that
+//! have waited all go ahead when it ends, and no turn begins for a while after that, so readers and writers alternate.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -10,8 +10,8 @@ use std::time::Duration;
 use larkfs_base::{Ino, Instant, LeaseId};
 use larkfs_host::{Host, Signal};
 
-/// One large save may set a scan back once, and is no reason to hold up the next.
-const SETBACKS_BORNE: u32 = 2;
+/// Most scans end sooner, and so hold nobody up.
+const TURN_AFTER: Duration = Duration::from_secs(1);
 /// A scan is remembered for this long after its last question, which may have waited behind many saves.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 /// It doubles whenever a reader has not finished in it, so that a slow one does in the end. A reader that is silent for
@@ -26,69 +26,44 @@ pub(crate) type Scanner = (LeaseId, u64);
 
 #[derive(Default)]
 pub(crate) struct ScanTurns {
-    /// For each file, the first scan that has been set back and has not ended.
-    scans: RefCell<BTreeMap<Ino, Struggling>>,
+    /// For each file, the first scan that has not ended. The others share its turns.
+    scans: RefCell<BTreeMap<Ino, Watched>>,
     ended: Signal,
 }
 
-struct Struggling {
+struct Watched {
     scanner: Scanner,
     asked_at: Instant,
-    setbacks: u32,
-    /// Of the last turn. Zero before the first.
+    /// Of the last turn. Before the first, it is zero and ended when the scan began.
     turn_time: Duration,
     turn_ends: Instant,
 }
 
-impl Struggling {
-    fn holds_changes_until(&self) -> Instant {
-        self.turn_ends.min(self.asked_at + self.turn_time / 2)
-    }
-}
-
-#[derive(PartialEq)]
-pub(crate) enum Progress {
-    SetBack,
-    Advanced,
-    Ended,
-}
-
 impl ScanTurns {
     /// Must be told of each answer to a scan.
-    pub fn note(&self, ino: Ino, scanner: Scanner, progress: Progress, now: Instant) {
+    pub fn note(&self, ino: Ino, scanner: Scanner, is_last: bool, now: Instant) {
         let mut scans = self.scans.borrow_mut();
         scans.retain(|_, scan| now - scan.asked_at < FORGOTTEN_AFTER);
-        if progress == Progress::SetBack && scans.len() < SCANS_WATCHED_MAX {
-            scans.entry(ino).or_insert(Struggling {
-                scanner,
-                asked_at: now,
-                setbacks: 0,
-                turn_time: Duration::ZERO,
-                turn_ends: now,
-            });
+        if scans.len() < SCANS_WATCHED_MAX {
+            let new = Watched { scanner, asked_at: now, turn_time: Duration::ZERO, turn_ends: now };
+            scans.entry(ino).or_insert(new);
         }
         let Some(scan) = scans.get_mut(&ino).filter(|scan| scan.scanner == scanner) else { return };
         scan.asked_at = now;
-        match progress {
-            Progress::SetBack if now >= scan.turn_ends => {
-                scan.setbacks += 1;
-                if scan.setbacks > SETBACKS_BORNE {
-                    scan.turn_time = (scan.turn_time * 2).clamp(FIRST_TURN_TIME, TURN_TIME_MAX);
-                    (scan.setbacks, scan.turn_ends) = (0, now + scan.turn_time);
-                }
-            }
-            Progress::SetBack | Progress::Advanced => {}
-            Progress::Ended => {
-                scans.remove(&ino);
-                self.ended.notify();
-            }
+        if is_last {
+            scans.remove(&ino);
+            self.ended.notify();
+        } else if now >= scan.turn_ends + TURN_AFTER {
+            scan.turn_time = (scan.turn_time * 2).clamp(FIRST_TURN_TIME, TURN_TIME_MAX);
+            scan.turn_ends = now + scan.turn_time;
         }
     }
 
     /// Before a change to the file's contents.
     pub async fn wait(&self, host: &Host, ino: Ino) {
-        let turn_ends = || self.scans.borrow().get(&ino).map(Struggling::holds_changes_until);
-        while let Some(until) = turn_ends().filter(|&until| host.now() < until) {
+        let held_until = |scan: &Watched| scan.turn_ends.min(scan.asked_at + scan.turn_time / 2);
+        let held_until = || self.scans.borrow().get(&ino).map(held_until);
+        while let Some(until) = held_until().filter(|&until| host.now() < until) {
             let _or_the_turn_has_run_out = host.until(until, self.ended.notified()).await;
         }
     }

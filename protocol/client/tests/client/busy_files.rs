@@ -145,7 +145,7 @@ fn reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places() 
     );
 
     let _abandoned = read(6);
-    world.run_for(Duration::from_millis(200));
+    world.run_for(Duration::from_millis(1200));
     ws[6].computer.kill();
     world.run_for(Duration::from_secs(4));
     assert!(*longest_save.borrow() < Duration::from_secs(3), "a save took {longest_save:?}");
