@@ -1,0 +1,12 @@
+# L22: a store under a lost lock was dropped, and the unlock succeeded
+
+**How it showed.** In [the outside check](../promise-checks.md), two programs on two nodes both added one to the same value of a counter under one lock, and both saw every call succeed.
+The first one's node had been paused, and it changed the counter through a mapping.
+
+**Cause.** An unlock failed only if it knew that writes had been dropped. A store to a mapping makes no call that can fail, and one that leaves the bytes as the next holder has made them is no write at all.
+
+**Fix.** An unlock fails if its lock was lost and its program has not yet been told (`Locks::unlock`). It is one of the rules of [L10](L10-lost-locks-guard-nothing-else.md).
+
+**Test.** `outside/store_under_lost_lock.py`, under L22 in `lab/bugs/cases`. Three of its four forms lost a count before the fix, and none does after it.
+
+**Cost** (reasoned). A program that only read under a lock that it lost now gets an error from its unlock. No format changes.
