@@ -94,6 +94,7 @@ Each entry records a design decision: the problem, the options with their number
 ## Operating and testing
 - [operations.md](operations.md): Commands gather figures only when asked, `fsck` takes no tokens, and status was corrected wherever it misled.
 - [checking.md](checking.md): People who wrote none of the code audited the tests and checked the promises. The entry has their verdicts and the failures that are still open.
+- [promise-checks.md](promise-checks.md): Calls on real nodes under faults were recorded and judged against a fixed list of promises. The entry has the runs, and a verdict for each promise.
 - [differential.md](differential.md): The same random calls go to three mounts and a local directory. This found many wrong answers that no other test had.
 - [model.md](model.md): Leases and recalls are checked exhaustively in two models, and the simulator serves as the fuzzer.
 - [tiny-bounds.md](tiny-bounds.md): Running the simulator with its limits made tiny finds bugs that ordinary seeds cannot reach.
