@@ -216,4 +216,30 @@ def whoever_may_write_a_file_may_touch_it(a, b, *_):
         as_user(OWNER, lambda: os.utime(b / path.name), groups=[TEAM, TEAM + 1] if turn else [])
 
 
+@root_scenario
+def users_who_race_to_create_a_file_open_it_only_if_they_may(*dirs):
+    """Each file is its maker's and TEAM's, and an ACL lets OWNER in too. The kernel checks nothing if it lost the race."""
+    rules = (1, 6, -1), (2, 6, OWNER), (4, 6, -1), (0x10, 6, -1), (0x20, 0, -1)
+    os.chown(dirs[0], 0, TEAM)
+    os.chmod(dirs[0], 0o2777)
+    os.setxattr(dirs[0], "system.posix_acl_default", b"\2\0\0\0" + b"".join(struct.pack("<HHi", *it) for it in rules))
+
+    def race(dir, uid, groups):
+        def open_and_remove():
+            for _ in range(300):
+                try:
+                    file = os.open(dir / "lock", os.O_RDWR | os.O_CREAT, 0o666)
+                except PermissionError:
+                    equal(uid, STRANGER)
+                else:
+                    assert uid != STRANGER or os.fstat(file).st_uid == STRANGER, "a stranger has opened another's file"
+                    os.close(file)
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(dir / "lock")
+
+        as_user(uid, open_and_remove, groups)
+
+    together(race, dirs, [OWNER, STRANGER, 4001, 4002, 4003], [[], [], [TEAM], [TEAM], [TEAM]])
+
+
 main()

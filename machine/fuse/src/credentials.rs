@@ -46,6 +46,16 @@ pub(crate) fn protects_links() -> bool {
     !fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|setting| setting.starts_with(b"0"))
 }
 
+/// The permission bits of a sticky directory with which `fs.protected_regular` forbids `O_CREAT` to open another user's file.
+/// A system that does not say is taken to be the strictest.
+pub(crate) fn protected_directory_bits() -> u16 {
+    match fs::read("/proc/sys/fs/protected_regular").unwrap_or_default().first() {
+        Some(b'0') => 0,
+        Some(b'1') => 0o002,
+        _ => 0o022,
+    }
+}
+
 /// Whether the caller has the capability over every file. Of the callers that the node cannot see, only root does.
 pub(crate) fn is_capable(caller: InHeader, capability: CapabilitySet) -> bool {
     Credentials::of(caller)

@@ -35,8 +35,8 @@ pub use client::Client;
 pub use error::{Error, Result};
 pub use kernel::{Forgetting, Kernel, NoKernel};
 pub use larkfs_meta::{
-    Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner, MappedIds, Name,
-    NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,
+    ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
+    MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,
 };
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};

@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use larkfs_base::Ino;
+use larkfs_base::{Bytes, Ino};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attr, Refusal};
+use crate::{Acl, Attr, Refusal};
 
 /// The identity by which Linux judges a program's calls.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +57,28 @@ impl Caller {
             return Ok(certain);
         }
         if self.judged_by.contains(&(attr.ino, attr.rights_version)) { Ok(true) } else { Err(Refusal::Stale) }
+    }
+
+    /// Whether the inode's mode and access ACL give it the `wanted` bits. A capability that is only for reading is not counted.
+    pub fn has_access(
+        &self,
+        attr: &Attr,
+        acl: impl FnOnce() -> Option<Bytes>,
+        wanted: u16,
+    ) -> Result<bool, Refusal> {
+        if self.has_over(Capability::DacOverride, attr.uid, attr.gid) {
+            return Ok(true);
+        }
+        let [to_owner, to_group, to_others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
+        if self.uid == attr.uid {
+            return Ok(to_owner);
+        }
+        // With an ACL, the mode's bits for the group are its mask. Linux skips an ACL whose mask is empty.
+        let acl = if attr.mode & 0o070 == 0 { None } else { acl() };
+        match acl.and_then(|acl| Acl::parse(&acl).ok()) {
+            Some(acl) => acl.grants(self, attr, wanted),
+            None => self.is_granted(attr, if self.is_in(attr.gid) { to_group } else { to_others }, to_group),
+        }
     }
 
     /// Whether the capability counts over an inode of this user and group.

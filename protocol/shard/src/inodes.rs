@@ -2,13 +2,12 @@
 
 use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
-    Attr, CAPABILITY_XATTR, Caller, Data, Extent, FILE_BYTES_MAX, INLINE_BYTES_MAX, InodeView, Kind,
-    NewInode, Refusal, Revocation, SetAttr, Token, XattrMode, Xattrs,
+    ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
+    INLINE_BYTES_MAX, InodeView, Kind, NewInode, Refusal, Revocation, SetAttr, Token, XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
 
-use crate::acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 use crate::pending::Replacement;
 use crate::{Draft, State, keys};
 

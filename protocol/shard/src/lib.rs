@@ -15,7 +15,6 @@
 //! | `roll` | whom the shard may answer, and what it has answered |
 //! | `intents` | its part in a change that spans shards |
 
-mod acl;
 mod draft;
 mod extents;
 mod inodes;

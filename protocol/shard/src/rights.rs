@@ -4,10 +4,11 @@
 //! shards is judged by each of them as it prepares, and what was judged cannot change while the intent stands.
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_meta::{Attr, CAPABILITY_XATTR, Caller, Capability, Kind, Refusal, Revocation, SetAttr, Xattrs};
+use larkfs_meta::{
+    ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, DEFAULT_ACL, Kind, Refusal, Revocation, SetAttr,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 use crate::inodes::SETGID;
 use crate::{Draft, Obstacle, State};
 
@@ -117,21 +118,8 @@ impl State<'_> {
 
     /// `wanted` includes [`WRITE`], so no capability that is only for reading could help.
     fn has_access(self, caller: &Caller, attr: &Attr, wanted: u16) -> Result<bool, Refusal> {
-        if caller.has_over(Capability::DacOverride, attr.uid, attr.gid) || is_hidden_owner(caller, attr) {
-            return Ok(true);
-        }
-        let [to_owner, to_group, to_others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
-        if caller.uid == attr.uid {
-            return Ok(to_owner);
-        }
-        // With an ACL, the mode's bits for the group are its mask. Linux skips an ACL whose mask is empty.
-        let xattrs = if attr.mode & 0o070 == 0 { Xattrs::new() } else { self.xattrs(attr.ino) };
-        match xattrs.get(ACCESS_ACL).and_then(|acl| Acl::parse(acl).ok()) {
-            Some(acl) => acl.grants(caller, attr, wanted),
-            None => {
-                caller.is_granted(attr, if caller.is_in(attr.gid) { to_group } else { to_others }, to_group)
-            }
-        }
+        Ok(is_hidden_owner(caller, attr)
+            || caller.has_access(attr, || self.xattrs(attr.ino).remove(ACCESS_ACL), wanted)?)
     }
 }
 

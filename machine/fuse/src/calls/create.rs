@@ -2,22 +2,23 @@
 //!
 //! The kernel checks no permissions on a file that it thinks it has made. `ESTALE` sends it back to
 //! look the name up and check, but only once, and a lock file can come and go faster than that. So
-//! where the caller's right to the file is plain, it is opened here.
+//! the caller's right to the file is checked here, by the kernel's rules, and the file is opened.
 
 use larkfs_base::Ino;
-use larkfs_client::{Attr, Error, Handle, Kind, Lookup, Refusal, SetAttr};
+use larkfs_client::{ACCESS_ACL, Attr, Error, Handle, Kind, Lookup, Refusal, SetAttr};
 use rustix::io::Errno;
 
 use super::Server;
-use super::attrs::ACCESS_ACL;
 use super::files::access_of;
 use super::names::new_inode;
 use super::privileges::has_set_ids;
+use crate::credentials::{caller_of, protected_directory_bits};
 use crate::errno::Result;
 use crate::wire::abi::{CreateIn, InHeader};
 use crate::wire::{Reply, Request};
 
-const READ_AND_WRITE: u16 = 0o6;
+const READ: u16 = 0o4;
+const WRITE: u16 = 0o2;
 
 impl Server {
     pub(super) async fn create(&self, mut request: Request) -> Result<Reply> {
@@ -47,7 +48,7 @@ impl Server {
         Ok(reply)
     }
 
-    /// `None` if it has gone again.
+    /// `None` if it has gone again, or changed.
     async fn open_existing(
         &self,
         caller: InHeader,
@@ -57,8 +58,12 @@ impl Server {
     ) -> Result<Option<(Attr, Handle)>> {
         let Lookup::Found(named) = self.client.lookup(dir, name).await? else { return Ok(None) };
         let mut attr = named.stat.attr;
-        if attr.kind != Kind::File || has_set_ids(&attr) || !self.may_plainly_use(caller, dir, &attr).await? {
-            return Err(Errno::STALE.into());
+        let checked = self.check_open(caller, dir, &attr, flags).await;
+        // The ACL is read after the mode, so the verdict holds only if the file's rights have not changed in between.
+        match self.client.getattr(attr.ino).await {
+            Ok(now) if now.attr.rights_version == attr.rights_version => checked?,
+            Ok(_) | Err(Error::Refused(Refusal::Stale)) => return Ok(None),
+            Err(error) => return Err(error.into()),
         }
         if flags & libc::O_TRUNC as u32 != 0 {
             attr.size = 0;
@@ -69,15 +74,39 @@ impl Server {
         }
     }
 
-    /// Never true where the kernel would refuse. We do not know the caller's other groups.
-    async fn may_plainly_use(&self, caller: InHeader, dir: Ino, file: &Attr) -> Result<bool> {
-        let allows = |shift: u32| file.mode >> shift & READ_AND_WRITE == READ_AND_WRITE;
-        if caller.uid == file.uid {
-            return Ok(allows(6));
+    /// Fails wherever the kernel would refuse. Where only the kernel can tell, the error is `ESTALE`.
+    async fn check_open(&self, request: InHeader, dir: Ino, file: &Attr, flags: u32) -> Result<()> {
+        let caller = caller_of(request);
+        let wanted = match flags as i32 & libc::O_ACCMODE {
+            libc::O_RDONLY if flags & libc::O_TRUNC as u32 == 0 => READ,
+            libc::O_WRONLY => WRITE,
+            _ => READ | WRITE,
+        };
+        let acl = match self.client.getxattr(file.ino, ACCESS_ACL).await {
+            Err(Error::Refused(Refusal::NoXattr)) => None,
+            acl => Some(acl?),
+        };
+        // A hidden caller may be in a group that has fewer rights than everybody else.
+        let is_plain =
+            !caller.is_hidden || caller.uid == file.uid || acl.is_none() && file.mode >> 3 & wanted == wanted;
+        let needs_owner = flags & libc::O_NOATIME as u32 != 0 && !caller.acts_as_owner(file);
+        if file.kind != Kind::File || has_set_ids(file) || !is_plain || needs_owner {
+            return Err(Errno::STALE.into());
         }
-        // In a sticky directory, the kernel may protect a caller from a file that another has planted.
-        let is_sticky = self.client.getattr(dir).await?.attr.mode & libc::S_ISVTX as u16 != 0;
-        let has_acl = self.client.getxattr(file.ino, ACCESS_ACL).await != Err(Refusal::NoXattr.into());
-        Ok(!is_sticky && !has_acl && allows(3) && (caller.gid == file.gid || allows(0)))
+        let dir = self.client.getattr(dir).await?.attr;
+        let is_sticky = dir.mode & libc::S_ISVTX as u16 != 0;
+        if is_sticky
+            && file.uid != caller.uid
+            && file.uid != dir.uid
+            && dir.mode & protected_directory_bits() != 0
+        {
+            return Err(Errno::ACCESS.into());
+        }
+        match caller.has_access(file, || acl, wanted) {
+            Ok(true) => Ok(()),
+            // Otherwise it may have a capability that the node does not count.
+            Ok(false) if wanted != READ && !caller.is_hidden => Err(Errno::ACCESS.into()),
+            Ok(false) | Err(_) => Err(Errno::STALE.into()),
+        }
     }
 }

@@ -20,8 +20,11 @@ const WINDOWS_PER_INODE_MAX: usize = 256;
 /// A longer listing is read in pages each time, rather than push everything else out.
 const LISTING_BYTES_MAX: usize = CACHE_BYTES_MAX / 4;
 /// How long after asking for them a directory's times and size are used without [`Token::Times`]. They may lag by a
-/// second, and the rest of that allows for the kernel's copy.
+/// second.
 const DIRECTORY_TIMES_AGE_MAX: Duration = Duration::from_millis(750);
+
+/// Attributes that are usable until then hold for as long as their token does.
+const EXACT: Instant = Instant(u64::MAX);
 
 /// Orders calls and lettings-go.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +53,8 @@ enum Known {
 struct Inode {
     latest: Rc<InodeView>,
     usable_until: Instant,
+    /// For a directory whose times may lag: a call that began before this may have missed a name that has been seen since.
+    names_seen: Ticket,
     /// Of the latest version, newest first.
     windows: VecDeque<Rc<InodeView>>,
 }
@@ -176,6 +181,11 @@ impl Tokens {
         for token in granted.iter().filter(|token| !matches!(token, Token::Times(_))) {
             self.hold(token.clone(), answer.serial, call, now);
         }
+        for token in &answer.tokens {
+            if let Token::Listing(dir) = token {
+                self.note_names_seen(*dir, answer, now);
+            }
+        }
         for fact in &answer.facts {
             match fact {
                 Fact::Inode(view) => {
@@ -186,14 +196,15 @@ impl Tokens {
                         Kind::Directory if !is_granted(&token) || !is_granted(&times) => {
                             self.calls.get(&call).map_or(now, |&asked| asked + DIRECTORY_TIMES_AGE_MAX)
                         }
-                        _ => Instant(u64::MAX),
+                        _ => EXACT,
                     };
-                    self.learn_inode(&token, view, is_granted(&token), usable_until);
+                    self.learn_inode(&token, view, is_granted(&token), call, usable_until);
                     if let Some(held) = self.held.get_mut(&token).filter(|_| !view.must_ask_to_open) {
                         held.right_to_open = held.right_to_open.max(call);
                     }
                 }
                 Fact::Name { dir, name, entry } => {
+                    self.note_names_seen(*dir, answer, now);
                     let token = Token::Name(*dir, name.clone());
                     if let Some(held) = self.held.get_mut(&token)
                         && granted.binary_search(&token).is_ok()
@@ -206,6 +217,19 @@ impl Tokens {
         granted
     }
 
+    /// A directory's times never lag behind the names that this node has seen in it. Otherwise a program that has waited
+    /// for the last of them would see the finished directory change.
+    fn note_names_seen<T>(&mut self, dir: Ino, answer: &Answer<T>, now: Instant) {
+        let has_times =
+            || answer.facts.iter().any(|fact| matches!(fact, Fact::Inode(view) if view.attr.ino == dir));
+        if let Some(Held { known: Known::Inode(inode), .. }) = self.held.get_mut(&Token::Inode(dir))
+            && inode.usable_until != EXACT
+            && !has_times()
+        {
+            (inode.usable_until, inode.names_seen) = (now, self.last_ticket);
+        }
+    }
+
     pub fn hold(&mut self, token: Token, serial: Serial, since: Ticket, now: Instant) {
         let held = self.held.entry(token).or_insert_with(|| {
             self.bytes += TOKEN_BYTES;
@@ -216,8 +240,20 @@ impl Tokens {
     }
 
     /// A directory's times change under its token, so a later version counts even without a grant.
-    fn learn_inode(&mut self, token: &Token, view: &InodeView, granted: bool, mut usable_until: Instant) {
+    fn learn_inode(
+        &mut self,
+        token: &Token,
+        view: &InodeView,
+        granted: bool,
+        call: Ticket,
+        mut usable_until: Instant,
+    ) {
         let Some(held) = self.held.get_mut(token) else { return };
+        let names_seen =
+            if let Known::Inode(known) = &held.known { known.names_seen } else { Ticket::default() };
+        if call <= names_seen && usable_until != EXACT {
+            usable_until = Instant::default();
+        }
         let mut windows = match &mut held.known {
             Known::Inode(known) if known.latest.attr.version > view.attr.version => return,
             Known::Inode(known) if known.latest.attr.version == view.attr.version => {
@@ -234,7 +270,7 @@ impl Tokens {
         self.bytes -= held.bytes;
         held.bytes = TOKEN_BYTES + windows.iter().map(|window| weigh(window)).sum::<usize>();
         self.bytes += held.bytes;
-        held.known = Known::Inode(Inode { latest, usable_until, windows });
+        held.known = Known::Inode(Inode { latest, usable_until, names_seen, windows });
     }
 
     /// Adds a page that came with the listing's token, if it joins on to what is known.

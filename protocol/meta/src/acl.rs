@@ -4,10 +4,11 @@
 //! created in it. The kernel enforces them, and the manager does so again for a change.
 
 use larkfs_base::Bytes;
-use larkfs_meta::{Attr, Caller, Refusal};
 
-pub(crate) const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
-pub(crate) const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
+use crate::{Attr, Caller, Refusal};
+
+pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+pub const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
 const HEADER: [u8; 4] = 2u32.to_le_bytes();
 const OWNER: u8 = 0x01;
@@ -22,7 +23,7 @@ type Rule = [u8; 8];
 const TAG: usize = 0;
 const PERMISSIONS: usize = 2;
 
-pub(crate) struct Acl {
+pub struct Acl {
     rules: Vec<Rule>,
     /// The rules that the mode shows, from its lowest three bits up.
     shown: [usize; 3],
