@@ -538,3 +538,4 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L5: `NoErrors` has a new excuse, `reports_killed_writers`. The drill `kill-callers` failed without it, because a node now drops the writes of programs that were killed while it was away, and the
   file's next `fsync` there must fail. It covers only an `fsync`, on a node whose callers were ended within 15 s of an absence, until an `fsync` of that file has succeeded 15 s or more after the absence.
   the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change, and first gives the root a minute to go back. No assertion or limit has changed.
+- The simulator's fuzzer reads envelopes by a copy of their layout, which now has the sender's life too. Until then it recognised no request, and its check on the number of mangled messages said so. That check is unchanged.

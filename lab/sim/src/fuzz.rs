@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, ClusterId, Ino, NodeId, codec};
 use larkfs_host::Message;
-use larkfs_host::rpc::{Method, Service};
+use larkfs_host::rpc::{Life, Method, Service};
 use larkfs_world::mangle;
 
 use crate::nemesis::Nemesis;
@@ -113,7 +113,8 @@ impl Fuzzer {
     }
 }
 
-type Addressing = (ClusterId, NodeId, NodeId, u8);
+/// The envelope of a message, up to its kind.
+type Addressing = (ClusterId, NodeId, NodeId, Option<Life>, u8);
 
 fn addressing_bytes(message: &Message) -> Option<usize> {
     let ((.., kind), mut rest) = codec::decode_prefix::<Addressing>(&message.head).ok()?;
