@@ -15,6 +15,7 @@ use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::Baton;
 
+use crate::caller::{is_process_dying_of_signal, process_of};
 use crate::calls::Server;
 use crate::holders::{DESCRIPTORS_PER_TURN_MAX, MountName, lineage, open_among};
 use crate::lock_notes::LockNotes;
@@ -99,6 +100,14 @@ impl Kernel for Ends {
 
     fn lineage(&self, thread: u32) -> Option<Vec<u32>> {
         lineage(thread)
+    }
+
+    fn process_of(&self, thread: u32) -> Option<u32> {
+        process_of(thread)
+    }
+
+    fn is_killed(&self, thread: u32) -> bool {
+        is_process_dying_of_signal(thread)
     }
 
     fn has_any_open(&self, process: u32, files: &BTreeSet<Ino>) -> bool {

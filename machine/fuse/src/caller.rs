@@ -153,6 +153,16 @@ pub(crate) fn is_dying_of_signal(thread: u32) -> bool {
         || has_cause && is_being_killed(thread)
 }
 
+/// As [`is_dying_of_signal`], for whichever thread of the process is the last to end. False once they all have.
+pub(crate) fn is_process_dying_of_signal(thread: u32) -> bool {
+    let is_left = |thread| read(thread, "status").is_some_and(|status| !status.contains("\nState:\tZ"));
+    siblings(thread).into_iter().find(|&thread| is_left(thread)).is_some_and(is_dying_of_signal)
+}
+
+pub(crate) fn process_of(thread: u32) -> Option<u32> {
+    read(thread, "status")?.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
+}
+
 fn signals(status: &str, label: &str) -> u64 {
     let mask = status.lines().find_map(|line| line.strip_prefix(label));
     mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0)

@@ -21,6 +21,7 @@ use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
 pub(crate) use self::held_locks::{Holder, Holding};
 use self::lost_writes::{LossNumber, LostWrites, Untold};
+use crate::session::Stamp;
 use crate::{Error, Handle, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
@@ -58,6 +59,10 @@ pub(crate) struct File {
     /// How many commits have been answered.
     pub commits: Cell<u64>,
     pub truncations: Cell<u32>,
+    /// The version that this node's buffered writes follow, as far as it knows.
+    pub stamp: Cell<Option<Stamp>>,
+    /// How many calls of `Session::mark_loss` have yet to be served.
+    pub marks_wanted: Cell<u64>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -133,6 +138,8 @@ pub(crate) struct OpenFile {
     /// The thread that opened it, and the last one to have closed a descriptor of it.
     pub opener: Option<u32>,
     pub closer: Cell<Option<u32>>,
+    /// The process that opened it, if it is for writing. That may outlive the thread.
+    pub process: Cell<Option<u32>>,
     /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
     pub has_lost_stores: Cell<bool>,
     /// The last owner to have locked through it.
@@ -186,6 +193,8 @@ impl OpenFiles {
             changed: Signal::default(),
             commits: Cell::new(0),
             truncations: Cell::new(0),
+            stamp: Cell::new(None),
+            marks_wanted: Cell::new(0),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             locks: RefCell::default(),
@@ -215,6 +224,7 @@ impl OpenFiles {
             _reading: reading,
             opener,
             closer: Cell::new(None),
+            process: Cell::new(None),
             has_lost_stores: Cell::new(false),
             locker: Cell::new(None),
             failure: Cell::new(None),

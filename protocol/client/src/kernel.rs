@@ -47,6 +47,16 @@ pub trait Kernel {
         Some(vec![thread])
     }
 
+    /// The process of a thread. `None` if the thread has gone, or cannot be seen.
+    fn process_of(&self, thread: u32) -> Option<u32> {
+        Some(thread)
+    }
+
+    /// Whether a signal is ending the thread's process, which has yet to let go of its files. False if that cannot be seen.
+    fn is_killed(&self, _thread: u32) -> bool {
+        false
+    }
+
     /// Whether a process may have a descriptor of any of these files.
     fn has_any_open(&self, _process: u32, _files: &BTreeSet<Ino>) -> bool {
         false

@@ -13,7 +13,7 @@ use larkfs_meta::{
 
 use self::predict::Predictor;
 use crate::files::{Open, OpenFiles};
-use crate::session::{Page, Session, inode_in};
+use crate::session::{LOSS_MARK_XATTR, Page, Session, inode_in};
 use crate::{Error, Lookup, Named, Result, Stat};
 
 const CACHED_PAGE_NAMES_MAX: usize = 1024;
@@ -103,7 +103,8 @@ impl Metadata {
     pub async fn listxattr(&self, ino: Ino) -> Result<Vec<Bytes>> {
         let is_revoking = self.is_revoking_capabilities(ino);
         let view = self.inode(ino, None).await?;
-        Ok(view.xattrs.keys().filter(|&name| !is_revoking || name != CAPABILITY_XATTR).cloned().collect())
+        let is_shown = |&name: &&Bytes| name != LOSS_MARK_XATTR && (!is_revoking || name != CAPABILITY_XATTR);
+        Ok(view.xattrs.keys().filter(is_shown).cloned().collect())
     }
 
     /// This must be asked before the manager is, since the writes may be committed meanwhile.

@@ -13,6 +13,8 @@
 //! | `size_notices` | Telling the kernel that an open file has grown. |
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
 //! | `holders` | Telling which changes rely on which locks. |
+//! | `kills` | Telling which changes were left by killed programs. |
+//! | `loss_marks` | Telling other nodes that a file has lost writes. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
@@ -22,6 +24,8 @@ mod calls;
 mod displaced;
 mod holders;
 mod invalidations;
+mod kills;
+mod loss_marks;
 mod openers;
 mod recall;
 mod reclaim;
@@ -46,6 +50,7 @@ use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
 pub(crate) use self::holders::Author;
 use self::invalidations::PendingInvalidations;
+pub(crate) use self::loss_marks::{LOSS_MARK_XATTR, Stamp, has_loss_mark};
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
@@ -154,7 +159,7 @@ impl Session {
         F: Future<Output = T> + 'static,
     {
         let waiting = Rc::new(());
-        let (under_way, work) = (self.begin_change(), work(Waiter::new(&waiting)));
+        let (under_way, work) = (self.begin_change(), work(Waiter::new(self, &waiting)));
         self.run_detached(async move { (work.await, under_way).0 }).await
     }
 
@@ -265,6 +270,7 @@ impl Session {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
         self.0.files.lost.add(file.ino, error);
+        drop(self.mark_loss(file));
         self.0.files.handles_of(file).iter().for_each(|opened| opened.untold.set(Some(error)));
     }
 

@@ -9,12 +9,15 @@ libc, PUNCH_HOLE = ctypes.CDLL(None, use_errno=True), 3
 CALLS = {
     "truncate": lambda file: libc.ftruncate(file, ctypes.c_long(0)),
     "punch": lambda file: libc.fallocate(file, PUNCH_HOLE, ctypes.c_long(0), ctypes.c_long(5)),
+    "chmod": lambda file: libc.fchmod(file, 0o600),
+    "copy": lambda file: libc.copy_file_range(
+        file, ctypes.byref(ctypes.c_long(0)), file, ctypes.byref(ctypes.c_long(3)), ctypes.c_long(2), 0) != 2,
 }
 
 
 def start(call, path):
     if (child := os.fork()) == 0:
-        file = os.open(path, os.O_WRONLY)
+        file = os.open(path, os.O_RDWR)
         signal.signal(signal.SIGALRM, lambda *_: None)
         os.kill(os.getpid(), signal.SIGSTOP)
         signal.setitimer(signal.ITIMER_REAL, 0.5, 0.5)
@@ -26,6 +29,7 @@ def start(call, path):
 def case(cluster):
     for name in CALLS:
         Path(cluster.mounts[0], name).write_bytes(b"saved")
+        Path(cluster.mounts[0], name).chmod(0o644)
     children = {name: start(call, Path(cluster.mounts[0], name)) for name, call in CALLS.items()}
     for index in range(1, 5):
         cluster.processes[index].send_signal(signal.SIGSTOP)
@@ -36,7 +40,8 @@ def case(cluster):
         cluster.processes[index].send_signal(signal.SIGCONT)
     has_failed = {name: os.waitpid(child, 0)[1] != 0 for name, child in children.items()}
     time.sleep(6)
-    is_changed = {name: Path(cluster.mounts[1], name).read_bytes() != b"saved" for name in CALLS}
+    paths = {name: Path(cluster.mounts[1], name) for name in CALLS}
+    is_changed = {name: it.read_bytes() != b"saved" or it.stat().st_mode & 0o777 == 0o600 for name, it in paths.items()}
     say(f"failed: {has_failed}; changed: {is_changed}")
     return any(has_failed[name] == is_changed[name] for name in CALLS)
 

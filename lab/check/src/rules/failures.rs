@@ -1,5 +1,7 @@
 //! Answers that are wrong on their face, errors that no fault excuses, and calls that hang.
 
+use std::collections::BTreeSet;
+
 use super::{Promise, Report};
 use crate::history::{Gaze, Shared};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
@@ -23,7 +25,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
             Some(Reply::Failed(Fault::NoSpace)) if history.may_fill && !must_go_on_when_full(&event.call) => {
             }
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
-            Some(Reply::Failed(Fault::Other(_))) if reports_killed_writers(history, event) => {}
+            Some(Reply::Failed(fault)) if is_io_error(fault) && reports_killed_writers(history, event) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
                     report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
@@ -55,26 +57,43 @@ pub(super) fn check(history: &History, report: &mut Report) {
     }
 }
 
-/// A node drops the writes of programs that were killed while it was away, and the file's next `fsync` there says so.
-/// Once an `fsync` of that file has succeeded, well after the node's return, there is nothing left to say.
+fn is_io_error(fault: &Fault) -> bool {
+    matches!(fault, Fault::Other(words) if *words == rustix::io::Errno::IO.to_string())
+}
+
+/// A node drops the writes that killed programs left unsaved while it was away, and the next `fsync` of such a file there
+/// says so. Once the file has had an `fsync` well after the node's return, there is nothing left to say.
 fn reports_killed_writers(history: &History, failed: &Event) -> bool {
     let events = || history.events.iter().filter(|event| event.node == failed.node);
-    let synced_file = |event: &Event| {
-        let Call::Save { session, close: false } = event.call else { return None };
-        events().find_map(|write| match write.call {
-            Call::Write { file, session: its, .. } if its == session => Some(file),
-            _ => None,
+    let Call::Save { session, close: false } = failed.call else { return false };
+    let writes = events().filter_map(|event| match event.call {
+        Call::Write { file, session, .. } => Some((event, file, session)),
+        _ => None,
+    });
+    let Some((_, file, _)) = writes.clone().find(|&(_, _, its)| its == session) else { return false };
+    let writes = Vec::from_iter(writes.filter(|&(_, its, _)| its == file));
+    let sessions = BTreeSet::from_iter(writes.iter().map(|&(_, _, session)| session));
+    let saves = Vec::from_iter(events().filter_map(|event| match event.call {
+        Call::Save { session, close } if sessions.contains(&session) => Some((event, session, close)),
+        _ => None,
+    }));
+    let was_left_unsaved = |kill: &Outage| {
+        writes.iter().any(|&(write, _, session)| {
+            let saves_it = |&(save, its, _): &(&Event, _, _)| {
+                its == session && save.began >= write.ended && save.is_done()
+            };
+            write.began <= kill.until && !saves.iter().any(saves_it)
         })
     };
-    let Some(file) = synced_file(failed) else { return false };
     let outages = |kind| history.outages.iter().filter(move |it| it.node == failed.node && it.kind == kind);
     let news_end = |outage: &Outage| outage.until.saturating_add(LOCK_NEWS_TIME);
     outages(OutageKind::Absence).filter(|absence| absence.from <= failed.ended).any(|absence| {
-        let is_near = |kill: &Outage| kill.from <= news_end(absence) && absence.from <= news_end(kill);
-        let is_later_success =
-            |event: &&Event| event.is_done() && event.began > news_end(absence) && event.ended < failed.began;
-        outages(OutageKind::Crash).any(is_near)
-            && !events().filter(is_later_success).any(|event| synced_file(event) == Some(file))
+        let is_near = |kill: &&Outage| kill.from <= news_end(absence) && absence.from <= news_end(kill);
+        let has_settled_it = |&(save, _, close): &(&Event, _, bool)| {
+            let has_answered = save.is_done() || save.fault().is_some_and(is_io_error);
+            !close && has_answered && save.began > news_end(absence) && save.ended < failed.began
+        };
+        outages(OutageKind::Crash).filter(is_near).any(was_left_unsaved) && !saves.iter().any(has_settled_it)
     })
 }
 

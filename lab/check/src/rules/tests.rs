@@ -324,24 +324,36 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
 
 #[test]
 fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
-    let is_clean = |kinds: &[OutageKind], close, earlier: Option<Reply>| {
-        let at = |seconds: u64, call, reply| {
-            let began = seconds * 1_000_000_000;
-            Event { node: 0, call, began, ended: began + 5, reply }
-        };
-        let events = vec![
-            at(30, Call::Write { file: LEDGER, session: 1, cell: 0, mark: A }, DONE),
-            at(31, Call::Save { session: 1, close: false }, earlier),
-            at(32, Call::Save { session: 1, close }, Some(Reply::Failed(Fault::Other("EIO".into())))),
-            at(33, Call::Audit, DONE),
+    let failure = |errno: rustix::io::Errno| Some(Reply::Failed(Fault::Other(errno.to_string())));
+    let (eio, full) = (failure(rustix::io::Errno::IO), Some(Reply::Failed(Fault::NoSpace)));
+    let at = |seconds: u64, call, reply| {
+        let began = seconds * 1_000_000_000;
+        Event { node: 0, call, began, ended: began + 5, reply }
+    };
+    let save = |seconds, session, close, reply: &Option<Reply>| {
+        at(seconds, Call::Save { session, close }, reply.clone())
+    };
+    let is_clean = |kinds: &[OutageKind], saves: &[Event]| {
+        let mut events = vec![
+            at(0, Call::Write { file: LEDGER, session: 1, cell: 0, mark: A }, DONE),
+            at(30, Call::Write { file: LEDGER, session: 2, cell: 0, mark: B }, DONE),
+            at(40, Call::Audit, DONE),
         ];
+        events.extend_from_slice(saves);
+        events.sort_by_key(|event| event.began);
         let outages = kinds.iter().map(|&kind| Outage { node: 0, kind, from: 0, until: 1000 }).collect();
         check(&History { events, outages, may_fill: true }).violations.is_empty()
     };
-    let (both, full) = ([OutageKind::Absence, OutageKind::Crash], Some(Reply::Failed(Fault::NoSpace)));
-    assert!(is_clean(&both, false, full.clone()));
-    assert!(!is_clean(&both, false, DONE) && !is_clean(&both, true, full.clone()));
-    assert!(!is_clean(&both[..1], false, full.clone()) && !is_clean(&both[1..], false, full));
+    let (both, report) = ([OutageKind::Absence, OutageKind::Crash], save(32, 2, false, &eio));
+    assert!(is_clean(&both, &[save(31, 2, false, &full), report.clone()]));
+    // The file has had its `fsync`, or the killed program had saved.
+    for earlier in [save(31, 2, false, &DONE), save(31, 2, false, &eio), save(1, 1, false, &DONE)] {
+        assert!(!is_clean(&both, &[earlier, report.clone()]));
+    }
+    assert!(!is_clean(&both, &[save(32, 2, true, &eio)]));
+    assert!(!is_clean(&both, &[save(32, 2, false, &failure(rustix::io::Errno::PERM))]));
+    let report = [report];
+    assert!(!is_clean(&both[..1], &report) && !is_clean(&both[1..], &report));
 }
 
 #[test]

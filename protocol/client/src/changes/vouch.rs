@@ -8,6 +8,7 @@ use larkfs_base::Ino;
 use larkfs_meta::{Entry, Kind, Name, Refusal};
 
 use super::Changes;
+use crate::session::has_loss_mark;
 use crate::{Error, Result};
 
 /// After this long, finding out which files matter is better than waiting for all of them.
@@ -27,10 +28,26 @@ impl Changes {
         }
     }
 
+    /// The same for a loss that is known only from the file's mark (`session/loss_marks.rs`).
+    pub(super) async fn marked_loss(&self, dir: Ino, name: &Name) -> Result<Option<Error>> {
+        // The `rename` itself says what is wrong with a name.
+        let Ok((Some(Entry { ino, kind: Kind::File }), _)) = self.metadata.entry(dir, name).await else {
+            return Ok(None);
+        };
+        match self.metadata.inode(ino, None).await {
+            Err(Error::Refused(Refusal::Stale)) => Ok(None),
+            view => Ok(has_loss_mark(&*view?).then_some(Error::WritesLost)),
+        }
+    }
+
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
+        let saved = self.save(ino).await;
+        self.files.lost.tell_naming(ino).and(saved)
+    }
+
+    async fn save(&self, ino: Ino) -> Result<()> {
         self.writer.collect_stores(ino).await;
-        let committed = self.writer.commit_writes(ino).await;
-        self.files.lost.tell_naming(ino).and(committed)
+        self.writer.commit_writes(ino).await
     }
 
     /// A file does not know its directories, so the tree is searched, but only if this node has a file in doubt.
@@ -38,7 +55,7 @@ impl Changes {
         self.writer.collect_all_stores().await;
         let saves = self.writer.files_with_writes().into_iter().map(|ino| self.writer.commit_writes(ino));
         let saved = self.session.host().timeout(ALL_SAVES_PATIENCE, join_all(saves)).await;
-        if saved.is_ok_and(|all| all.iter().all(Result::is_ok)) && !self.files.lost.would_refuse_a_name() {
+        if saved.is_ok_and(|all| all.iter().all(Result::is_ok)) && !self.files.lost.would_refuse_a_path() {
             return Ok(());
         }
         // The directories that are still to be searched, each with the last of its names that is done.
@@ -54,7 +71,10 @@ impl Changes {
                 match kind {
                     Kind::Directory => pending.push((ino, None)),
                     // The search goes on after a failure, so that one refusal stands for all of the files.
-                    _ => outcome = outcome.and(self.vouch_for_file(ino).await),
+                    _ => {
+                        let saved = self.save(ino).await;
+                        outcome = outcome.and(self.files.lost.tell_moving(ino)).and(saved);
+                    }
                 }
             }
         }

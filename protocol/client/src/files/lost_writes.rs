@@ -6,7 +6,9 @@
 //! - The next `fsync` fails, and so does the next unlock. Each handle that was open at the time gets an error of its
 //!   own. They cannot fail for ever, because a database must be able to recover.
 //! - A `rename` that would replace another file fails for as long as the record stands.
-//! - Any other `rename` or `link` fails once, because a log that has lost its tail must still be rotated.
+//! - Any other `rename` or `link` fails at least once, and until an `fsync` has reported the loss. Programs try again, or
+//!   remove the old version and then try again. But a log that has lost its tail must still be rotated.
+//! - A `rename` of a directory above the file fails once.
 //!
 //! The record goes when the file is emptied or removed, or is written again after an `fsync` has reported the loss.
 
@@ -40,6 +42,7 @@ struct Loss {
     error: Error,
     untold: Untold,
     has_refused_a_name: bool,
+    has_refused_a_path: bool,
 }
 
 /// The errors that the next `fsync` and the next unlock must give: on a file, or through one handle.
@@ -66,7 +69,11 @@ impl LostWrites {
         }
         let untold = Untold::default();
         untold.set(Some(error));
-        by_ino.insert(ino, Loss { number: self.latest.get(), error, untold, has_refused_a_name: false });
+        let number = self.latest.get();
+        by_ino.insert(
+            ino,
+            Loss { number, error, untold, has_refused_a_name: false, has_refused_a_path: false },
+        );
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,19 +113,30 @@ impl LostWrites {
         take(&opened.untold).or(of_file).or(self.overflow.get()).map_or(Ok(()), Err)
     }
 
-    /// The result of giving the file a new name or path.
+    /// The result of giving the file a new name.
     pub fn tell_naming(&self, ino: Ino) -> Result<()> {
+        self.refuse_if(ino, |loss| {
+            !std::mem::replace(&mut loss.has_refused_a_name, true) || loss.untold.fsync.get().is_some()
+        })
+    }
+
+    /// The result of moving a directory above the file.
+    pub fn tell_moving(&self, ino: Ino) -> Result<()> {
+        self.refuse_if(ino, |loss| !std::mem::replace(&mut loss.has_refused_a_path, true))
+    }
+
+    fn refuse_if(&self, ino: Ino, refuses: impl FnOnce(&mut Loss) -> bool) -> Result<()> {
         if let Some(loss) = self.by_ino.borrow_mut().get_mut(&ino)
-            && !std::mem::replace(&mut loss.has_refused_a_name, true)
+            && refuses(loss)
         {
             return Err(loss.error);
         }
         self.overflow.get().map_or(Ok(()), Err)
     }
 
-    /// Whether [`LostWrites::tell_naming`] would fail for any file.
-    pub fn would_refuse_a_name(&self) -> bool {
-        self.overflow.get().is_some() || self.by_ino.borrow().values().any(|loss| !loss.has_refused_a_name)
+    /// Whether [`LostWrites::tell_moving`] would fail for any file.
+    pub fn would_refuse_a_path(&self) -> bool {
+        self.overflow.get().is_some() || self.by_ino.borrow().values().any(|loss| !loss.has_refused_a_path)
     }
 
     /// Whether the file has a loss that an `fsync` has reported.

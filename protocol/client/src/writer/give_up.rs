@@ -44,6 +44,9 @@ impl Writer {
             return lease;
         }
         let lease = self.session.wait_for_news_of_kills().await;
+        for batch in file.buffer.borrow_mut().batches.iter_mut().filter(|it| it.lease != Some(lease)) {
+            batch.has_killed_writer = batch.has_killed_writer || self.session.has_dying_author(file, batch);
+        }
         self.give_up_abandoned(file);
         file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.lease = Some(lease));
         lease

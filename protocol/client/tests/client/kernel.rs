@@ -1,7 +1,7 @@
 //! A kernel that keeps all that it is allowed to, and is slow to forget it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,11 +23,13 @@ pub struct KeepingKernel {
     pub kept: Rc<RefCell<Kept>>,
     /// If set, each change to a file belongs to a call that goes on for this long.
     pub resize_time: Cell<Option<Duration>>,
+    /// The threads that have been killed, and have yet to close their files.
+    pub killed: RefCell<BTreeSet<u32>>,
 }
 
 impl KeepingKernel {
     pub fn new(host: Host) -> KeepingKernel {
-        KeepingKernel { host, kept: Rc::default(), resize_time: Cell::default() }
+        KeepingKernel { host, kept: Rc::default(), resize_time: Cell::default(), killed: RefCell::default() }
     }
 
     fn slowly(&self, forget: impl FnOnce(&mut Kept) + 'static) -> Forgetting {
@@ -39,6 +41,10 @@ impl KeepingKernel {
 impl Kernel for KeepingKernel {
     fn unfinished_resize(&self, _: Ino) -> Option<Forgetting> {
         Some(self.host.sleep(self.resize_time.get()?).boxed_local())
+    }
+
+    fn is_killed(&self, thread: u32) -> bool {
+        self.killed.borrow().contains(&thread)
     }
 
     fn drop_pages(&self, ino: Ino) -> Forgetting {

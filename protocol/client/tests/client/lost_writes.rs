@@ -169,7 +169,6 @@ fn others_do_not_mend_a_file_while_the_handle_that_lost_writes_is_open() {
     assert_eq!([(); 2].map(|()| rename(&ws[4], "scene.new", "scene")), [LOST; 2]);
 }
 
-#[larkfs_bugs::open(L2, "another node has renamed it into place")]
 #[test]
 fn nor_does_another_node_rename_such_a_file_into_place() {
     let (world, ws) = cluster(8, 5);
@@ -180,7 +179,71 @@ fn nor_does_another_node_rename_such_a_file_into_place() {
 }
 
 #[test]
-fn a_new_name_or_path_for_such_a_file_is_refused_once() {
+fn nor_straight_after_a_close_that_found_no_room() {
+    let (world, ws) = small_cluster();
+    let [_, ino] = ["scene", "scene.new"].map(|name| ws[1].save(ROOT, name, noise(0, BIG)));
+    let filler = fill(&world, &ws);
+    fail_to_save(&ws[1], ino);
+    assert_eq!([rename(&ws[2], "scene.new", "scene"), rename(&ws[2], "scene.new", "scene")], [LOST; 2]);
+    assert_eq!(ws[2].run(async move |fs| fs.listxattr(ino).await), Ok(Vec::new()));
+    // The handle is still open, so its writes land after all.
+    make_room(&world, &ws, filler);
+    assert_eq!(rename(&ws[2], "scene.new", "scene"), Ok(()));
+}
+
+#[test]
+fn but_a_version_that_another_node_has_made_since_is_not_held_back() {
+    let (world, ws) = cluster(10, 5);
+    let [_, early, late] = ["scene", "early", "late"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let make_anew = |ino| {
+        let handle = ws[1].open(ino, Access::Truncate);
+        ws[1].run(async move |fs| {
+            fs.write(handle, Place::At(0), "new".into()).await.and(fs.fsync(handle).await)
+        })
+    };
+    kill_writer(&world, &ws, &[early, late]);
+    make_anew(early).unwrap();
+    heal(&world);
+    assert_eq!([rename(&ws[1], "early", "scene"), rename(&ws[1], "late", "scene")], [Ok(()), LOST]);
+    make_anew(late).unwrap();
+    assert_eq!(rename(&ws[1], "late", "scene"), Ok(()));
+}
+
+#[larkfs_bugs::open(L2, "another node has renamed it into place")]
+#[test]
+fn nor_is_a_file_renamed_into_place_whose_writer_is_still_away() {
+    let (world, ws) = cluster(8, 5);
+    ws[0].save(ROOT, "scene", "old".into());
+    kill_writer(&world, &ws, &[ws[0].save(ROOT, "scene.new", Bytes::new())]);
+    assert!(rename(&ws[1], "scene.new", "scene").is_err(), "another node has renamed it into place");
+}
+
+#[test]
+fn nothing_lands_of_a_killed_program_that_is_slow_to_end() {
+    const JOB: u32 = 7;
+    let (world, ws) = cluster(11, 5);
+    let inos = ["written", "mapped", "synced", "removed"].map(|name| ws[0].save(ROOT, name, "saved".into()));
+    let [written, mapped, synced, _] =
+        inos.map(|ino| ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap());
+    world.isolate(&ws[4].computer);
+    let fs = ws[4].node.client().by(JOB);
+    let _calls = ws[4].computer.spawn(async move {
+        futures::join!(
+            fs.write(written, Place::At(0), "STALE".into()),
+            fs.write_back(mapped, 0, "STALE".into()),
+            fs.write_and_save(synced, Place::At(0), "STALE".into(), Revocation::Nothing),
+            fs.unlink(ROOT, b"removed"),
+        )
+    });
+    world.run_for(SETTLING_TIME);
+    ws[4].kernel.killed.borrow_mut().insert(JOB);
+    heal(&world);
+    assert_eq!(inos.map(|ino| contents(&ws[1], ino)), ["saved"; 4]);
+    assert_eq!(ws[1].run(async |fs| fs.lookup(ROOT, b"removed").await).unwrap().ino(), Some(inos[3]));
+}
+
+#[test]
+fn a_new_name_for_such_a_file_is_refused_until_an_fsync_has_said_why_and_a_new_path_once() {
     let (world, ws) = cluster(4, 5);
     let [log, linked] = ["log", "linked"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
     let frames = ws[0].mkdir(ws[0].mkdir(ROOT, "shot.new"), "frames");
@@ -190,11 +253,14 @@ fn a_new_name_or_path_for_such_a_file_is_refused_once() {
     heal(&world);
     assert_eq!(rename(&ws[4], "sound.new", "sound"), Ok(()));
     for expected in [LOST, Ok(())] {
-        assert_eq!(rename(&ws[4], "log", "log.1"), expected);
         assert_eq!(rename(&ws[4], "shot.new", "shot"), expected);
-        assert_eq!(ws[4].run(async move |fs| fs.link(linked, ROOT, b"other").await.map(drop)), expected);
     }
-    assert_eq!(fsync_anew(&ws[4], log), LOST);
+    let link = || ws[4].run(async move |fs| fs.link(linked, ROOT, b"other").await.map(drop));
+    for _ in 0..2 {
+        assert_eq!([rename(&ws[4], "log", "log.1"), link()], [LOST; 2]);
+    }
+    assert_eq!([fsync_anew(&ws[4], log), fsync_anew(&ws[4], linked)], [LOST; 2]);
+    assert_eq!([rename(&ws[4], "log", "log.1"), link()], [Ok(()); 2]);
 }
 
 #[test]
