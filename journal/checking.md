@@ -511,6 +511,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - L2: `lab/bugs/scripts/writes/refused_write_lands_later.py` set its punch up with a `write` that had to succeed on a full cluster, which was the bug L2. It now stores the same bytes
   through a mapping. `metadata/later_fsync.py` prints only the end of its program's output, since the runner took that program's `ENOSPC` for a crash of the script. Both judge as before.
+  **Verdict: as strict.** The original `later_fsync.py` gives no verdict only because the runner sees its program's traceback; the condition is the same. The other original stops in its set-up, at a `write` that must now fail.
+  The copy still puts the punch behind bytes that cannot be saved, and has the same condition. `later_fsync.py` now ends at the `write`, so it no longer reaches the record of lost writes; the tests in `lost_writes.rs` do.
 - L4: the simulator's mount makes a write with `O_DSYNC` by `Client::write_and_save`, as the real one now does. The planted bugs `dsync-ignored` and `dirty-pages-dropped` were remade for the new code.
 **Changed with the removal of the kernel's timeouts** ([S2](bugs/S2-kernel-timeouts.md)).
 - `torn.py`: `an_answer_that_changes_the_kernels_copy_has_no_timeout` and `the_kernels_copy_does_not_change_while_a_timeout_is_running` required that there be timeouts.

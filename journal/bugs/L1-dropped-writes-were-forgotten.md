@@ -24,3 +24,9 @@ can then add to it. A loss beyond 262,144 files counts for every file until the 
 **Cost** (reasoned). An `fsync` or unlock may report a loss that was another program's, or that another machine has since made good. No format changes.
 
 **Left.** The record is in one node's memory: see L2.
+
+## Review
+After a lost lock had been reported by the unlock and by `close`, the file's first `fsync` failed 19 s and many good saves later, although its own write was saved. That stays.
+A node cannot know that anybody looked at either result, later writes need not have made the loss good, and `sync FILE` is just such a fresh descriptor. Linux treats an unseen error in the same way.
+
+A write with `O_DSYNC` does not report an earlier loss through another descriptor. It vouches for its own bytes alone.

@@ -11,3 +11,7 @@ The same happened to a thread that was inside `close` when another called `exit`
 
 **Cost** (reasoned). A program with threads now waits in `exit` for a cluster that is out of reach, as one without them always has. Linux drops signals to a process that is exiting, so it cannot be killed there (H12),
 and its output is saved whenever its node returns. No format changes.
+
+## Review
+Both scripts were run again, and pass. A writer that was ended by `SIGABRT` on a paused node was taken for killed, as it should be. A node that is not root, and a core dump that is really written, were only read through:
+where the exit code is hidden and no signal is pending, the node waits, which is the safe side for this bug.

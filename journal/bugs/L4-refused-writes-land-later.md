@@ -17,3 +17,6 @@ And emptying a file dropped its waiting writes before the truncation was known t
 of which `interrupted_changes.py` is new. The planted bug `failed-saves-wait-for-viewers`.
 
 **Cost** (reasoned). A synchronous write no longer shares a segment with the buffered writes before it. If two handles have written to one batch and one is closed on a full cluster, both lose their writes, and both are told. No format changes.
+
+## Review
+`interrupted_changes.py` now also makes a `chmod` and a `copy_file_range` under signals. The first waited, and was done. The second failed, and was not done. Nothing was found.

@@ -19,3 +19,12 @@ attribute, and commits no older write. That is a timer, but a caller's liveness 
 program's loses them too, and gets `EIO`. No format changes.
 
 **Left.** A node that cannot see a caller in `/proc` does not know that it was killed (W11). Nor can any node know of a signal to a program that is already in `exit` ([L3](L3-exit-did-not-wait.md)).
+
+## Review
+**Killed programs that are slow to end still overwrote later saves,** in both runs of `killed_slowly.py`. The node learnt of a kill only from a `close` or an interrupt within the 500 ms. A program that is held up in its exit sends neither.
+One that has mapped a file and closed its descriptor never does: its exit waits for the stores to be saved, and that kept their handle open.
+
+Before anything of an earlier lease is sent, the node now asks the kernel whether its author is dying of a signal (`client/session/kills.rs`). That covers buffered writes, stores, synchronous writes and changes to names and attributes.
+Tests: that script, and `nothing_lands_of_a_killed_program_that_is_slow_to_end`. Cost (reasoned): one read of `/proc` for each open for writing.
+
+**Left** (reasoned). Programs on one machine share a file's pages. So a killed program's stores are kept if a live one there has opened the file for writing too.
