@@ -514,6 +514,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict: as strict.** The original `later_fsync.py` gives no verdict only because the runner sees its program's traceback; the condition is the same. The other original stops in its set-up, at a `write` that must now fail.
   The copy still puts the punch behind bytes that cannot be saved, and has the same condition. `later_fsync.py` now ends at the `write`, so it no longer reaches the record of lost writes; the tests in `lost_writes.rs` do.
 - L4: the simulator's mount makes a write with `O_DSYNC` by `Client::write_and_save`, as the real one now does. The planted bugs `dsync-ignored` and `dirty-pages-dropped` were remade for the new code.
+  **Verdict: as strict.** The simulator makes the call that the real mount makes, and its record is judged as before. Both patches, which were read and not run, plant what they did.
 **Changed with the removal of the kernel's timeouts** ([S2](bugs/S2-kernel-timeouts.md)).
 - `torn.py`: `an_answer_that_changes_the_kernels_copy_has_no_timeout` and `the_kernels_copy_does_not_change_while_a_timeout_is_running` required that there be timeouts.
   `no_name_or_attribute_ever_has_a_timeout` takes their place.
@@ -539,5 +540,9 @@ Each change to a test that existed before, with the verdict of somebody who did 
   the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change. No assertion or limit has changed.
 - L5: `NoErrors` has a new excuse, `reports_killed_writers`. The drill `kill-callers` failed without it, because a node now drops the writes of programs that were killed while it was away, and the
   file's next `fsync` there must fail. It covers only an `fsync`, on a node whose callers were ended within 15 s of an absence, until an `fsync` of that file has succeeded 15 s or more after the absence.
+  **Verdict: needed, but too wide.** The node must drop those writes, and must then not vouch for the file, so that `EIO` is the one for lost data. But the excuse took any unknown error, on any file, any number of times.
+  It now takes only `EIO`, on a file with a write from before the kill that was never saved, and a late `fsync` that has failed ends it too. Its unit test was extended to match. (That narrowing has no verdict yet.)
+- L2: `a_new_name_or_path_for_such_a_file_is_refused_once` required that a second `rename` or `link` succeed. Under a new name, it requires that they fail until an `fsync` has reported the loss.
+  `interrupted_changes.py` makes two more calls.
   the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change, and first gives the root a minute to go back. No assertion or limit has changed.
 - The simulator's fuzzer reads envelopes by a copy of their layout, which now has the sender's life too. Until then it recognised no request, and its check on the number of mangled messages said so. That check is unchanged.

@@ -30,3 +30,5 @@ After a lost lock had been reported by the unlock and by `close`, the file's fir
 A node cannot know that anybody looked at either result, later writes need not have made the loss good, and `sync FILE` is just such a fresh descriptor. Linux treats an unseen error in the same way.
 
 A write with `O_DSYNC` does not report an earlier loss through another descriptor. It vouches for its own bytes alone.
+
+Since a lock that nobody takes now survives a pause, `unheard_loss.py`, `lost_lock_forgotten.py` and `rename_after_dropped_writes.py` lose no write, and so no longer test this fix. `lost_lock_with_rival.py` makes their calls after a real loss.
