@@ -485,7 +485,53 @@ def huge_calls():
         check("D62 the log has no lost lease", "lease" not in (log := (c.home / "0.log").read_text()), log[-300:] * ("lease" in log))
 
 
-for case in sys.argv[1:] or "savers locks security full small lost zones filled_disk hung_disk limits like_a_disk reboots huge_calls".split():
+def council_gone():
+    """Three of the council's disks are gone for good, and an operator accepts that."""
+    with cluster(12, "--capacity", "128MiB", "--lost-after", "20") as c:
+        sums = fill(c.mounts, 4, 1 << 20)
+        assert c.wait(c.is_ok)
+        members = json.loads(run(BIN, "nodes", "--json", c.mounts[0])[1])
+        three = random.sample([int(m["name"][5:]) for m in members if m["id"] in c.status()["council"]], 3)
+        rest = [i for i in range(12) if i not in three]
+        kill(c, *three)
+        check("D64 no council is not ok", c.wait(lambda: c.status(rest[0])["health"] == "isolated", 20), brief(c.status(rest[0])))
+        time.sleep(5)
+        for _ in range(3):
+            status, text = run(BIN, "accept-loss", "--yes", "--gone", ",".join(f"node-{i}" for i in three), c.mounts[rest[0]], limit=120)
+            say("accept-loss", status, text[:600].replace("\n", " | "))
+            if c.wait(lambda: c.status(rest[0])["health"] in ("ok", "settling"), 40):
+                break
+        mounts, named = [c.mounts[i] for i in rest], run(BIN, "fsck", "--json", c.mounts[rest[0]], limit=60)[1]
+        lost = {it["path"][1:] for it in json.loads(named)["findings"] if it["condition"] != "reduced_redundancy"}
+        check("D20 files that fsck does not name are right", set(found := read_back(mounts, {k: v for k, v in sums.items() if k not in lost}, 30)) == {"right"}, found)
+        check("D20 the others give EIO", set(found := read_back(mounts, {k: v for k, v in sums.items() if k in lost}, 30)) <= {"Input/output error"}, found)
+        check("D53 every node can save", all(run("dd", "if=/dev/urandom", f"of={it}/new", "bs=1M", "count=2", "conv=fsync")[0] == 0 for it in mounts), brief(c.status(rest[0])))
+
+
+def races():
+    import ctypes
+    libc = ctypes.CDLL(None, use_errno=True)
+    with cluster(5, "--capacity", "128MiB") as c:
+        (here, there), winners, taken, parents = c.mounts[:2], [], [], []
+        for turn in range(300):
+            for i in range(5):
+                Path(c.mounts[i], f"{turn}.{i}").write_bytes(b"%d" % i)
+            won = common.each(lambda i: libc.renameat2(-100, f"{c.mounts[i]}/{turn}.{i}".encode(), -100, f"{c.mounts[i]}/{turn}".encode(), 1) == 0, range(5))
+            winners += [turn] * (sum(won) != 1 or Path(here, str(turn)).read_bytes() != b"%d" % won.index(True))
+            os.mkdir(f"{here}/d{turn}")
+            both = common.each(lambda it: time.sleep(random.uniform(0, 0.003)) or outcome(*it), [(os.rmdir, f"{here}/d{turn}"), (os.mknod, f"{there}/d{turn}/f")])
+            taken += [both] * (both not in (["ok", "ENOENT"], ["ENOTEMPTY", "ok"]))
+            os.mkdir(f"{here}/moved{turn}"), os.mkdir(f"{here}/parent{turn}")
+            held = os.open(f"{here}/moved{turn}", os.O_RDONLY)
+            os.rename(f"{there}/moved{turn}", f"{there}/parent{turn}/moved")
+            parents += [turn] * (os.stat("..", dir_fd=held).st_ino != os.stat(f"{there}/parent{turn}").st_ino)
+            os.close(held)
+        check("D28 RENAME_NOREPLACE has one winner, 300 times", not winners, winners)
+        check("D36 rmdir takes no file with it, 300 times", not taken, taken[:5])
+        check("D33 .. follows a move, 300 times", not parents, parents)
+
+
+for case in sys.argv[1:] or "savers locks security full small lost zones filled_disk hung_disk limits like_a_disk reboots huge_calls council_gone races".split():
     say("==", case)
     try:
         globals()[case]()

@@ -241,6 +241,7 @@ class Program(Gust):
 
     # A large mapping, with a store to every page, while the next node writes to other bytes of those pages.
     def paint(self, name):
+        LIBC.prctl(1, signal.SIGKILL)  # it ends with its worker, or the next one would paint beside it
         pages = self.call(mmap.mmap, fd := self.open(name, os.O_RDWR), CANVAS * 4096)
         while not self.board.stop[0]:
             mine = self.rng.randbytes(8)
