@@ -32,3 +32,5 @@ A node cannot know that anybody looked at either result, later writes need not h
 A write with `O_DSYNC` does not report an earlier loss through another descriptor. It vouches for its own bytes alone.
 
 Since a lock that nobody takes now survives a pause, `unheard_loss.py`, `lost_lock_forgotten.py` and `rename_after_dropped_writes.py` lose no write, and so no longer test this fix. `lost_lock_with_rival.py` makes their calls after a real loss.
+
+A record of 16,384 files had no test. `with_a_crowded_record_each_write_is_saved_at_once_and_no_loss_is_forgotten` is new, and found nothing.

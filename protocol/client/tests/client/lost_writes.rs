@@ -401,3 +401,33 @@ fn no_change_whose_caller_was_killed_is_made_when_its_node_returns() {
         assert_eq!(ws[1].run(async move |fs| fs.lookup(ROOT, name.as_bytes()).await).unwrap().ino(), None);
     }
 }
+
+#[test]
+fn with_a_crowded_record_each_write_is_saved_at_once_and_no_loss_is_forgotten() {
+    let (world, ws) = cluster(12, 5);
+    ws[0].save(ROOT, "scene", "old".into());
+    let handles = ws[4].run(async |fs| {
+        let create = async |name: String| fs.create(ROOT, name.as_bytes(), new(Kind::File)).await.unwrap().1;
+        let mut handles = Vec::new();
+        for row in 0..128 {
+            handles.extend(futures::future::join_all((0..128).map(|it| create(format!("{row}.{it}")))).await);
+        }
+        handles
+    });
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| {
+        for handle in handles {
+            fs.write(handle, Place::At(0), "STALE".into()).await.unwrap();
+            fs.release(handle);
+        }
+    });
+    world.run_for(LEASE_ENDS);
+    heal(&world);
+    let ino = ws[4].save(ROOT, "fresh", Bytes::new());
+    let handle = ws[4].open(ino, Access::Write);
+    ws[4].run(async move |fs| fs.write(handle, Place::At(0), "new".into()).await).unwrap();
+    assert_eq!(contents(&ws[1], ino), "new");
+    for name in ["0.0", "127.127"] {
+        assert_eq!([rename(&ws[4], name, "scene"), rename(&ws[1], name, "scene")], [LOST; 2]);
+    }
+}
