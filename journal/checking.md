@@ -490,6 +490,16 @@ Each change to a test that existed before, with the verdict of somebody who did 
   The planted bugs `dirty-pages-dropped` and `stop-saves-nothing` were remade for the new code.
 
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
+  **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.
+- H6: `a_backup_that_was_read_while_its_node_ran_catches_up` took any panic in ten seconds of the restart for its open bug.
+  **Verdict:** weaker, since that hid the simulator's own checks too. Repaired: only a panic of the database or the replicas' storage counts.
+- `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.
+  **Verdict:** too weak, since many scripts say that of any exception, so a call that failed now and then was tried until it passed. Repaired: a failed system call gets no second try.
+  A cluster that does not start, and a race that a script fails to arrange, still get three.
+- S1: the planted bugs `change-before-writes` and `small-files-not-emptied` were remade to apply.
+  **Verdict:** by reading, each plants the same bug as before.
+- With the review of S5 and H9: the test of lock waiters in `greed.rs` has more assertions and a longer name. The unit test of `Allowance` no longer lets one handle exceed the whole bound.
+  `busy_files.rs` shares its writers between two tests, and `kernel/uring_rename.py` its ring with another script.
 
 **Removed with `--cached-reads`** ([W1](bugs/W1-cached-reads.md)). Each ran only with that option, or called code that only it used.
 - `lab/posix/tests/scenarios.rs`: `cached_reads_are_never_stale_or_torn` and `cached_reads_harm_nothing_else`. The second repeated other scenario files, which still run without the option.
@@ -508,6 +518,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - S3: `a_disk_of_another_cluster_is_refused_and_still_good_in_its_own` required the bug, that a member exits when its seed is of another cluster. It is now
   `a_member_that_is_told_to_join_another_cluster_goes_back_to_its_own`. That still requires the same identity and no erased disk, and the refusal of a founder that has no peers.
+  **Verdict:** as strict. The old refusal was the bug. The new test also requires that the other cluster gains no member, and still covers the refusal.
 
 - L2: `lab/bugs/scripts/writes/refused_write_lands_later.py` set its punch up with a `write` that had to succeed on a full cluster, which was the bug L2. It now stores the same bytes
   through a mapping. `metadata/later_fsync.py` prints only the end of its program's output, since the runner took that program's `ENOSPC` for a crash of the script. Both judge as before.
@@ -536,8 +547,10 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.
 - `read_while` in the client's `busy_files.rs` always read on the last node, and required that its reads had needed a scan. A change of the simulated history made that node the file's manager, whose reads
   need none. It now reads on the last node that is not the manager, as its comment always said. No assertion or limit has changed.
+  **Verdict:** as strict. The reader must still have scanned, so a wrong choice of node fails the test and cannot empty it.
 - `a_file_made_in_a_huge_directory_is_kept_for_a_creator_that_is_paused` needs a creator that does not manage the root, and went by the map's first choice. In the present history the root is handed over during
   the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change. No assertion or limit has changed.
+  **Verdict:** as strict. Only the choice of the creator has changed, and it now meets the condition that the test always meant.
 - L5: `NoErrors` has a new excuse, `reports_killed_writers`. The drill `kill-callers` failed without it, because a node now drops the writes of programs that were killed while it was away, and the
   file's next `fsync` there must fail. It covers only an `fsync`, on a node whose callers were ended within 15 s of an absence, until an `fsync` of that file has succeeded 15 s or more after the absence.
   **Verdict: needed, but too wide.** The node must drop those writes, and must then not vouch for the file, so that `EIO` is the one for lost data. But the excuse took any unknown error, on any file, any number of times.

@@ -11,7 +11,7 @@ They had to join `make test` without failing it, without hiding other failures, 
   It does so when the runner dies too, since it watches a pipe. A new namespace copies every mount of the host, and would keep another suite's disk mounted through its power cut, so the runner first lets go of those.
 - **Trying again is one-sided.** One sight of a bug proves that it exists, so an `open` case may have three tries to show it. A `fixed` case that shows its bug has no second try.
 - **"Could not set the case up" is no verdict.** For an open bug it is listed and fails nothing. For a fixed one it is tried again, and fails the third time, or else a test could pass for ever without judging.
-  Some scripts give that status for any unexpected error, so a pass after such a try is listed too.
+  Some scripts give that status for any unexpected error, so a pass after such a try is listed too, and a failed system call counts as an exception.
 - **A Rust test names words of its panic.** `should_panic` would do that, but can neither let a race pass nor say which bug is open. Seeds are marked as races, since any change gives them another history: one of them stopped showing its bug within an hour.
 
 ## Figures

@@ -13,3 +13,6 @@ The fill's loop has been given no limit. Its only way out would be to fail the f
 **Tests.** `record/append_hangs.py` in `lab/bugs`. It used to hang within a second, and now makes about 12,000 appends in 100 s. The bound on threads has no test of its own.
 
 **Cost** (reasoned). In this race the fill and the append wait 200 ms, which is how long a blocked thread takes to count as having moved on. No format changes.
+
+## Review
+The script was run for 50 s on eight files, with appends of up to 300 KB, writes at scattered offsets, and up to four senders whose fills were at four places. Some 5,000 writes all ended, and none failed.

@@ -23,3 +23,6 @@ Each fails without the fix.
 
 ## The cost
 A greeting has one more field on the wire. A node has one more thread while it starts, and keeps one address for each member that has greeted it.
+
+## Review
+`a_cluster_starts_when_only_two_seeds_without_seats_have_kept_their_addresses` splits ten renumbered machines between two seeds that hold no seat. It found nothing.

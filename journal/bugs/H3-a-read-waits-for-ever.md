@@ -17,3 +17,6 @@ Skipping finished flights at that one spot would have cured only this path. The 
 
 ## The cost
 Eight bytes for each waiting flight.
+
+## Review
+The change was read, and no further case was run. Both uses of a place in the line name the serial.

@@ -15,7 +15,7 @@ Two that needed each other's intents both gave up after 50 ms, and met again. Ea
   Then it aborts its intents, waits for the step with nothing held, and starts again with twice the patience.
 - Of two that meet, the younger starts again after 50 ms, and the older waits. A change keeps its age through its attempts.
 - Copies of one request take turns at the manager.
-- A decision that has been proposed cannot be taken back. So before a `rename` between directories, a manager that has committed nothing for 50 ms first proves that it still has a majority.
+- A decision that has been proposed cannot be taken back. So before a transaction's first intent on anything that has a name, a manager that has committed nothing for 50 ms first proves that it still has a majority.
 
 If the coordinator's shard loses its majority within those milliseconds, the intents stand until it has one again. No other shard can know whether the decision was committed, so they must wait, as the files of that shard do.
 
@@ -24,4 +24,9 @@ Each fails without the fix. In the client's tests: `moving_a_directory_whose_sha
 `two_opposite_renames_end_on_slow_disks` and `writers_that_rename_over_one_name_all_get_their_turn_on_slow_disks`. `metadata/stuck_rename.py` is the case that first showed it.
 
 ## The cost
-By reasoning: a lone `rename` between directories takes one more commit, and one that meets a fault prepares twice.
+By reasoning: a lone `rename`, `link`, `unlink` or `rmdir` that spans shards takes one more commit, and one that meets a fault prepares twice.
+
+## Review
+- `renames_that_let_go_amid_stalls_are_made_wholly_and_once` moves files and directories among each other while nodes stall. Transactions let go over fifty times, and no name was lost, doubled or put in a loop.
+- **Found:** only a `rename` between directories proved its majority. A `link` into a shard that had just lost its own froze every look at the file, in a healthy shard, until the other came back.
+  The proof is now part of `Transaction::prepare`, so it covers every change. `a_link_into_a_shard_that_is_down_holds_up_no_look_at_its_file` fails without that.

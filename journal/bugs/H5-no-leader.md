@@ -24,3 +24,6 @@ Each fails without its fix.
 
 ## The cost
 The reply to `Sound` has a new form on the wire. By the limits above, a start with such a disk takes ten seconds longer than one with that machine off.
+
+## Review
+The change was read, and no further case was run. A late hello from a node that has since become the leader can only cause a needless doubt.

@@ -21,3 +21,8 @@ Serving the scan from a picture of the shard would hold up nobody. But its exten
 
 ## The cost
 Saves to such a file wait for the scan. That is 1.1 to 1.7 s in that case on a quiet host, and was up to 4 s at a time in a development build on an overloaded one. Behind a very slow reader they can wait up to a minute. Other files are not affected.
+
+## Review
+**Found:** the manager took a user's killed reads for one slow reader, and doubled its turn each time. With a read killed every third of a second, saves on another machine waited 4 s within the first 16,
+and by the rule above that goes on to a minute. A scan now runs to its end whatever becomes of its caller, and a node has at most 256 (`client/src/reader.rs`).
+`reads_that_are_given_up_hold_saves_back_no_longer_than_others_do` fails without that.

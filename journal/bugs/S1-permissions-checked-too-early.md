@@ -29,3 +29,10 @@ A hidden caller that relies on a supplementary group makes one more attempt afte
 A hidden caller other than root can no longer use `CAP_DAC_OVERRIDE` or `CAP_SETFCAP` to change the files of others.
 
 **Formats.** Wire: `Submit::caller`, `SetAttr::is_touch`, `Prepare::caller` and `rights`, `Peeked::dir`. Wire and disk: `Refusal::Denied`, `Attr::rights_version`.
+
+## Review
+- `security/unusual_callers.py` compares the mount with a tmpfs, for random owners, modes, ACLs, groups, capabilities, `setfsuid` and user namespaces, and twenty calls. In over 400 cases the manager refused
+  nothing that Linux allows. The only difference was the setgid bit that docs/semantics.md names, which the script now avoids.
+- **Found:** a call through io_uring was judged by the groups that its worker thread was made with. A server that changed its groups got `EACCES`. Such a thread now counts as hidden, and keeps
+  what it shows (`fuse/credentials.rs`). `security/ring_worker.py` fails without that. A capability that the submitter has raised since the worker was made is still not seen.
+- Read, and not run: a directory's double would let a hidden caller's parked `rename` be judged by later rights. But a node that is root gives no double to a thread that is walking a path, so no way to one was found.

@@ -20,3 +20,7 @@ Each fails without the fix.
 
 ## The cost
 A member that really has a wrong key or version now waits, where it used to exit. Its log gives the reason first.
+
+## Review
+**Found** by reading: the second that a seed has to answer was counted for each byte, so a stranger could delay a start by about a minute. It now covers the whole answer (`net/src/handshake.rs`).
+The test is `a_stranger_that_answers_byte_by_byte_is_not_waited_for`.

@@ -6,11 +6,19 @@ Also, 16,384 waiters for locks kept every other question from their manager's no
 **Cause.** Each handle kept a whole page of names, and all of them again in its trail of offsets, under a limit that was for each handle.
 A wait for a lock was an ordinary `Ask`, and held one of that method's places for seconds at a time.
 
-**Fix.** A name enters the trail only when it is given out. All handles share 16 MiB for pages and 96 MiB for trails, and those that have been idle longest give way (`client/readdir/allowance.rs`).
+**Fix.** A name enters the trail only when it is given out. All handles share 16 MiB for pages and 96 MiB for trails, and the idlest of the user who has most give way (`client/readdir/allowance.rs`).
 Waits for locks have a method of their own, `AskAndWait`, and so places of their own.
 
 **Tests.** The two cases of S5 in `lab/bugs/cases`, in which the node now grows by about 40 MiB. `protocol/client/tests/client/greed.rs` continues a listing that keeps losing its page,
 and times lookups beside 18,000 waiters; the second fails without the new method.
 
-**Cost** (reasoned). A handle that has lost its page asks again. One that has lost its trail gives `EINVAL` until it is rewound, and a user can bring that about for the idle listings of others on his machine.
+**Cost** (reasoned). A handle that has lost its page asks again. One that has lost its trail gives `EINVAL` until it is rewound.
 Each handle still costs a few hundred bytes, as in the kernel. Each unlock still wakes all the waiters of its shard. Wire format: the new method.
+
+## Review
+Both halves let others notice one user's greed.
+- **Found:** his listings gave `EINVAL` to other users. Memory is now taken from the user who has most. Users are told apart by uid, so one who has thousands of subordinate uids can still spread his listings thin.
+- **Found:** with 18,000 waiters on one machine, another machine's wait for another lock never got a place at the manager. That lock had been free for ten seconds when the test gave up.
+  A node now has at most 1,024 waits at managers. A waiter that has had no answer for three seconds also tests its lock, so its wait ends however many nodes are greedy (`client/src/locks.rs`).
+
+Both tests are in `greed.rs`, and fail without their fixes. The cost: beyond 1,024 waiters on a machine, a free lock may take three seconds to reach one of them, and a deadlock among them may go unreported.

@@ -12,3 +12,7 @@
 
 **Left open.** A user can take port 7400 while the node restarts, and so keep it down. `security/port_taken.py` shows that. No cure has been tried.
 Listening on a port below 1024 avoids it. The cure is to make such a port the default, or to have systemd hold the socket.
+
+## Review
+**Found:** a data directory of root's that an ACL opened to a user was accepted, since its mode only showed a group that may write. It is now refused, and `security/data_owner.py` fails without that.
+The directories above it are not checked.

@@ -20,3 +20,6 @@ The only cure would be to ask another machine before every answer, which is to h
 
 ## The cost
 None: with a sound clock the lease has always run out before the council ends it.
+
+## Review
+The change was read, and no further case was run. It can only withdraw a lease sooner than before.

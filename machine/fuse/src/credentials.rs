@@ -22,17 +22,20 @@ struct Credentials {
     capabilities: CapabilitySet,
     /// `None` if the caller is in the node's own user namespace, where every id has a meaning.
     namespace: Option<MappedIds>,
+    /// A thread of io_uring shows the groups that it was made with, and acts with those of each call's submitter.
+    is_ring_worker: bool,
 }
 
 /// Whom a manager is to judge the request's change by. Of the callers that the node cannot see, only root has
 /// capabilities.
 pub(crate) fn caller_of(request: InHeader) -> Caller {
     let seen = Credentials::of(request);
-    let is_hidden = seen.is_none() && request.uid != 0;
-    let Credentials { mut groups, capabilities, namespace } = seen.unwrap_or(Credentials {
+    let is_hidden = seen.as_ref().map_or(request.uid != 0, |seen| seen.is_ring_worker);
+    let Credentials { mut groups, capabilities, namespace, .. } = seen.unwrap_or(Credentials {
         groups: Vec::new(),
         capabilities: if request.uid == 0 { CapabilitySet::all() } else { CapabilitySet::empty() },
         namespace: None,
+        is_ring_worker: false,
     });
     groups.push(request.gid);
     groups.sort_unstable();
@@ -83,6 +86,7 @@ impl Credentials {
             groups: numbers(field("Groups:")?).collect(),
             capabilities: CapabilitySet::from_bits_retain(capabilities),
             namespace,
+            is_ring_worker: field("Name:")?.trim_start().starts_with("iou-"),
         })
     }
 }

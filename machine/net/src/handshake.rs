@@ -10,7 +10,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use snow::{Builder, HandshakeState};
 
@@ -112,17 +112,38 @@ pub(crate) fn answer(
 /// Finds out, blocking, whether `peer` is a node that would talk to us.
 pub fn greet(peer: SocketAddr, keys: &Keys, limit: Duration) -> Result<(), HandshakeError> {
     let mut stream = TcpStream::connect_timeout(&peer, limit)?;
-    stream.set_read_timeout(Some(limit))?;
+    let deadline = Instant::now() + limit;
     let (mut opened, opening) = Opened::new(keys.spoken());
     stream.write_all(&opening)?;
     let mut answer = [0; ANSWER_BYTES];
-    stream.read_exact(&mut answer)?;
+    // The limit is for the whole answer, or a stranger could hold the caller by sending it byte by byte.
+    for byte in &mut answer {
+        let left = deadline.saturating_duration_since(Instant::now());
+        stream.set_read_timeout(Some(left.max(Duration::from_micros(1))))?;
+        stream.read_exact(std::slice::from_mut(byte))?;
+    }
     opened.finish(&answer).map(drop)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stranger_that_answers_byte_by_byte_is_not_waited_for() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let stranger = std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            let mut send = || {
+                std::thread::sleep(Duration::from_millis(500));
+                stream.write_all(b"l").is_ok()
+            };
+            (0..ANSWER_BYTES).take_while(|_| send()).count()
+        });
+        assert!(greet(address, &Keys::generate().parse().unwrap(), Duration::from_secs(1)).is_err());
+        assert!(stranger.join().unwrap() < ANSWER_BYTES);
+    }
 
     #[test]
     fn the_key_exchange_agrees_with_the_noise_librarys_own() {

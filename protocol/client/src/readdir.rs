@@ -4,7 +4,7 @@
 //! changes. Each open directory keeps the names that it has given out end to end, and an offset is
 //! where one of them starts: a million entries cost about 20 MB.
 //!
-//! Any user can open any number of directories, so all handles share two budgets. Those that have been idle longest
+//! Any user can open any number of directories, so all handles share two budgets. The idle handles of whoever has most
 //! lose their page, which can be fetched again, and at last their names, after which they can only be rewound.
 
 mod allowance;
@@ -31,6 +31,7 @@ const AFTER_DOTS: u64 = 2;
 /// One handle on a directory.
 struct OpenDir {
     dir: Open,
+    user: u32,
     /// Each name behind a byte that gives its length.
     trail: Vec<u8>,
     /// The offset of the first name in `trail`.
@@ -118,10 +119,11 @@ impl Listings {
         }
     }
 
-    pub async fn opendir(&self, dir: Ino) -> Result<Handle> {
+    pub async fn opendir(&self, dir: Ino, user: u32) -> Result<Handle> {
         let handle = self.files.new_handle();
         let open = OpenDir {
             dir: self.files.count_open(dir),
+            user,
             trail: Vec::new(),
             trail_start: AFTER_DOTS + 1,
             page: None,
@@ -176,10 +178,13 @@ impl Listings {
     fn make_room_for(&self, handle: Handle) {
         let dirs = self.dirs.borrow();
         let Some(open) = dirs.get(&handle).map(|open| open.borrow()) else { return };
-        for idle in self.pages.borrow_mut().set(handle, open.page.as_ref().map_or(0, Page::bytes)) {
+        let (user, page_bytes, trail_bytes) =
+            (open.user, open.page.as_ref().map_or(0, Page::bytes), open.trail.len());
+        drop(open);
+        for idle in self.pages.borrow_mut().set(handle, user, page_bytes) {
             dirs[&idle].borrow_mut().page = None;
         }
-        for idle in self.trails.borrow_mut().set(handle, open.trail.len()) {
+        for idle in self.trails.borrow_mut().set(handle, user, trail_bytes) {
             dirs[&idle].borrow_mut().forget_trail();
         }
     }

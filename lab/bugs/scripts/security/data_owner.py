@@ -1,12 +1,14 @@
 """A node must not keep its data where an ordinary user can read or replace it.
 
-The user owns the data directory; or it is sticky, and he owns the files in it. Needs root.
+The user owns the data directory; or it is sticky, and he owns the files in it; or an ACL lets him write it. Needs root.
 Exits 1 if root's node serves from it.
 """
-import os, shutil, sys, tempfile
+import os, shutil, struct, sys, tempfile
 from common import Cluster, say
 
 USER = 60002
+# What `setfacl -m u:60002:rwx` makes of mode 700.
+ACL = struct.pack("<I" + "HHI" * 5, 2, 1, 7, 0, 2, 7, USER, 4, 0, 0, 16, 7, 0, 32, 0, 0)
 
 
 def serves(cluster):
@@ -30,6 +32,9 @@ try:
         served += ["his files"] * serves(cluster)
         for file in files:
             os.chown(file, 0, 0)
+        os.chmod(data, 0o700), os.setxattr(data, "system.posix_acl_access", ACL)
+        served += ["a directory that an ACL opens to him"] * serves(cluster)
+        os.removexattr(data, "system.posix_acl_access")
         if not serves(cluster) and not served:
             sys.exit(2)
 finally:

@@ -1,6 +1,6 @@
 //! Requests that read a directory. The kernel keeps no listing.
 
-use larkfs_client::Handle;
+use larkfs_client::{Caller, Handle};
 
 use super::Server;
 use super::records::kind_bits;
@@ -14,7 +14,8 @@ const ENTRIES_PER_REPLY_MAX: usize = 1024;
 
 impl Server {
     pub(super) async fn opendir(&self, request: Request) -> Result<Reply> {
-        let Handle(fh) = self.client.opendir(request.ino()).await?;
+        let user = Caller { uid: request.header.uid, ..Caller::default() };
+        let Handle(fh) = self.client.on_behalf_of(user).opendir(request.ino()).await?;
         Ok(Reply::of(&OpenOut { fh, ..OpenOut::default() }))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Access, Allocate, Client, Handle, Place, SetAttr};
 
-use crate::cluster::{cluster, noise};
+use crate::cluster::{Workstation, cluster, noise};
 
 const PIECE_BYTES: usize = 60;
 const PIECES: usize = 12_000;
@@ -110,17 +110,13 @@ fn a_read_sees_one_version_while_its_range_is_overwritten_punched_and_resized() 
     }
 }
 
-/// Each save brings more corrections than fit in an answer. Neither the readers nor the writers may starve.
-#[test]
-fn reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places() {
-    let (world, ws) = cluster(6, 7);
-    let ino = ws[0].save(Ino::ROOT, "table", vec![0; FILE_BYTES].into());
+/// Each workstation updates records of the table, and saves after every 2,000. Returns the longest that a save has taken.
+fn keep_rewriting(writers: &[Workstation], ino: Ino) -> Rc<RefCell<Duration>> {
     let longest_save = Rc::new(RefCell::new(Duration::ZERO));
-    let _writers = Vec::from_iter((1..4).map(|node| {
-        let (writing, fs, host) =
-            (ws[node].open(ino, Access::Write), ws[node].node.client(), ws[node].computer.host());
-        let (mut random, longest_save) = (fastrand::Rng::with_seed(node as u64), longest_save.clone());
-        ws[node].computer.spawn(async move {
+    for (node, ws) in (1..).zip(writers) {
+        let (writing, fs, host) = (ws.open(ino, Access::Write), ws.node.client(), ws.computer.host());
+        let (mut random, longest_save) = (fastrand::Rng::with_seed(node), longest_save.clone());
+        ws.computer.host().spawn(async move {
             loop {
                 for _ in 0..2000 {
                     let at = Place::At(random.u64(..FILE_BYTES as u64 / 8) * 8);
@@ -130,8 +126,17 @@ fn reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places() 
                 fs.fsync(writing).await.unwrap();
                 longest_save.replace_with(|longest| (*longest).max(host.now() - began));
             }
-        })
-    }));
+        });
+    }
+    longest_save
+}
+
+/// Each save brings more corrections than fit in an answer. Neither the readers nor the writers may starve.
+#[test]
+fn reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places() {
+    let (world, ws) = cluster(6, 7);
+    let ino = ws[0].save(Ino::ROOT, "table", vec![0; FILE_BYTES].into());
+    let longest_save = keep_rewriting(&ws[1..4], ino);
     world.run_for(Duration::from_millis(500));
     let read = |node: usize| {
         let (reading, fs) = (ws[node].open(ino, Access::Read), ws[node].node.client());
@@ -148,5 +153,24 @@ fn reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places() 
     world.run_for(Duration::from_millis(1200));
     ws[6].computer.kill();
     world.run_for(Duration::from_secs(4));
+    assert!(*longest_save.borrow() < Duration::from_secs(3), "a save took {longest_save:?}");
+}
+
+/// A user kills each of his reads soon after it has begun. They must not pass for one slow reader, whose turns grow.
+#[test]
+fn reads_that_are_given_up_hold_saves_back_no_longer_than_others_do() {
+    let (world, ws) = cluster(6, 7);
+    let ino = ws[0].save(Ino::ROOT, "table", vec![0; FILE_BYTES].into());
+    let longest_save = keep_rewriting(&ws[1..2], ino);
+    let (reading, fs, host) = (ws[4].open(ino, Access::Read), ws[4].node.client(), ws[4].computer.host());
+    ws[4].computer.set_link_delay(Duration::from_millis(3));
+    let _reader = ws[4].computer.spawn(async move {
+        loop {
+            let _killed = host.timeout(Duration::from_millis(60), fs.read(reading, 0, 1 << 20)).await;
+            host.sleep(Duration::from_millis(300)).await;
+        }
+    });
+    world.run_for(Duration::from_secs(16));
+    assert!(ws[4].count("client_scans") > 0);
     assert!(*longest_save.borrow() < Duration::from_secs(3), "a save took {longest_save:?}");
 }

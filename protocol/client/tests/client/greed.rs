@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Access, Kind, Lock, LockFamily, LockOwner};
+use larkfs_client::{Access, Caller, Kind, Lock, LockFamily, LockOwner, Refusal};
 
 use crate::cluster::{cluster, new};
 
@@ -29,7 +29,7 @@ fn a_listing_goes_on_after_other_handles_have_taken_its_memory() {
 }
 
 #[test]
-fn waiters_for_a_lock_keep_nobody_from_a_lookup() {
+fn waiters_for_a_lock_keep_nobody_from_a_lookup_or_another_lock() {
     const FILES: u64 = 200;
     const WAITERS_PER_FILE: u64 = 90;
     let (world, ws) = cluster(92, 5);
@@ -56,4 +56,36 @@ fn waiters_for_a_lock_keep_nobody_from_a_lookup() {
         ws[2].run(async move |fs| fs.lookup(Ino::ROOT, format!("absent {number}").as_bytes()).await).unwrap();
         assert!(world.now() - began < Duration::from_millis(50), "{:?}", world.now() - began);
     }
+    // Another machine's wait for another lock is as quick as ever. One on the same machine at least ends.
+    for (node, limit) in [(2, Duration::from_millis(100)), (1, Duration::from_secs(4))] {
+        let file = ws[0].save(Ino::ROOT, &format!("other {node}"), Bytes::new());
+        let (holder, waiter) = (ws[3].open(file, Access::Write), ws[node].open(file, Access::Write));
+        ws[3].run(async move |fs| fs.lock(holder, lock(0), false).await).unwrap();
+        let fs = ws[node].node.client();
+        let wait = ws[node].computer.spawn(async move { fs.lock(waiter, lock(1), true).await.unwrap() });
+        world.run_for(Duration::from_millis(300));
+        ws[3].run(async move |fs| fs.unlock(holder, lock(0).owner, 0..u64::MAX).await).unwrap();
+        assert!(world.run_until(limit, || wait.is_ready()), "a free lock has not reached node {node}");
+    }
+}
+
+#[test]
+fn the_user_whose_listings_take_the_memory_is_the_one_who_gets_the_error() {
+    let (_world, ws) = cluster(93, 3);
+    let dir = ws[0].mkdir(Ino::ROOT, "d");
+    ws[0].run(async move |fs| {
+        for number in 0..200 {
+            fs.make(dir, format!("{number:0>250}").as_bytes(), new(Kind::Fifo)).await.unwrap();
+        }
+        let begin = async |uid, limit| {
+            let handle = fs.on_behalf_of(Caller { uid, ..Caller::default() }).opendir(dir).await.unwrap();
+            (handle, fs.readdir(handle, 2, limit).await.unwrap().last().unwrap().next)
+        };
+        let (modest, greedy) = (begin(1, 100).await, begin(2, 100).await);
+        for _ in 0..2500 {
+            begin(2, 200).await;
+        }
+        assert_eq!(fs.readdir(greedy.0, greedy.1, 1).await.err(), Some(Refusal::Invalid.into()));
+        assert_eq!(fs.readdir(modest.0, modest.1, 200).await.map(|entries| entries.len()), Ok(100));
+    });
 }
