@@ -1,3 +1,174 @@
 # Checks of the promises from outside
 
-[lab/outside](../lab/outside/README.md) records calls on real nodes under faults, and judges them against [a fixed list of promises](../docs/promise-list.md). It has found L22, H14, W13 and W14.
+[lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
+It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
+
+## The second check: e7668a5 to 07a779d
+It ran while the fixes for lost data were being made, so each run names its commit, and no commit had every run. The program was the debug build, on Linux 7.3.
+55 runs on 5 to 18 nodes made 4.9 million calls under 317 faults. Two more were void. The host had 32 cores and a load of 35 to 440.
+
+**Without a shared mapping, no `read` gave a wrong byte and no saved data was lost.** With one, two new bugs lost data.
+
+| New bug | What the record showed | Kind | At 07a779d |
+|---|---|---|---|
+| [L22](bugs/L22-a-store-under-a-lost-lock.md) | A store under a lost lock was dropped, and the unlock succeeded. | Lost data | Fixed |
+| L23 | A killed job's stores landed on a later save when its paused node returned. Its script harmed 12 of 90 files at 82be488, and 1 of 60 at 07a779d. | Lost data | Open |
+| H14 | After a restart under a lock, that machine's programs waited for the lock until the run ended, 134 s later. An unrelated process had a file of the same inode number open. | A hang | That form is fixed. One with the same file is open |
+| W13 | `getcwd` gave an old path on a healthy node, with no fault. | Wrong answer | Open |
+| W14 | `lseek(SEEK_END)` gave 9222838000621191168 amid short pauses. | Wrong answer | Open |
+
+Each has a script in `lab/bugs/scripts/outside`. [The README](../README.md#known-issues) says which are open now.
+
+**Missed time limits,** as against wrong answers. Of 200 single faults, four made a call on another node wait over 5 s. Three were pauses of a guard (H11), and lasted as long as the pause, 7 s.
+The fourth was a wait of 12.3 s at a load of 380, which began 5 s before the fault, as did waits of 4 to 8 s on every node. That is put down to the host. The longest of the rest was 4.1 s.
+
+**Late reports.** After a node has dropped writes, of a killed program or under a lost lock, the next `fsync` of that file there gives `EIO`, even for another program and 19 s later.
+That is [by design](bugs/L1-dropped-writes-were-forgotten.md), and D45 allows `EIO` for lost data, so it is not counted as broken. It did not happen at d214d2e.
+
+**The check can fail.** `storm rollback` (seed 27020) gave 1,062 violations. With the program of d214d2e, `squall` (seeds 27102, 27119 and 27127) found lost counts, damaged logs, killed jobs' calls and refused calls that landed later,
+frames and scenes that were not whole on a full cluster, files replaced in a sticky directory, and stores that undid writes. Three rules did not fire even there, so their silence means less: an exit with threads, a former owner's `chmod`, and SQLite.
+
+### Verdicts
+"Held" means that no answer in these runs broke the promise. It is no proof, and an open bug that these runs did not provoke is named beside it. Counts are of answers that were judged.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1 | **Broken: L23** | Otherwise held: 398,700 reads, a last read of everything after each run, and 30 ways to save with the node killed as the call returned |
+| U2 | **Broken: W4** | Mappings and `sendfile`, with node and guard both paused or killed. It held for `read`. L14, W2, W3 and W5 were not provoked |
+| U3, U4, D9, D11, D13, D26 | Held | The same reads. The writers truncate, punch and save over |
+| U5, D16 | Held | Every last read with two down; three down; 18 kinds of damage |
+| U6 | Not checked | The host was too busy to compare throughput. B6 is open |
+| U7, D46 | **Broken: H11** | See the missed time limits above |
+| U8 | **Broken: W4, W14, L22, L23** | |
+| U9 | Held | Empty disks, and 32 faults with old or restored disks, whole or in part |
+| U10 | **Broken: L22, L23** | Nothing was lost without a shared mapping. 5,700 files were saved after a killed job, 1,400 of them with its node away. L2, L8, L13, L18 and L21 were not provoked |
+| U11 | Not checked | As U6 |
+| U12 | Held, in part | Kills in mid-save; one hot block on 10 nodes; readers that lagged for minutes, on disks 75% full; four faults on disks 84 to 88% full |
+| D1, D2 | Held | As U1; 16,300 frames of jobs that exited without `close` |
+| D3 | Held | 15 streams had unsaved writes at a clean stop |
+| D4 | Held | Crashes of all nodes, and 10 power cuts on loop devices, 6 of them of all nodes |
+| D5 | **Broken: W14** | Once in 54,400 sizes |
+| D6 | Held | 85,800 looks through mappings. W3 was not provoked |
+| D7 | **Broken: W10** | Twice a `sendfile` stopped after one page, as appends raced with a truncation. Otherwise 83,300 copies were right, but for W4 |
+| D8 | **Broken: W10** | Once in the record, and in 7 of 84 sets of `tangle` (b4a0348, seed 27200, 82,480 calls) |
+| D10 | Held | 3,700 `SEEK_HOLE`, on files with no holes |
+| D12, D15, D25 | Held, but for L23 | 80,700 looks at stores and writes that share a page |
+| D14 | Held, but for W14 | 51,600 looks at streams |
+| D17 | Held | 50,300 appends, by AIO and `RWF_APPEND` too. L8 was not provoked |
+| D18 | Held | As U5; 9 faults on 3, 4 and 5 nodes |
+| D19 | Held | 3 losses of a zone |
+| D20, D21 | Held, once each | Three disks empty and then back; three seats without their disks, under load; three seats gone for good and `accept-loss`, after which 24 files were right and the 24 that `fsck` named gave `EIO` |
+| D22 | Held | A last read with two down, after damage and two scrubs |
+| D23 | Held | Once, after 1.0 s |
+| D24 | Not checked | `--cached-reads` has been removed (W1) |
+| D27, D28, D34, D36 | Held | 13,200 changes, 12,800 listings, 300 races each of `RENAME_NOREPLACE` and `rmdir` |
+| D29, D30 | Held | 6,000 `readlink`, 12,300 looks at times and attributes. Following a link was not checked |
+| D31 | **Broken: W4** | A new owner's `fchmod` is refused on a node that is away. No right outlasted its removal |
+| D32 | Held | 10,000 `fchmod` by a former owner; 17,500 races with `chmod` |
+| D33 | **Broken: W4, W13** | For `getcwd`. `..` held, 300 times with no fault |
+| D35 | Held | 25,000 loads, of scenes from mappings and from jobs that did not close too, and on a full cluster |
+| D37 | Held | Five loads of over 100 s. Ten minutes were not checked |
+| D38, D39 | **Broken: L22**, until 8ae5838 | Otherwise held: 71,300 increments, most under a lock on another file, 2,700 in SQLite |
+| D40 | Held | 9,000 locks on ranges. Locks on directories (W12) were not checked |
+| D41 | **Broken: H14** | On other machines a dead holder's lock was free after 2.0 s |
+| D42 | Held | Every read ended |
+| D43 | Held, lightly | 15,960 random calls by three users on three mounts, beside a local directory (825ca14, seed 1799140480). The limits of names, locks and attributes are as stated. That of links was not checked |
+| D44 | Held | Once. `security.capability` was not checked |
+| D45 | **Broken: W10** | See the late reports too |
+| D47 | Held, once | Four faults on disks 84 to 88% full; the longest wait was 2.5 s. B3 and B5 were not provoked |
+| D48, D49 | Held | 20 faults of a link; two hung disks, with 347 saves, the slowest 0.1 s. H7 was not provoked |
+| D50 | Held | Twice. L21 was not provoked |
+| D51 | Held for stops | The slowest save during three clean stops took 0.08 s, and 0.06 s without one. The 500 ms beside a dead node were not checked (B7) |
+| D52 | Held | Repair restored no byte after a stop and a kill of 20 s each, and 19 MB after an empty disk |
+| D53 | **Broken: H14** | The cluster itself healed after every fault |
+| D54 | **Broken: H6** | A node whose identity was truncated needed an operator. Nothing was lost |
+| D55 | **Broken: L23** | All 104 programs that `callers` killed ended, half of its rounds on a cut-off node. H12 was not provoked, and handled signals were not checked |
+| D56, D57 | Held | Three drains and six `forget` amid other faults, two nodes written off while they ran, one change of key |
+| D58 | Held | 9,100 `ENOSPC`. None of 2,000 refused appends landed, and 2,700 looks found no refused write or punch. B2 and B3 were not provoked |
+| D59 | Held | 57 of 64 MiB on a full cluster; 30 MiB of memory |
+| D60 | Held | 12 saves on three nodes. B2 was not provoked |
+| D61 | Held | All 11 steps of `packaging/test` at 825ca14. That is the project's own test, and not a record |
+| D62 | Held for large calls | A punch, a truncation and a removal of 60,000 pieces cost no lock. A request that crashes its manager was not checked (H13) |
+| D63 | Held | Each node's wall clock jumped by up to 31 years, under load, during a pause and while it was down. The programs' and the kernel's clocks did not |
+| D64 | Held | As D18, D20 and D58; `fsck` never found a file unreadable after a run |
+| D65 | Held | As D4; 8 faults with new addresses, two of them for every node. W7 was not provoked |
+| D66, D68, D69 | Held, lightly | Strangers' traffic, a wrong key, an exposed key, the pages of `--http`. Replay and unknown formats were not checked |
+| D67 | Held, in part | 28,400 files in a sticky directory amid racing users; six commands by a user. Stalls by a user (S4) were not checked |
+
+### Runs
+Nodes had `--capacity 256MiB --cache 16MiB --lost-after 20 --scrub-period 60`, with half that capacity for `overfill` and `brim`, a cache of 1 MiB for `hot`, and 64 MiB, 8 MiB and `--lost-after 300` for `full`.
+The cases of `spot.py` ran at 825ca14, e596019 and b4a0348.
+
+| Commit | Run | Nodes | Seed | Calls | Faults | It showed |
+|---|---|---|---|---|---|---|
+| e7668a5 | `gale mix` roles stores,races | 6 | 27014 | 41,369 | 6 | Nothing |
+| e7668a5 | `gale mix` pace 150 roles streams,registers,quiet,scenes,ranges,logs | 7 | 27001 | 253,458 | 6 | W4, W13, W14 |
+| e7668a5 | `storm crash` pace 200 | 8 | 27002 | 23,667 | 5 | Nothing |
+| e7668a5 | `gale callers` pace 150 roles streams,registers,scenes,ranges,logs,races | 6 | 27003 | 45,162 | 2 | W4, W13; late report |
+| e7668a5 | `storm pause` pace 200 | 8 | 27004 | 29,820 | 5 | Late report |
+| e7668a5 | `storm rolling` pace 200 | 7 | 27005 | 24,580 | 5 | Nothing |
+| e7668a5 | `storm admin` pace 250 | 9 | 27006 | 22,680 | 2 | Nothing |
+| e7668a5 | `storm overfill` pace 200 scene-mib 1 | 7 | 27007 | 28,144 | 1 | Nothing |
+| e7668a5 | `gale double` pace 200 | 7 | 27008 | 169,980 | 7 | W4, W13 |
+| e7668a5 | `storm stale` pace 500 scene-mib 1 | 14 | 27009 | 63,729 | 13 | Nothing |
+| e7668a5 | `squall none` pace 150 | 6 | 27100 | 14,346 | 0 | Nothing |
+| 825ca14 | `squall away` pace 150 | 6 | 27101 | 55,239 | 5 | Nothing |
+| 825ca14 | `storm net` pace 250 | 8 | 27010 | 57,392 | 10 | Nothing |
+| 825ca14 | `storm split` pace 250 | 9 | 27011 | 39,211 | 7 | Nothing |
+| 825ca14 | `squall overfill` pace 150 | 7 | 27103 | 117,961 | 1 | Nothing |
+| 825ca14 | `squall power` pace 200 roles jobs,ledger,refused,appends,neighbours,streams,logs | 6 | 27104 | 69,822 | 7 | Void: the check reused a loop device |
+| 825ca14 | `squall operator` pace 250 | 9 | 27105 | 78,632 | 2 | Nothing |
+| 825ca14 | `squall moves` pace 200 | 7 | 27106 | 61,691 | 5 | Nothing (a) |
+| 825ca14 | `squall clocks` pace 200 roles jobs,ledger,appends,streams,registers,ranges | 6 | 27107 | 72,549 | 5 | W4, W13 (a) |
+| 825ca14 | `squall away` pace 100 rounds 2 | 6 | 27108 | 110,789 | 10 | L22, H14 |
+| 825ca14 | `squall power` pace 200 roles jobs,ledger,refused,appends,neighbours,streams,logs | 6 | 27111 | 79,749 | 11 | Nothing |
+| 825ca14 | `squall mix` pace 150 | 6 | 27109 | 76,263 | 6 | Nothing |
+| e596019 | `squall guards` pace 150 | 6 | 27110 | 65,792 | 4 | H11 |
+| e596019 | `storm damage` pace 300 | 7 | 27012 | 68,626 | 18 | H6 |
+| e596019 | `gale stops` pace 150 | 6 | 27013 | 137,927 | 6 | W13 |
+| e596019 | `squall away` pace 100 rounds 2 | 6 | 27112 | 145,220 | 10 | Nothing (b) |
+| e596019 | `squall overfill` pace 100 rounds 2 roles jobs,ledger,doomed,refused,appends,neighbours,scenes,logs | 6 | 27113 | 168,210 | 2 | Nothing (c) |
+| e596019 | `gale mix` roles stores,races,quiet pace 50 | 6 | 27015 | 281,547 | 6 | W10 |
+| e596019 | `squall double` pace 150 | 7 | 27114 | 113,541 | 7 | Nothing |
+| e596019 | `squall net` pace 200 | 7 | 27115 | 186,086 | 10 | Nothing |
+| e596019 | `squall split` pace 200 | 8 | 27116 | 155,900 | 7 | Nothing |
+| 1be20d8 | `gale guards` pace 150 | 6 | 27016 | 146,614 | 4 | W4, H11 |
+| 1be20d8 | `squall away` pace 100 rounds 2 roles ledger,database,canvas,neighbours | 6 | 27120 | 25,990 | 10 | L22; late report (d) |
+| 1be20d8 | `squall hidden` pace 200 | 8 | 27121 | 56,068 | 2 | Nothing |
+| 1be20d8 | `squall rolling` pace 150 | 6 | 27117 | 80,042 | 5 | Nothing |
+| 1be20d8 | `storm hot` pace 200 | 10 | 27017 | 55,073 | 6 | Nothing |
+| 1be20d8 | `gale brim` fill 0.5 pace 200 | 7 | 27018 | 190,728 | 4 | W4 |
+| 1be20d8 | `gale keys` pace 200 | 6 | 27019 | 80,852 | 2 | Nothing |
+| 8ae5838 | `squall callers` pace 150 | 6 | 27118 | 33,722 | 2 | Late report |
+| 8ae5838 | `squall away` pace 60 rounds 2 roles ledger,database | 6 | 27122 | 32,498 | 10 | Nothing |
+| 8ae5838 | `squall away` pace 100 rounds 2 roles canvas,neighbours,doomed,jobs | 5 | 27123 | 40,464 | 10 | Nothing (a) |
+| 8ae5838 | `squall power` pace 200 roles jobs,ledger,database,refused,appends,neighbours,streams,logs | 6 | 27124 | 85,249 | 11 | Nothing |
+| 8ae5838 | `squall moves` pace 200 | 7 | 27125 | 59,313 | 5 | Nothing |
+| 8ae5838 | `squall overfill` pace 100 roles jobs,ledger,database,doomed,refused,appends,neighbours,logs | 6 | 27126 | 59,021 | 1 | Nothing |
+| 8ae5838 | `storm full` fill 0.6 pace 600 scene-mib 0.5 | 18 | 27021 | 81,512 | 4 | Nothing (e) |
+| 8ae5838 | `squall stale` pace 400 roles jobs,ledger,appends,neighbours,logs | 12 | 27128 | 139,703 | 13 | Nothing |
+| b4a0348 | `gale mix` pace 100 roles streams,registers,quiet,scenes,ranges,logs,stores | 7 | 27022 | 368,914 | 6 | W4, W13; late report |
+| b4a0348 | `squall away` pace 100 roles jobs,ledger,database,doomed,canvas,appends | 6 | 27129 | 40,359 | 5 | L23 |
+| b4a0348 | `squall operator` pace 250 | 9 | 27130 | 67,741 | 2 | Nothing (d) |
+| b4a0348 | `squall guards` pace 100 roles canvas,ledger,neighbours,jobs | 5 | 27131 | 24,724 | 4 | H11 |
+| b4a0348 | `squall callers` pace 100 rounds 2 roles canvas,ledger,database,appends,jobs | 6 | 27132 | 20,502 | 4 | Void: a killed worker's job went on storing |
+| 82be488 | `squall callers` pace 100 rounds 2 roles canvas,ledger,database,appends,jobs | 6 | 27133 | 14,376 | 4 | Nothing |
+| 82be488 | `gale mix` pace 150 roles streams,registers,quiet,scenes,ranges,logs,stores | 6 | 27023 | 160,237 | 6 | W4, W13; late report; a stall (f) |
+| 82be488 | `squall mix` pace 150 | 6 | 27134 | 62,068 | 6 | Nothing |
+| 82be488 | `storm crash` pace 200 | 8 | 27024 | 27,234 | 5 | Nothing |
+| 07a779d | `squall away` pace 150 | 6 | 27135 | 79,042 | 5 | Late report |
+| 07a779d | `squall overfill` pace 150 roles jobs,ledger,database,doomed,refused,appends,neighbours,logs | 6 | 27136 | 50,531 | 1 | Nothing |
+
+These runs also reported violations that were traced to the check. It was mended for (a), (b) and (d), and its README warns of (c).
+
+- (a) A job that had outlived its node got `ENOTCONN` from a descriptor of the old mount.
+- (b) The `fsync` that asks whether an exit has saved went to a file that another job had since renamed into place.
+- (c) Two roles published to the same names.
+- (d) SQLite said "malformed" once, on a node that was away. That is its word for `EIO` from a read, which a lost lock gives; the call itself was not traced. The database was sound at the end.
+- (e) Two workers were still in their own random sleep at the end, and in no call.
+- (f) See the missed time limits above.
+
+## The first check: d214d2e
+It made 7.2 million calls on 6 to 18 nodes under 190 faults, with `storm`, `gale` and `spot.py` only. No `read` was wrong and no saved data was lost, except through shared mappings or with `--cached-reads`.
+Broken were U2, U6, U8, U10, D8, D15, D24, D25, D33, D35, D38, D42, D45, D46 and D53, and D47 was in doubt. Not checked were D43, D51, D52, D61 to D63, and power cuts.
+Most of the bugs that lost data at that commit came from requests that it did not make, and `squall` was written to make them.
