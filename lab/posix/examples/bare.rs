@@ -1,4 +1,4 @@
-//! The yardstick for cached reads: a FUSE file system that only copies one file out of memory.
+//! The yardstick for reading a file again: a FUSE file system that only copies one file out of memory.
 //!
 //! `bare MOUNT` serves `MOUNT/file`, and an empty `MOUNT/dir`, until it is unmounted. With a second
 //! argument it also bumps the kernel's epoch every that many milliseconds (see journal/mount.md).

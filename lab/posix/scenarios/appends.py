@@ -1,5 +1,6 @@
 """The kernel places appends, and undoes failed asynchronous writes, by its own size of a file. That may be old."""
 
+import itertools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,6 +15,7 @@ def plain_write(descriptor, data, offset, flags=0):
     return os.pwritev(descriptor, [data], offset, flags)
 
 
+HOLDABLE_WRITES = ASYNCHRONOUS_WRITES * works(lambda _: HeldBytes(b"x").release())
 ALL_WRITES = [plain_write, *ASYNCHRONOUS_WRITES]
 HAS_NOAPPEND = works(lambda it: plain_write(it, b"x", 0, RWF_NOAPPEND))
 
@@ -117,8 +119,74 @@ def nor_on_a_save_that_its_paused_node_has_missed(a, b, *_):
     for write in ALL_WRITES:
         with descriptor(b / "f", os.O_TRUNC) as file:
             error = during_pause(1, lambda: append(a / "f", b"one "), lambda: write(file, b"two", 0, os.RWF_APPEND))
-            assert not error or (write != plain_write and error.errno == errno.EAGAIN), error
+            assert not error or (write == ring_write and error.errno == errno.EAGAIN), error
         equal((a / "f").read_bytes(), b"one " if error else b"one two")
+
+
+@root_scenario
+def nor_on_a_save_that_overtakes_it_by_any_time(a, b, *_):
+    def and_time_passes(_):
+        append(a / "f", b"one ")
+        time.sleep(2.5)
+
+    def and_the_file_is_opened(others):
+        append(a / "f", b"one ")
+        others.enter_context(opened(b / "f", "rb"))
+
+    def after_the_file_was_seen_empty(_):
+        os.truncate(a / "f", 0)
+        (b / "f").stat()
+        append(a / "f", b"> one ")
+
+    for write, overtake in itertools.product(HOLDABLE_WRITES, [and_time_passes, and_the_file_is_opened, after_the_file_was_seen_empty]):
+        (a / "f").write_bytes(b"> ")
+        with descriptor(b / "f") as file, ThreadPoolExecutor() as threads, contextlib.ExitStack() as others:
+            held = HeldBytes(b"two")
+            outcome = threads.submit(write, file, held, 0, os.RWF_APPEND)
+            held.await_use()
+            try:
+                overtake(others)
+            finally:
+                held.release()
+            error = outcome.exception()
+            assert not error or (write == ring_write and error.errno == errno.EAGAIN), error
+        equal((a / "f").read_bytes(), b"> one " if error else b"> one two")
+
+
+@root_scenario
+def a_plain_asynchronous_write_is_not_taken_for_an_append(a, b, *_):
+    def overwrite(data, offset):
+        # The node keeps nobody waiting for long to spare io_uring this error, so a busy host may give it once.
+        try:
+            return write(file, data, offset) and 0
+        except BlockingIOError:
+            assert write == ring_write
+            return write(file, data, offset) and 1
+
+    for write in ASYNCHRONOUS_WRITES:
+        with descriptor(a / "f", os.O_TRUNC) as file:
+            refusals = 0
+            for start in range(0, 200, 10):
+                write(file, b"..", start), write(file, b"ab", start), os.fsync(file)
+                append(b / "f", b"--------")
+                refusals += overwrite(b"cd", start + 2 + start % 20 // 5)
+                os.fsync(file)
+            assert refusals < 10, refusals
+        equal((b / "f").read_bytes(), b"abcd------ab--cd----" * 10)
+
+
+@root_scenario
+def the_flags_of_one_submission_need_not_agree(a, b, *_):
+    if aio_write not in ASYNCHRONOUS_WRITES:
+        return
+    with descriptor(a / "f") as file:
+        aio_writes(file, [(b"one ", 0, 0), (b"two ", 4, 0)]), os.fsync(file)
+        append(b / "f", b"three four")
+        os.truncate(b / "f", 14)
+        aio_writes(file, [(b"five ", 0, os.RWF_APPEND), ([b"si", b"x "], 0, os.RWF_APPEND)]), os.fsync(file)
+        os.lseek(file, 0, os.SEEK_END)
+        aio_writes(file, [(b"seven", 0, os.RWF_APPEND), (b"ONE", 0, 0)])
+    equal((b / "f").read_bytes(), b"ONE two three five six seven")
 
 
 @root_scenario
@@ -156,10 +224,10 @@ def a_write_that_is_not_to_append_does_not(a, b, *_):
     for write in ALL_WRITES * HAS_NOAPPEND:
         with descriptor(a / "f", os.O_TRUNC | os.O_APPEND) as file:
             os.write(file, b"count=0 record")
-            with contextlib.nullcontext() if write == plain_write else fails("ENOTSUP", "EOPNOTSUPP"):
+            with contextlib.nullcontext() if write != ring_write else fails("ENOTSUP", "EOPNOTSUPP"):
                 write(file, b"count=1", 0, RWF_NOAPPEND)
             os.write(file, b".")
-        equal((b / "f").read_bytes(), b"count=%d record." % (write == plain_write))
+        equal((b / "f").read_bytes(), b"count=%d record." % (write != ring_write))
 
 
 @scenario

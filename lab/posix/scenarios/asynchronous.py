@@ -1,6 +1,7 @@
 """One call at a time through AIO or io_uring. Each raises OSError as the plain call would."""
 
 import ctypes
+import fcntl
 import mmap
 import os
 import struct
@@ -9,7 +10,10 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.syscall.restype = ctypes.c_long
 _AIO_SETUP, _AIO_DESTROY, _AIO_EVENTS, _AIO_SUBMIT = {"x86_64": (206, 207, 208, 209), "aarch64": (0, 1, 4, 2)}[os.uname().machine]
 _RING_SETUP, _RING_ENTER = 425, 426
-_RING_WRITE, _RING_TRUNCATE = 23, 55
+_AIO_WRITE, _AIO_WRITE_VECTORS = 1, 8
+_RING_WRITE, _RING_WRITE_VECTORS, _RING_TRUNCATE = 23, 2, 55
+_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[os.uname().machine]
+_FAULTS_API, _FAULTS_REGISTER, _FAULTS_COPY = 0xC018AA3F, 0xC020AA00, 0xC028AA03
 
 
 def _checked(result, error=None):
@@ -23,26 +27,61 @@ def _call(*arguments):
     return _checked(result, ctypes.get_errno())
 
 
-class _Buffer:
-    """With no data, it is a page that cannot be read."""
+class HeldBytes:
+    """Bytes whose page comes only at `release`. The kernel has placed a write of them by the time that it waits for that."""
 
     def __init__(self, data):
-        self.memory = ctypes.create_string_buffer(data or b"")
+        self.data, self.size = data, len(data)
+        self.faults = _call(_USERFAULTFD, os.O_CLOEXEC)
+        self.memory = mmap.mmap(-1, mmap.PAGESIZE, flags=mmap.MAP_PRIVATE)
+        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.memory))
+        fcntl.ioctl(self.faults, _FAULTS_API, struct.pack("3Q", 0xAA, 0, 0))
+        fcntl.ioctl(self.faults, _FAULTS_REGISTER, struct.pack("4Q", self.address, mmap.PAGESIZE, 1, 0))
+
+    def await_use(self):
+        os.read(self.faults, 32)
+
+    def release(self):
+        page = ctypes.create_string_buffer(self.data, mmap.PAGESIZE)
+        fcntl.ioctl(self.faults, _FAULTS_COPY, struct.pack("5Q", self.address, ctypes.addressof(page), mmap.PAGESIZE, 0, 0))
+        os.close(self.faults)
+
+
+class _Buffer:
+    """With no data, it is a page that cannot be read. For a list, it is a table of the parts."""
+
+    def __init__(self, data):
+        self.is_table = isinstance(data, list)
+        if isinstance(data, HeldBytes):
+            self.address, self.size = data.address, data.size
+            return
+        if self.is_table:
+            self.parts = [_Buffer(part) for part in data]
+        self.memory = ctypes.create_string_buffer(
+            b"".join(struct.pack("QQ", it.address, it.size) for it in self.parts) if self.is_table else data or b"")
         self.address, self.size = (ctypes.addressof(self.memory), len(data)) if data else (8, 4096)
 
 
-def aio_write(descriptor, data, offset, flags=0):
-    context, buffer, event = ctypes.c_ulong(), _Buffer(data), ctypes.create_string_buffer(32)
-    fields = struct.pack("QIIHhIQQq16x", 0, 0, flags, 1, 0, descriptor, buffer.address, buffer.size, offset)
-    block = ctypes.create_string_buffer(fields)
-    blocks = ctypes.c_void_p(ctypes.addressof(block))
-    _call(_AIO_SETUP, 1, ctypes.addressof(context))
+def aio_writes(descriptor, writes):
+    """Submits several writes in one call, each given by its data, offset and flags. Returns their results."""
+    context, events = ctypes.c_ulong(), ctypes.create_string_buffer(32 * len(writes))
+    buffers, blocks = [_Buffer(data) for data, _, _ in writes], []
+    for number, (buffer, (_, offset, flags)) in enumerate(zip(buffers, writes)):
+        command = _AIO_WRITE_VECTORS if buffer.is_table else _AIO_WRITE
+        fields = struct.pack("QIIHhIQQq16x", number, 0, flags, command, 0, descriptor, buffer.address, buffer.size, offset)
+        blocks.append(ctypes.create_string_buffer(fields))
+    table = (ctypes.c_void_p * len(blocks))(*map(ctypes.addressof, blocks))
+    _call(_AIO_SETUP, len(blocks), ctypes.addressof(context))
     try:
-        _call(_AIO_SUBMIT, context.value, 1, ctypes.addressof(blocks))
-        _call(_AIO_EVENTS, context.value, 1, 1, ctypes.addressof(event), 0)
+        _call(_AIO_SUBMIT, context.value, len(blocks), ctypes.addressof(table))
+        _call(_AIO_EVENTS, context.value, len(blocks), len(blocks), ctypes.addressof(events), 0)
     finally:
         _call(_AIO_DESTROY, context.value)
-    return _checked(struct.unpack("16xq8x", event.raw)[0])
+    return [_checked(result) for _, result in sorted(struct.iter_unpack("Q8xq8x", events.raw))]
+
+
+def aio_write(descriptor, data, offset, flags=0):
+    return aio_writes(descriptor, [(data, offset, flags)])[0]
 
 
 def _through_ring(operation, descriptor, offset=0, address=0, length=0, flags=0):
@@ -61,7 +100,8 @@ def _through_ring(operation, descriptor, offset=0, address=0, length=0, flags=0)
 
 def ring_write(descriptor, data, offset, flags=0):
     buffer = _Buffer(data)
-    return _through_ring(_RING_WRITE, descriptor, offset, buffer.address, buffer.size, flags)
+    operation = _RING_WRITE_VECTORS if buffer.is_table else _RING_WRITE
+    return _through_ring(operation, descriptor, offset, buffer.address, buffer.size, flags)
 
 
 def ring_truncate(descriptor, size):

@@ -16,7 +16,7 @@ def starve(a, b, has_changed, change, prepare=lambda: None):
     def look():
         os.chdir(b / turn)
         state = prepare()
-        # The kernel's timeouts run out, and then only the directory's is renewed.
+        # If the kernel were given timeouts, they would run out, and then only the directory's would be renewed.
         time.sleep(0.2)
         os.sched_setaffinity(0, [core])
         os.stat(".")
@@ -91,7 +91,7 @@ def a_late_answer_from_a_node_that_has_since_stopped_leaves_nothing_stale(a, b, 
 
     def look(index, path, has_changed):
         file = os.open(path, os.O_RDONLY)
-        # Long enough for the kernel's copy to be trusted with a timeout, and for that timeout to run out.
+        # Long enough for a node that gave timeouts to trust the kernel's copy with one, and for that to run out.
         for _ in range(20):
             has_changed(file)
             time.sleep(0.02)

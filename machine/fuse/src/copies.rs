@@ -9,6 +9,7 @@
 
 mod extensions;
 mod fills;
+mod former_ends;
 mod ledger;
 mod links;
 mod sizes;
@@ -27,6 +28,7 @@ use larkfs_host::{Host, Signal};
 use self::extensions::Extension;
 use self::fills::HeldFill;
 pub(crate) use self::fills::Impasse;
+use self::former_ends::FormerEnds;
 use self::ledger::{Entry, Ledger, Rights};
 use self::links::LinkCounts;
 use self::sizes::{FETCH_TIME_MAX, SizeChanges};
@@ -75,6 +77,7 @@ pub(crate) struct Copies {
     renewing: RefCell<BTreeSet<Ino>>,
     renewed: Signal,
     size_changes: SizeChanges,
+    former_ends: RefCell<FormerEnds>,
     extensions: RefCell<BTreeMap<Ino, Extension>>,
     fills: RefCell<Vec<Rc<HeldFill>>>,
 }
@@ -108,6 +111,7 @@ impl Copies {
             renewing: RefCell::default(),
             renewed: Signal::default(),
             size_changes: SizeChanges::default(),
+            former_ends: RefCell::default(),
             extensions: RefCell::default(),
             fills: RefCell::default(),
         }
@@ -267,6 +271,11 @@ impl Copies {
     fn note(&self, attr: &Attr) -> Entry {
         self.count_taken();
         self.note_size_for_fills(attr.ino, attr.size);
+        if let Some(former) =
+            self.shown_size(attr.ino).filter(|&it| it > attr.size && self.pages.is_open(attr.ino))
+        {
+            self.former_ends.borrow_mut().add(attr.ino, former);
+        }
         self.ledger.borrow_mut().show(attr, || !self.device.has_inode(attr.ino))
     }
 

@@ -43,7 +43,9 @@ impl Hurry {
 
 impl Drop for Hurry {
     fn drop(&mut self) {
-        if scheduling_of(self.thread).is_some_and(|now| now.nice == NICE_MIN) {
+        // Any thread may lower its own priority, so it could keep all of the loan but one step.
+        let has_gained = |now: Scheduling| now.nice < self.own.nice || now.policy != self.own.policy;
+        if scheduling_of(self.thread).is_some_and(has_gained) {
             // Linux leaves the nice value of an idle thread as it is, so that is put back first.
             schedule(self.thread, &Scheduling { policy: libc::SCHED_OTHER as u32, ..self.own });
             schedule(self.thread, &self.own);
@@ -87,6 +89,19 @@ mod tests {
             assert_eq!(now(), Some((libc::SCHED_IDLE, 19, 0)));
             // An idle thread could take long to end on a busy host.
             schedule(me, &nicest);
+        };
+        std::thread::spawn(test).join().unwrap();
+    }
+
+    #[test]
+    fn a_thread_cannot_keep_a_part_of_the_loan() {
+        let test = || {
+            let me = rustix::thread::gettid().as_raw_pid() as u32;
+            let own = scheduling_of(me).unwrap();
+            if let Some(_loan) = Hurry::new(me) {
+                assert!(schedule(me, &Scheduling { nice: NICE_MIN + 1, flags: RESET_ON_FORK, ..own }));
+            }
+            assert_eq!(scheduling_of(me).unwrap().nice, own.nice);
         };
         std::thread::spawn(test).join().unwrap();
     }

@@ -18,7 +18,7 @@ const LOOK_INTERVAL: Duration = Duration::from_micros(200);
 const WRITES: &[c_long] =
     &[libc::SYS_write, libc::SYS_pwrite64, libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 
-/// The table of a `writev`, in its caller's memory.
+/// The table of a `writev` or an `io_submit`, in its caller's memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Vectors {
     pub address: u64,
@@ -31,17 +31,27 @@ pub(crate) enum SystemCall {
     /// A write that goes where its descriptor's flags say.
     Write(Option<Vectors>),
     /// `pwritev2` with `RWF_APPEND`.
-    Append(Vectors),
+    Append(Option<Vectors>),
     /// `pwritev2` with `RWF_NOAPPEND`.
     WriteInPlace,
     Truncate,
-    /// Chiefly AIO and io_uring, whose flags are not among a call's arguments.
+    /// `io_submit`, whose flags are in its control blocks.
+    Submit(Vectors),
+    /// Chiefly io_uring, whose flags are not among a call's arguments.
     Other,
     /// The node may not look at this thread.
     Hidden,
 }
 
 impl SystemCall {
+    pub fn of_write(flags: i32, vectors: Option<Vectors>) -> SystemCall {
+        match flags {
+            _ if flags & libc::RWF_APPEND != 0 => SystemCall::Append(vectors),
+            _ if flags & libc::RWF_NOAPPEND != 0 => SystemCall::WriteInPlace,
+            _ => SystemCall::Write(vectors),
+        }
+    }
+
     /// Waits until the thread has gone to sleep.
     pub async fn of(host: &Host, thread: u32) -> SystemCall {
         loop {
@@ -89,9 +99,10 @@ fn parse(line: &str) -> Option<SystemCall> {
     Some(match number {
         // A worker of io_uring shows whichever call its process was in when the worker was made.
         _ if program_counter == 0 => SystemCall::Other,
-        libc::SYS_pwritev2 if flags & libc::RWF_APPEND != 0 => SystemCall::Append(vectors),
-        libc::SYS_pwritev2 if flags & libc::RWF_NOAPPEND != 0 => SystemCall::WriteInPlace,
-        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => SystemCall::Write(Some(vectors)),
+        libc::SYS_pwritev2 => SystemCall::of_write(flags, Some(vectors)),
+        libc::SYS_writev | libc::SYS_pwritev => SystemCall::Write(Some(vectors)),
+        // Its count comes before its table.
+        libc::SYS_io_submit => SystemCall::Submit(Vectors { address: vectors.count, count: vectors.address }),
         libc::SYS_ftruncate => SystemCall::Truncate,
         _ if WRITES.contains(&number) => SystemCall::Write(None),
         _ => SystemCall::Other,
@@ -120,7 +131,7 @@ mod tests {
     #[test]
     fn only_pwritev2_has_flags() {
         let vectors = Vectors { address: 0x7f00, count: 1 };
-        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_APPEND, 1), Some(SystemCall::Append(vectors)));
+        assert_eq!(call(libc::SYS_pwritev2, libc::RWF_APPEND, 1), Some(SystemCall::Append(Some(vectors))));
         assert_eq!(call(libc::SYS_pwritev2, libc::RWF_NOAPPEND, 1), Some(SystemCall::WriteInPlace));
         assert_eq!(call(libc::SYS_pwritev2, libc::RWF_DSYNC, 1), Some(SystemCall::Write(Some(vectors))));
         assert_eq!(call(libc::SYS_write, libc::RWF_APPEND, 1), Some(SystemCall::Write(None)));

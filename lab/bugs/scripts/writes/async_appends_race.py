@@ -1,9 +1,14 @@
-"""Two machines append to one file at once, through AIO with RWF_APPEND. Is every line that was confirmed there?"""
+"""Two machines append to one file at once, through AIO or io_uring with RWF_APPEND. Is every line that was confirmed there?
+
+The argument is `aio_write` or `ring_write`.
+"""
 import sys, tempfile
 from common import *
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
-from asynchronous import aio_write
+import asynchronous
+
+write = getattr(asynchronous, sys.argv[1])
 
 
 def main(cluster):
@@ -11,13 +16,14 @@ def main(cluster):
         file, confirmed = os.open(f"{cluster.mounts[node]}/log", os.O_WRONLY), []
         for line in (b"%d:%03d" % (node, number) for number in range(300)):
             try:
-                aio_write(file, line + b"\n", 0, os.RWF_APPEND | os.RWF_DSYNC)
+                write(file, line + b"\n", 0, os.RWF_APPEND | os.RWF_DSYNC)
                 confirmed.append(line)
             except BlockingIOError:
                 pass
         os.close(file)
         return confirmed
 
+    assert write in asynchronous.ASYNCHRONOUS_WRITES
     cluster.up()
     Path(cluster.mounts[2], "log").touch()
     confirmed = sum(each(append, [0, 1]), [])

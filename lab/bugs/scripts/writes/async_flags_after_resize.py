@@ -1,10 +1,14 @@
-"""RWF_APPEND and RWF_NOAPPEND through AIO, after another machine has resized the file. Do the bytes land where a local disk puts them?"""
+"""RWF_APPEND and RWF_NOAPPEND through AIO or io_uring, after another machine has resized the file. Do the bytes land where a local disk puts them?
+
+The argument is `aio_write` or `ring_write`.
+"""
 import sys, tempfile
 from common import *
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
-from asynchronous import aio_write
+import asynchronous
 
+write = getattr(asynchronous, sys.argv[1])
 RWF_NOAPPEND = 0x20
 
 
@@ -15,7 +19,7 @@ def main(cluster):
         os.write(file, b"one "), os.fsync(file)
         change(there)
         try:
-            aio_write(file, data, 4, write_flags)
+            write(file, data, 4, write_flags)
         except OSError:
             return None
         finally:
@@ -30,6 +34,7 @@ def main(cluster):
         with open(path, "ab") as file:
             file.write(b"two three")
 
+    assert write in asynchronous.ASYNCHRONOUS_WRITES
     cluster.up()
     is_wrong = after(emptied, 0, b"two", os.RWF_APPEND) not in (None, b"two")
     return int(after(lengthened, os.O_APPEND, b"TWO", RWF_NOAPPEND) not in (None, b"one TWO three") or is_wrong)

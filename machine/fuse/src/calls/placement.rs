@@ -8,6 +8,7 @@ use larkfs_client::{Handle, Place};
 use rustix::io::Errno;
 
 use super::Server;
+use super::submissions::read_submission;
 use crate::errno::Result;
 use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes};
 use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
@@ -35,9 +36,17 @@ impl Server {
         let (ino, WriteIn { offset, flags, .. }) = (Ino(caller.nodeid), write);
         let has_append_flag = flags & libc::O_APPEND as u32 != 0;
         let (is_at_kernels_end, shown_size) =
-            (self.copies.is_latest_size(ino, offset), self.copies.shown_size(ino));
+            (self.copies.may_be_end(ino, offset), self.copies.shown_size(ino));
         let is_before_kernels_end = offset < *self.copies.possible_sizes(ino).start();
-        let call = SystemCall::of(&self.host, caller.pid).await;
+        // This forgets the file's former ends, so it comes second.
+        self.copies.note_locked_call(ino);
+        let call = match SystemCall::of(&self.host, caller.pid).await {
+            SystemCall::Submit(blocks) => (self
+                .read_from_caller(caller, move |thread| read_submission(thread, blocks)))
+            .await?
+            .unwrap_or(SystemCall::Other),
+            call => call,
+        };
         let place = match call {
             SystemCall::Append(_) => Place::End,
             SystemCall::WriteInPlace => Place::At(offset),
@@ -47,12 +56,7 @@ impl Server {
             }
             _ if has_append_flag || self.lapses.is_inflated_end(offset) => Place::End,
             SystemCall::Other => {
-                self.copies.forget_outgrown(ino);
-                // A whole notice of growth can overtake a request, so a handle stays suspect while it keeps moving on.
-                let mut last_ends = self.unseen_appends.borrow_mut();
-                let moves_on = last_ends.remove(&Handle(write.fh)).is_some_and(|last| last < offset);
-                let caution = if is_at_kernels_end || (moves_on && !is_before_kernels_end) {
-                    last_ends.insert(Handle(write.fh), offset);
+                let caution = if is_at_kernels_end {
                     Caution::SaveIntoHole
                 } else if shown_size < Some(offset) {
                     Caution::SaveAtOnce
@@ -64,7 +68,7 @@ impl Server {
             _ => Place::At(offset),
         };
         let vectors = match (place, call) {
-            (Place::End, SystemCall::Append(vectors) | SystemCall::Write(Some(vectors))) => Some(vectors),
+            (Place::End, SystemCall::Append(vectors) | SystemCall::Write(vectors)) => vectors,
             _ => None,
         };
         Ok(Placement { place, caution: Caution::None, vectors })

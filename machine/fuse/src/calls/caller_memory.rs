@@ -1,0 +1,68 @@
+//! Reading those of a call's arguments that lie in its caller's memory.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::thread;
+
+use futures::channel::oneshot;
+use larkfs_base::KIB;
+use larkfs_host::Budget;
+use rustix::io::Errno;
+
+use super::Server;
+use crate::errno::Result;
+use crate::wire::abi::InHeader;
+
+/// Longer appends are not promised to stay whole.
+const READ_BYTES_MAX: u64 = 512 * KIB as u64;
+/// For each user. Reading a caller's memory can wait for a page for ever, so each reading has a thread of its own.
+const READINGS_AT_ONCE_MAX: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Readings(RefCell<BTreeMap<u32, Budget>>);
+
+impl Server {
+    /// Runs `read` on the number of the caller's thread.
+    pub(super) async fn read_from_caller<T: Send + 'static>(
+        &self,
+        caller: InHeader,
+        read: impl FnOnce(u32) -> Option<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let new = || Budget::new(READINGS_AT_ONCE_MAX);
+        let readings = self.readings.0.borrow_mut().entry(caller.uid).or_insert_with(new).clone();
+        let turn = readings.take(1).await;
+        let ((report, outcome), baton) = (oneshot::channel(), self.baton.clone());
+        let read = move || {
+            let found = read(caller.pid);
+            baton.enter(|_, _| report.send(found).is_ok());
+        };
+        thread::Builder::new().name("arguments".into()).spawn(read).map_err(|_| Errno::NOMEM)?;
+        // The thread counts until it has ended, even if the caller is killed.
+        let (pass_on, found) = oneshot::channel();
+        self.host.spawn(async move {
+            let _caller_may_be_gone = pass_on.send(outcome.await.ok().flatten());
+            drop(turn);
+        });
+        Ok(found.await.ok().flatten())
+    }
+}
+
+pub(super) fn words(bytes: &[u8]) -> Vec<u64> {
+    bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect()
+}
+
+/// Joins ranges of a thread's memory, each given by its start and its length. Unlike `/proc/TID/mem`, this reads only
+/// what the thread could read itself.
+#[expect(unsafe_code)]
+pub(super) fn read_memory(thread: u32, ranges: &[(u64, u64)]) -> Option<Vec<u8>> {
+    let total = ranges.iter().try_fold(0u64, |total, (_, len)| total.checked_add(*len));
+    let mut bytes = vec![0; total.filter(|&total| total <= READ_BYTES_MAX)? as usize];
+    let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+    let theirs =
+        ranges.iter().map(|&(start, len)| libc::iovec { iov_base: start as _, iov_len: len as usize });
+    let theirs = Vec::from_iter(theirs);
+    // SAFETY: the kernel writes only to `bytes`, within its length. The other addresses are not of this process.
+    let read =
+        unsafe { libc::process_vm_readv(thread as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0) };
+    (usize::try_from(read) == Ok(bytes.len())).then_some(bytes)
+}
