@@ -510,6 +510,9 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - `protocol/client/tests/client/cached_reads.rs`: `a_change_waits_for_cached_reads_which_get_the_old_bytes_meanwhile`, `a_new_manager_waits_for_reads_that_began_under_the_old_one` and
   `neither_cached_readers_nor_writers_that_never_pause_starve_the_other`.
 - The planted bugs `old-pages-are-kept`, `old-reads-go-on` and `reads-are-not-drained`.
+- `machine/fuse/src/cached_reads/regions.rs`: `only_a_region_that_is_sampled_often_is_fetched_and_only_once`, with the file that it tested.
+
+Verdict: sound. Each needs the option or its code. The drills and the differential that were repeated with the option still run without it, and the bound `count >= 0` was in `cached.py`.
 
 - The simulated disk kept a bad sector under a file's old name after a rename. Once damaged metadata was set aside by renaming, each new database inherited that sector, which no real disk does.
   The sector now goes with the file. Seed 205 of `a_sick_machine_among_other_faults_breaks_no_promise` showed it; no seed, limit or rule has changed.
@@ -529,12 +532,23 @@ Each change to a test that existed before, with the verdict of somebody who did 
 **Changed with the removal of the kernel's timeouts** ([S2](bugs/S2-kernel-timeouts.md)).
 - `torn.py`: `an_answer_that_changes_the_kernels_copy_has_no_timeout` and `the_kernels_copy_does_not_change_while_a_timeout_is_running` required that there be timeouts.
   `no_name_or_attribute_ever_has_a_timeout` takes their place.
+  Verdict: stricter. Both guarded against a copy that changes under a timeout, and the new one forbids every timeout. The two scenarios that aim at the gap itself are unchanged.
 - `faults.py`: `a_reply_that_is_written_after_the_lease_has_ended_is_not_kept` stops the node as it sets a timer, which a `stat` no longer does. Its watcher now seeks to the end as well.
+  Verdict: as strict. The assertion about `stat` stays, the seek is judged too, and the scenario still fails if it never stops the node at a timer.
 - The simulator's mount keeps no names or attributes, as the real one keeps none. `GreedyKernel` is gone, so every step of a path reaches the client, and seeds may have other histories.
+  Verdict: sound. It modelled a cache that no longer exists, and the checker judges the same calls. A recorded seed may no longer reach the case for which it was kept, which was not checked.
 - `client/random.rs` judged the names and attributes that each kernel was allowed to keep. It now asks each node again for all that it has seen, and judges every answer that comes without waiting.
+  Verdict: as strict. The client's cache is all that can now be stale, and it is judged after every step, as the kernel's was. Pages are judged as before.
 - `client/situations.rs`: `attributes_asked_for_before_a_file_was_opened_count_a_write_made_meanwhile` allowed an old size that had no timeout. It now requires the new size.
+  Verdict: stricter.
 - `node/leases.rs`: in `a_holder_that_is_slow_to_forget_keeps_its_lease_and_one_that_is_stuck_does_not`, the kernel is slow to drop a page, since it has no attributes to forget. The times are the same.
+  Verdict: as strict. It still requires that the change waits for the slow holder, so the recall does reach the kernel.
 - The planted bug `links-are-not-recalled` is gone with the lending of names. `kernel-keeps-rights` now gives attributes a timeout.
+  Verdict: sound. The line that the first changed is gone, and `skip-recall` plants a stale cache in the client. The second plants the same stale rights, and names the scenario that forbids timeouts.
+
+**Changed in the review of [L8](bugs/L8-append-flags.md).** These have no verdict yet.
+- `appends.py`: `nor_on_a_save_that_its_paused_node_has_missed` and `a_write_that_is_not_to_append_does_not` allowed AIO an error. They now require that it does what `pwritev2` does.
+- `writes/async_appends_race.py` and `writes/async_flags_after_resize.py` used AIO alone, and now run with io_uring too. The second is `fixed` for AIO, and `open` for io_uring.
 
 **Changed with [L10](bugs/L10-lost-locks-guard-nothing-else.md).**
 - `a_child_closing_its_copy_of_a_descriptor_does_not_hide_a_lost_lock_from_its_parent` and `a_reserved_write_that_may_rely_on_a_lost_lock_is_not_made_and_fails_its_handle`:

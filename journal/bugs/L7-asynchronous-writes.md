@@ -17,3 +17,6 @@ which the kernel could have. `ASYNC_DIO` is no longer offered, so the parts of a
 **Cost** (reasoned). `io_submit` waits for each request, so AIO has a depth of one for each thread. No format changes.
 
 **Left.** On a node that cannot see its callers, a write that fails without a request, as with a bad buffer, can still truncate to an old size. That belongs to W11.
+
+## Review
+The code was read against each way in which a truncation with a handle can arrive, and the scenarios and scripts were run again, with AIO's flags now being read. Nothing was found.

@@ -8,18 +8,30 @@ and the second as an append. A write-only handle was never told that its file ha
 **Fix.**
 1. The node reads each writer's system call from `/proc` (`fuse/system_call.rs`), and places the write by its flags. That includes the small writes that are answered early, since any of them could be an append.
 2. Write-only handles are told of growth, as all others are. That also puts an appender's position right, short of a race (part of W2).
-3. AIO and io_uring keep their flags where `/proc` does not show them. Without `O_APPEND`, their writes at or past the end are saved at once, because in the buffer they could be overtaken.
-   One that is at the kernel's end, or at an end that it had within the last two seconds, is committed only if its range is still a hole (`Write::Expect`), and otherwise gets `EAGAIN`. So is the next of that handle, if it lies further on.
+3. AIO's flags are read from the control blocks in its caller's memory (`fuse/calls/submissions.rs`), and count if all the writes of the call agree.
+4. io_uring keeps its flags where the node cannot see them. Without `O_APPEND`, its writes at or past the end are saved at once, because in the buffer they could be overtaken.
+   One that is at the kernel's end, or at an end that the kernel may have had when it placed the write (`fuse/copies/former_ends.rs`), is committed only if its range is still a hole (`Write::Expect`), and otherwise gets `EAGAIN`.
    Looking before the commit was not enough: of 575 racing appends that were confirmed, 66 were lost. With `O_APPEND`, one that surely lies before the end gets `EOPNOTSUPP`.
 
-**Tests.** The six scenarios about flags and positions in `lab/posix/scenarios/appends.py`, which all fail at `d214d2e`, and the scripts under L8 in `lab/bugs/cases`.
+**Tests.** The scenarios about flags and positions in `lab/posix/scenarios/appends.py`, and the scripts under L8 in `lab/bugs/cases`.
 
 **Cost** (reasoned). Each write reads one file of `/proc`. Each save recalls the file's size from the machines that have it open only for writing, and waits for the lease of one that has died.
-An asynchronous write that extends a file waits for a save, and may get one needless `EAGAIN` where it goes on into bytes that another machine has added. No format changes.
+A write through io_uring that extends a file waits for a save. A write through AIO starts a thread.
+When a file grows, each other machine that has it open for writing without `O_APPEND` takes its inode's lock once, which the save waits for. No format changes.
 
-**Left open.** All of these take AIO or io_uring with one of the two flags, or a node that cannot see its callers.
-- A handle's first such append can overwrite a save, if it takes over two seconds longer to arrive than that save's notice does, or another program opens the file in between (reasoned).
-- One that follows another machine's truncation leaves a hole, because the kernel is not told that a file has shrunk (W2).
+**Left open.** Both take one of the two flags, with io_uring or an `io_submit` of mixed flags. A node that cannot see its callers knows neither flag (W11).
+- An append that follows another machine's truncation leaves a hole, because the kernel is not told that a file has shrunk (W2).
 - `RWF_NOAPPEND` at a place where the file may have ended since this machine's last write still appends.
 
-`writes/async_flags_after_resize.py` shows the last two.
+`writes/async_flags_after_resize.py ring_write` shows both.
+
+## Review
+The first cure remembered a replaced size for two seconds, and until the next `open`. It had been added after `nor_on_a_save_that_its_paused_node_has_missed` lost a save once, on a busy host.
+- **A save was still lost.** The kernel places an append under the inode's lock, and only then fetches its bytes and sends it. A notice of growth takes no lock. `userfaultfd` holds a write in that gap for as long as one likes,
+  and the append then overwrote the other machine's save (`nor_on_a_save_that_overtakes_it_by_any_time`). The timer is gone: a replaced size now counts until somebody is seen to hold the lock.
+  The one failure on the busy host was not seen again. It has the same outcome, and a request that waits for a core is in the same gap.
+- **Plain AIO writes got `EAGAIN`** with no race at all, if they overwrote what another machine had appended (`a_plain_asynchronous_write_is_not_taken_for_an_append`). AIO's flags are now read, and io_uring is spared that by the guard's taking of the lock.
+- Reading those flags also cures both open shapes for AIO (`the_flags_of_one_submission_need_not_agree`). All three tests fail on the first cure.
+- **A core dump waited for a save after each page**, since its writes come from no call that the node knows. On a very busy host, 17 MB took 50 s, against 3 s at `d214d2e`. A node that is root now knows a dump by its stack (`writes/core_dump.py`).
+- With a dead machine among a log's write-only appenders, one append waited 1.9 s, and the next nineteen did not.
+- Reasoned, and not run: if the ledger has crowded an open file out, the node does not know the kernel's size, and an append through io_uring is then saved at once but without the check for a hole.

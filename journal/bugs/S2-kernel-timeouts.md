@@ -30,3 +30,10 @@ would go back to the smaller size. A user who starved that thread held up anothe
 ordinary priority, until it has taken the answer in (`fuse/hurry.rs`). That has not been tried against a user who throttles a control group of his own, and does not help against real-time programs.
 
 **Left open.** The other half of W11, nodes that are not root, is untouched.
+
+## Review
+- **A user could keep the loan.** The node took it back only from a thread that still had the very priority that was lent. Any thread may lower its own, so one step down kept a nice value of -19 for good.
+  Now any gain is taken back (`a_thread_cannot_keep_a_part_of_the_loan`). A node that is killed during a loan still leaves it.
+- Control groups were not tried. A nice value counts only within its own group, so a user who may give one of his groups a tiny weight can probably still hold up other machines' appends to a file that he may change.
+- A `stat` 300 names deep took 97 ms, and then 23 ms, on a very busy host.
+- No timeout is left in the code, except in the guard's hidden directory.

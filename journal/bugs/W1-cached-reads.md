@@ -23,3 +23,6 @@ Every `read` comes to the node again. **The last commit that has the option is `
 Before Linux 6.6 the option also gave read-only shared mappings, which such kernels now never have.
 
 **Formats.** `Token::Contents` is gone, and so is the `Purpose` of a query that asked for it.
+
+## Review
+The code, the packaging and the documents were searched for the option and its parts. Only three comments in the lab still spoke of it or of timeouts, and they have been corrected.

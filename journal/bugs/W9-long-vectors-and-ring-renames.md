@@ -11,4 +11,9 @@ would have been simpler, but the kernel would report them as written if the last
 
 **Cost** (reasoned). An append of over 64 parts may start a thread. One user has at most 16 of those. No format changes.
 
-**Left.** The parts of a 32-bit program's `writev`, and of a vectored append through AIO or io_uring, cannot be found in this way. Over 256 pages of those can still be split, as semantics.md says.
+**Left open.** The parts of a 32-bit program's `writev` cannot be found in this way, nor those of an append through io_uring, or in an `io_submit` with other writes. Over 256 pages of those can still be split.
+`writes/async_vectors_torn.py ring_write` shows it.
+
+## Review
+The remainder had no test and no known issue, and now has both: through io_uring, 178 of 200 lines were mixed. An `io_submit` of one write is now cured too, since the node reads its control block (`writes/async_vectors_torn.py aio_write`).
+The bookkeeping of the later requests was read, and no way to lose or repeat a part was found. Reasoned, and not run: if a limit on file sizes cuts such an append short, the node still appends the whole record.

@@ -80,6 +80,11 @@ pub(crate) fn is_asked_to_set_attributes(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(|stack| stack.contains("notify_change"))
 }
 
+/// Whether a sleeping thread is writing a core dump, which never appends. Only root can read the stack.
+pub(crate) fn is_dumping_core(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| stack.contains("core_dump"))
+}
+
 /// `None` while the thread is running.
 fn look(thread: u32) -> Option<SystemCall> {
     match caller::read(thread, "syscall") {

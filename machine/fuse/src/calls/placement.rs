@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use super::Server;
 use super::submissions::read_submission;
 use crate::errno::Result;
-use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes};
+use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes, is_dumping_core};
 use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
 
 /// A write whose flags cannot be seen may be an append that the kernel has given a fixed place.
@@ -45,6 +45,8 @@ impl Server {
                 .read_from_caller(caller, move |thread| read_submission(thread, blocks)))
             .await?
             .unwrap_or(SystemCall::Other),
+            // It writes a page at a time, and would wait for a save after each.
+            SystemCall::Other if is_dumping_core(caller.pid) => SystemCall::Write(None),
             call => call,
         };
         let place = match call {
