@@ -549,6 +549,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 **Changed in the review of [L8](bugs/L8-append-flags.md).** These have no verdict yet.
 - `appends.py`: `nor_on_a_save_that_its_paused_node_has_missed` and `a_write_that_is_not_to_append_does_not` allowed AIO an error. They now require that it does what `pwritev2` does.
 - `writes/async_appends_race.py` and `writes/async_flags_after_resize.py` used AIO alone, and now run with io_uring too. The second is `fixed` for AIO, and `open` for io_uring.
+- The planted bug `kernel-misses-growth` was remade to apply, and removes the same line.
 
 **Changed with [L10](bugs/L10-lost-locks-guard-nothing-else.md).**
 - `a_child_closing_its_copy_of_a_descriptor_does_not_hide_a_lost_lock_from_its_parent` and `a_reserved_write_that_may_rely_on_a_lost_lock_is_not_made_and_fails_its_handle`:
