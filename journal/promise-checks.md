@@ -12,7 +12,7 @@ It ran while the fixes for lost data were being made, so each run names its comm
 | New bug | What the record showed | Kind | At 07a779d |
 |---|---|---|---|
 | [L22](bugs/L22-a-store-under-a-lost-lock.md) | A store under a lost lock was dropped, and the unlock succeeded. | Lost data | Fixed |
-| L23 | A killed job's stores landed on a later save when its paused node returned. Its script harmed 12 of 90 files at 82be488, and 1 of 60 at 07a779d. | Lost data | Open |
+| L23 | A killed job's stores landed on a later save when its paused node returned. Its script harmed 12 of 90 files at 82be488, 1 of 60 at 07a779d, after a partial cure, and none of 90 at 2f3bd26, which has no further cure. | Lost data | Open |
 | H14 | After a restart under a lock, that machine's programs waited for the lock until the run ended, 134 s later. An unrelated process had a file of the same inode number open. | A hang | That form is fixed. One with the same file is open |
 | W13 | `getcwd` gave an old path on a healthy node, with no fault. | Wrong answer | Open |
 | W14 | `lseek(SEEK_END)` gave 9222838000621191168 amid short pauses. | Wrong answer | Open |
