@@ -554,11 +554,18 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 **Changed with [L10](bugs/L10-lost-locks-guard-nothing-else.md).**
 - `a_child_closing_its_copy_of_a_descriptor_does_not_hide_a_lost_lock_from_its_parent` and `a_reserved_write_that_may_rely_on_a_lost_lock_is_not_made_and_fails_its_handle`:
   another node now takes the lock during the cut, because a lock that nobody takes is no longer lost. Their assertions are the same.
+  *Verdict: as strict. Each still loses its lock, and a new test covers the lock that comes back.*
 - `a_program_that_locks_afresh_can_write_beside_one_that_has_lost_its_lock` demanded the bug: that a neighbour gets a lost lock. It now locks another range, with the same assertions, as
   `a_program_that_locks_another_range_can_write_beside_one_that_has_lost_its_lock`. A new test demands that the same range is refused.
+  *Verdict: as strict. The old demand contradicts the new rule, and the pair covers both sides of it.*
 - `a_node_with_a_sick_link_loses_a_wanted_lock_once_and_keeps_the_next_after_it_has_healed` relied on the same bug. Its first program now unlocks, which must fail, before the second one locks. Its other assertions are the same.
+  *Verdict: stricter, since the loss must now be reported. The seed and the limits are unchanged.*
 - `larkfs-lab check` runs the steps that take locks in a second process on each node, so that an error in any other step is still a violation. No rule of the checker has changed.
+  *Verdict: as strict. Only those two kinds of step take locks, each is taken by exactly one process, and both are killed together. The other choice was to excuse errors everywhere.*
 - The planted bugs `unlock-before-saving`, `dsync-ignored` and `changes-name-no-caller` were remade to apply.
+  *Verdict: each plants its old bug. The first and the last now also take away the saving of other files and the noting of the thread, which their drills and tests do not depend on. They were read, and not run.*
+- The shard's test of locks expects the displaced leases that `Draft::lock` now returns. The planted bugs `contested-locks-come-back` and `dirty-pages-dropped` were remade to apply.
+  `unheard_loss.py`, `lost_lock_forgotten.py` and `rename_after_dropped_writes.py` take a rival when given `contested`, and run as before without it.
 - L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.
 - `read_while` in the client's `busy_files.rs` always read on the last node, and required that its reads had needed a scan. A change of the simulated history made that node the file's manager, whose reads
   need none. It now reads on the last node that is not the manager, as its comment always said. No assertion or limit has changed.

@@ -15,3 +15,6 @@ The script, which now takes its twenty locks at a signal every 0.2 ms.
 
 ## Cost
 While the cluster is out of reach, a handled signal ends a call for a lock after ten seconds, as it does other calls, and no longer at once.
+
+## Review
+The order of attempts, interruptions and `close` was read for a lock that is left behind by a caller that has gone. None was found. No new shape was run.

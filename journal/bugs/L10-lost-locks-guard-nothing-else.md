@@ -28,3 +28,10 @@ Reasoned, not measured.
 - Programs that only read a WAL or LMDB database on several machines at once are refused too. LMDB has `MDB_NOLOCK` for that, and SQLite `immutable=1`.
 - `larkfs-lab check record` without `--locks` runs all its clients in one process, so one lost lock now fails them all.
 - Formats: `Change::Reclaim`. A file's record of locks may hold up to 4,096 lapsed ones.
+
+## Review
+- A lock came back although `F_GETLK` had told another machine that it was free. A supervisor that tests a worker's lock would clear up after a worker that then carried on. Such an answer now costs the absent holder its lock
+  (`a_lock_that_another_node_has_been_told_is_free_is_not_given_back`). The test for a shared-memory database asks that question, so it now looks at the file first: each shared lock of byte 0 or 128 alone costs a small read.
+- No way was found, by reading, to give a lock back beside another holder: the grant and the forgetting are one record.
+- An ordinary file is taken for a database only if byte 128 alone is shared and its size is 3 or a multiple of 32 KiB, or if byte 0 is and it begins with LMDB's number. No such program is known, but it would be refused on a second machine.
+- Three scripts of L1 and L2 had no rival for their lock, so they no longer lost it. Each now runs both ways.

@@ -10,3 +10,7 @@ The first one's node had been paused, and it changed the counter through a mappi
 **Test.** `outside/store_under_lost_lock.py`, under L22 in `lab/bugs/cases`. Three of its four forms lost a count before the fix, and none does after it.
 
 **Cost** (reasoned). A program that only read under a lock that it lost now gets an error from its unlock. No format changes.
+
+## Review
+A program that gave up its `flock` by `close` still heard nothing if it stored the same bytes as the next holder: `msync`, `fsync` and `close` all succeeded. A written page that has not changed
+is now refused too, if its writer has lost a lock (`a_store_under_a_lost_lock_fails_although_it_changes_no_byte` in `holders.py`).

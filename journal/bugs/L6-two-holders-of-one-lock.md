@@ -12,11 +12,11 @@ After a restart of the node, the command of `flock FILE command` overwrote what 
 ## The fix
 - A `close` takes its place among the file's changes of locks before it first waits, or finds then that its owner has nothing to unlock.
 - Each locked file has a note in `/run/larkfs-locks` (`fuse/lock_notes.rs`), written before the lock is confirmed. A node that is not root uses `$XDG_RUNTIME_DIR` or `/dev/shm`.
-  The next process counts the noted locks as lost, with all that follows from [L10](L10-lost-locks-guard-nothing-else.md), until no process has the file open on an old mount.
+  The next process counts the noted locks as lost, with all that follows from [L10](L10-lost-locks-guard-nothing-else.md), until no holder has the file open on an old mount.
   The notes are not in the data directory, because a lock would then wait for a disk that hangs, and they need not survive a boot.
 - Such a lock cannot even be shared. A newcomer to LMDB would otherwise join a mapping whose other users are on a dead mount.
 
-`/proc` does not say which descriptor held a lock. So any program that has the file open on an old mount keeps it lost, and changes nothing, until it closes the file.
+`/proc` does not say which descriptor held a lock. [H14](H14-a-bystander-keeps-a-lock.md) says who counts as its holder after a restart.
 Old mounts are known by their devices, since another cluster's files have the same numbers.
 A node that cannot see the holder in `/proc`, such as one in a process namespace of its own, takes the file for closed.
 
@@ -25,3 +25,10 @@ A node that cannot see the holder in `/proc`, such as one in a process namespace
 
 ## Cost
 Reasoned, not measured: one small file in memory is replaced or removed at each lock and unlock, beside a replicated commit. A start that finds notes searches `/proc`.
+
+## Review
+Holders that `/proc` hides were tried across a restart. Orphans were found. Two kinds were not, so their locks went to others while they could still write: a process whose first thread had ended,
+and one that kept an `flock` only through a mapping. Both are found now (`holders_that_are_hard_to_find_change_nothing_after_a_restart`). Mappings are looked for only in the locker and the opener.
+
+Read, and not tried: a node that is not root loses its notes if `$XDG_RUNTIME_DIR` differs at its next start, and one in a container loses them with its `/run`.
+Notes are named by the mount point, so clusters that share the directory do not meet. Those of a mount point that is never used again stay until the next boot.

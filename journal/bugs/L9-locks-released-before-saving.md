@@ -21,7 +21,7 @@ A program that has an unrelated process write for it, such as a server, is not c
 
 ## A late commit in another shard
 Found while fixing this. The manager of the lock and that of the data hear of a lease's end at different moments. A commit that the network had held up for a
-seventh of a second could land after the next holder had read the file. Now a grant names the leases that it has displaced (`manager/displaced.rs`). The new holder forgets
+seventh of a second could land after the next holder had read the file. Now a grant names the leases that it has displaced (`shard/locks.rs`). The new holder forgets
 what it has cached, and has each shard strike those leases off before it next calls it (`session/displaced.rs`).
 
 ## Tests
@@ -32,3 +32,11 @@ The planted bugs are `unlock-before-saving`, `unlock-saves-one-file` and `displa
 ## Cost
 Reasoned, not measured. An unlock takes as long as saving its holder's files. A node that takes over a dead node's lock refills its caches of metadata and mapped pages,
 and makes one more commit in each shard that it uses. Formats: `Change::StrikeOff` and `Done::Locked`, which is also stored in receipts.
+
+## Review
+- The displaced leases were only in the manager's memory, so its successor did not name them. The latest sixteen are now in the file's record of locks, as locks of no bytes
+  (`a_new_manager_still_names_the_holder_that_a_lock_has_displaced`). That test shows the missing news; no late commit was made to land through the gap.
+- An open-file-description lock counted as its locker's alone while that process lived, so a parent whose child had locked their descriptor went on writing after the loss. The call's command is now read from `/proc`,
+  which costs one more read at each `fcntl` lock (`a_lost_lock_stops_the_parent_whose_child_has_locked_its_descriptor`). Where it cannot be read, the lock counts as a descriptor's.
+- The waits of an unlock were read for cycles with commits, reclaiming and queued small writes. None was found.
+- Read, and not tried: a descendant that has been orphaned, and has no descriptor of the locked file, no longer counts as the holder.

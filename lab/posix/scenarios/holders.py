@@ -4,6 +4,7 @@ import fcntl
 import mmap
 import signal
 import struct
+import sys
 
 from scenario import *
 
@@ -126,6 +127,131 @@ def a_mapping_keeps_its_stores_through_a_pause_or_fails(a, b, *_):
         holder.join()
     equal([holder.exitcode for holder in holders], [0, -signal.SIGBUS])
     equal([(b / name).read_text() for name in ("alone", "contested")], ["new", "old"])
+
+
+class Program:
+    """Runs Python one line at a time. `lock(file)` takes an exclusive lock of the given family."""
+
+    LOOP = """
+import ctypes, fcntl, mmap, os, struct, sys, threading
+lock = {
+    "flock": lambda file: fcntl.flock(file, fcntl.LOCK_EX),
+    "lockf": lambda file: fcntl.lockf(file, fcntl.LOCK_EX),
+    "ofd": lambda file: fcntl.fcntl(file, 38, struct.pack("hhqqi", fcntl.F_WRLCK, 0, 0, 0, 0)),
+}[sys.argv[1]]
+path = sys.argv[2]
+def serve():
+    while line := sys.stdin.readline():
+        try:
+            exec(line, globals())
+            print("done", flush=True)
+        except OSError:
+            print("failed", flush=True)
+    os._exit(0)
+serve()
+"""
+
+    def __init__(self, family, path, *lines):
+        words = [sys.executable, "-c", self.LOOP, family, path]
+        self.process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        assert all(map(self.does, lines))
+
+    def does(self, line):
+        print(line, file=self.process.stdin)
+        return self.process.stdout.readline() == "done\n"
+
+    def end(self):
+        self.process.communicate()
+
+
+OPEN, LOCK = "file = os.open(path, os.O_RDWR)", "lock(file)"
+NAMES = "flock", "lockf", "ofd"
+
+
+def is_free(path, family):
+    with opened(path) as file, contextlib.suppress(BlockingIOError):
+        (fcntl.flock if family == "flock" else fcntl.lockf)(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
+
+
+@scenario
+def a_bystander_keeps_no_lock_from_before_a_restart(a, *_):
+    holders, bystanders = [], []
+    for family in NAMES:
+        (a / family).touch()
+        bystanders.append(Program(family, a / family, OPEN, "os.fork() and os._exit(os.wait()[1])"))
+        holders.append(Program(family, a / family, OPEN))
+        if family == "lockf":
+            bystanders.append(Program(family, a / family, OPEN))
+        assert holders[-1].does(LOCK)
+        bystanders.append(Program(family, a / family, OPEN, OPEN))
+    for _ in range(2):
+        with down(0):
+            pass
+        equal([is_free(a / family, family) for family in NAMES], [False] * 3)
+    for holder in holders:
+        holder.end()
+    eventually(lambda: all(is_free(a / family, family) for family in NAMES))
+    for bystander in bystanders:
+        assert bystander.does("open(path, 'w').write('new')")
+        bystander.end()
+
+
+@scenario
+def holders_that_are_hard_to_find_change_nothing_after_a_restart(a, *_):
+    orphan = "os.fork() and os._exit(0)"
+    ways = [
+        # The first thread has ended, and /proc/PID/fd is empty.
+        ("lockf", OPEN, LOCK, "threading.Thread(target=serve).start(); print('done', flush=True); ctypes.CDLL(None).pthread_exit(0)"),
+        # Only a mapping keeps the file open.
+        ("flock", OPEN, LOCK, "assert ctypes.CDLL(None).mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, file, ctypes.c_long(0)) != -1", "os.close(file)"),
+        # An orphan has inherited the lock, and has opened the file for itself too.
+        ("flock", OPEN, LOCK, orphan, OPEN),
+        ("ofd", OPEN, LOCK, orphan, OPEN),
+        # The holder had the file open before.
+        ("flock", OPEN, OPEN, LOCK),
+    ]
+    holders = []
+    for number, (family, *lines) in enumerate(ways):
+        (a / str(number)).write_text("old")
+        holders.append(Program(family, a / str(number), *lines))
+    with down(0):
+        pass
+    equal([is_free(a / str(number), way[0]) for number, way in enumerate(ways)], [False] * len(ways))
+    equal([holder.does("os.mkdir(path + '.new')") for holder in holders], [False] * len(ways))
+    for holder in holders:
+        holder.end()
+    eventually(lambda: all(is_free(a / str(number), way[0]) for number, way in enumerate(ways)))
+
+
+@scenario
+def a_lost_lock_stops_the_parent_whose_child_has_locked_its_descriptor(a, b, *_):
+    parents = []
+    for family in "flock", "ofd":
+        (a / family).touch()
+        in_child = "(locked, tell), (ended, end) = os.pipe(), os.pipe(); os.fork() or (lock(file), os.close(end), os.write(tell, b'.'), os.read(ended, 1), os._exit(0))"
+        parents.append(Program(family, a / family, OPEN, in_child, "os.read(locked, 1)"))
+    with down(0, by="pause"):
+        eventually(lambda: is_free(b / "flock", "flock") and is_free(b / "ofd", "ofd"))
+    equal([parent.does("os.mkdir(path + '.new')") for parent in parents], [False, False])
+    for parent in parents:
+        parent.end()
+
+
+@scenario
+def a_store_under_a_lost_lock_fails_although_it_changes_no_byte(a, b, *_):
+    for name in "lock", "counter":
+        (a / name).write_bytes(b"\0")
+    lines = "file = os.open(path, os.O_RDONLY)", LOCK, f"counter = os.open('{a}/counter', os.O_RDWR); count = os.pread(counter, 1, 0)[0]"
+    holder = Program("flock", a / "lock", *lines, "pages = mmap.mmap(counter, 1)")
+    with down(0, by="pause"):
+        sh("flock lock sh -c \"printf '\\\\001' 1<> counter\"", cwd=b)
+    equal((b / "counter").read_bytes(), b"\1")
+    # This read waits until it is known that the lock is lost.
+    (a / "lock").read_bytes()
+    assert not holder.does("pages[0] = count + 1; pages.flush(); os.fsync(counter); os.close(file)")
+    holder.end()
 
 
 main()

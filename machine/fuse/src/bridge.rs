@@ -10,14 +10,16 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use larkfs_base::{Bytes, Ino};
-use larkfs_client::{Client, Forgetting, Kernel, Lock, Name};
+use larkfs_client::{Claim, Client, Forgetting, Kernel, Name};
 use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::Baton;
 
 use crate::caller::{is_process_dying_of_signal, process_of};
 use crate::calls::Server;
-use crate::holders::{DESCRIPTORS_PER_TURN_MAX, MountName, lineage, open_among};
+use crate::holders::{
+    DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
+};
 use crate::lock_notes::LockNotes;
 use crate::tree::Location;
 use crate::wire::Device;
@@ -114,11 +116,16 @@ impl Kernel for Ends {
         let own = self.lock_notes.get().map(|notes| &notes.mount);
         let is_ours =
             |mount: Option<MountName>, _: &_| mount.zip(own).is_none_or(|(it, own)| it.is_of_same_node(own));
-        open_among(process, files, DESCRIPTORS_PER_TURN_MAX, is_ours).is_none_or(|open| !open.is_empty())
+        open_among(live_thread(process), files, DESCRIPTORS_PER_TURN_MAX, is_ours)
+            .is_none_or(|open| !open.is_empty())
     }
 
-    fn note_locks(&self, ino: Ino, locks: &mut dyn Iterator<Item = &Lock>) {
-        self.lock_notes.get().inspect(|notes| notes.write(ino, locks));
+    fn is_locking_for_process(&self, thread: u32) -> bool {
+        is_locking_for_process(thread)
+    }
+
+    fn note_locks(&self, ino: Ino, claims: &[Claim]) {
+        self.lock_notes.get().inspect(|notes| notes.write(ino, claims));
     }
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {

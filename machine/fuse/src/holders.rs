@@ -1,7 +1,7 @@
 //! What `/proc` says about the processes that may hold a lock.
 //!
-//! Under the node's lock only `status`, `fdinfo` and `mountinfo` are read. Other files there wait for an `exec`, which may
-//! be waiting for us.
+//! Under the node's lock only `status`, `fdinfo` and `mountinfo` are read, and the `syscall` of a thread that is waiting for
+//! a lock. Other files there wait for an `exec`, which may be waiting for us.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -12,7 +12,7 @@ use std::path::Path;
 use larkfs_base::Ino;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::caller::read;
+use crate::caller::{read, siblings};
 
 /// A thread with more ancestors counts as hidden.
 const GENERATIONS_MAX: usize = 256;
@@ -31,6 +31,20 @@ pub(crate) fn lineage(thread: u32) -> Option<Vec<u32>> {
         }
     }
     None
+}
+
+/// A request does not say whether its lock is the process's or the descriptor's, but the call's command does.
+pub(crate) fn is_locking_for_process(thread: u32) -> bool {
+    let call = read(thread, "syscall").unwrap_or_default();
+    let [number, _, command, ..] = Vec::from_iter(call.split(' '))[..] else { return false };
+    number.parse() == Ok(libc::SYS_fcntl)
+        && [libc::F_SETLK, libc::F_SETLKW].iter().any(|it| command == format!("{it:#x}"))
+}
+
+/// Once a process's first thread has ended, `/proc` shows its descriptors only under the others.
+pub(crate) fn live_thread(process: u32) -> u32 {
+    let has_ended = read(process, "status").is_some_and(|status| status.contains("\nState:\tZ"));
+    has_ended.then(|| siblings(process).into_iter().find(|&it| it != process)).flatten().unwrap_or(process)
 }
 
 pub(crate) fn all_processes() -> impl Iterator<Item = u32> {

@@ -1,9 +1,9 @@
 //! Locks whose programs outlive the node's process.
 //!
 //! After a restart such a program still believes that it holds its lock, and it can open files on the new mount. So each
-//! locked file has a note outside the process, and the next process counts those locks as lost for as long as anybody
-//! has the file open on the old mount. The notes need not survive a boot, which ends the programs too. They are kept in
-//! memory, under `/run`, so that a lock never waits for a disk.
+//! locked file has a note outside the process, and the next process counts those locks as lost for as long as a process
+//! that may hold them has the file open on the old mount. The notes need not survive a boot, which ends the programs too.
+//! They are kept in memory, under `/run`, so that a lock never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder};
@@ -14,17 +14,27 @@ use std::time::Duration;
 use std::{env, io};
 
 use larkfs_base::Ino;
-use larkfs_client::{Client, Lock, LockFamily, LockOwner};
+use larkfs_client::{Claim, Client, Lock, LockFamily, LockOwner};
 use larkfs_host::{Host, Lane};
 
-use crate::holders::{MountName, all_processes, device_behind, open_among};
+use crate::holders::{MountName, all_processes, device_behind, lineage, live_thread, open_among};
+use crate::mappings::mappings;
 
 /// An owner with more is noted as holding the whole file.
 const LOCKS_PER_OWNER_MAX: usize = 16;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// For each file that is still open on an old mount, one process that has it open.
-type Keepers = BTreeMap<Ino, u32>;
+/// One owner's locks from before a restart.
+#[derive(Clone)]
+struct OldClaim {
+    ino: Ino,
+    claim: Claim,
+    /// A process that may still believe that it holds them.
+    keeper: Option<u32>,
+}
+
+/// Numbered, so that those that have gone can be told.
+type OldClaims = BTreeMap<usize, OldClaim>;
 
 /// What tells this node's earlier mounts from those of other clusters, whose files have the same numbers.
 #[derive(Clone)]
@@ -33,7 +43,7 @@ struct OldMounts {
     devices: BTreeSet<String>,
 }
 
-/// The notes of one mount point. Each has a line of the devices on which its locks may be held, and a line for each lock.
+/// The notes of one mount point. Each has a line of the devices on which its locks may be held, and a line for each owner.
 pub(crate) struct LockNotes {
     /// Shared with this user's other nodes.
     dir: PathBuf,
@@ -41,8 +51,8 @@ pub(crate) struct LockNotes {
     prefix: String,
     pub mount: MountName,
     old: OldMounts,
-    /// Of the files that earlier processes have noted.
-    keepers: Keepers,
+    /// What earlier processes have noted, and somebody may still hold.
+    kept: OldClaims,
 }
 
 impl LockNotes {
@@ -70,12 +80,15 @@ impl LockNotes {
         let mount = MountName::at(mount_point).unwrap_or_default();
         let old = OldMounts { present: mount.clone(), devices: BTreeSet::new() };
         let mut notes =
-            LockNotes { dir, prefix: format!("{hash:016x}-"), mount, old, keepers: Keepers::new() };
+            LockNotes { dir, prefix: format!("{hash:016x}-"), mount, old, kept: OldClaims::new() };
         let found = notes.read_all();
         let devices = found.values().flat_map(|text| text.lines().next().unwrap_or_default().split(' '));
         notes.old.devices = devices.map(str::to_owned).collect();
-        notes.keepers = find_keepers(found.into_keys().collect(), &notes.old);
-        if notes.keepers.is_empty() {
+        let claims = found.iter().flat_map(|(&ino, text)| {
+            text.lines().skip(1).filter_map(parse).map(move |claim| OldClaim { ino, claim, keeper: None })
+        });
+        notes.kept = still_kept(claims.enumerate().collect(), &notes.old);
+        if notes.kept.is_empty() {
             notes.old.devices.clear();
         }
         Ok(notes)
@@ -86,22 +99,12 @@ impl LockNotes {
     }
 
     /// Replaces the file's note.
-    pub fn write(&self, ino: Ino, locks: &mut dyn Iterator<Item = &Lock>) {
-        let (locks, mut text) = (Vec::from_iter(locks), self.mount.device.clone());
+    pub fn write(&self, ino: Ino, claims: &[Claim]) {
+        let mut text = self.mount.device.clone();
         self.old.devices.iter().for_each(|device| text += &format!(" {device}"));
         text.push('\n');
-        for own in locks.chunk_by(|one, next| one.owner == next.owner) {
-            let whole = Lock { range: 0..u64::MAX, exclusive: true, ..own[0].clone() };
-            let whole = [&whole];
-            for Lock { owner, range, exclusive, pid } in
-                if own.len() > LOCKS_PER_OWNER_MAX { &whole } else { own }
-            {
-                let (is_flock, exclusive) =
-                    (u8::from(owner.family == LockFamily::Flock), u8::from(*exclusive));
-                text += &format!("{is_flock} {} {} {} {exclusive} {pid}\n", owner.id, range.start, range.end);
-            }
-        }
-        if locks.is_empty() {
+        text.extend(claims.iter().filter_map(line_of));
+        if claims.is_empty() {
             let _there_may_be_none = fs::remove_file(self.path(ino.0));
         } else if let Err(error) =
             fs::write(self.path("new"), text).and_then(|()| fs::rename(self.path("new"), self.path(ino.0)))
@@ -118,71 +121,111 @@ impl LockNotes {
         fs::read_dir(&self.dir).into_iter().flatten().flatten().filter_map(note).collect()
     }
 
-    /// Counts the locks that earlier processes have noted as lost, until their files are closed. It must be called before
-    /// the first request is served.
+    /// Counts the locks that earlier processes have noted as lost, until their holders have closed their files. It must be
+    /// called before the first request is served.
     pub fn inherit(&self, host: &Host, client: &Client) {
-        let (kept, closed): (Vec<_>, Vec<_>) =
-            self.read_all().into_iter().partition(|(ino, _)| self.keepers.contains_key(ino));
-        for (ino, process) in &self.keepers {
-            tracing::warn!(%ino, process, "a lock from before the restart stays in the way until this process closes its file");
+        let mut by_file: BTreeMap<_, _> = self.read_all().into_keys().map(|ino| (ino, Vec::new())).collect();
+        let mut lost = BTreeMap::new();
+        for (&number, OldClaim { ino, claim, keeper }) in &self.kept {
+            tracing::warn!(%ino, process = keeper, "a lock from before the restart stays in the way until this process closes its file");
+            by_file.entry(*ino).or_default().push(claim.clone());
+            lost.insert(number, client.inherit_lost_locks(*ino, claim.clone()));
         }
-        closed.into_iter().for_each(|(ino, _)| self.write(ino, &mut std::iter::empty()));
-        let mut lost: BTreeMap<_, _> = kept
-            .into_iter()
-            .map(|(ino, text)| {
-                (ino, client.inherit_lost_locks(ino, text.lines().skip(1).filter_map(parse).collect()))
-            })
-            .collect();
-        let (mut keepers, old, clock) = (self.keepers.clone(), self.old.clone(), host.clone());
+        by_file.into_iter().for_each(|(ino, claims)| self.write(ino, &claims));
+        let (mut kept, old, clock) = (self.kept.clone(), self.old.clone(), host.clone());
         host.spawn(async move {
             while !lost.is_empty() {
                 clock.sleep(LOOK_INTERVAL).await;
                 let old = old.clone();
-                keepers = clock.blocking(Lane::Compute, move || look_again(keepers, &old)).await;
-                lost.retain(|ino, _| keepers.contains_key(ino));
+                kept = clock.blocking(Lane::Compute, move || still_kept(kept, &old)).await;
+                lost.retain(|number, _| kept.contains_key(number));
             }
         });
     }
 }
 
 fn open_on_old_mounts(process: u32, files: &BTreeSet<Ino>, old: &OldMounts) -> BTreeSet<Ino> {
+    let thread = live_thread(process);
     let is_old = |mount: Option<MountName>, descriptor: &_| match mount {
         Some(mount) => mount.is_of_same_node(&old.present) && mount != old.present,
-        None => device_behind(process, descriptor).is_none_or(|device| old.devices.contains(&device)),
+        None => device_behind(thread, descriptor).is_none_or(|device| old.devices.contains(&device)),
     };
-    open_among(process, files, usize::MAX, is_old).unwrap_or_else(|| files.clone())
+    open_among(thread, files, usize::MAX, is_old).unwrap_or_else(|| files.clone())
 }
 
-/// It searches twice, since a process may hand a descriptor to a child and end in the middle of a search.
-fn find_keepers(mut files: BTreeSet<Ino>, old: &OldMounts) -> Keepers {
-    let mut keepers = Keepers::new();
+/// A mapping holds its descriptor's locks after the descriptor has been closed.
+fn has_old_mapping(process: u32, ino: Ino, old: &OldMounts) -> bool {
+    let mut devices = mappings(live_thread(process)).filter(|it| it.ino == ino).map(|it| it.device);
+    devices.any(|(major, minor)| {
+        let device = format!("{major}:{minor}");
+        device != old.present.device && old.devices.contains(&device)
+    })
+}
+
+/// For a process that has the file open. It takes after the nearest of its ancestors of which anything is known.
+fn may_hold(process: u32, claim: &Claim) -> bool {
+    let is_holder = |it: u32| it == claim.locker || Some(it) == claim.opener;
+    let bystanders =
+        BTreeSet::from_iter(claim.bystanders.iter().filter_map(|&it| lineage(it)?.first().copied()));
+    let mut lineage = lineage(process).unwrap_or_default().into_iter();
+    lineage.find(|it| is_holder(*it) || bystanders.contains(it)).is_none_or(is_holder)
+}
+
+/// Returns those of the claims that have a keeper.
+fn still_kept(mut claims: OldClaims, old: &OldMounts) -> OldClaims {
+    let files = claims.values().map(|it| it.ino).collect();
+    let mut open = BTreeMap::new();
+    for OldClaim { ino, claim, keeper } in claims.values_mut() {
+        let mut suspects = keeper.iter().copied().chain([claim.locker]).chain(claim.opener);
+        *keeper = suspects.find(|&process| {
+            open.entry(process).or_insert_with(|| open_on_old_mounts(process, &files, old)).contains(ino)
+                || !claim.is_of_process && has_old_mapping(process, *ino, old)
+        });
+    }
+    let mut wanted =
+        Vec::from_iter(claims.values_mut().filter(|it| it.keeper.is_none() && !it.claim.is_of_process));
+    let files = wanted.iter().map(|it| it.ino).collect();
+    // It searches twice, since a process may hand a descriptor to a child and end in the middle of a search.
     for process in (0..2).flat_map(|_| all_processes()) {
-        if files.is_empty() {
+        if wanted.is_empty() {
             break;
         }
-        for ino in open_on_old_mounts(process, &files, old) {
-            files.remove(&ino);
-            keepers.insert(ino, process);
-        }
+        let open = open_on_old_mounts(process, &files, old);
+        let found = wanted.extract_if(.., |it| open.contains(&it.ino) && may_hold(process, &it.claim));
+        found.for_each(|it| it.keeper = Some(process));
     }
-    keepers
+    claims.retain(|_, it| it.keeper.is_some());
+    claims
 }
 
-fn look_again(mut keepers: Keepers, old: &OldMounts) -> Keepers {
-    let (files, processes) =
-        (keepers.keys().copied().collect(), BTreeSet::from_iter(keepers.values().copied()));
-    let open: BTreeMap<_, _> =
-        processes.into_iter().map(|it| (it, open_on_old_mounts(it, &files, old))).collect();
-    let closed =
-        keepers.extract_if(.., |ino, process| !open[process].contains(ino)).map(|(ino, _)| ino).collect();
-    keepers.extend(find_keepers(closed, old));
-    keepers
+/// Three lists of numbers: the owner and its holders, the bystanders, and three for each lock.
+fn line_of(Claim { locks, locker, is_of_process, opener, bystanders }: &Claim) -> Option<String> {
+    let LockOwner { family, id } = locks.first()?.owner;
+    let (is_flock, is_of_process) = (u8::from(family == LockFamily::Flock), u8::from(*is_of_process));
+    let bystanders = String::from_iter(bystanders.iter().map(|it| format!(" {it}")));
+    let ranges = match locks.len() > LOCKS_PER_OWNER_MAX {
+        true => format!(" 0 {} 1", u64::MAX),
+        false => locks
+            .iter()
+            .map(|it| format!(" {} {} {}", it.range.start, it.range.end, u8::from(it.exclusive)))
+            .collect(),
+    };
+    Some(format!("{is_flock} {id} {locker} {is_of_process} {};{bystanders};{ranges}\n", opener.unwrap_or(0)))
 }
 
-fn parse(line: &str) -> Option<Lock> {
-    let numbers: Vec<u64> = line.split(' ').map(|word| word.parse().ok()).collect::<Option<_>>()?;
-    let [is_flock, id, start, end, exclusive, pid] = numbers[..] else { return None };
+fn parse(line: &str) -> Option<Claim> {
+    let numbers = |list: &str| list.split_whitespace().map(|word| word.parse().ok()).collect();
+    let lists: Vec<Vec<u64>> = line.split(';').map(numbers).collect::<Option<_>>()?;
+    let [holders, bystanders, ranges] = &lists[..] else { return None };
+    let [is_flock, id, locker, is_of_process, opener] = holders[..] else { return None };
     let family = if is_flock == 1 { LockFamily::Flock } else { LockFamily::Fcntl };
-    let (owner, pid) = (LockOwner { family, id }, pid.try_into().ok()?);
-    (start < end).then_some(Lock { owner, range: start..end, exclusive: exclusive == 1, pid })
+    let (owner, locker) = (LockOwner { family, id }, locker as u32);
+    let lock = |it: &[u64]| Lock { owner, range: it[0]..it[1], exclusive: it[2] == 1, pid: locker };
+    Some(Claim {
+        locks: ranges.chunks_exact(3).map(lock).filter(|it| !it.range.is_empty()).collect(),
+        locker,
+        is_of_process: is_of_process == 1,
+        opener: Some(opener as u32).filter(|&it| it != 0),
+        bystanders: bystanders.iter().map(|&it| it as u32).collect(),
+    })
 }

@@ -9,6 +9,20 @@ use larkfs_meta::{Lock, Name};
 /// Ends once the kernel will no longer use what it was told to forget.
 pub type Forgetting = LocalBoxFuture<'static, ()>;
 
+/// One owner's locks on a file, and what is known of the programs that believe that they hold them.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Claim {
+    pub locks: Vec<Lock>,
+    /// The process that took the latest of them.
+    pub locker: u32,
+    /// Whether they end with that process. Otherwise they may belong to a descriptor, which others can inherit.
+    pub is_of_process: bool,
+    /// The process that opened that descriptor.
+    pub opener: Option<u32>,
+    /// Threads that have opened the file for themselves, while their processes did not have that descriptor.
+    pub bystanders: Vec<u32>,
+}
+
 /// The kernel keeps no name or attribute without asking again, so nothing here takes those back.
 ///
 /// Each method covers every result that the client has already returned, also one that is still on
@@ -62,9 +76,14 @@ pub trait Kernel {
         false
     }
 
+    /// Whether a thread is known to be waiting for an `fcntl` lock of its process, rather than one of a descriptor.
+    fn is_locking_for_process(&self, _thread: u32) -> bool {
+        true
+    }
+
     /// These are all the locks on a file that programs here believe that they hold. They outlive this process, so its
     /// successor must be [told of them](crate::Client::inherit_lost_locks).
-    fn note_locks(&self, _ino: Ino, _locks: &mut dyn Iterator<Item = &Lock>) {}
+    fn note_locks(&self, _ino: Ino, _claims: &[Claim]) {}
 }
 
 /// For a client whose callers keep nothing.

@@ -33,7 +33,7 @@ mod writer;
 
 pub use client::Client;
 pub use error::{Error, Result};
-pub use kernel::{Forgetting, Kernel, NoKernel};
+pub use kernel::{Claim, Forgetting, Kernel, NoKernel};
 pub use larkfs_meta::{
     ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
     MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,

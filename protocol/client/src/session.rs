@@ -15,12 +15,14 @@
 //! | `holders` | Telling which changes rely on which locks. |
 //! | `kills` | Telling which changes were left by killed programs. |
 //! | `loss_marks` | Telling other nodes that a file has lost writes. |
+//! | `claims` | Noting who holds each lock, for this node's next process. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
 
 mod cached;
 mod calls;
+mod claims;
 mod displaced;
 mod holders;
 mod invalidations;

@@ -24,6 +24,10 @@ def one_round(cluster, name, lock):
     calls = {"lock": outcome(lock, file, fcntl.LOCK_EX), "write": outcome(os.write, file, RECORD)}
     cluster.processes[4].send_signal(signal.SIGSTOP)
     time.sleep(8)
+    # A lock that nobody else takes is given back.
+    if "contested" in sys.argv:
+        with open(there, "r+") as rival:
+            lock(rival, fcntl.LOCK_EX)
     cluster.processes[4].send_signal(signal.SIGCONT)
     os.listdir(cluster.mounts[4])
     subprocess.run(["true"])

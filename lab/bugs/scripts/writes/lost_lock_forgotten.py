@@ -23,6 +23,10 @@ def case(cluster):
         assert os.pwrite(file, b"new", 0) == 3
     os.kill(cluster.processes[0].pid, signal.SIGSTOP)
     time.sleep(5)
+    # A lock that nobody else takes is given back.
+    for family in files if "contested" in sys.argv else []:
+        with open(f"{b}/{family.__name__}", "r+") as rival:
+            family(rival, fcntl.LOCK_EX)
     os.kill(cluster.processes[0].pid, signal.SIGCONT)
     time.sleep(3)
     # Any child will do. It never uses the files: its copies of their descriptors are closed as it starts.

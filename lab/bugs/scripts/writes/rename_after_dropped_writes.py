@@ -21,6 +21,10 @@ def case(cluster):
     assert os.write(draft, new) == len(new)
     os.kill(cluster.processes[0].pid, signal.SIGSTOP)
     time.sleep(5)
+    # A lock that nobody else takes is given back.
+    if "contested" in sys.argv:
+        with open(f"{b}/scene.new") as rival:
+            fcntl.flock(rival, fcntl.LOCK_EX)
     os.kill(cluster.processes[0].pid, signal.SIGCONT)
     time.sleep(3)
     synced = outcome(os.fsync, os.open(f"{a}/scene.new", os.O_RDONLY))

@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Lock, LockFamily, LockOwner};
+use larkfs_meta::{Lock, LockOwner};
 
-use crate::Handle;
+use crate::{Claim, Handle};
 
 /// The locks that this node holds on one file.
 #[derive(Default)]
@@ -32,22 +32,32 @@ pub(crate) struct Holding {
     pub is_lost: bool,
     /// Whether writes to other files were dropped with these locks, and no unlock has said so yet.
     pub has_dropped_writes: bool,
+    /// See [`Claim::bystanders`]. Each is kept for as long as its own handle.
+    pub bystanders: BTreeMap<Handle, u32>,
 }
 
 /// What is known of the programs that hold an owner's locks (`session/holders.rs`).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Holder {
     pub ino: Ino,
-    pub family: LockFamily,
+    /// See [`Claim::is_of_process`].
+    pub is_of_process: bool,
     /// The process that took the latest of the locks.
     pub locker: u32,
-    /// The thread that opened the handle through which it did.
+    /// For a lock of a descriptor, the process that opened the handle through which it did.
     pub opener: Option<u32>,
 }
 
 impl Holding {
     pub fn new(lease: LeaseId, handle: Handle, holder: Holder) -> Holding {
-        Holding { lease, handle, holder, locks: Vec::new(), is_lost: false, has_dropped_writes: false }
+        let (locks, bystanders) = Default::default();
+        Holding { lease, handle, holder, locks, is_lost: false, has_dropped_writes: false, bystanders }
+    }
+
+    pub fn claim(&self) -> Claim {
+        let Holder { locker, is_of_process, opener, .. } = self.holder;
+        let bystanders = self.bystanders.values().copied().collect();
+        Claim { locks: self.locks.clone(), locker, is_of_process, opener, bystanders }
     }
 
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {
@@ -86,6 +96,10 @@ impl HeldLocks {
         self.owners.iter().map(|(&owner, holding)| (owner, holding))
     }
 
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Holding> {
+        self.owners.values_mut()
+    }
+
     pub fn of(&self, owner: LockOwner) -> Option<&Holding> {
         self.owners.get(&owner)
     }
@@ -97,7 +111,10 @@ impl HeldLocks {
     /// Adds `lock` to its owner's earlier ones, and describes them all by `holding` from now on. Returns the parts that
     /// the owner did not hold before.
     pub fn add(&mut self, mut holding: Holding, lock: Lock) -> Vec<Range<u64>> {
-        holding.locks = self.owners.remove(&lock.owner).map(|earlier| earlier.locks).unwrap_or_default();
+        if let Some(earlier) = self.owners.remove(&lock.owner) {
+            holding.locks = earlier.locks;
+            holding.bystanders.extend(earlier.bystanders);
+        }
         let new = holding.within(&lock.range).fold(vec![lock.range.clone()], |new, held| {
             new.iter().flat_map(|part| without(part, &held.range)).filter(|part| !part.is_empty()).collect()
         });

@@ -31,11 +31,6 @@ impl Locks {
         {
             return Ok(());
         }
-        let oldest =
-            self.conflict(file, &Lock { exclusive: true, ..lock.clone() }, Default::default()).await?;
-        if oldest.is_none_or(|(node, _)| node == self.session.view().me()) {
-            return Ok(());
-        }
         let is_shared_memory = if byte == SQLITE_PRESENCE_BYTE {
             let size = self.metadata.getattr(file.ino).await?.attr.size;
             size == SQLITE_NEW_INDEX_BYTES || size > 0 && size.is_multiple_of(SQLITE_INDEX_BLOCK_BYTES)
@@ -43,6 +38,12 @@ impl Locks {
             self.reader.read(handle, 0, 4).await?.to_bytes() == LMDB_MAGIC.to_ne_bytes()[..]
         };
         if !is_shared_memory {
+            return Ok(());
+        }
+        // The question costs an absent machine its lock, so it is asked only about a database.
+        let oldest =
+            self.conflict(file, &Lock { exclusive: true, ..lock.clone() }, Default::default()).await?;
+        if oldest.is_none_or(|(node, _)| node == self.session.view().me()) {
             return Ok(());
         }
         self.session.host().meters().add("client_databases_refused", 1);

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Answer, Done, LockFamily};
+use larkfs_meta::{Answer, Done};
 
 use super::calls::answer_without_manager;
 use super::{Order, Session};
@@ -68,10 +68,9 @@ impl Session {
                 None => _ = gone.insert(locker),
             }
         }
-        // The kernel does not say whether an `fcntl` lock belongs to a descriptor. One that outlives its process does.
-        let of_descriptors = holders
-            .iter()
-            .filter(|holder| holder.family == LockFamily::Flock || gone.contains(&holder.locker));
+        // The children of a process that has gone have another parent by now, and are known only by what they inherited.
+        let of_descriptors =
+            holders.iter().filter(|holder| !holder.is_of_process || gone.contains(&holder.locker));
         let openers: BTreeSet<u32> = of_descriptors.clone().filter_map(|holder| holder.opener).collect();
         let files: BTreeSet<Ino> = of_descriptors.map(|holder| holder.ino).collect();
         let mut opening_processes = openers.into_iter().filter_map(|it| kernel.lineage(it)?.first().copied());

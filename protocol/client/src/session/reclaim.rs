@@ -6,12 +6,11 @@
 
 use std::time::Duration;
 
-use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Change, Done, Lock, LockOwner};
+use larkfs_meta::{Change, Done, LockOwner};
 
 use super::{Order, Session};
 use crate::Error;
-use crate::files::{File, Holder, Holding, Open};
+use crate::files::{File, Holding, Open};
 
 /// Thousands of locks may be settled one after another, and each waiter must not look at all of them every time.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
@@ -73,30 +72,6 @@ impl Session {
         if let Some(holding) = locked.locks.borrow_mut().of_mut(owner) {
             (holding.is_lost, holding.has_dropped_writes) = (true, has_dropped_writes);
         }
-    }
-
-    /// Counts `locks`, which an earlier process of this node has granted, as lost until the result is dropped.
-    pub fn inherit_lost_locks(&self, ino: Ino, locks: Vec<Lock>) -> impl Drop + use<> {
-        let (open, handle) = (self.0.files.count_open(ino), self.0.files.new_handle());
-        for lock in locks {
-            let holder = Holder { ino, family: lock.owner.family, locker: lock.pid, opener: None };
-            let holding = Holding { is_lost: true, ..Holding::new(LeaseId::default(), handle, holder) };
-            open.file.locks.borrow_mut().add(holding, lock);
-        }
-        self.0.unsure_files.borrow_mut().insert(ino);
-        self.note_locks(&open.file);
-        scopeguard::guard(self.clone(), move |session| {
-            let owners = open.file.locks.borrow().owners_through(handle);
-            owners.into_iter().for_each(|owner| open.file.locks.borrow_mut().remove(owner, &(0..u64::MAX)));
-            session.note_locks(&open.file);
-        })
-    }
-
-    /// Must be called whenever a lock on the file has been taken or given up.
-    pub fn note_locks(&self, file: &File) {
-        let locks = file.locks.borrow();
-        self.0.kernel.note_locks(file.ino, &mut locks.all().flat_map(|(_, holding)| &holding.locks));
-        self.0.locks_changed.notify();
     }
 
     /// Ends a moment after a lock has been taken, given up, given back or lost.

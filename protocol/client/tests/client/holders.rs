@@ -201,6 +201,46 @@ fn a_delayed_commit_does_not_land_under_the_next_holder_at_a_manager_that_is_lat
 }
 
 #[test]
+fn a_new_manager_still_names_the_holder_that_a_lock_has_displaced() {
+    let (world, ws) = cluster(12, 7);
+    let lock_file = ws[3].save(ws[3].mkdir(ROOT, "a"), "lock", Bytes::new());
+    let [held, next] = [4, 5].map(|index| ws[index].open(lock_file, Access::Write));
+    ws[4].run(async move |fs| fs.by(HOLDER).lock(held, WHOLE, false).await).unwrap();
+    world.isolate(&ws[4].computer);
+    ws[6].contest_lock(lock_file, OWNER.family);
+    world.isolate(&ws[3].computer);
+    world.run_for(LEASE_ENDS);
+    ws[5].run(async move |fs| fs.lock(next, WHOLE, true).await).unwrap();
+    world.run_for(Duration::from_secs(1));
+    // It has the lease struck off before it asks another shard anything.
+    let before = ws[5].count("client_submits");
+    ws[5].run(async move |fs| fs.lookup(ROOT, b"absent").await).unwrap();
+    assert_eq!(ws[5].count("client_submits"), before + 1);
+}
+
+#[test]
+fn a_lock_that_another_node_has_been_told_is_free_is_not_given_back() {
+    let job = Job::new(13, WHOLE);
+    job.cut_off();
+    job.world.run_for(LEASE_ENDS);
+    let watcher = job.ws[1].open(job.lock_file, Access::Write);
+    assert_eq!(job.ws[1].run(async move |fs| fs.test_lock(watcher, WHOLE).await), Ok(None));
+    job.heal();
+    assert_eq!(job.write("new".into()), LOST);
+}
+
+#[test]
+fn sharing_a_byte_of_an_ordinary_file_costs_an_absent_sharer_nothing() {
+    let first_byte = Lock { range: 0..1, ..SHARED };
+    let job = Job::new(14, first_byte.clone());
+    job.cut_off();
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!(job.try_elsewhere(first_byte), Ok(()));
+    job.heal();
+    assert_eq!(job.write("new".into()), Ok(()));
+}
+
+#[test]
 fn an_unlock_tells_of_a_loss_that_no_other_call_has() {
     let job = Job::new(11, WHOLE);
     job.cut_off();
