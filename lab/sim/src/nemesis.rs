@@ -34,6 +34,8 @@ pub(crate) struct Nemesis {
     backups: Vec<DiskImage>,
     pub drained: Option<NodeId>,
     pub retirement: Option<Retirement>,
+    /// The fragments and replicas that were wiped with the retired node's disk.
+    pub leftovers: u64,
     /// Whether a disk may hold damage that its node has not met yet.
     pub has_damaged: bool,
 }

@@ -1,11 +1,14 @@
 //! An operator who drains a machine amid the faults, and wipes its disk the moment that the drain is over.
 //!
-//! That disk is not the run's one victim: a drained node must hold nothing that is needed.
+//! That disk is not the run's one victim: a drained node must hold nothing that is needed. Parity would hide most drains
+//! that end too early, so the operator also looks at what the node has left.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use larkfs_base::NodeId;
-use larkfs_map::Petition;
+use larkfs_map::{Petition, View};
+use larkfs_store::List;
 use larkfs_world::Outcome;
 
 use crate::nemesis::Nemesis;
@@ -13,12 +16,16 @@ use crate::run::STAGE_LIMIT;
 use crate::studio::{RESTART_PAUSE, State, Studio};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+const LISTING_TIME_MAX: Duration = Duration::from_millis(100);
+
+/// Nothing while the drain goes on, and then how many fragments and replicas the node still has.
+type Leftovers = Option<u64>;
 
 pub(crate) struct Retirement {
     index: usize,
     node: NodeId,
     /// Whether the drain is over, and when to ask somebody else.
-    answer: Option<(Outcome<bool>, Duration)>,
+    answer: Option<(Outcome<Leftovers>, Duration)>,
 }
 
 impl Nemesis {
@@ -40,7 +47,8 @@ impl Nemesis {
         if running.view().me() != node {
             // A fault has emptied the disk first.
             (self.retirement, self.drained) = (None, None);
-        } else if answer.take().and_then(|(it, _)| it.take()) == Some(true) {
+        } else if let Some(leftovers) = answer.take().and_then(|(it, _)| it.take()?) {
+            self.leftovers += leftovers;
             tracing::info!(index, %node, "RETIRED");
             studio.count(if studio.is_working.get() { "retirements_amid_faults" } else { "retirements" }, 1);
             studio.take_down(index, RESTART_PAUSE);
@@ -61,22 +69,34 @@ impl Nemesis {
             };
             studio.tick_until(STAGE_LIMIT, is_over).then_some(()).ok_or("the drain never ended")?;
         }
-        Ok(())
+        match self.leftovers {
+            0 => Ok(()),
+            count => Err(format!("a drain ended while its node still had {count} fragments and replicas")),
+        }
     }
 }
 
 /// Does on some node what `larkfs drain` does.
-fn ask(studio: &mut Studio, node: NodeId) -> Option<Outcome<bool>> {
+fn ask(studio: &mut Studio, node: NodeId) -> Option<Outcome<Leftovers>> {
     let station = &studio.stations[studio.random.choice(studio.up())?];
     let State::Up { node: asker, .. } = &station.state else { return None };
-    let operator = asker.operator().clone();
+    let (operator, view) = (asker.operator().clone(), asker.view().clone());
     let drain = async move {
         let survey = operator.survey(false).await;
         let summary = survey.nodes.iter().find(|it| it.id == node);
         if summary.is_some_and(|it| !it.draining) {
             let _asked_again = operator.petition(&Petition::Drain { node, draining: true }).await;
         }
-        summary.is_some_and(|it| it.is_drained())
+        let replicas = summary.filter(|it| it.is_drained())?.vitals.as_ref().map_or(0, |it| it.replicas_held);
+        Some(replicas + fragments_on(&view, node).await)
     };
     station.computer.is_running().then(|| station.computer.spawn(drain))
+}
+
+/// By its store's own lists, as far as those come at once.
+async fn fragments_on(view: &View, node: NodeId) -> u64 {
+    let map = view.map();
+    let lists = map.each_group().map(|(group, it)| List { group, group_version: it.version, after: None });
+    let pages = join_all(lists.map(async |list| view.rpc().call(node, &list, LISTING_TIME_MAX).await)).await;
+    pages.into_iter().flatten().flatten().map(|page| page.len() as u64).sum()
 }
