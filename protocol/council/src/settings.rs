@@ -53,7 +53,8 @@ pub enum JoinError {
     )]
     OtherCluster(SocketAddr),
     #[error(
-        "another running node has a copy of this data directory: give the clone an empty one, and keep the original"
+        "another running node has a copy of this data directory. Keep both directories, since either may have the only \
+         copy of something, and give the clone a new one with --data"
     )]
     IdentityInUse,
     #[error("the cluster has given up this node's metadata: start it again, and it will catch up")]
@@ -63,7 +64,10 @@ pub enum JoinError {
          `larkfs status` says ok"
     )]
     IdentityLost,
-    #[error("the data directory is damaged ({0}), and no other node has a copy: found the cluster anew")]
+    #[error(
+        "the data directory is damaged ({0}), and knows of no other node with a copy of its metadata. Keep it, and \
+         give the node a new one with --data: with --join if the cluster has other nodes, and otherwise with --new"
+    )]
     OnlyCopyDamaged(String),
     #[error("the data directory has format {0}, which needs the version of larkfs that wrote it")]
     OtherFormat(u32),
