@@ -398,6 +398,8 @@ impl Node<'_> {
         let (mount, mut address) = (self.dir().join("clone-mount"), self.address());
         fs::create_dir_all(&mount).at(&mount)?;
         address.set_port(address.port() + 1);
+        // Without the note of where it is at home, only the cluster can tell.
+        let _may_be_gone = fs::remove_file(self.disk_copy().join("machine"));
         let mut command = self.command("timeout");
         command.arg(EXIT_LIMIT.as_secs().to_string()).arg(self.cluster.binary()).arg("node");
         command.args([format!("--listen={address}"), format!("--join={}", self.address())]);

@@ -26,7 +26,7 @@ use larkfs_node::{Config, Node};
 use larkfs_runtime::{Baton, memory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use self::home::OtherMachine;
+pub use self::home::NotAtHome;
 use self::inbox::{Inbox, News, Post};
 use self::readiness::Readiness;
 use self::site::Site;

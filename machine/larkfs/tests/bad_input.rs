@@ -215,6 +215,37 @@ fn a_directory_with_files_below_a_disk_that_is_not_mounted() {
 }
 
 #[test]
+fn a_disk_that_is_not_in_fstab_is_missed_once_the_node_has_run_on_it() {
+    if !larkfs_cluster::has_root() {
+        return;
+    }
+    let attempt = Attempt::new();
+    fs::create_dir(&attempt.data).unwrap();
+    fs::write(attempt.dir.path().join("node.conf"), "").unwrap();
+    let run_on_a_disk = r#"mount -t tmpfs -o mode=700 none data && { "$@" & } &&
+        while kill -0 $! && [ ! -e data/identity ]; do sleep 0.1; done && kill $! && { wait $!; umount -l data; }"#;
+    let mut command = after_mounts(run_on_a_disk, &attempt);
+    assert_fails_saying(command.arg("--config=node.conf"), "that is not mounted");
+    assert!(files(&attempt.data).is_empty());
+}
+
+#[test]
+fn a_copy_on_the_same_machine_is_refused_while_the_real_node_is_off() {
+    let cluster = TestCluster::up(3, &[]);
+    let (real, attempt) = (cluster.nodes()[1], Attempt::joining(&cluster));
+    real.stop().unwrap();
+    fs::create_dir(&attempt.data).unwrap();
+    let copied = files(&real.data_dir());
+    copied.iter().for_each(|(name, contents)| fs::write(attempt.data.join(name), contents).unwrap());
+
+    let output = attempt.add_arguments(Command::new("timeout").args(["60", LARKFS])).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("which still has a copy"));
+    assert_eq!(output.status.code(), Some(78));
+    assert!(files(&attempt.data) == copied, "the data directory was changed");
+    real.restart().unwrap();
+}
+
+#[test]
 fn a_clone_on_another_machine_is_refused_while_the_real_node_is_off() {
     if !larkfs_cluster::has_root() {
         return;
@@ -317,7 +348,9 @@ fn a_copy_of_a_running_nodes_data_directory_is_refused_for_good() {
     let cluster = TestCluster::up(3, &[]);
     let (real, attempt) = (cluster.nodes()[1], Attempt::joining(&cluster));
     fs::create_dir(&attempt.data).unwrap();
-    let copied = files(&real.data_dir());
+    let mut copied = files(&real.data_dir());
+    // Without the note of where it is at home, only the cluster can tell.
+    copied.retain(|name, _| name != "machine");
     copied.iter().for_each(|(name, contents)| fs::write(attempt.data.join(name), contents).unwrap());
 
     let output = attempt.add_arguments(&mut Command::new(LARKFS)).output().unwrap();

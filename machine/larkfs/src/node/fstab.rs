@@ -2,25 +2,62 @@
 //!
 //! The node would store the cluster's data in the bare mount point, and the real disk would hide that data as soon as
 //! it was mounted. Files that are there already prove nothing: they may be from before the machine had that disk.
+//!
+//! Not every disk is in `/etc/fstab`. So a node that has a configuration file keeps a table of its own beside that, with
+//! the disk that it has run on. A new image wipes that table, and a disk that fails to mount does not.
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 
-pub fn ensure_disk_is_mounted(data: &Path) -> Result<()> {
-    let read = |table| fs::read(table).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
-    if let (Ok(fstab), Ok(mounts)) = (read("/etc/fstab"), read("/proc/self/mounts"))
-        && let Some(missing) = missing_mount(data, &fstab, &mounts)
-    {
-        bail!(
-            "the data directory is {}, and /etc/fstab lists a disk for {} that is not mounted: mount the disk, or \
-             take it out of /etc/fstab if it is gone for good",
-            data.display(),
-            missing.display()
-        );
+const MOUNTS: &str = "/proc/self/mounts";
+
+pub fn ensure_disk_is_mounted(data: &Path, config: Option<&Path>) -> Result<()> {
+    for table in [Some("/etc/fstab".into()), config.map(own_table)].into_iter().flatten() {
+        if let (Ok(fstab), Ok(mounts)) = (read(&table), read(MOUNTS.as_ref()))
+            && let Some(missing) = missing_mount(data, &fstab, &mounts)
+        {
+            let table = table.display();
+            bail!(
+                "the data directory is {}, and {table} lists a disk for {} that is not mounted: mount the disk, or \
+                 take it out of {table} if it is gone for good",
+                data.display(),
+                missing.display()
+            );
+        }
     }
     Ok(())
+}
+
+/// Lists the disk of `data`, which is a canonical path, unless `config` is on it too.
+pub fn remember_disk(data: &Path, config: &Path) -> io::Result<()> {
+    let (mounts, table) = (read(MOUNTS.as_ref())?, own_table(config));
+    let beside = std::path::absolute(config)?.parent().unwrap_or(config).canonicalize()?;
+    let disk = mount_points(&mounts).filter(|path| data.starts_with(path)).max();
+    let Some(disk) = disk.filter(|path| !beside.starts_with(path)) else { return Ok(()) };
+    let text = format!(
+        "# larkfs does not start unless a disk is mounted here.\ndisk {}\n",
+        disk.to_string_lossy().replace(' ', "\\040")
+    );
+    if read(&table).is_ok_and(|listed| listed == text) {
+        return Ok(());
+    }
+    let mut file = fs::File::create(table)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::File::open(beside)?.sync_all()
+}
+
+fn own_table(config: &Path) -> PathBuf {
+    let mut name = config.as_os_str().to_owned();
+    name.push(".disk");
+    name.into()
+}
+
+fn read(table: &Path) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(table)?).into_owned())
 }
 
 /// A mount point at or above `data` that is in `fstab`, but not in `mounts`.

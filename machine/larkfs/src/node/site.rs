@@ -30,7 +30,7 @@ pub struct Site {
 impl Site {
     pub fn claim(options: &NodeOptions) -> Result<Site> {
         let keys = key_file::read(&options.key_file)?;
-        fstab::ensure_disk_is_mounted(&options.data)?;
+        fstab::ensure_disk_is_mounted(&options.data, options.config.as_deref())?;
         let shown = options.data.display();
         let disk = DataDirectory::open(&options.data)
             .with_context(|| format!("cannot use the data directory {shown}"))?;
@@ -58,6 +58,10 @@ impl Site {
         let config = options.config(&disk, seeds)?;
         let listener =
             Listener::bind(&disk).with_context(|| format!("cannot write in the data directory {shown}"))?;
+        if let Some(Err(error)) = options.config.as_ref().map(|file| fstab::remember_disk(disk.path(), file))
+        {
+            tracing::warn!(%error, "cannot note the data disk beside the configuration file: list it in /etc/fstab");
+        }
         Ok(Site { disk, network, threads, address, address_watch, http, listener, config })
     }
 }
