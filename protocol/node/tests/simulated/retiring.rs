@@ -124,3 +124,27 @@ fn a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off() {
     studio.computers[clone].disk().restore(&studio.computers[4].disk().copy());
     assert!(studio.finish(studio.start(clone, studio.through(0))).is_err(), "the clone has taken its place");
 }
+
+/// Each verification is cut short by a node that goes or comes, the chair among them.
+#[test]
+fn a_node_with_last_copies_is_not_forgotten_while_others_come_and_go() {
+    for seed in 10..14 {
+        let (studio, node) = studio_with_last_copies(seed);
+        studio.stop(7);
+        for round in 0..12 {
+            let (flapping, view) = (1 + (seed as usize + round) % 6, studio.node(0).view().clone());
+            let ruling =
+                studio.computers[0].spawn(async move { view.petition(&Petition::Forget(node)).await });
+            studio.run_for(seconds(0.15 * round as f64));
+            studio.lose_power(flapping);
+            studio.run_for(seconds(0.4 * round as f64));
+            studio.restart(flapping);
+            assert!(studio.finish(ruling).is_err(), "seed {seed}, round {round}");
+            studio.node(flapping);
+        }
+        studio.computers[7].set_link_rate(None);
+        studio.restart(7);
+        studio.wait_until_ok(0, seconds(120.0));
+        assert_files(&studio, 1);
+    }
+}
