@@ -8,6 +8,7 @@ mod disk_watch;
 mod fstab;
 mod home;
 mod inbox;
+mod pulse;
 mod readiness;
 mod site;
 
@@ -86,6 +87,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 if let Err(error) = home::note(&disk) {
                     tracing::warn!(%error, "cannot note this machine's id in the data directory");
                 }
+                pulse::start(disk.clone(), post.clone())?;
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
                 match Mount::start(baton.clone(), |parts| &parts.bridge, &options.mount, &source, unmounted) {
