@@ -516,8 +516,17 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 
 - The simulated disk kept a bad sector under a file's old name after a rename. Once damaged metadata was set aside by renaming, each new database inherited that sector, which no real disk does.
   The sector now goes with the file. Seed 205 of `a_sick_machine_among_other_faults_breaks_no_promise` showed it; no seed, limit or rule has changed.
+  Verdict: sound. A real bad sector belongs to a file's blocks and not to its name. The damage still strikes, and stays with the file that was set aside.
 
 - L15: `the_disks_of_this_disk_version_still_give_back_their_files` shares its unpacking of the disks with a new test. What it checks is unchanged.
+  Verdict: as strict. The code was only moved into helpers.
+- L20: the planted bug `free-without-fence` was remade to apply.
+  Verdict: the same bug. It still calls every open segment dead, and commits no fence.
+- L21: `files_that_were_left_under_the_mount_are_kept_and_take_no_saves` in `packaging/test` now also reboots with the service disabled.
+  Verdict: stricter, by reading. Every earlier assertion is still there. It has not been run.
+- L21: `a_copy_of_a_running_nodes_data_directory_is_refused_for_good` and the drill of clones now remove the file `machine` from their copies. The node would otherwise refuse those by itself,
+  and the cluster's own check would go untested. Their assertions are the same.
+- L16: `sim --retire` also requires that a node has nothing left when its drain ends. The calls that this takes change the histories of those seeds.
 
 - S3: `a_disk_of_another_cluster_is_refused_and_still_good_in_its_own` required the bug, that a member exits when its seed is of another cluster. It is now
   `a_member_that_is_told_to_join_another_cluster_goes_back_to_its_own`. That still requires the same identity and no erased disk, and the refusal of a founder that has no peers.

@@ -22,3 +22,6 @@ A shortage ended at the very amount of room at which changes begin to be refused
 which is 1 MiB of disk (`manager/room.rs`). Changes that fit still go ahead meanwhile.
 
 Test: `status_stays_full_after_a_flood_until_something_is_deleted`. Its seed 23 showed the bug in the history of that day, and another history may need another seed. With the fix, 128 seeds of 128 stayed `full`.
+
+## Review
+The third case above was found in review. The first two fixes were read, and the test of the zones was run again. Nothing else was found.

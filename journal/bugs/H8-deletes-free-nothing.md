@@ -11,3 +11,6 @@ the deletions included.
 
 **Not tried.** By reading, an unreadable sector in a table can fail erasures in the same way, since the kernel reads a page before it writes a part. The node is then quarantined until the scrub
 has mended that table. The simulated disk lets such writes succeed, so no test shows it.
+
+## Review
+By reading only. An erasure is skipped only if its cell reads as empty, so no entry can outlive it, and a read that fails still fails the batch. Nothing was found.

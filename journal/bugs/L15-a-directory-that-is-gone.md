@@ -17,4 +17,15 @@ For the former format: `the_disks_of_the_former_version_are_refused_and_left_unt
 **Cost.** Reasoned: one `fstatat` for each sync, and a thread. A node now stops, and is restarted, when any file of its own is deleted, also one that it could do without.
 If that file is `identity`, the disk counts as lost; before, it was written anew within four hours unless the node restarted first. No format has changed.
 
-**Not noticed.** A file that is overwritten in place and is as long as before at the next look. That is damage, which checksums and the scrub find.
+**Not noticed.** A single file that is overwritten in place and is as long as before at the next look. That is damage, which checksums and the scrub find.
+
+## Review
+**Found and fixed.** A backup that was copied over a running node's files in place (`dd conv=notrunc`) went unnoticed. After three nodes of five, one at a time, status still said `ok`,
+and the cluster did not mount again after a clean stop. A node now rewrites a small file, `pulse`, twice a second, and stops if it reads back anything else (`node/pulse.rs`).
+Times of change would not do: a backup program or a `chmod` alters those too, and damage to one file is for the scrub to mend. Test: `overwritten_directory.py`, which failed before.
+Cost, reasoned: one page for the kernel to write back about twice a minute, and a thread.
+
+`disks.rs` was run on the program from before the fix, and neither test had passed when the run was ended after two minutes.
+
+Three refusals could be read as advice to empty a directory that may hold the only copy of something: `IdentityInUse`, `OnlyCopyDamaged`, and that of a directory from another machine.
+They now say to give the node a new one. No other message of the node or its commands was found to advise such a step.

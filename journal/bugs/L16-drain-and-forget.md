@@ -21,3 +21,10 @@ any data is out of reach, whichever node that waits for. A drain of a node that 
 Formats: `Ruling::Pending`, and `fragments_held` and `replicas_held` in `Vitals`.
 
 **Left as it is.** Placement still gives a shard to an heir that has no room. The drain then waits, and says what the node still has.
+
+## Review
+`forget` was asked 48 times for a node with last copies while other nodes lost power and returned, and never agreed (`a_node_with_last_copies_is_not_forgotten_while_others_come_and_go`).
+`drained_replicas.py` covers heirs with no room. By reading, `forget` starts over whenever any member comes or goes, even a drained one, so in a large and restless cluster it may need a quiet hour.
+
+`sim --retire` could not catch a drain that ends early, because parity hid it. It now also lists what the node has left when its drain ends. The planted bug `drain-ends-by-the-map` fails 17 of 24 seeds,
+and 100 seeds pass without it. `forget-without-verifying` is planted too.

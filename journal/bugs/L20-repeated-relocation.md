@@ -12,3 +12,8 @@ fragments, and commits both in one change (`cleaner/reap.rs`). So no request of 
 
 **Cost.** Reasoned: one small call to each writer of unfenced dead segments in a round of reaping, and a record for each writer in each shard. Space is freed as early as before,
 but a round can take 2 s if a writer has just fallen silent. No format has changed.
+
+## Review
+A file was deleted as its writer was paused for 0.5, 2 and 20 s. It was reaped each time, and the writer saved again (`what_a_silent_writer_has_saved_is_reaped_and_it_saves_again_afterwards`).
+By reading, a writer that holds one old segment uncommitted keeps all its later dead ones on the list. Their fragments are deleted all the same, but each full page of them delays a round by a second.
+The planted bug `dead-segments-are-forgotten` is new.

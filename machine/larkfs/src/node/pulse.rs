@@ -32,7 +32,9 @@ pub fn start(disk: Arc<DataDirectory>, post: Post) -> io::Result<()> {
             thread::sleep(BEAT_INTERVAL);
         }
         let shown = disk.path().display();
-        post.send(News::DiskGone(anyhow!("somebody has overwritten the files of the data directory {shown}")));
+        post.send(News::DiskGone(anyhow!(
+            "somebody has overwritten the files of the data directory {shown}"
+        )));
     };
     thread::Builder::new().name("pulse".into()).spawn(watch).map(drop)
 }
