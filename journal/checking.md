@@ -576,6 +576,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - The shard's test of locks expects the displaced leases that `Draft::lock` now returns. The planted bugs `contested-locks-come-back` and `dirty-pages-dropped` were remade to apply.
   `unheard_loss.py`, `lost_lock_forgotten.py` and `rename_after_dropped_writes.py` take a rival when given `contested`, and run as before without it.
 - L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.
+  **Verdict:** as strict: the store that opens next is as empty as before. The L17 patch's `eprintln` became two assertions, which is stricter.
+- L18: `operations/restored_backups.py` was marked `race`, and `backups_and_new_images.py` saved only files that the cleaner leaves alone.
+  **Verdict:** too weak, since the first could not fail and the second avoided a real loss. With that loss cured, the first is marked `fixed`, and the second also saves 36 small files.
 - `read_while` in the client's `busy_files.rs` always read on the last node, and required that its reads had needed a scan. A change of the simulated history made that node the file's manager, whose reads
   need none. It now reads on the last node that is not the manager, as its comment always said. No assertion or limit has changed.
   **Verdict:** as strict. The reader must still have scanned, so a wrong choice of node fails the test and cannot empty it.

@@ -34,3 +34,11 @@ In `protocol/node/tests/simulated/old_disks.rs`: the three that end in `make_nob
 - What is set aside takes disk beyond `capacity` until the node has caught up.
 - One sound disk stops a cluster that has been running on rolled-back seats, however long it has.
 - Formats: `lineage` in the map, the council's state and `Hello`; `Greeting.kinship`; `Enrol.mark`; `AreShardsSafe`; the files `map` and `aside.*`.
+
+## Review
+- **No false fork** came of 40 seeds with 40 random power cuts, partitions and restarts each, on 3, 4 and 7 nodes: `power_cuts_and_changes_of_chair_are_never_taken_for_a_fork` keeps 12. Ties under wrong clocks were not tried.
+- **Snapshots of different ages gave out an inode number twice,** so an old name led to somebody else's new directory. Nothing tells such a start from a power cut. So a node that has restarted now skips numbers the first time
+  that it manages each shard. The skip is random, because a snapshot can forget a skip too. It costs one commit at that moment. Test: `no_inode_number_is_used_twice_after_snapshots_of_different_ages`.
+- **One machine that has missed a restore from snapshots stops all the others,** and both remedies in the log gave up whatever had been saved since. Switching that machine off keeps it. The log, `accept-loss` and the guide now say so.
+  Test: `a_restored_cluster_keeps_its_saves_once_a_machine_with_a_later_disk_is_off_again`.
+- The guide's restore did not mention the file `machine`, and now does.

@@ -29,10 +29,9 @@ log of each shard, also from what was set aside. Every node sets its metadata as
 - A random search showed that copies can form a council by themselves, and then wait for ever for a voter that has set its metadata aside. That now counts as a reason to found anew.
 
 ## What stays open
-Each has a test that may fail, or is expected to. None was attempted.
+Each has a test that may fail, or is expected to. The first was cured in part by the review below; the other two were not attempted.
 - A file that the cleaner rewrote between two backups can be lost, and is named. It packs small files 20 s after they are saved, and on twelve real nodes that cost all 36 of them.
-  If the rewrite falls in the middle of the backups, each stripe is on fewer than eight of its ten disks, and no cure exists. If it falls near their end, an older copy of the shard
-  would still find the old stripe, but the latest is taken. `operations/restored_backups.py` can meet this on a slow host.
+  If the rewrite falls in the middle of the backups, each stripe is on fewer than eight of its ten disks, and nothing can get it back afterwards.
 - A file that was moved between two shards, after the copy of one and before that of the other, has both names or neither. With neither, its inode is still there, and a cure would
   search every shard for inodes without names. With both, deleting one deletes the file.
 - A shard of which no disk has a copy is not founded again, because that would be final, and a disk may yet turn up. The rest of the tree works, but status never becomes `ok`.
@@ -46,3 +45,17 @@ On real nodes: `known/council_gone.py`, and `operations/backups_and_new_images.p
 - The founding restarts every node, so open files fail and unsaved writes are lost, as in a crash. Each node needs room for a second copy of the shards that it brings.
 - For the first seconds a shard has one voter. Afterwards an epoch takes about eight bytes in place of two, in every record that names a segment.
 - Formats: `era` in the identity, `Greeting` and `Admitted`; `AskHoldings`, `AskLatestMap`, `Charter` and `RemoveName`; the file `charter`; `council` in the command's JSON.
+
+## Review
+Tried in the simulator: two commands at once, one on each side of a dead switch, and stopped machines copied in turn while 120 small files were due to be packed. All three broke something.
+Refounding on full disks and under busy mounts was only read.
+
+- **Two commands at once made two clusters.** Each handed out its own charter, and a node took whichever came last. Now each run is an `Attempt`: a node answers none that is earlier than the last
+  that froze it, and takes one charter, from that one. Test: `two_operators_at_once_found_one_council`. Formats: `AskHoldings` and `Charter`.
+- **A round of backups lost files that had not changed:** 9 of 120 on five nodes. The cleaner now rests for ten minutes after any node with duties is stopped, so the guide's round sees no rewrite.
+  Test: `files_from_before_a_round_of_backups_are_not_moved_during_it`. Formats: `was_stopped` in `Dossier` and `Admitted`.
+  - A first version also rested after a crash, and however full the disks were. Saves were then refused at 85%, so it rests only after a stop, and up to 80%: `overwrites_go_on_while_nodes_are_stopped_in_turn`.
+  - The cost (reasoned): where machines are stopped all day, small files stay as three copies, and partly dead segments stay, until there is a pause or the disks are 80% full.
+  - Copies of running nodes, and rounds with longer pauses, are not covered. A cure for those must write a new stripe long before it is used, and keep the old one long afterwards. It has not been tried.
+- **Open: a command on each side of a dead switch leaves two clusters** that ignore each other after it is mended. Each operator has named the other's machines as gone, and both sides hold saves.
+  No cure was tried. Stopping one side by the eras' random numbers could stop 598 machines for the sake of two.

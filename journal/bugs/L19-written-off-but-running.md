@@ -20,3 +20,7 @@ file `map`, so it still shuts them out after a restart.
 ## The cost (reasoned)
 Three bytes in each message, or fourteen after the council has been founded anew. A shard's recovery waits for one write of the map: up to half a second, or 6 s among 600 nodes.
 Formats: `life` in the envelope, `Kind::LifeIsOver`, `Refusal::OtherLife`, and `written_off` in the map and the council's state.
+
+## Review
+The fence was read, and run between two rival eras, which did not hear each other ([L18](L18-the-council-is-gone.md#review)). Nothing else was found. One suspicion was not run: survivors skip only 1,024 terms, and a later
+founding takes the log with the highest term, so written-off replicas that had held more elections than that could win it.

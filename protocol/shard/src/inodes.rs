@@ -14,6 +14,7 @@ use crate::{Draft, State, keys};
 /// Names and values together, for one inode. They travel with every view of it.
 const XATTR_BYTES_MAX: usize = 128 * KIB;
 const INODE_NUMBERS_SKIPPED: u64 = 1 << 28;
+const SKIPPED_SERIAL_MAX: u64 = 1 << 47;
 const MODE_BITS: u16 = 0o7777;
 pub(crate) const SETGID: u16 = 0o2000;
 const GROUP_MAY_RUN: u16 = 0o0010;
@@ -140,9 +141,13 @@ impl State<'_> {
 }
 
 impl Draft<'_> {
-    /// Leaves out more numbers than a replica that was behind can have missed.
-    pub fn skip_inode_numbers(&mut self) {
-        self.put(keys::next_ino(), &Ino(self.state().next_ino().0 + INODE_NUMBERS_SKIPPED));
+    /// Leaves out more numbers than a replica that was behind can have missed. What it has missed may include a skip
+    /// from the same number, so `extra` must be drawn at random. Half of a shard's numbers are never spent on skips.
+    pub fn skip_inode_numbers(&mut self, extra: u32) {
+        let next = self.state().next_ino();
+        if next < Ino::new(next.shard(), SKIPPED_SERIAL_MAX) {
+            self.put(keys::next_ino(), &Ino(next.0 + INODE_NUMBERS_SKIPPED + u64::from(extra)));
+        }
     }
 
     pub(crate) fn take_ino(&mut self) -> Ino {

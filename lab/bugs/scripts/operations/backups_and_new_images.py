@@ -63,8 +63,12 @@ with tempfile.TemporaryDirectory() as top, Cluster("larkfs", f"{top}/c", COUNT, 
         cluster.up()
     except AssertionError:
         sys.exit(2)
-    # The cleaner leaves files of this size where they are, so every backup has the same fragments of them.
+    # The small files are due to be packed together while the machines are being copied.
     sums = fill(cluster.mounts, 1, 4 << 20)
+    for number in range(36):
+        path, contents = f"d{number % COUNT}/small{number}", random.randbytes(100 << 10)
+        Path(cluster.mounts[number % COUNT], path).write_bytes(contents)
+        sums[path] = hashlib.md5(contents).hexdigest()
     require(cluster.wait(is_well, 180), "no `ok` after the first saves")
 
     back_up("all", *EVERYONE)

@@ -12,6 +12,7 @@ use larkfs_map::ClusterMap;
 use larkfs_replica::{RaftGroup, Storage};
 use serde::{Deserialize, Serialize};
 
+use super::holdings::Attempt;
 use crate::boot::{Identity, Phase};
 use crate::contacts::AddressBook;
 use crate::lease::TERM;
@@ -23,6 +24,7 @@ const FILE: &str = "charter";
 /// As a request, it is answered with whether the node has written it down.
 #[derive(Serialize, Deserialize)]
 pub struct Charter {
+    pub attempt: Attempt,
     pub map: ClusterMap,
     /// No node has ever had a higher number.
     pub last_node: NodeId,
@@ -40,7 +42,7 @@ impl Charter {
 
 /// Does nothing unless the disk has a charter for its node. Otherwise returns the new store, which is open.
 pub async fn carry_out(host: &Host, identity: &mut Identity) -> Result<Option<Storage>, JoinError> {
-    let Some(Charter { map, last_node, sources, term }) = sealed_file::read(host, FILE).await else {
+    let Some(Charter { map, last_node, sources, term, .. }) = sealed_file::read(host, FILE).await else {
         return Ok(None);
     };
     let (node, era) = (identity.replica.node, map.lineage.era());

@@ -22,10 +22,11 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use larkfs_host::rpc::{Peer, Rpc};
 use larkfs_map::ClusterMap;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::charter::Charter;
-use self::holdings::{AskHoldings, AskLatestMap, Held, Holdings};
+use self::holdings::{AskHoldings, AskLatestMap, Attempt, Held, Holdings};
 use self::plan::Census;
 
 const ASKED_AT_ONCE_MAX: usize = 64;
@@ -63,7 +64,8 @@ pub enum RefoundError {
     #[error("these nodes do not answer: {}. Start them, or name them with --gone", .0.join(", "))]
     Awaited(Vec<String>),
     #[error(
-        "{0} has stopped answering, or cannot write to its disk. Nothing was deleted: run the command again"
+        "{0} has stopped answering, cannot write to its disk, or is busy with another run of this command. \
+         Nothing was deleted: run the command again"
     )]
     Interrupted(String),
 }
@@ -78,7 +80,7 @@ pub async fn refound(
     gone: &[String],
     is_confirmed: bool,
 ) -> Result<Option<Refounding>, RefoundError> {
-    let census = take_census(rpc, gone, false).await?;
+    let census = take_census(rpc, gone, None).await?;
     if !census.needs_refounding() {
         return Ok(None);
     }
@@ -90,12 +92,14 @@ pub async fn refound(
         return Err(RefoundError::Awaited(outlook.nodes_awaited));
     }
 
-    let census = take_census(rpc, gone, true).await?;
+    let attempt =
+        Attempt { began: rpc.host().wall_clock(), tag: rpc.host().random(|random| random.random()) };
+    let census = take_census(rpc, gone, Some(attempt)).await?;
     let outlook = census.outlook()?;
     if let Some(silent) = outlook.nodes_awaited.first() {
         return Err(RefoundError::Interrupted(silent.clone()));
     }
-    let charter = rpc.host().random(|random| census.charter(rpc.address(), random))?;
+    let charter = rpc.host().random(|random| census.charter(attempt, rpc.address(), random))?;
     tracing::warn!(?outlook, "an operator is founding the council anew");
     // This node has the only seat, and goes last: it could not hand out the charter after its restart.
     let others = census.addresses().filter(|&address| address != rpc.address());
@@ -105,7 +109,7 @@ pub async fn refound(
 }
 
 /// Asks this node, and then every address that any answer names.
-async fn take_census(rpc: &Rpc, gone: &[String], freezes: bool) -> Result<Census, RefoundError> {
+async fn take_census(rpc: &Rpc, gone: &[String], freezes: Option<Attempt>) -> Result<Census, RefoundError> {
     let (mut asked, mut next) = (BTreeSet::new(), BTreeSet::from([rpc.address()]));
     let (mut held, mut emptied) = (BTreeMap::<SocketAddr, Held>::new(), Vec::new());
     while !next.is_empty() {

@@ -64,5 +64,9 @@ pub fn describe(refounding: &Refounding, is_done: bool) -> String {
     for (nodes, what) in lists.into_iter().filter(|(nodes, _)| !nodes.is_empty()) {
         text += &format!("{what}: {}\n", nodes.join(", "));
     }
+    if !is_done && !refounding.nodes_forked.is_empty() {
+        text +=
+            "to keep what was saved there instead, switch off the other machines, and restart those nodes\n";
+    }
     text
 }
