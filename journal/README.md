@@ -3,6 +3,8 @@
 Each entry records a design decision: the problem, the options with their numbers, the choice, and our wrong guesses. An entry describes the code as it was when the entry was written.
 [ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is, and [docs/glossary.md](../docs/glossary.md) explains the terms.
 
+[bugs/](bugs/README.md) has an entry for each bug that was fixed, and [cost-of-fixes.md](cost-of-fixes.md) what those fixes cost in speed.
+
 ## Foundations
 - [execution-model.md](execution-model.md): The protocol runs as async tasks under one lock, with no thread or clock of its own, so the simulator runs the code that ships.
 - [transport.md](transport.md): Connections go one way and are sealed after a Noise handshake. Saves go first on a link because the sender asks the kernel how much is queued.

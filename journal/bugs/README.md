@@ -1,0 +1,55 @@
+# Bugs
+
+One entry for each bug that has been worked on since `d214d2e`: how it showed, its cause, its fix, its tests and its cost. What is still open is in the README's [known issues](../../README.md#known-issues).
+[cost-of-fixes.md](../cost-of-fixes.md) times the fixes together.
+
+## Lost data
+- [L1](L1-dropped-writes-were-forgotten.md): Writes were dropped, and the next `fsync`, unlock and `close` all succeeded.
+- [L2](L2-unsaved-files-replaced-saved-ones.md): A file whose writes were dropped replaced the saved version.
+- [L3](L3-exit-did-not-wait.md): A program with threads exited with 0 before its output was saved.
+- [L4](L4-refused-writes-land-later.md): A call that gave `ENOSPC` took effect later.
+- [L5](L5-killed-jobs-come-back.md): A killed job's changes landed whenever its node returned.
+- [L6](L6-two-holders-of-one-lock.md): Two holders of one exclusive lock.
+- [L7](L7-asynchronous-writes.md): An asynchronous write truncated others' saves, or was stored shuffled.
+- [L8](L8-append-flags.md): `RWF_APPEND` overwrote another machine's save, and `RWF_NOAPPEND` appended.
+- [L9](L9-locks-released-before-saving.md): A lock was released before its holder's other files were saved.
+- [L10](L10-lost-locks-guard-nothing-else.md): The holder of a lost lock went on changing other files.
+- [L11](L11-written-pages-undo-saves.md): A page that was written back undid other saves.
+- [L12](L12-stores-left-behind.md): Unlocking, renaming and exiting left stores behind.
+- [L13](L13-zeroes-are-saved.md): Zeroes were saved after a `read` into a mapping, and over an append.
+- [L14](L14-dirty-pages-of-a-paused-node.md): A paused node's dirty pages stayed readable and writable.
+- [L15](L15-a-directory-that-is-gone.md): A node wrote into a disk that was mounted over it, and into files that were deleted.
+- [L16](L16-drain-and-forget.md): `drain` and `forget` gave up last copies and votes.
+- [L17](L17-metadata-erased-on-one-word.md): Nodes erased their metadata on one peer's word.
+- [L18](L18-the-council-is-gone.md): Once most of the council's disks were gone, so was every file.
+- [L19](L19-written-off-but-running.md): Nodes that were written off while they ran undid later saves.
+- [L20](L20-repeated-relocation.md): A repeated relocation pointed a file at a deleted segment.
+- [L21](L21-stand-ins-clones-and-mount-points.md): Saves went to hidden directories, to clones, and under a mount point.
+- [L22](L22-a-store-under-a-lost-lock.md): A store under a lost lock was dropped, and the unlock succeeded.
+
+## Security
+- [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.
+- [S2 and W11](S2-kernel-timeouts.md): The kernel's timeouts rested on a user's thread.
+- [S3](S3-a-seed-keeps-members-down.md): Whatever answered at a seed's port could keep members from starting.
+- [S5](S5-memory-of-open-directories.md): Open directories took a node's memory without bound.
+- [S6](S6-key-and-data-of-a-user.md): A key file or data directory that a user owned was accepted.
+
+## Hangs and crashes
+- [H1](H1-an-append-waits-for-a-fill.md): An append and a page fill waited for each other for ever.
+- [H2](H2-new-addresses.md): After a power cut, new addresses kept the cluster down.
+- [H3](H3-a-read-waits-for-ever.md): A read waited for ever after one disk had stalled.
+- [H4](H4-a-waiting-rename.md): One waiting `rename` froze a healthy directory, and renames that crossed livelocked.
+- [H5](H5-no-leader.md): The council or a shard stayed without a leader.
+- [H8](H8-deletes-free-nothing.md): One erasure that could not be written stopped a store.
+- [H9](H9-a-read-never-ends.md): A read never ended amid small writes.
+- [H10](H10-locks-and-fast-timers.md): With a fast timer, a free lock was never granted.
+- [H14](H14-a-bystander-keeps-a-lock.md): A bystander kept a lock from before a restart.
+
+## Wrong answers
+- [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.
+- [W5](W5-a-stopped-clock.md): A node whose clock had stopped with it read stale bytes.
+- [W6](W6-ordinary-programs-fail.md): Ordinary programs failed with no fault.
+- [W9](W9-long-vectors-and-ring-renames.md): A short `writev` append was interleaved, and a `rename` through io_uring had two winners.
+
+## Other promises
+- [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -1,0 +1,21 @@
+# What the fixes for lost data cost
+
+Each entry in [bugs/](bugs/README.md) gives its own cost, mostly by reasoning. This is one measurement of all of them together.
+
+Six nodes ran on loopback on a quiet host of 32 cores, started by `larkfs-lab up --nodes 6 --capacity 2GiB`. One Python program made the calls on one mount.
+The builds were release builds without link-time optimisation, of `d214d2e` and `2f3bd26`, and each ran three times in turn. The figures are the range of the three means, in milliseconds.
+
+| Call | Before | After | Probably because of |
+|---|---|---|---|
+| `stat`, six names deep | 0.03 to 0.05 | 0.37 to 0.46 | No timeouts in the kernel (S2) |
+| Listing 300 such files, with a `stat` of each | 14 to 20 | 114 to 161 | The same |
+| Creating and saving 8 KiB | 3.4 to 3.7 | 3.9 to 4.8 | The same, and the caller's groups (S1) |
+| Saving 50 MiB in calls of 1 MiB | 66 to 120 | 77 to 89 | No change is shown |
+| Saving 50 MiB in calls of 4 KiB | 433 to 517 | 809 to 907 | A look in `/proc` for each write (L8) |
+| `rename` between directories | 4.1 to 5.4 | 5.7 to 6.3 | S1, S2 and H4 |
+| Lock, write one byte, unlock | 4.1 to 5.4 | 5.1 to 5.7 | L6 and L9 |
+| A warm read of 8 KiB | 0.016 to 0.020 | 0.036 | Not traced; S2 is likely |
+| The same, while the node has a writable mapping | 0.03 to 0.04 | 0.26 to 0.29 | A look in `/proc` for each read (L13) |
+| Storing 50 MiB to a mapping, and `msync` | 208 to 344 | 365 to 412 | Finding the stored bytes (L11) |
+
+The last column is reasoned: no fix was timed by itself. Later commits were not timed, and nor were the peak or anything on capped links.
