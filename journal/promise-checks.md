@@ -3,23 +3,23 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
-## The second check: e7668a5 to 07a779d
+## The second check: e7668a5 to 5d875fd
 It ran while the fixes for lost data were being made, so each run names its commit, and no commit had every run. The program was the debug build, on Linux 7.3.
-55 runs on 5 to 18 nodes made 4.9 million calls under 317 faults. Two more were void. The host had 32 cores and a load of 35 to 440.
+59 runs on 5 to 18 nodes made 5.2 million calls under 338 faults. Two more were void. The host had 32 cores and a load of 35 to 440.
 
 **Without a shared mapping, no `read` gave a wrong byte and no saved data was lost.** With one, two new bugs lost data.
 
-| New bug | What the record showed | Kind | At 07a779d |
+| New bug | What the record showed | Kind | At 5d875fd |
 |---|---|---|---|
 | [L22](bugs/L22-a-store-under-a-lost-lock.md) | A store under a lost lock was dropped, and the unlock succeeded. | Lost data | Fixed |
-| L23 | A killed job's stores landed on a later save when its paused node returned. Its script harmed 12 of 90 files at 82be488, 1 of 60 at 07a779d, after a partial cure, and none of 90 at 2f3bd26, which has no further cure. | Lost data | Open |
-| H14 | After a restart under a lock, that machine's programs waited for the lock until the run ended, 134 s later. An unrelated process had a file of the same inode number open. | A hang | That form is fixed. One with the same file is open |
+| L23 | A killed job's stores landed on a later save when its paused node returned. Its script harmed 12 of 90 files at 82be488, and 3 of 180 after a partial cure, two of them at 5d875fd. | Lost data | Open |
+| H14 | After a restart under a lock, that machine's programs waited for the lock until the run ended, 134 s later. An unrelated process had a file of the same inode number open. | A hang | Its script passes. The README has what is left |
 | W13 | `getcwd` gave an old path on a healthy node, with no fault. | Wrong answer | Open |
 | W14 | `lseek(SEEK_END)` gave 9222838000621191168 amid short pauses. | Wrong answer | Open |
 
 Each has a script in `lab/bugs/scripts/outside`. [The README](../README.md#known-issues) says which are open now.
 
-**Missed time limits,** as against wrong answers. Of 200 single faults, four made a call on another node wait over 5 s. Three were pauses of a guard (H11), and lasted as long as the pause, 7 s.
+**Missed time limits,** as against wrong answers. Of 215 single faults, four made a call on another node wait over 5 s. Three were pauses of a guard (H11), and lasted as long as the pause, 7 s.
 The fourth was a wait of 12.3 s at a load of 380, which began 5 s before the fault, as did waits of 4 to 8 s on every node. That is put down to the host. The longest of the rest was 4.1 s.
 
 **Late reports.** After a node has dropped writes, of a killed program or under a lost lock, the next `fsync` of that file there gives `EIO`, even for another program and 19 s later.
@@ -33,7 +33,7 @@ frames and scenes that were not whole on a full cluster, files replaced in a sti
 
 | Id | Verdict | Evidence |
 |---|---|---|
-| U1 | **Broken: L23** | Otherwise held: 398,700 reads, a last read of everything after each run, and 30 ways to save with the node killed as the call returned |
+| U1 | **Broken: L23** | Otherwise held: 432,300 reads, a last read of everything after each run, and 30 ways to save with the node killed as the call returned |
 | U2 | **Broken: W4** | Mappings and `sendfile`, with node and guard both paused or killed. It held for `read`. L14, W2, W3 and W5 were not provoked |
 | U3, U4, D9, D11, D13, D26 | Held | The same reads. The writers truncate, punch and save over |
 | U5, D16 | Held | Every last read with two down; three down; 18 kinds of damage |
@@ -41,34 +41,34 @@ frames and scenes that were not whole on a full cluster, files replaced in a sti
 | U7, D46 | **Broken: H11** | See the missed time limits above |
 | U8 | **Broken: W4, W14, L22, L23** | |
 | U9 | Held | Empty disks, and 32 faults with old or restored disks, whole or in part |
-| U10 | **Broken: L22, L23** | Nothing was lost without a shared mapping. 5,700 files were saved after a killed job, 1,400 of them with its node away. L2, L8, L13, L18 and L21 were not provoked |
+| U10 | **Broken: L22, L23** | Nothing was lost without a shared mapping. 6,000 files were saved after a killed job, 1,500 of them with its node away. L2, L8, L13, L18 and L21 were not provoked |
 | U11 | Not checked | As U6 |
 | U12 | Held, in part | Kills in mid-save; one hot block on 10 nodes; readers that lagged for minutes, on disks 75% full; four faults on disks 84 to 88% full |
-| D1, D2 | Held | As U1; 16,300 frames of jobs that exited without `close` |
-| D3 | Held | 15 streams had unsaved writes at a clean stop |
+| D1, D2 | Held | As U1; 17,700 frames of jobs that exited without `close` |
+| D3 | Held | 16 streams had unsaved writes at a clean stop |
 | D4 | Held | Crashes of all nodes, and 10 power cuts on loop devices, 6 of them of all nodes |
-| D5 | **Broken: W14** | Once in 54,400 sizes |
-| D6 | Held | 85,800 looks through mappings. W3 was not provoked |
-| D7 | **Broken: W10** | Twice a `sendfile` stopped after one page, as appends raced with a truncation. Otherwise 83,300 copies were right, but for W4 |
+| D5 | **Broken: W14** | Once in 57,100 sizes |
+| D6 | Held | 89,300 looks through mappings. W3 was not provoked |
+| D7 | **Broken: W10** | Four times a `sendfile` stopped after one page, as appends raced with a truncation. That is taken for W10, and was not traced. Otherwise 95,300 copies were right, but for W4 |
 | D8 | **Broken: W10** | Once in the record, and in 7 of 84 sets of `tangle` (b4a0348, seed 27200, 82,480 calls) |
-| D10 | Held | 3,700 `SEEK_HOLE`, on files with no holes |
-| D12, D15, D25 | Held, but for L23 | 80,700 looks at stores and writes that share a page |
-| D14 | Held, but for W14 | 51,600 looks at streams |
-| D17 | Held | 50,300 appends, by AIO and `RWF_APPEND` too. L8 was not provoked |
+| D10 | Held | 4,100 `SEEK_HOLE`, on files with no holes |
+| D12, D15, D25 | Held, but for L23 | 85,100 looks at stores and writes that share a page |
+| D14 | Held, but for W14 | 56,900 looks at streams |
+| D17 | Held | 53,800 appends, by AIO and `RWF_APPEND` too. L8 was not provoked |
 | D18 | Held | As U5; 9 faults on 3, 4 and 5 nodes |
 | D19 | Held | 3 losses of a zone |
 | D20, D21 | Held, once each | Three disks empty and then back; three seats without their disks, under load; three seats gone for good and `accept-loss`, after which 24 files were right and the 24 that `fsck` named gave `EIO` |
 | D22 | Held | A last read with two down, after damage and two scrubs |
 | D23 | Held | Once, after 1.0 s |
 | D24 | Not checked | `--cached-reads` has been removed (W1) |
-| D27, D28, D34, D36 | Held | 13,200 changes, 12,800 listings, 300 races each of `RENAME_NOREPLACE` and `rmdir` |
+| D27, D28, D34, D36 | Held | 13,200 changes, 12,900 listings, 300 races each of `RENAME_NOREPLACE` and `rmdir` |
 | D29, D30 | Held | 6,000 `readlink`, 12,300 looks at times and attributes. Following a link was not checked |
 | D31 | **Broken: W4** | A new owner's `fchmod` is refused on a node that is away. No right outlasted its removal |
-| D32 | Held | 10,000 `fchmod` by a former owner; 17,500 races with `chmod` |
+| D32 | Held | 10,000 `fchmod` by a former owner; 18,200 races with `chmod` |
 | D33 | **Broken: W4, W13** | For `getcwd`. `..` held, 300 times with no fault |
-| D35 | Held | 25,000 loads, of scenes from mappings and from jobs that did not close too, and on a full cluster |
+| D35 | Held | 26,200 loads, of scenes from mappings and from jobs that did not close too, and on a full cluster |
 | D37 | Held | Five loads of over 100 s. Ten minutes were not checked |
-| D38, D39 | **Broken: L22**, until 8ae5838 | Otherwise held: 71,300 increments, most under a lock on another file, 2,700 in SQLite |
+| D38, D39 | **Broken: L22**, until 8ae5838 | Otherwise held: 75,700 increments, most under a lock on another file, 3,100 in SQLite |
 | D40 | Held | 9,000 locks on ranges. Locks on directories (W12) were not checked |
 | D41 | **Broken: H14** | On other machines a dead holder's lock was free after 2.0 s |
 | D42 | Held | Every read ended |
@@ -93,7 +93,7 @@ frames and scenes that were not whole on a full cluster, files replaced in a sti
 | D64 | Held | As D18, D20 and D58; `fsck` never found a file unreadable after a run |
 | D65 | Held | As D4; 8 faults with new addresses, two of them for every node. W7 was not provoked |
 | D66, D68, D69 | Held, lightly | Strangers' traffic, a wrong key, an exposed key, the pages of `--http`. Replay and unknown formats were not checked |
-| D67 | Held, in part | 28,400 files in a sticky directory amid racing users; six commands by a user. Stalls by a user (S4) were not checked |
+| D67 | Held, in part | 29,500 files in a sticky directory amid racing users; six commands by a user. Stalls by a user (S4) were not checked |
 
 ### Runs
 Nodes had `--capacity 256MiB --cache 16MiB --lost-after 20 --scrub-period 60`, with half that capacity for `overfill` and `brim`, a cache of 1 MiB for `hot`, and 64 MiB, 8 MiB and `--lost-after 300` for `full`.
@@ -158,6 +158,10 @@ The cases of `spot.py` ran at 825ca14, e596019 and b4a0348.
 | 82be488 | `storm crash` pace 200 | 8 | 27024 | 27,234 | 5 | Nothing |
 | 07a779d | `squall away` pace 150 | 6 | 27135 | 79,042 | 5 | Late report |
 | 07a779d | `squall overfill` pace 150 roles jobs,ledger,database,doomed,refused,appends,neighbours,logs | 6 | 27136 | 50,531 | 1 | Nothing |
+| 5e2e322 | `squall away` pace 150 roles jobs,ledger,database,doomed,appends,refused,users,neighbours,canvas | 6 | 27137 | 63,257 | 5 | Nothing |
+| 5e2e322 | `gale mix` pace 150 roles streams,quiet,stores,races,logs | 6 | 27025 | 172,558 | 6 | W10 |
+| 5d875fd | `squall moves` pace 250 roles jobs,ledger,appends,neighbours,logs | 7 | 27139 | 24,843 | 5 | Nothing |
+| 5d875fd | `squall away` pace 100 roles jobs,ledger,database,doomed,appends | 6 | 27138 | 42,183 | 5 | Late report |
 
 These runs also reported violations that were traced to the check. It was mended for (a), (b) and (d), and its README warns of (c).
 
