@@ -488,6 +488,9 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - L11: the differential's `UnsavedStores` quotes a new sentence of docs/semantics.md, since pages are no longer written whole. What it allows is unchanged.
   The planted bugs `dirty-pages-dropped` and `stop-saves-nothing` were remade for the new code.
+  **Verdict:** as strict as before. Both patches plant the same bugs (read, not run). `UnsavedStores` is still needed: another machine does not see stores until they are saved, a `munmap` beside an open descriptor
+  saves none, and the kernel chooses their time. It is now wider than it need be, since it also calls `msync` before `exit` and `link`. `stores.py` covers those two.
+- L13: `aio_writes` in `lab/posix/scenarios/asynchronous.py` now goes through `through_aio`, which can submit reads too. It makes the same calls.
 
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.

@@ -22,3 +22,8 @@ the release build of `d214d2e` had taken 1.1 s. The rest is reasoned. A file's b
 A program that goes through more than 64 MiB of a file that is open for writing has its pages filled again from the node's cache, also if it only reads them.
 
 **What remains.** A store of the value that a byte already has cannot be seen. It counts as having come before any other machine's save to that byte.
+
+## Review
+No way was found to write a byte that nobody had stored. `choose_stretches` and the originals were read, and not attacked beyond their tests.
+While one machine stored to each page of 1 GiB and another kept saving to that file, the node's memory stayed under 200 MiB. SQLite's WAL mode now fails on a second machine, with "locking protocol".
+One suspicion was not run. A drop may take the buffer past its bound, so repeated drops could make it grow while nothing can be committed.

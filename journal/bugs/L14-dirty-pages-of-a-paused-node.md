@@ -18,3 +18,8 @@ Stopping alone would be one mechanism and not two. But it freezes a whole progra
 - `sendfile` and `splice` take a page without its lock, so they still give a dirty page's old bytes. `kernel/paused_mappings.py copy_of_a_dirty_page` shows it. Stopping every process that has such a file open would cure that. It has not been tried.
 - Beyond the 1,024 pages, a program that cannot be traced is not stopped.
 - All of this must be done in the 300 ms before the lease ends, like the rest of the guard's work (W3).
+
+## Review
+A held program that kept starting threads and processes went on unharmed, got the signal that was sent meanwhile, and kept its stores, also when the guard was killed during the hold (`kernel/held_programs.py`).
+A held program that was killed undid a later save; that is cured under [L12](L12-stores-left-behind.md). A program under a debugger was not tried.
+The kernel's source agrees that a notice keeps a dirty page locked until it is written (`fuse_launder_folio`). `sendfile` is still open, and its cure is still untried.

@@ -62,14 +62,10 @@ class _Buffer:
         self.address, self.size = (ctypes.addressof(self.memory), len(data)) if data else (8, 4096)
 
 
-def aio_writes(descriptor, writes):
-    """Submits several writes in one call, each given by its data, offset and flags. Returns their results."""
-    context, events = ctypes.c_ulong(), ctypes.create_string_buffer(32 * len(writes))
-    buffers, blocks = [_Buffer(data) for data, _, _ in writes], []
-    for number, (buffer, (_, offset, flags)) in enumerate(zip(buffers, writes)):
-        command = _AIO_WRITE_VECTORS if buffer.is_table else _AIO_WRITE
-        fields = struct.pack("QIIHhIQQq16x", number, 0, flags, command, 0, descriptor, buffer.address, buffer.size, offset)
-        blocks.append(ctypes.create_string_buffer(fields))
+def through_aio(*requests):
+    """Submits them in one call, and returns their results. Each has flags, a command, a descriptor, an address, a length and an offset."""
+    context, events = ctypes.c_ulong(), ctypes.create_string_buffer(32 * len(requests))
+    blocks = [ctypes.create_string_buffer(struct.pack("Q4xIH2xIQQq16x", number, *it)) for number, it in enumerate(requests)]
     table = (ctypes.c_void_p * len(blocks))(*map(ctypes.addressof, blocks))
     _call(_AIO_SETUP, len(blocks), ctypes.addressof(context))
     try:
@@ -78,6 +74,15 @@ def aio_writes(descriptor, writes):
     finally:
         _call(_AIO_DESTROY, context.value)
     return [_checked(result) for _, result in sorted(struct.iter_unpack("Q8xq8x", events.raw))]
+
+
+def aio_writes(descriptor, writes):
+    """Submits several writes in one call, each given by its data, offset and flags. Returns their results."""
+    buffers, requests = [_Buffer(data) for data, _, _ in writes], []
+    for buffer, (_, offset, flags) in zip(buffers, writes):
+        command = _AIO_WRITE_VECTORS if buffer.is_table else _AIO_WRITE
+        requests.append((flags, command, descriptor, buffer.address, buffer.size, offset))
+    return through_aio(*requests)
 
 
 def aio_write(descriptor, data, offset, flags=0):

@@ -10,6 +10,7 @@ import struct
 import threading
 import time
 
+from asynchronous import ASYNCHRONOUS_WRITES, aio_write, through_aio
 from scenario import down, equal, eventually, finish, main, opened, root_scenario, save, scenario, start
 
 PAGE, MIB = mmap.PAGESIZE, 1 << 20
@@ -139,6 +140,71 @@ def every_kind_of_read_fills_a_mapping_whose_pages_are_being_dropped(a, b, *_):
     finally:
         is_over.set()
         dropper.join()
+
+
+def narrow_call(number, *arguments):
+    """A system call as a 32-bit program on x86 makes it."""
+    loads = (bytes([operation]) + struct.pack("I", value) for operation, value in zip(b"\xb8\xbb\xb9\xba\xbe\xbf", (number, *arguments)))
+    with mmap.mmap(-1, PAGE, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC) as code:
+        # push rbx; the loads; int 0x80; pop rbx; ret
+        code.write(b"\x53" + b"".join(loads) + b"\xcd\x80\x5b\xc3")
+        return ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))()
+
+
+def has_narrow_calls():
+    if os.uname().machine != "x86_64":
+        return False
+    trial = start(narrow_call, 20)
+    trial.join()
+    return trial.exitcode == 0
+
+
+@child_scenario
+def so_do_reads_through_aio_and_those_of_32_bit_programs(a, b, *_):
+    size, is_narrow, is_over = 8 * MIB, has_narrow_calls(), multiprocessing.RawValue("i")
+    half, data, flags = size // 2, os.urandom(size), mmap.MAP_SHARED | (0x40 if is_narrow else 0)  # MAP_32BIT
+    (b / "source").write_bytes(data)
+    (b / "other").write_bytes(b"x" * size)
+    (b / "target").write_bytes(bytes(size))
+
+    def drop():
+        with opened(a / "target") as file:
+            while not is_over.value:
+                libc.munmap(ctypes.c_void_p(libc.mmap(None, PAGE, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)), PAGE)
+
+    dropper = start(drop)
+    try:
+        with opened(a / "source") as source, opened(a / "other") as other, opened(a / "target") as target:
+            fd, both = source.fileno(), mmap.PROT_READ | mmap.PROT_WRITE
+            at = libc.mmap(None, size, both, flags, target.fileno(), 0)
+            table = libc.mmap(None, PAGE, both, flags | mmap.MAP_ANONYMOUS, -1, 0)
+
+            def vectors(word, first):
+                fields = struct.pack(4 * word, at + first, 10, at + first + 10, size - first - 10)
+                ctypes.memmove(table, fields, len(fields))
+                return table
+
+            def aio():
+                # The read of the other file has the same offsets, and must not be taken for these.
+                results = through_aio((0, 0, other.fileno(), at, 5, 0), (0, 0, fd, at + 5, half - 5, 5), (0, 7, fd, vectors("Q", half), 2, half))
+                equal(ctypes.string_at(at, 5), b"xxxxx")
+                ctypes.memmove(at, data, 5)
+                return sum(results)
+
+            narrow = [
+                lambda: narrow_call(3, fd, at, size),
+                lambda: narrow_call(145, fd, vectors("I", 0), 2),
+                lambda: narrow_call(180, fd, at, half, 0, 0) + narrow_call(333, fd, vectors("I", half), 2, half, 0),
+            ]
+            for read in [aio] * (aio_write in ASYNCHRONOUS_WRITES) + narrow * is_narrow:
+                save(b / "target", bytes(size))
+                source.seek(0)
+                equal(read(), size)
+                os.fsync(target)
+                assert (b / "target").read_bytes() == data
+    finally:
+        is_over.value = 1
+        finish(dropper)
 
 
 @child_scenario

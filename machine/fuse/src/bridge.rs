@@ -15,7 +15,7 @@ use larkfs_host::Host;
 use larkfs_map::View;
 use larkfs_runtime::Baton;
 
-use crate::caller::{is_process_dying_of_signal, process_of};
+use crate::caller::{belongs_to, is_process_dying_of_signal, process_of};
 use crate::calls::Server;
 use crate::holders::{
     DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
@@ -118,6 +118,12 @@ impl Kernel for Ends {
             |mount: Option<MountName>, _: &_| mount.zip(own).is_none_or(|(it, own)| it.is_of_same_node(own));
         open_among(live_thread(process), files, DESCRIPTORS_PER_TURN_MAX, is_ours)
             .is_none_or(|open| !open.is_empty())
+    }
+
+    fn may_use_pages(&self, process: u32, ino: Ino) -> bool {
+        let readers = self.server.get().map(|server| server.pages.readers(ino)).unwrap_or_default();
+        readers.into_iter().any(|thread| belongs_to(thread, process))
+            || self.has_any_open(process, &[ino].into())
     }
 
     fn is_locking_for_process(&self, thread: u32) -> bool {

@@ -1,5 +1,6 @@
 //! What `/proc` says about the thread that made a request, where the request itself does not.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
@@ -161,6 +162,26 @@ pub(crate) fn is_process_dying_of_signal(thread: u32) -> bool {
 
 pub(crate) fn process_of(thread: u32) -> Option<u32> {
     read(thread, "status")?.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
+}
+
+/// Whether the processes of some `threads` include one that a signal is ending, and no other that waits in the kernel.
+pub(crate) fn are_only_killed_waiting(threads: Vec<u32>) -> bool {
+    let mut all = BTreeSet::new();
+    for thread in threads {
+        if !all.contains(&thread) {
+            all.extend(siblings(thread));
+        }
+    }
+    let mut has_killed = false;
+    for thread in all {
+        match activity(thread) {
+            Activity::Resting => {}
+            _ if is_dying_of_signal(thread) => has_killed = true,
+            Activity::Blocked => return false,
+            Activity::Runnable { .. } => {}
+        }
+    }
+    has_killed
 }
 
 fn signals(status: &str, label: &str) -> u64 {

@@ -3,11 +3,11 @@
 //! The request does not say, so the caller's system call and its mappings are looked up in `/proc`. That waits while
 //! another thread of the caller is in `mmap`, which may be waiting for this node. So each look has a thread of its own.
 
+mod calls;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::Duration;
 
@@ -17,16 +17,15 @@ use larkfs_host::{Budget, Host};
 use larkfs_runtime::Baton;
 use rustix::io::Errno;
 
+use self::calls::{Read, reads_of};
 use crate::caller;
 use crate::errno::Result;
-use crate::mappings::{DeviceNumber, mappings};
+use crate::mappings::{DeviceNumber, identify, mappings};
 use crate::wire::abi::{InHeader, ReadIn};
 
 /// For each user, since a program can keep a look at its memory waiting for ever.
 const LOOKS_AT_ONCE_MAX: usize = 16;
 const FALLING_ASLEEP_TIME: Duration = Duration::from_micros(20);
-const VECTORS_MAX: u64 = 1024;
-const WORD_BYTES: usize = size_of::<usize>();
 
 /// Some of a read's bytes, and where they go in a mapped file.
 pub(crate) struct MappedPart {
@@ -47,7 +46,7 @@ impl MappedBuffers {
         MappedBuffers { host: host.clone(), baton, device, looks: RefCell::default() }
     }
 
-    /// Finds nothing for a call whose buffer `/proc` does not show, as with `io_submit` and io_uring.
+    /// Finds nothing for a call whose buffer `/proc` does not show, as with io_uring.
     pub async fn find(&self, caller: InHeader, read: ReadIn) -> Result<Vec<MappedPart>> {
         let Some(device) = self.device else { return Ok(Vec::new()) };
         let new = || Budget::new(LOOKS_AT_ONCE_MAX);
@@ -56,8 +55,10 @@ impl MappedBuffers {
         let ((report, parts), (running, ended), baton) =
             (oneshot::channel(), oneshot::channel::<()>(), self.baton.clone());
         let look = move || {
-            let buffers = buffers_of(caller.pid, read, || !report.is_canceled()).unwrap_or_default();
-            let _caller_may_have_gone = report.send(mapped_parts(caller.pid, device, buffers));
+            let file = (device, Ino(caller.nodeid));
+            let buffers = buffers_of(caller.pid, file, read, || !report.is_canceled()).unwrap_or_default();
+            let parts = buffers.into_iter().flat_map(|buffers| mapped_parts(caller.pid, device, buffers));
+            let _caller_may_have_gone = report.send(parts.collect());
             drop(running);
             baton.enter(|_, _| ());
         };
@@ -67,49 +68,39 @@ impl MappedBuffers {
     }
 }
 
-/// The addresses to which the bytes of `read` go, in order. A long call makes several such requests.
-fn buffers_of(thread: u32, read: ReadIn, is_wanted: impl Fn() -> bool) -> Option<Vec<Range<u64>>> {
+/// The addresses to which the bytes of `read` go, in order. If one `io_submit` asks for the same bytes several times,
+/// nothing says which of its reads this is, so there is a list for each.
+fn buffers_of(
+    thread: u32,
+    file: (DeviceNumber, Ino),
+    read: ReadIn,
+    is_wanted: impl Fn() -> bool,
+) -> Option<Vec<Vec<Range<u64>>>> {
     let mut call = caller::read(thread, "syscall")?;
     while call.starts_with("running") && is_wanted() {
         thread::sleep(FALLING_ASLEEP_TIME);
         call = caller::read(thread, "syscall")?;
     }
-    let mut words = call.split_whitespace();
-    let number: libc::c_long = words.next()?.parse().ok()?;
-    let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
-    let (descriptor, address, count, offset) = (argument()?, argument()?, argument()?, argument()?);
-    // A worker of io_uring has no program counter, and shows whichever call its process was in when it was made.
-    call.split_whitespace().last().filter(|&counter| counter != "0x0")?;
-    let (is_vectored, has_offset) = match number {
-        libc::SYS_read => (false, false),
-        libc::SYS_pread64 => (false, true),
-        libc::SYS_readv => (true, false),
-        libc::SYS_preadv | libc::SYS_preadv2 => (true, offset != u64::MAX),
-        _ => return None,
-    };
-    // A descriptor's position moves only at the end of the call.
-    let position = || {
-        let info = caller::read(thread, &format!("fdinfo/{}", descriptor as u32))?;
-        info.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
-    };
-    let mut skipped = read.offset.checked_sub(if has_offset { offset } else { position()? })?;
-    let mut wanted = u64::from(read.size);
-    let vectors = if is_vectored { vectors_at(thread, address, count)? } else { vec![(address, count)] };
-    let buffers = vectors.into_iter().map(|(address, len)| {
+    let reads = reads_of(thread, &call)?;
+    let is_alone = reads.len() == 1;
+    let buffers = reads.into_iter().filter_map(|asked| {
+        let is_of_file =
+            || identify(format!("/proc/{thread}/fd/{}", asked.descriptor).as_ref()) == Some(file);
+        part_of(&asked, read).filter(|buffers| !buffers.is_empty() && (is_alone || is_of_file()))
+    });
+    Some(buffers.collect())
+}
+
+/// A long read makes several requests.
+fn part_of(asked: &Read, request: ReadIn) -> Option<Vec<Range<u64>>> {
+    let (mut skipped, mut wanted) = (request.offset.checked_sub(asked.offset)?, u64::from(request.size));
+    let buffers = asked.vectors.iter().map(|&(address, len)| {
         let (skip, start) = (skipped.min(len), address.saturating_add(skipped.min(len)));
         let take = wanted.min(len - skip);
         (skipped, wanted) = (skipped - skip, wanted - take);
         start..start.saturating_add(take)
     });
     Some(buffers.filter(|buffer| !buffer.is_empty()).collect())
-}
-
-/// The addresses and lengths in an array of `struct iovec`.
-fn vectors_at(thread: u32, address: u64, count: u64) -> Option<Vec<(u64, u64)>> {
-    let mut bytes = vec![0; u64::from(count as u32).min(VECTORS_MAX) as usize * 2 * WORD_BYTES];
-    File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut bytes, address).ok()?;
-    let words = Vec::from_iter(bytes.as_chunks().0.iter().map(|&word| usize::from_ne_bytes(word) as u64));
-    Some(words.as_chunks().0.iter().map(|&[address, len]| (address, len)).collect())
 }
 
 fn mapped_parts(thread: u32, device: DeviceNumber, buffers: Vec<Range<u64>>) -> Vec<MappedPart> {

@@ -140,6 +140,8 @@ pub(crate) struct OpenFile {
     pub closer: Cell<Option<u32>>,
     /// The process that opened it, if it is for writing. That may outlive the thread.
     pub process: Cell<Option<u32>>,
+    /// Whether all who could have mapped the file for writing had been killed when the present lease began.
+    pub was_dying: Cell<bool>,
     /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
     pub has_lost_stores: Cell<bool>,
     /// The last owner to have locked through it.
@@ -225,6 +227,7 @@ impl OpenFiles {
             opener,
             closer: Cell::new(None),
             process: Cell::new(None),
+            was_dying: Cell::new(false),
             has_lost_stores: Cell::new(false),
             locker: Cell::new(None),
             failure: Cell::new(None),

@@ -81,6 +81,11 @@ pub trait Kernel {
         true
     }
 
+    /// Whether a process has had a page of the file filled, or may have a descriptor of it.
+    fn may_use_pages(&self, _process: u32, _ino: Ino) -> bool {
+        false
+    }
+
     /// These are all the locks on a file that programs here believe that they hold. They outlive this process, so its
     /// successor must be [told of them](crate::Client::inherit_lost_locks).
     fn note_locks(&self, _ino: Ino, _claims: &[Claim]) {}

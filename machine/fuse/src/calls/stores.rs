@@ -1,29 +1,49 @@
 //! Stores to shared mappings, as the kernel writes their pages back, and reads whose buffer is such a mapping.
 
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::select;
 use larkfs_base::{Bytes, Ino, Rope};
 use larkfs_client::Handle;
 
 use super::Server;
+use crate::caller::are_only_killed_waiting;
 use crate::errno::Result;
 use crate::guard::PAGE_BYTES;
 use crate::mapped_buffers::MappedPart;
+use crate::wire::abi::InHeader;
+
+/// Much less than the time for which a new lease's commits wait for news of kills.
+const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Server {
-    pub(super) async fn write_back(&self, ino: Ino, handle: Handle, offset: u64, pages: Bytes) -> Result<()> {
+    pub(super) async fn write_back(
+        &self,
+        request: InHeader,
+        handle: Handle,
+        offset: u64,
+        pages: Bytes,
+    ) -> Result<()> {
+        let ino = Ino(request.nodeid);
         let (old, len) = (self.pages.originals.replace(ino, offset, &pages), pages.len());
         self.client.write_stores(handle, offset, old, pages).await?;
-        self.save_if_unattended(ino, len as u64 <= PAGE_BYTES && self.pages.is_dropping(ino)).await;
+        self.save_if_unattended(ino, request.unique, len as u64 <= PAGE_BYTES && self.pages.is_dropping(ino))
+            .await;
         Ok(())
     }
 
     /// A program that has closed its descriptor makes no further call that could save its stores. But `munmap` and
     /// `exit` wait for its pages to be written. A drop writes one page at a time, so its stores are saved at its end.
-    async fn save_if_unattended(&self, ino: Ino, may_serve_drop: bool) {
+    async fn save_if_unattended(&self, ino: Ino, request: u64, may_serve_drop: bool) {
         if !self.pages.may_outlive_descriptors(ino) {
             return;
         }
         if !may_serve_drop || self.client.has_writes_in_doubt(ino) {
-            return self.client.save_stores(ino, self.pages.await_drop(ino)).await;
+            if let Some(_turn) = self.pages.await_turn_to_save(ino, request).await {
+                self.hold_until_saved(ino).await;
+            }
+            return;
         }
         if let Some(dropped) = self.pages.first_to_await_end_of_drop(ino) {
             let client = self.client.clone();
@@ -32,6 +52,18 @@ impl Server {
                 client.save_stores(ino, std::future::pending()).await;
             });
         }
+    }
+
+    /// A killed program is let go if the lease has lapsed. Held, it would keep its handle open, and so its stores would
+    /// be committed under the next lease, over whatever has been saved meanwhile.
+    async fn hold_until_saved(&self, ino: Ino) {
+        let is_killed = async {
+            while !(self.client.has_writes_in_doubt(ino) && are_only_killed_waiting(self.pages.readers(ino)))
+            {
+                self.host.sleep(KILL_LOOK_INTERVAL).await;
+            }
+        };
+        select(pin!(self.client.save_stores(ino, self.pages.await_drop(ino))), pin!(is_killed)).await;
     }
 
     /// The kernel has pinned the pages of a read's buffer. If they have been dropped since, it will copy `data` into
@@ -43,7 +75,9 @@ impl Server {
                 // A copy, because the buffer must not keep more memory than it counts.
                 self.client.write_through_mapping(ino, offset, bytes.pieces().concat().into()).await?;
                 self.host.meters().add("mount_reads_into_mappings", 1);
-                self.save_if_unattended(ino, false).await;
+                if self.pages.may_outlive_descriptors(ino) {
+                    self.client.save_stores(ino, self.pages.await_drop(ino)).await;
+                }
             }
         }
         Ok(())

@@ -53,6 +53,12 @@ impl Session {
             })
     }
 
+    /// Whether any of `holders` may have stored to a mapping of the file, whose descriptor a stranger may have sent to it.
+    pub fn may_have_mapped(&self, ino: Ino, holders: &[Holder]) -> bool {
+        self.acts_for(&[Author::Mappers(ino)].into(), holders)
+            || holders.iter().any(|holder| self.0.kernel.may_use_pages(holder.locker, ino))
+    }
+
     /// `with_heirs` also counts the processes that may have inherited something from the thread.
     fn thread_acts_for(&self, thread: u32, with_heirs: bool, holders: &[Holder]) -> bool {
         let kernel = &self.0.kernel;

@@ -6,7 +6,7 @@
 use super::{Author, Session};
 use crate::Handle;
 use crate::files::buffer::Batch;
-use crate::files::{File, Open, Reading};
+use crate::files::{File, Open, OpenFile, Reading};
 
 impl Session {
     pub fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
@@ -26,12 +26,28 @@ impl Session {
                 let handles = batch.handles.iter().filter_map(|&handle| self.0.files.opened(handle).ok());
                 handles.filter_map(|opened| opened.process.get()).any(|process| kernel.is_killed(process))
             }
-            // Programs share a file's pages, so the stores are kept for as long as one that may have made them lives.
-            Author::Mappers(_) => {
-                let writers = self.0.files.handles_of(file).into_iter().filter(|opened| opened.writable);
-                writers.map(|opened| opened.process.get()).all(|it| it.is_some_and(|it| kernel.is_killed(it)))
-            }
+            Author::Mappers(_) => self.are_mappers_killed(file),
         })
+    }
+
+    /// Programs share a file's pages, so the stores are kept for as long as one that may have made them lives.
+    fn are_mappers_killed(&self, file: &File) -> bool {
+        let writers = self.0.files.handles_of(file).into_iter().filter(|opened| opened.writable);
+        writers.map(|opened| opened.process.get()).all(|it| it.is_some_and(|it| self.0.kernel.is_killed(it)))
+    }
+
+    /// As a lease begins. The kernel hands over only so many dirty pages at once, so some that are older may yet come.
+    pub(super) fn note_killed_mappers(&self) {
+        for file in self.0.files.all() {
+            let are_killed = self.is_dropping_pages(file.ino) && self.are_mappers_killed(&file);
+            self.0.files.handles_of(&file).iter().for_each(|opened| opened.was_dying.set(are_killed));
+        }
+    }
+
+    /// Whether stores that arrive now were left by killed programs under a lease that has lapsed. By their commit it may
+    /// be too late to tell: the programs have gone, and the release of their handles is queued behind other files' pages.
+    pub fn are_stores_too_late(&self, opened: &OpenFile) -> bool {
+        (self.sync_lease().is_none() || opened.was_dying.get()) && self.are_mappers_killed(opened.file())
     }
 
     /// Whether this session's author has been killed, and has yet to give up its call.

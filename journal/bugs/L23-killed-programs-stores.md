@@ -1,0 +1,17 @@
+# L23: a killed program's stores landed on later saves
+
+**How it showed.** Jobs stored to mappings, their node was paused, and they were killed. Another machine saved their files afresh, and when the node returned, the dead jobs' stores landed on those saves.
+With 30 files of 256 separate dirty pages each, that happened to 29.
+
+**Cause.** The kernel sends only 128 background requests at once. So many pages reached the node only under its new lease, and passed for new stores.
+Others were buffered in time, but by their commit the program had gone while the release of its handle was still in that queue, so it passed for alive.
+
+**Fix.** The question is asked as a page arrives, when its program is still waiting for it. Stores are dropped, and recorded as lost, if all who opened the file for writing have been killed,
+and either the node has no valid lease or they were already dying when its lease began (`client/session/kills.rs`).
+
+**Tests.** `outside/killed_stores.py`, and the cases `killed_*` of `kernel/unattended_stores.py`. `exits_during_a_pause` and `exits_with_many_pages` check that a normal exit keeps its stores.
+
+**Cost** (reasoned). A look in `/proc` for each write-back during a lapse. No format changes.
+
+**What remains** (reasoned). The kernel does not say who stored. If a live program on that machine has the file open for writing, the stores are kept.
+If the killed program had inherited the file from one that has since closed it, they are dropped only if its handle is released within half a second of the new lease.

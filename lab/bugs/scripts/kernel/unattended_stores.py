@@ -1,0 +1,179 @@
+"""Stores of programs that have closed their descriptor, or been killed, or that share a mapping with no relative.
+
+Exits 1 if stores are missing after an exit or an unlock, if a killed program's stores undo a later save, or if exits hang.
+"""
+from kernel_cases import *
+
+import socket
+
+
+def only_mapped(path, size, offset=0):
+    fd = os.open(path, os.O_RDWR)
+    map = Map(fd, size, offset=offset)
+    os.close(fd)
+    return map
+
+
+def together(*works):
+    """Each is a generator, run in a process of its own. They begin their second steps at once. Returns the processes."""
+    (ready, tell), (go, let_go) = os.pipe(), os.pipe()
+    children = [in_child(lambda: [(os.write(tell, b"."), os.read(go, 1)) for _ in work]) for work in works]
+    [os.read(ready, 1) for _ in works]
+    os.write(let_go, b"." * len(works))
+    return children
+
+
+def exits_side_by_side(_, a, b, c):
+    """Two machines fill the halves of one array, and exit at once. A third reads each half as soon as its program has ended."""
+    def fill(path, half):
+        only_mapped(path, size, half * size).store(0, data)
+        yield
+
+    def missing(child, half):
+        os.waitpid(child, 0)
+        return sum(contents(c, half * size + at, 8) != data[at:at + 8] for at in range(size - PAGE, 0, -size // 8))
+    size, counts = 32 * MIB, []
+    data = struct.pack("Q", 7) * (size // 8)
+    for _ in range(3):
+        save(c, b"\0", 2 * size, os.O_TRUNC)
+        children = together(fill(a, 0), fill(b, 1))
+        lookers = [in_background(lambda it=it, half=half: missing(it, half)) for half, it in enumerate(children)]
+        counts += [it.join() or it.result[0] for it in lookers]
+        time.sleep(2)
+    return any(counts), f"after each exit, so many of 8 places were still zero: {counts}"
+
+
+def crossed_files(_, a, b, c):
+    """Each machine unmaps a file with many separate dirty pages, and has one dirty page of the other's file."""
+    def work(path, own, other):
+        many, one = only_mapped(path + own, size), only_mapped(path + other, size)
+        [many.store(at, b"s") for at in range(0, size, 2 * PAGE)], one.store(PAGE, b"t")
+        yield
+        many.unmap()
+    size, names = 2000 * PAGE, ("x", "y")
+    [save(c + name, b"\0", size) for name in names]
+    children = together(work(a, *names), work(b, *reversed(names)))
+    began = time.time()
+    [os.waitpid(child, 0) for child in children]
+    # If the machines wait for each other, only the end of a lease parts them. Otherwise this takes a tenth of a second.
+    return (took := time.time() - began) > 20, f"the programs took {took:.1f} s to end"
+
+
+def killed_during_a_pause(cluster, a, b, c, keeps_descriptor=True, size=4 * PAGE, step=PAGE):
+    def store():
+        map = Map(os.open(a, os.O_RDWR), size) if keeps_descriptor else only_mapped(a, size)
+        map.load(0, 1), time.sleep(0.5), [map.store(at, b"k") for at in range(0, size, step)]
+        yield
+        time.sleep(100)
+    save(b, b"o" * size)
+    child, = together(store())
+    cluster.signal(0, signal.SIGSTOP), save(b, b"N" * size), os.kill(child, signal.SIGKILL), time.sleep(2)
+    cluster.signal(0, signal.SIGCONT), os.waitpid(child, 0), time.sleep(4)
+    undone = contents(c, 0, size).count(b"k")
+    return undone, f"{undone} bytes of the later save were undone by the killed program's stores"
+
+
+def killed_with_only_a_mapping(cluster, a, b, c):
+    return killed_during_a_pause(cluster, a, b, c, keeps_descriptor=False)
+
+
+def killed_with_many_pages(cluster, a, b, c):
+    return killed_during_a_pause(cluster, a, b, c, keeps_descriptor=False, size=48 * MIB, step=2 * PAGE)
+
+
+def killed_with_many_pages_and_its_descriptor(cluster, a, b, c):
+    return killed_during_a_pause(cluster, a, b, c, size=48 * MIB, step=2 * PAGE)
+
+
+def killed_with_many_files(cluster, a, b, c):
+    """Some of these files' pages reach the node only after it has a new lease."""
+    def store(name):
+        map = Map(os.open(a + name, os.O_RDWR), size)
+        [map.store(at, b"k") for at in range(0, size, 2 * PAGE)]
+        yield
+        time.sleep(100)
+    size, names = 2 * MIB, list(map(str, range(30)))
+    [save(b + name, b"\0", size) for name in names]
+    children = together(*map(store, names))
+    cluster.signal(0, signal.SIGSTOP), [os.kill(child, signal.SIGKILL) for child in children]
+    [save(b + name, b"N" * size) for name in names], time.sleep(2)
+    cluster.signal(0, signal.SIGCONT), [os.waitpid(child, 0) for child in children], time.sleep(4)
+    undone = sum(b"k" in contents(c + name, 0, size) for name in names)
+    return undone, f"the killed programs' stores undid {undone} of {len(names)} later saves"
+
+
+def killed_worker(cluster, a, b, c):
+    """The file was opened by a parent that lives on, and has closed it."""
+    def store():
+        map = Map(fd, 4 * PAGE)
+        os.close(fd), os.read(hear, 1), map.store(0, b"k" * 4 * PAGE)
+        yield
+        time.sleep(100)
+    save(b, b"o" * 4 * PAGE)
+    fd, (hear, tell) = os.open(a, os.O_RDWR), os.pipe()
+    threading.Timer(1, lambda: (os.close(fd), os.write(tell, b"."))).start()
+    child, = together(store())
+    cluster.signal(0, signal.SIGSTOP), save(b, b"N" * 4 * PAGE), os.kill(child, signal.SIGKILL), time.sleep(2)
+    cluster.signal(0, signal.SIGCONT), os.waitpid(child, 0), time.sleep(4)
+    undone = contents(c, 0, 4 * PAGE).count(b"k")
+    return undone, f"{undone} bytes of the later save were undone by the killed program's stores"
+
+
+def exits_during_a_pause(cluster, a, b, c, size=4 * PAGE):
+    """Unlike a killed program, one that exits of its own accord must have its stores saved."""
+    def store():
+        map = only_mapped(a, size)
+        map.load(0, 1), time.sleep(0.5), [map.store(at, b"s") for at in range(0, size, 2 * PAGE)]
+        yield
+        time.sleep(1)
+    save(b, b"o" * size)
+    child, = together(store())
+    cluster.signal(0, signal.SIGSTOP), time.sleep(5), cluster.signal(0, signal.SIGCONT), os.waitpid(child, 0)
+    is_saved = cluster.wait(lambda: contents(c, 0, size).count(b"s") == size // (2 * PAGE), 60)
+    return not is_saved, f"its stores were {'saved' if is_saved else 'lost'}"
+
+
+def exits_with_many_pages(cluster, a, b, c):
+    return exits_during_a_pause(cluster, a, b, c, 48 * MIB)
+
+
+def passed_descriptor(_, a, b, c):
+    """The holder of a lock stores through a descriptor that a stranger has opened and sent to it."""
+    def give():
+        socket.send_fds(one, [b"."], [os.open(a, os.O_RDWR)]), one.recv(1)
+
+    def take():
+        map, lock = Map(socket.recv_fds(other, 1, 1)[1][0], PAGE), os.open(a + ".lock", os.O_RDWR | os.O_CREAT)
+        fcntl.lockf(lock, fcntl.LOCK_EX), map.store(0, b"new"), fcntl.lockf(lock, fcntl.LOCK_UN)
+        os.write(tell, contents(b, 0, 3)), other.send(b".")
+    save(b, b"old")
+    (one, other), (hear, tell) = socket.socketpair(), os.pipe()
+    [os.waitpid(child, 0) for child in [in_child(give), in_child(take)]]
+    found = os.read(hear, 3)
+    return found != b"new", f"after the unlock, another machine read {found}"
+
+
+def counter_of_short_jobs(_, a, b, c):
+    """Each job locks one file, counts in a mapping of another, and exits."""
+    def job(path):
+        fcntl.lockf(os.open(path + ".lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        map = only_mapped(path, PAGE)
+        map.store(0, struct.pack("Q", struct.unpack("Q", map.load(0, 8))[0] + 1))
+
+    def jobs(path):
+        [os.waitpid(in_child(lambda: job(path)), 0) for _ in range(50)]
+
+    def disturb():
+        while True:
+            save(c, b"x", 2000)
+    save(c, bytes(PAGE))
+    disturber = in_child(disturb)
+    [os.waitpid(child, 0) for child in [in_child(lambda: jobs(path)) for path in (a, b)]]
+    os.kill(disturber, signal.SIGKILL), os.waitpid(disturber, 0), time.sleep(2)
+    count, = struct.unpack("Q", contents(c, 0, 8))
+    return count != 100, f"100 jobs counted to {count}"
+
+
+main([exits_side_by_side, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
+      killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
+      exits_with_many_pages, passed_descriptor, counter_of_short_jobs])
