@@ -13,7 +13,7 @@ So did one whose program closed its descriptor, filled the mapping and exited wi
 
 **Tests.** The first six scenarios of `stores.py` in `lab/posix`, and the scripts under L12 in `lab/bugs/cases`.
 
-**Cost** (reasoned). After each unlock, the pages of its holder's writable mappings are filled again, and the unlock waits for other programs' buffered stores too. After a lapse, stores are committed half a second later. A program that exits with such a mapping
+**Cost** (reasoned). After each unlock, the pages of its holder's writable mappings are filled again, and the unlock waits for other programs' buffered stores too. A program that exits with such a mapping
 on a node that is cut off waits, unless it was killed. No format changes.
 
 **What remains.** `exit` sends no request for a mapping: `fuse_vma_close` only waits for dirty pages, and `RELEASE` is sent in the background. If a drop has just taken the last dirty page, there is nothing to hold.

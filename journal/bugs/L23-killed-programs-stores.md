@@ -13,5 +13,5 @@ and either the node has no valid lease or they were already dying when its lease
 
 **Cost** (reasoned). A look in `/proc` for each write-back during a lapse. No format changes.
 
-**What remains** (reasoned). The kernel does not say who stored. If a live program on that machine has the file open for writing, the stores are kept.
-If the killed program had inherited the file from one that has since closed it, they are dropped only if its handle is released within half a second of the new lease.
+**What remains.** The kernel does not say who stored. If a live program on that machine has the file open for writing, the stores can be kept (`killed_beside_a_live_mapper`).
+If the killed program had inherited the file from one that has since closed it, they are dropped only if its handle is released within half a second of the new lease (reasoned).

@@ -119,6 +119,28 @@ def killed_worker(cluster, a, b, c):
     return undone, f"{undone} bytes of the later save were undone by the killed program's stores"
 
 
+def killed_beside_a_live_mapper(cluster, a, b, c):
+    """Another program on that machine has the file mapped for writing too, and stores nothing."""
+    def program(stores):
+        map = Map(os.open(a, os.O_RDWR), 4 * PAGE)
+        os.read(hear, 1) if stores else (map.load(0, 1), os.write(tell, b"."))
+        stores and map.store(0, b"k" * 4 * PAGE)
+        yield
+        time.sleep(100)
+
+    def bystander():
+        time.sleep(1)
+        yield from program(False)
+    save(b, b"o" * 4 * PAGE)
+    hear, tell = os.pipe()
+    killed, live = together(program(True), bystander())
+    cluster.signal(0, signal.SIGSTOP), save(b, b"N" * 4 * PAGE), os.kill(killed, signal.SIGKILL), time.sleep(2)
+    cluster.signal(0, signal.SIGCONT), os.waitpid(killed, 0), time.sleep(4)
+    undone = contents(c, 0, 4 * PAGE).count(b"k")
+    os.kill(live, signal.SIGKILL), os.waitpid(live, 0)
+    return undone, f"{undone} bytes of the later save were undone by the killed program's stores"
+
+
 def exits_during_a_pause(cluster, a, b, c, size=4 * PAGE):
     """Unlike a killed program, one that exits of its own accord must have its stores saved."""
     def store():
@@ -176,4 +198,4 @@ def counter_of_short_jobs(_, a, b, c):
 
 main([exits_side_by_side, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
-      exits_with_many_pages, passed_descriptor, counter_of_short_jobs])
+      exits_with_many_pages, killed_beside_a_live_mapper, passed_descriptor, counter_of_short_jobs])
