@@ -35,3 +35,4 @@ Reasoned, not measured.
 - No way was found, by reading, to give a lock back beside another holder: the grant and the forgetting are one record.
 - An ordinary file is taken for a database only if byte 128 alone is shared and its size is 3 or a multiple of 32 KiB, or if byte 0 is and it begins with LMDB's number. No such program is known, but it would be refused on a second machine.
 - Three scripts of L1 and L2 had no rival for their lock, so they no longer lost it. Each now runs both ways.
+- Both scenarios of `databases.py` fail on d214d2e: the first because a database stops making progress, the second because WAL mode is not refused.

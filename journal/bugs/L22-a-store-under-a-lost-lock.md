@@ -14,3 +14,4 @@ The first one's node had been paused, and it changed the counter through a mappi
 ## Review
 A program that gave up its `flock` by `close` still heard nothing if it stored the same bytes as the next holder: `msync`, `fsync` and `close` all succeeded. A written page that has not changed
 is now refused too, if its writer has lost a lock (`a_store_under_a_lost_lock_fails_although_it_changes_no_byte` in `holders.py`).
+`an_unlock_tells_of_a_loss_that_no_other_call_has` was seen to fail with the first fix taken out.
