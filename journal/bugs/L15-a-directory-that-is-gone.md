@@ -25,7 +25,7 @@ and the cluster did not mount again after a clean stop. A node now rewrites a sm
 Times of change would not do: a backup program or a `chmod` alters those too, and damage to one file is for the scrub to mend. Test: `overwritten_directory.py`, which failed before.
 Cost, reasoned: one page for the kernel to write back about twice a minute, and a thread.
 
-`disks.rs` was run on the program from before the fix, and neither test had passed when the run was ended after two minutes.
+On the program from before the fix, the first test of `disks.rs` fails. The second was not reached in the time allowed.
 
 Three refusals could be read as advice to empty a directory that may hold the only copy of something: `IdentityInUse`, `OnlyCopyDamaged`, and that of a directory from another machine.
 They now say to give the node a new one. No other message of the node or its commands was found to advise such a step.
