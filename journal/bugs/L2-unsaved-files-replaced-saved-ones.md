@@ -41,3 +41,8 @@ Tests: `nor_does_another_node_rename_such_a_file_into_place`, which was expected
 Cost (reasoned): a `rename` looks at its source's inode, which the kernel has just had fetched. Each loss costs a commit, which changes the file's `ctime`. No format changes.
 
 **Not cured** (reasoned). Python's `shutil.move` copies the file when `rename` fails, and reads do not fail.
+
+**Review of the mark.** On real nodes, `cp -a`, `rsync -aX`, `tar --xattrs` and a rename to a free name all work on a marked file. No listing shows the mark and no copy takes it along, so a copy can replace another file.
+Nobody can set it. Whoever may read the file can read it by its name. Removing it takes the right to write, with which `touch` ends it too.
+**Found:** a file that was put back from a backup with `cp -p` had the marked size and time again, and could replace nothing. Setting another time now removes the mark (`shard/src/inodes.rs`).
+`nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time` fails without that.

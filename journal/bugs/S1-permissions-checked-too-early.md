@@ -36,3 +36,5 @@ A hidden caller other than root can no longer use `CAP_DAC_OVERRIDE` or `CAP_SET
 - **Found:** a call through io_uring was judged by the groups that its worker thread was made with. A server that changed its groups got `EACCES`. Such a thread now counts as hidden, and keeps
   what it shows (`fuse/credentials.rs`). `security/ring_worker.py` fails without that. A capability that the submitter has raised since the worker was made is still not seen.
 - Read, and not run: a directory's double would let a hidden caller's parked `rename` be judged by later rights. But a node that is root gives no double to a thread that is walking a path, so no way to one was found.
+
+**Open.** A capability that was raised after the worker was made is not seen (`security/ring_capability.py`). The call is refused, which is the safe side. No cure has been tried.

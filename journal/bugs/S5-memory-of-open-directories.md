@@ -22,3 +22,6 @@ Both halves let others notice one user's greed.
   A node now has at most 1,024 waits at managers. A waiter that has had no answer for three seconds also tests its lock, so its wait ends however many nodes are greedy (`client/src/locks.rs`).
 
 Both tests are in `greed.rs`, and fail without their fixes. The cost: beyond 1,024 waiters on a machine, a free lock may take three seconds to reach one of them, and a deadlock among them may go unreported.
+
+**Open.** Both remainders are real: `and_so_is_one_who_has_thousands_of_uids` and `a_deadlock_is_reported_on_a_machine_with_thousands_of_waiters` show them.
+The second came with the bound on waits, which stays because the starvation that it cured reached every machine. No cure has been tried for either.

@@ -23,3 +23,14 @@ The scenario `users_who_race_to_create_a_file_open_it_only_if_they_may` adds an 
 
 ## The cost
 By reasoning: in a directory that other machines are changing, a lookup that goes to the manager is followed by one more question for the directory's attributes.
+
+## Review
+**Found: the fix let in callers who had no right.** Managers judge only calls that the kernel has allowed already, so they can afford to guess in a caller's favour. Here nobody has checked before, and the same guesses opened another user's file:
+- A thread of io_uring shows the groups that it was made with, so a program that had left the file's group got in.
+- Root was given every capability if the node could not see it in `/proc`, though it had none.
+
+This check now counts only what is certain (`certain_caller_of` in `fuse/src/credentials.rs`). It knows a thread of io_uring by its blocked signals, because a program can rename one.
+`security/create_race.py` got in by all three of its ways before, and by none now. The cost: such callers can again get `ESTALE` in this race, if they need a supplementary group, an ACL or a capability.
+
+Read against Linux's rules, with nothing found: the ACL's mask, the access modes, sticky directories, user namespaces, and a change of rights during the check. The second and third fixes were only read, and their scripts run.
+Read, and not run: the node empties the file for `O_TRUNC` before the kernel has asked its security modules. It did that before this fix too.

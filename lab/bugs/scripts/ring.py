@@ -1,4 +1,4 @@
-"""Enough of io_uring to rename a file. The kernel hands each such call to a worker thread."""
+"""Enough of io_uring to rename or create a file. The kernel hands each such call to a worker thread."""
 import ctypes, mmap, struct
 from kernel_cases import PAGE, libc
 
@@ -13,11 +13,19 @@ class Ring:
         self.rings, self.entry = mmap.mmap(self.fd, PAGE), mmap.mmap(self.fd, 64, offset=0x10000000)
 
     def rename(self, old, new):
-        old, new, long = ctypes.create_string_buffer(old.encode()), ctypes.create_string_buffer(new.encode()), ctypes.c_long
-        self.entry[:] = struct.pack("BBHiQQiI32x", 35, 0, 0, -100, ctypes.addressof(new), ctypes.addressof(old), -100, 0)
+        old, new = ctypes.create_string_buffer(old.encode()), ctypes.create_string_buffer(new.encode())
+        return self.call(35, ctypes.addressof(new), ctypes.addressof(old), -100, 0) == 0
+
+    def open(self, path, flags, mode):
+        """Returns a descriptor, or an error as a negative number."""
+        path = ctypes.create_string_buffer(path.encode())
+        return self.call(18, 0, ctypes.addressof(path), mode, flags)
+
+    def call(self, opcode, *arguments):
+        self.entry[:], long = struct.pack("BBHiQQiI32x", opcode, 0, 0, -100, *arguments), ctypes.c_long
         struct.pack_into("I", self.rings, self.sent[1], self.count + 1)
         assert libc.syscall(long(426), long(self.fd), long(1), long(1), long(1), None, long(0)) == 1
         result = struct.unpack_from("i", self.rings, self.done[5] + 16 * (self.count % 2) + 8)[0]
         self.count += 1
         struct.pack_into("I", self.rings, self.done[0], self.count)
-        return result == 0
+        return result

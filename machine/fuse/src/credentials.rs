@@ -16,6 +16,9 @@ const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
     (CapabilitySet::SETFCAP, Capability::Setfcap),
 ];
 
+/// Every signal that can be blocked. The C library lets no program block them all, and io_uring does so for its threads.
+const RING_WORKERS_SIGNAL_MASK: u64 = !(1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1));
+
 /// What `/proc` shows of a caller's identity.
 struct Credentials {
     groups: Vec<u32>,
@@ -24,18 +27,32 @@ struct Credentials {
     namespace: Option<MappedIds>,
     /// A thread of io_uring shows the groups that it was made with, and acts with those of each call's submitter.
     is_ring_worker: bool,
+    /// A program can rename such a thread, but it cannot unblock its signals.
+    may_be_ring_worker: bool,
 }
 
 /// Whom a manager is to judge the request's change by. Of the callers that the node cannot see, only root has
 /// capabilities.
 pub(crate) fn caller_of(request: InHeader) -> Caller {
-    let seen = Credentials::of(request);
+    caller_with(request, Credentials::of(request))
+}
+
+/// For a right that the kernel has not checked. The caller is given no group or capability that it might lack.
+pub(crate) fn certain_caller_of(request: InHeader) -> Caller {
+    match Credentials::of(request).filter(|seen| !seen.may_be_ring_worker) {
+        None => Caller { uid: request.uid, groups: vec![request.gid], is_hidden: true, ..Caller::default() },
+        seen => caller_with(request, seen),
+    }
+}
+
+fn caller_with(request: InHeader, seen: Option<Credentials>) -> Caller {
     let is_hidden = seen.as_ref().map_or(request.uid != 0, |seen| seen.is_ring_worker);
     let Credentials { mut groups, capabilities, namespace, .. } = seen.unwrap_or(Credentials {
         groups: Vec::new(),
         capabilities: if request.uid == 0 { CapabilitySet::all() } else { CapabilitySet::empty() },
         namespace: None,
         is_ring_worker: false,
+        may_be_ring_worker: false,
     });
     groups.push(request.gid);
     groups.sort_unstable();
@@ -82,11 +99,13 @@ impl Credentials {
             false => Some(MappedIds { users: ranges(&read("uid_map")?), groups: ranges(&read("gid_map")?) }),
         };
         let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
+        let blocked = u64::from_str_radix(field("SigBlk:")?.trim(), 16).ok()?;
         Some(Credentials {
             groups: numbers(field("Groups:")?).collect(),
             capabilities: CapabilitySet::from_bits_retain(capabilities),
             namespace,
             is_ring_worker: field("Name:")?.trim_start().starts_with("iou-"),
+            may_be_ring_worker: blocked == RING_WORKERS_SIGNAL_MASK,
         })
     }
 }

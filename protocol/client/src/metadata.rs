@@ -7,13 +7,13 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_meta::{
-    Answer, Attr, CAPABILITY_XATTR, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal,
-    Token,
+    Answer, Attr, CAPABILITY_XATTR, Data, Entry, Fact, Found, InodeView, Kind, LOSS_MARK_XATTR, Name,
+    Purpose, Query, Refusal, Token,
 };
 
 use self::predict::Predictor;
 use crate::files::{Open, OpenFiles};
-use crate::session::{LOSS_MARK_XATTR, Page, Session, inode_in};
+use crate::session::{Page, Session, inode_in};
 use crate::{Error, Lookup, Named, Result, Stat};
 
 const CACHED_PAGE_NAMES_MAX: usize = 1024;

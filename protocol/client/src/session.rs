@@ -52,7 +52,7 @@ use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
 pub(crate) use self::holders::Author;
 use self::invalidations::PendingInvalidations;
-pub(crate) use self::loss_marks::{LOSS_MARK_XATTR, Stamp, has_loss_mark};
+pub(crate) use self::loss_marks::{Stamp, has_loss_mark};
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;

@@ -3,7 +3,8 @@
 use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
     ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
-    INLINE_BYTES_MAX, InodeView, Kind, NewInode, Refusal, Revocation, SetAttr, Token, XattrMode, Xattrs,
+    INLINE_BYTES_MAX, InodeView, Kind, LOSS_MARK_XATTR, NewInode, Refusal, Revocation, SetAttr, Token,
+    XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
@@ -229,6 +230,13 @@ impl Draft<'_> {
     /// If it sets the size, the file must have nothing [pending](State::has_pending).
     pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
         self.revoke(ino, set.revoke)?;
+        // A copy from a backup brings back the size and the time that the mark names, and must not revive it.
+        if let Some(mtime) = set.mtime
+            && self.state().xattrs(ino).contains_key(LOSS_MARK_XATTR)
+            && self.load_attr(ino)?.mtime != mtime
+        {
+            self.set_xattr(ino, &Bytes::from_static(LOSS_MARK_XATTR), None, XattrMode::Either)?;
+        }
         let mut attr = self.load_attr(ino)?;
         if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
             self.note_new_rights(&mut attr);

@@ -12,7 +12,7 @@ use super::Server;
 use super::files::access_of;
 use super::names::new_inode;
 use super::privileges::has_set_ids;
-use crate::credentials::{caller_of, protected_directory_bits};
+use crate::credentials::{certain_caller_of, protected_directory_bits};
 use crate::errno::Result;
 use crate::wire::abi::{CreateIn, InHeader};
 use crate::wire::{Reply, Request};
@@ -76,7 +76,7 @@ impl Server {
 
     /// Fails wherever the kernel would refuse. Where only the kernel can tell, the error is `ESTALE`.
     async fn check_open(&self, request: InHeader, dir: Ino, file: &Attr, flags: u32) -> Result<()> {
-        let caller = caller_of(request);
+        let caller = certain_caller_of(request);
         let wanted = match flags as i32 & libc::O_ACCMODE {
             libc::O_RDONLY if flags & libc::O_TRUNC as u32 == 0 => READ,
             libc::O_WRONLY => WRITE,

@@ -2,17 +2,15 @@
 //!
 //! The node that drops them puts a *mark* on the file, and no node lets a marked file replace another. The mark is a
 //! hidden extended attribute. It names the size and the time of the last change that the writer knew of, and counts only
-//! while the file still has those. So nobody has to clear it, and one that comes late does not hit a newer version.
+//! while the file still has those. So no write has to clear it, and one that comes late does not hit a newer version.
 
 use std::rc::Rc;
 
 use larkfs_base::{Bytes, Timestamp};
-use larkfs_meta::{Attr, Change, InodeView, Purpose, Query, Token, XattrMode};
+use larkfs_meta::{Attr, Change, InodeView, LOSS_MARK_XATTR, Purpose, Query, Token, XattrMode};
 
 use super::{Order, Session, inode_in};
 use crate::files::File;
-
-pub(crate) const LOSS_MARK_XATTR: &[u8] = b"larkfs.lost-writes";
 
 /// Tells one version of a file's contents from the next.
 #[derive(Clone, Copy, PartialEq)]

@@ -89,3 +89,66 @@ fn the_user_whose_listings_take_the_memory_is_the_one_who_gets_the_error() {
         assert_eq!(fs.readdir(modest.0, modest.1, 200).await.map(|entries| entries.len()), Ok(100));
     });
 }
+
+#[larkfs_bugs::open(S5, "a modest listing has lost its place")]
+#[test]
+fn and_so_is_one_who_has_thousands_of_uids() {
+    let (_world, ws) = cluster(93, 3);
+    let dir = ws[0].mkdir(Ino::ROOT, "d");
+    ws[0].run(async move |fs| {
+        for number in 0..200 {
+            fs.make(dir, format!("{number:0>250}").as_bytes(), new(Kind::Fifo)).await.unwrap();
+        }
+        let begin = async |uid, limit| {
+            let handle = fs.on_behalf_of(Caller { uid, ..Caller::default() }).opendir(dir).await.unwrap();
+            (handle, fs.readdir(handle, 2, limit).await.unwrap().last().unwrap().next)
+        };
+        let modest = begin(1, 200).await;
+        for subordinate in 100_000..102_500 {
+            begin(subordinate, 199).await;
+        }
+        assert!(fs.readdir(modest.0, modest.1, 1).await.is_ok(), "a modest listing has lost its place");
+    });
+}
+
+#[larkfs_bugs::race(S5, "the deadlock is not reported")]
+#[test]
+fn a_deadlock_is_reported_on_a_machine_with_thousands_of_waiters() {
+    const CROWDS: u64 = 2;
+    const FILES_PER_CROWD: u64 = 25;
+    const WAITERS_PER_FILE: u64 = 90;
+    let (world, ws) = cluster(94, 5);
+    let lock = |family, id, exclusive| Lock {
+        owner: LockOwner { family, id },
+        range: 0..u64::MAX,
+        exclusive,
+        pid: 0,
+    };
+    let wait = |handle, lock| {
+        let fs = ws[1].node.client();
+        ws[1].computer.spawn(async move { fs.lock(handle, lock, true).await })
+    };
+    let database = ws[1].open(ws[0].save(Ino::ROOT, "database", Bytes::new()), Access::Write);
+    for id in 0..CROWDS {
+        ws[1]
+            .run(async move |fs| fs.lock(database, lock(LockFamily::Fcntl, id, false), false).await)
+            .unwrap();
+    }
+    let handles = Vec::from_iter((0..CROWDS * FILES_PER_CROWD).map(|number| {
+        let file = ws[0].save(Ino::ROOT, &number.to_string(), Bytes::new());
+        let holder = ws[0].open(file, Access::Write);
+        ws[0].run(async move |fs| fs.lock(holder, lock(LockFamily::Flock, 0, true), false).await).unwrap();
+        ws[1].open(file, Access::Write)
+    }));
+    // Two programs upgrade their shared locks, with a crowd between them in the queue.
+    let (mut upgrades, mut others) = (Vec::new(), Vec::new());
+    for (id, crowd) in (0..).zip(handles.chunks(FILES_PER_CROWD as usize)) {
+        upgrades.push(wait(database, lock(LockFamily::Fcntl, id, true)));
+        for &handle in crowd {
+            others.extend((1..=WAITERS_PER_FILE).map(|id| wait(handle, lock(LockFamily::Flock, id, true))));
+        }
+        world.run_for(Duration::from_millis(100));
+    }
+    let has_ended = || upgrades.iter().any(|upgrade| upgrade.is_ready());
+    assert!(world.run_until(Duration::from_secs(20), has_ended), "the deadlock is not reported");
+}

@@ -209,6 +209,24 @@ fn but_a_version_that_another_node_has_made_since_is_not_held_back() {
     assert_eq!(rename(&ws[1], "late", "scene"), Ok(()));
 }
 
+#[test]
+fn nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time() {
+    let (world, ws) = cluster(12, 5);
+    let [_, ino] = ["scene", "restored"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let mtime = Some(ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.mtime);
+    let set_old_time = move || SetAttr { mtime, ..SetAttr::default() };
+    kill_writer(&world, &ws, &[ino]);
+    heal(&world);
+    ws[1].run(async move |fs| fs.setattr(ino, set_old_time()).await).unwrap();
+    assert_eq!(rename(&ws[1], "restored", "scene"), LOST);
+    let handle = ws[1].open(ino, Access::Truncate);
+    ws[1].run(async move |fs| {
+        fs.write(handle, Place::At(0), "old".into()).await.unwrap();
+        fs.setattr(ino, set_old_time()).await.unwrap();
+    });
+    assert_eq!(rename(&ws[1], "restored", "scene"), Ok(()));
+}
+
 #[larkfs_bugs::open(L2, "another node has renamed it into place")]
 #[test]
 fn nor_is_a_file_renamed_into_place_whose_writer_is_still_away() {
