@@ -26,6 +26,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [L20](L20-repeated-relocation.md): A repeated relocation pointed a file at a deleted segment.
 - [L21](L21-stand-ins-clones-and-mount-points.md): Saves went to hidden directories, to clones, and under a mount point.
 - [L22](L22-a-store-under-a-lost-lock.md): A store under a lost lock was dropped, and the unlock succeeded.
+- [L23](L23-killed-programs-stores.md): A killed program's stores landed on later saves.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.
