@@ -491,18 +491,22 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** as strict as before. Both patches plant the same bugs (read, not run). `UnsavedStores` is still needed: another machine does not see stores until they are saved, a `munmap` beside an open descriptor
   saves none, and the kernel chooses their time. It is now wider than it need be, since it also calls `msync` before `exit` and `link`. `stores.py` covers those two.
 - L13: `aio_writes` in `lab/posix/scenarios/asynchronous.py` now goes through `through_aio`, which can submit reads too. It makes the same calls.
+  **Verdict:** as strict. It submits the same blocks, and checks each result.
 
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.
 - H6: `a_backup_that_was_read_while_its_node_ran_catches_up` took any panic in ten seconds of the restart for its open bug.
   **Verdict:** weaker, since that hid the simulator's own checks too. Repaired: only a panic of the database or the replicas' storage counts.
+  **Verdict on the repair:** stricter. Any other panic now fails the build.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.
   **Verdict:** too weak, since many scripts say that of any exception, so a call that failed now and then was tried until it passed. Repaired: a failed system call gets no second try.
   A cluster that does not start, and a race that a script fails to arrange, still get three.
+  **Verdict on the repair:** stricter. It only turns further tries into failures.
 - S1: the planted bugs `change-before-writes` and `small-files-not-emptied` were remade to apply.
   **Verdict:** by reading, each plants the same bug as before.
 - With the review of S5 and H9: the test of lock waiters in `greed.rs` has more assertions and a longer name. The unit test of `Allowance` no longer lets one handle exceed the whole bound.
   `busy_files.rs` shares its writers between two tests, and `kernel/uring_rename.py` its ring with another script.
+  **Verdict:** as strict. The seeds, the writers and the limits are the same. No listing could reach the old case of `Allowance`, since one handle's own bound is lower, and a new test covers a handle that must give way itself.
 
 **Removed with `--cached-reads`** ([W1](bugs/W1-cached-reads.md)). Each ran only with that option, or called code that only it used.
 - `lab/posix/tests/scenarios.rs`: `cached_reads_are_never_stale_or_torn` and `cached_reads_harm_nothing_else`. The second repeated other scenario files, which still run without the option.
@@ -515,7 +519,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - The planted bugs `old-pages-are-kept`, `old-reads-go-on` and `reads-are-not-drained`.
 - `machine/fuse/src/cached_reads/regions.rs`: `only_a_region_that_is_sampled_often_is_fetched_and_only_once`, with the file that it tested.
 
-Verdict: sound. Each needs the option or its code. The drills and the differential that were repeated with the option still run without it, and the bound `count >= 0` was in `cached.py`.
+Verdict: sound. Each needs the option or its code. The drills and the differential that were repeated with the option still run without it. The bound `count >= 0` was in `cached.py`, and the bound of 50 turns was in `cached_reads.rs`.
 
 - The simulated disk kept a bad sector under a file's old name after a rename. Once damaged metadata was set aside by renaming, each new database inherited that sector, which no real disk does.
   The sector now goes with the file. Seed 205 of `a_sick_machine_among_other_faults_breaks_no_promise` showed it; no seed, limit or rule has changed.
@@ -529,7 +533,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   Verdict: stricter, by reading. Every earlier assertion is still there. It has not been run.
 - L21: `a_copy_of_a_running_nodes_data_directory_is_refused_for_good` and the drill of clones now remove the file `machine` from their copies. The node would otherwise refuse those by itself,
   and the cluster's own check would go untested. Their assertions are the same.
+  **Verdict:** as strict. Each still reaches the check that it was written for.
 - L16: `sim --retire` also requires that a node has nothing left when its drain ends. The calls that this takes change the histories of those seeds.
+  **Verdict:** stricter. It adds a way to fail. A list that does not come within 100 ms counts as empty, so it can still miss a fragment.
 
 - S3: `a_disk_of_another_cluster_is_refused_and_still_good_in_its_own` required the bug, that a member exits when its seed is of another cluster. It is now
   `a_member_that_is_told_to_join_another_cluster_goes_back_to_its_own`. That still requires the same identity and no erased disk, and the refusal of a founder that has no peers.
@@ -541,6 +547,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   The copy still puts the punch behind bytes that cannot be saved, and has the same condition. `later_fsync.py` now ends at the `write`, so it no longer reaches the record of lost writes; the tests in `lost_writes.rs` do.
 - L4: the simulator's mount makes a write with `O_DSYNC` by `Client::write_and_save`, as the real one now does. The planted bugs `dsync-ignored` and `dirty-pages-dropped` were remade for the new code.
   **Verdict: as strict.** The simulator makes the call that the real mount makes, and its record is judged as before. Both patches, which were read and not run, plant what they did.
+
 **Changed with the removal of the kernel's timeouts** ([S2](bugs/S2-kernel-timeouts.md)).
 - `torn.py`: `an_answer_that_changes_the_kernels_copy_has_no_timeout` and `the_kernels_copy_does_not_change_while_a_timeout_is_running` required that there be timeouts.
   `no_name_or_attribute_ever_has_a_timeout` takes their place.
@@ -558,10 +565,13 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - The planted bug `links-are-not-recalled` is gone with the lending of names. `kernel-keeps-rights` now gives attributes a timeout.
   Verdict: sound. The line that the first changed is gone, and `skip-recall` plants a stale cache in the client. The second plants the same stale rights, and names the scenario that forbids timeouts.
 
-**Changed in the review of [L8](bugs/L8-append-flags.md).** These have no verdict yet.
+**Changed in the review of [L8](bugs/L8-append-flags.md).**
 - `appends.py`: `nor_on_a_save_that_its_paused_node_has_missed` and `a_write_that_is_not_to_append_does_not` allowed AIO an error. They now require that it does what `pwritev2` does.
+  **Verdict:** stricter. Only io_uring keeps the allowance.
 - `writes/async_appends_race.py` and `writes/async_flags_after_resize.py` used AIO alone, and now run with io_uring too. The second is `fixed` for AIO, and `open` for io_uring.
+  **Verdict:** stricter. Their conditions are the same, and AIO must now pass. Both still take an error for a right answer, which `appends.py` does not.
 - The planted bug `kernel-misses-growth` was remade to apply, and removes the same line.
+  **Verdict:** the same bug, by reading.
 
 **Changed with [L10](bugs/L10-lost-locks-guard-nothing-else.md).**
 - `a_child_closing_its_copy_of_a_descriptor_does_not_hide_a_lost_lock_from_its_parent` and `a_reserved_write_that_may_rely_on_a_lost_lock_is_not_made_and_fails_its_handle`:
@@ -578,21 +588,33 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   *Verdict: each plants its old bug. The first and the last now also take away the saving of other files and the noting of the thread, which their drills and tests do not depend on. They were read, and not run.*
 - The shard's test of locks expects the displaced leases that `Draft::lock` now returns. The planted bugs `contested-locks-come-back` and `dirty-pages-dropped` were remade to apply.
   `unheard_loss.py`, `lost_lock_forgotten.py` and `rename_after_dropped_writes.py` take a rival when given `contested`, and run as before without it.
+  **Verdict:** stricter. The shard's test now says who was displaced, both patches plant their old bugs (read, not run), and each script runs both with a rival and without.
 - L17: the helper that empties a disk in `protocol/replica/tests/groups/cluster.rs` calls `Storage::set_aside`, which has replaced `Storage::erase`. The helpers of `lost_data.rs` became public. No assertion changed.
   **Verdict:** as strict: the store that opens next is as empty as before. The L17 patch's `eprintln` became two assertions, which is stricter.
 - L18: `operations/restored_backups.py` was marked `race`, and `backups_and_new_images.py` saved only files that the cleaner leaves alone.
   **Verdict:** too weak, since the first could not fail and the second avoided a real loss. With that loss cured, the first is marked `fixed`, and the second also saves 36 small files.
+  **Verdict on the repair:** stricter. Every earlier file is still saved and checked.
 - `read_while` in the client's `busy_files.rs` always read on the last node, and required that its reads had needed a scan. A change of the simulated history made that node the file's manager, whose reads
   need none. It now reads on the last node that is not the manager, as its comment always said. No assertion or limit has changed.
   **Verdict:** as strict. The reader must still have scanned, so a wrong choice of node fails the test and cannot empty it.
+  Its bound on `client_scans` is the same, and is asked of that reader.
 - `a_file_made_in_a_huge_directory_is_kept_for_a_creator_that_is_paused` needs a creator that does not manage the root, and went by the map's first choice. In the present history the root is handed over during
-  the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change. No assertion or limit has changed.
-  **Verdict:** as strict. Only the choice of the creator has changed, and it now meets the condition that the test always meant.
+  the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change, and first gives the root a minute to go back. No assertion or limit has changed.
+  **Verdict:** as strict. The creator now meets the condition that the test always meant. With its fix taken out (`Prepare::creator`), the test was seen to fail with `Stale`.
 - L5: `NoErrors` has a new excuse, `reports_killed_writers`. The drill `kill-callers` failed without it, because a node now drops the writes of programs that were killed while it was away, and the
   file's next `fsync` there must fail. It covers only an `fsync`, on a node whose callers were ended within 15 s of an absence, until an `fsync` of that file has succeeded 15 s or more after the absence.
   **Verdict: needed, but too wide.** The node must drop those writes, and must then not vouch for the file, so that `EIO` is the one for lost data. But the excuse took any unknown error, on any file, any number of times.
-  It now takes only `EIO`, on a file with a write from before the kill that was never saved, and a late `fsync` that has failed ends it too. Its unit test was extended to match. (That narrowing has no verdict yet.)
+  It now takes only `EIO`, on a file with a write from before the kill that was never saved, and a late `fsync` that has failed ends it too. Its unit test was extended to match.
+  **Verdict on the narrowing:** stricter. It only adds conditions, and the unit test has every old case and three new ones. The simulator's errors have other words, so it never gets this excuse.
 - L2: `a_new_name_or_path_for_such_a_file_is_refused_once` required that a second `rename` or `link` succeed. Under a new name, it requires that they fail until an `fsync` has reported the loss.
   `interrupted_changes.py` makes two more calls.
-  the set-up, so the test paused the manager before it had seen the request. It now takes a node that has managed no change, and first gives the root a minute to go back. No assertion or limit has changed.
+  **Verdict:** stricter. The old demand was the bug. The test still requires that both calls succeed in the end, and that a directory is refused only once. The script judges its old calls as before.
 - The simulator's fuzzer reads envelopes by a copy of their layout, which now has the sender's life too. Until then it recognised no request, and its check on the number of mangled messages said so. That check is unchanged.
+  **Verdict:** sound. The copy matches `Envelope` field for field, and the check that caught the difference still stands.
+- The planted bugs `killed-changes-are-resent` and `losses-are-forgotten` were remade to apply, and `security/data_owner.py` also tries an ACL.
+  **Verdict:** the patches plant their old bugs (read, not run), and the script is stricter.
+- Some unit tests follow a changed signature: those of `copies/ledger.rs`, `origin.rs` and `moves.rs`, and those that match `Lookup::Absent`. The planted bug `queued-writes-overtaken` has a new line of context.
+  **Verdict:** as strict. The one assertion that is gone, in `moves.rs`, was about a result that no longer exists.
+- `lab/outside/squall_check.py` excused `ENOTCONN` for one more kind of job that has outlived its node. It also excused SQLite's "malformed" on every node during a fault of several nodes, and for longer after any fault.
+  **Verdict:** the first is sound, since such a job has descriptors of the old mount. The second was weaker: it would hide a wrong read, and the one case behind it was not traced. It has been taken back.
+- W6: `lab/bugs/scripts/ring.py` can also open a file. Its `rename` submits the same entry as before. Nobody else has judged this.

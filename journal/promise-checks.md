@@ -163,7 +163,7 @@ The cases of `spot.py` ran at 825ca14, e596019 and b4a0348.
 | 5d875fd | `squall moves` pace 250 roles jobs,ledger,appends,neighbours,logs | 7 | 27139 | 24,843 | 5 | Nothing |
 | 5d875fd | `squall away` pace 100 roles jobs,ledger,database,doomed,appends | 6 | 27138 | 42,183 | 5 | Late report |
 
-These runs also reported violations that were traced to the check. It was mended for (a), (b) and (d), and its README warns of (c).
+These runs also reported violations that were traced to the check. It was mended for (a) and (b), and its README warns of (c). The wider excuse that (d) was given has been taken back, since (d) was not traced.
 
 - (a) A job that had outlived its node got `ENOTCONN` from a descriptor of the old mount.
 - (b) The `fsync` that asks whether an exit has saved went to a file that another job had since renamed into place.

@@ -49,7 +49,7 @@ class Judge(gale_check.Judge):
         self.refused_appends()
         for look in self.ops["exact"]:
             self.counts[look["rule"]] += 1
-            if "malformed" in str(look.get("got")) and any(not f["single"] or look["node"] in f["nodes"] for f in self.during(look)):
+            if "malformed" in str(look.get("got")) and self.state(look) != "healthy node":
                 self.counts["databases called malformed by a node that was away"] += 1  # SQLite's word for EIO from a read
             elif not look["right"] and not (look["got"] == "'ENOENT'" and self.was_down(look["node"], look["t0"], look["t1"])):
                 self.fail(f"{look['rule']} [{self.state(look)}]", "", look)
