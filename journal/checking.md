@@ -617,4 +617,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** as strict. The one assertion that is gone, in `moves.rs`, was about a result that no longer exists.
 - `lab/outside/squall_check.py` excused `ENOTCONN` for one more kind of job that has outlived its node. It also excused SQLite's "malformed" on every node during a fault of several nodes, and for longer after any fault.
   **Verdict:** the first is sound, since such a job has descriptors of the old mount. The second was weaker: it would hide a wrong read, and the one case behind it was not traced. It has been taken back.
-- W6: `lab/bugs/scripts/ring.py` can also open a file. Its `rename` submits the same entry as before. Nobody else has judged this.
+- W6: `lab/bugs/scripts/ring.py` can also open a file. Its `rename` submits the same entry as before.
+  **Verdict:** as strict. The same values reach the same format in the same order, both buffers live until the call returns, and only a result of 0 counts as success.

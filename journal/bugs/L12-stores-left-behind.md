@@ -30,3 +30,6 @@ Four attacks broke it, all in `kernel/unattended_stores.py`. Three are cured, an
    Each one's commit waits for the other's drop, so one must let go. A cure that has not been tried: a drop holds the last page that it writes, which the kernel keeps locked, and counts as done without it.
 
 A counter of short jobs under a lock, and exits during a pause, were right. The kernel's source agrees with the claims about `fuse_vma_close` and `RELEASE`, which is synchronous only for virtiofs.
+
+## Second review
+Four programs on one machine filled 8 MiB each of one file, with their descriptors closed, and exited together. In four rounds, another machine then read all that they had stored.

@@ -29,3 +29,7 @@ On the program from before the fix, the first test of `disks.rs` fails. The seco
 
 Three refusals could be read as advice to empty a directory that may hold the only copy of something: `IdentityInUse`, `OnlyCopyDamaged`, and that of a directory from another machine.
 They now say to give the node a new one. No other message of the node or its commands was found to advise such a step.
+
+## Second review
+`pulse` stopped no healthy node. Tried on ext4: `tar`, `cp -a`, `cp -al`, a direct read, dropping its page, `touch -a`, `chmod` and `chown`; a disk frozen for 15 s; a pause of 4 s; and a disk that something else had filled.
+A slow disk, and one that fails writes, were only read.

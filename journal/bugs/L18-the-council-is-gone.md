@@ -59,3 +59,9 @@ Refounding on full disks and under busy mounts was only read.
   - Copies of running nodes, and rounds with longer pauses, are not covered. A cure for those must write a new stripe long before it is used, and keep the old one long afterwards. It has not been tried.
 - **Open: a command on each side of a dead switch leaves two clusters** that ignore each other after it is mended. Each operator has named the other's machines as gone, and both sides hold saves.
   No cure was tried. Stopping one side by the eras' random numbers could stop 598 machines for the sake of two.
+
+## Second review
+- **Four commands at once on seven simulated nodes,** in 24 seeds, always ended in one council, and the cluster recovered. But in five seeds the commands left nodes down, and running it again found nothing to do.
+  That lasted for about two minutes, which is how long a node stays frozen, and a later run then succeeded. The cause was not traced.
+- On real nodes, 120 files and directories that were made between three restarts of all had 120 inode numbers. A full cluster restarted, and could be read and emptied.
+- Removed files gave their room back in 3 s while the cleaner rested.

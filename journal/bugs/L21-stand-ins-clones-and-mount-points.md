@@ -37,3 +37,7 @@ The tests of `/etc/fstab` and of the clone fail on the program from before the f
   if three go back at once, status names the hidden directories, and their data returns when those are started ([stand-ins](../stand-ins.md)).
   Test: `machines_that_miss_their_disks_one_at_a_time_can_go_back_to_them_together`.
 - A clone on a machine that has all the same ids, or none, cannot be told from a restored backup. Test: `a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off`.
+
+## Second review
+One node with a configuration file was started again and again under a made-up `/sys/class`. It started with its card renamed, added to, bonded or missing, and with its directory renamed or reached by a symbolic link or a bind mount.
+It was refused, with status 78, when its only card with a permanent address was another one. That is the cost named above, but it also falls on a laptop that moves between docks (`docs/operations.md` has the step to take).

@@ -15,3 +15,11 @@ and either the node has no valid lease or they were already dying when its lease
 
 **What remains.** The kernel does not say who stored. If a live program on that machine has the file open for writing, the stores can be kept (`killed_beside_a_live_mapper`).
 If the killed program had inherited the file from one that has since closed it, they are dropped only if its handle is released within half a second of the new lease (reasoned).
+
+## Review
+**Found, and open: a live worker loses its stores with its killed parent** (`worker_outlives_its_killed_parent`). The node goes by who opened the file, and a child can inherit the mapping.
+If the parent is killed during a pause, the child's unsaved stores are dropped. Its handle then stays failed, so its later stores are dropped too. `msync` gives `EIO`, and a child that only exits hears nothing (reasoned).
+`d214d2e` saved both stores, so this is a cost of the fixes for killed programs. With no pause, nothing is lost.
+
+No cure was tried. Keeping the stores whenever a live process has had a page filled would let any reader bring the old bug back. The fix stays, because that bug overwrote saved data and told nobody.
+A cure must find out whether a live child maps the file, and a look at its mappings can wait for the node itself.

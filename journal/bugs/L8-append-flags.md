@@ -35,3 +35,6 @@ The first cure remembered a replaced size for two seconds, and until the next `o
 - **A core dump waited for a save after each page**, since its writes come from no call that the node knows. On a very busy host, 17 MB took 50 s, against 3 s at `d214d2e`. A node that is root now knows a dump by its stack (`writes/core_dump.py`).
 - With a dead machine among a log's write-only appenders, one append waited 1.9 s, and the next nineteen did not.
 - Reasoned, and not run: if the ledger has crowded an open file out, the node does not know the kernel's size, and an append through io_uring is then saved at once but without the check for a hole.
+
+## Second review
+Two machines wrote 400 alternate records each past the end of one file: by `pwrite`, by AIO in submissions of 50, and by AIO with `RWF_DSYNC` on every other write. No call failed, every byte was right, and each run took under 3 s.

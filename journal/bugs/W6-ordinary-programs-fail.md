@@ -34,3 +34,6 @@ This check now counts only what is certain (`certain_caller_of` in `fuse/src/cre
 
 Read against Linux's rules, with nothing found: the ACL's mask, the access modes, sticky directories, user namespaces, and a change of rights during the check. The second and third fixes were only read, and their scripts run.
 Read, and not run: the node empties the file for `O_TRUNC` before the kernel has asked its security modules. It did that before this fix too.
+
+## Second review
+The child of `posix_spawn` blocks every signal while it opens files, so it can be taken for a thread of io_uring. Three users on three machines raced for 200 names by a supplementary group, that way and by `open`, and none got an error.

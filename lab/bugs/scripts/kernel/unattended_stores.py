@@ -1,6 +1,7 @@
 """Stores of programs that have closed their descriptor, or been killed, or that share a mapping with no relative.
 
-Exits 1 if stores are missing after an exit or an unlock, if a killed program's stores undo a later save, or if exits hang.
+Exits 1 if stores are missing after an exit, an unlock or a parent's death, if a killed program's stores undo a later save,
+or if exits hang.
 """
 from kernel_cases import *
 
@@ -141,6 +142,31 @@ def killed_beside_a_live_mapper(cluster, a, b, c):
     return undone, f"{undone} bytes of the later save were undone by the killed program's stores"
 
 
+def worker_outlives_its_killed_parent(cluster, a, b, c):
+    """The parent has mapped the file, and is killed during a pause. Only its child stores: once before, and once long after."""
+    def work(map):
+        map.load(0, 1), time.sleep(0.5), map.store(0, b"w"), os.write(tell, b".")
+        os.read(go, 1), map.store(PAGE, b"w")
+        try:
+            map.sync()
+        except OSError as error:
+            return error.strerror + " failed"
+        return "msync succeeded"
+
+    def parent():
+        map = Map(os.open(a, os.O_RDWR), 2 * PAGE)
+        in_child(lambda: os.write(tell, work(map).encode())), time.sleep(100)
+    save(b, b"o" * 2 * PAGE)
+    (hear, tell), (go, let_go) = os.pipe(), os.pipe()
+    killed = in_child(parent)
+    os.close(tell), os.read(hear, 1)
+    cluster.signal(0, signal.SIGSTOP), time.sleep(3), os.kill(killed, signal.SIGKILL), time.sleep(1)
+    cluster.signal(0, signal.SIGCONT), os.waitpid(killed, 0), time.sleep(3), os.write(let_go, b".")
+    outcome = os.read(hear, 100).decode()
+    saved = contents(c, 0, 2 * PAGE).count(b"w")
+    return saved < 2, f"{saved} of the live worker's 2 stores were saved, and its {outcome}"
+
+
 def exits_during_a_pause(cluster, a, b, c, size=4 * PAGE):
     """Unlike a killed program, one that exits of its own accord must have its stores saved."""
     def store():
@@ -198,4 +224,5 @@ def counter_of_short_jobs(_, a, b, c):
 
 main([exits_side_by_side, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
-      exits_with_many_pages, killed_beside_a_live_mapper, passed_descriptor, counter_of_short_jobs])
+      exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
+      counter_of_short_jobs])
