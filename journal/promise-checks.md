@@ -3,6 +3,80 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The third check: 54e34a5
+It repeats part of the second with new seeds, after the last fixes to mappings, locks, disks and permissions. The program was the debug build, on Linux 7.3.
+30 runs on 5 to 8 nodes made 1.5 million calls under 148 faults, four runs at a time on eight cores. The host's load was 30 to 210. `storm rollback` (seed 28006) gave 872 violations, as it must.
+
+**No `read` gave a wrong byte, and no saved data was lost, with or without a mapping.** One wrong answer is new.
+
+**W15: `sendfile` gives zeroes during a clean stop.** A copy of 16,033 bytes ended in 10,033 zeroes, as its node stopped, amid that machine's appends and another's truncations.
+`lab/bugs/scripts/outside/zeroes_at_a_stop.py` showed it in 6 tries of 6, by the second stop, and in its one try with the program of d214d2e. It showed nothing in 20 kills of the node, nor in 40 s with no fault.
+The likely cause was read and not traced: once the mount is detached the guard cannot reach the file, and `fill_from_file` then answers a short fill without first lowering the kernel's size (`Impasse::Unreachable`). No fix has been tried.
+
+**SQLite's "malformed" is `EIO`, and the database is sound.** It came seven times. A preloaded library logged each `pread` of the database that failed, and before each of the seven, one had given `EIO` on that node.
+D39 asks for that error under a lost lock. The check excused six. It reported the seventh (seed 28117) as on a healthy node, since it came 2.4 s after that node's cut had ended, but the log names the same process as having lost its lock.
+Every run's last `integrity_check` passed, with as many rows as counts. A pause of 5 s in mid-transaction gave the same three times of three: `EIO`, `SQLITE_CORRUPT`, and then a sound database on both machines. The check was not changed.
+
+**Missed time limits.** Two waits on another node took over 5 s. One was a pause of a guard (H11), 7.1 s. The other, an `fsync` beside a large mapping, took 5.7 s at a load of 115.
+It began during a restart after a clean stop and ended 0.4 s into the next fault. It was not traced, and two more runs with those roles and that schedule did not show it.
+
+**Late reports** came six times, as in the second check. Each of those nodes had logged dropped writes.
+
+### Verdicts
+"Held" means what it does in the second check. Open bugs that these runs did not provoke still break their promises: see [the README](../README.md#known-issues).
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1, U10, D1, D2, D55 | Held | 7,100 frames of jobs; 2,611 files saved after a killed job, 676 with its node away; 101 killed callers. What is left of L23 was not provoked |
+| U2 | **Broken: W4, W15** | Mappings with no guard, and the zeroes above. It held for `read` |
+| U3, U4, U5, U9, D3, D4, D5, D6, D9, D11, D13, D14, D16, D18, D26, D42, D53, D65 | Held | A last read of everything after each run, also with two down; five empty disks; restored disks; five power cuts. W14 was not provoked |
+| U7, D46 | **Broken: H11** | See the missed time limits above |
+| U8 | **Broken: W4, W15** | |
+| D7 | **Broken: W10, W15** | Of 23,400 copies amid appends and truncations, one had zeroes and three stopped after one page. Two of those three were on healthy nodes; they are taken for W10, and were not traced |
+| D8, D45 | **Broken: W10** | Twice in 20,300 loads |
+| D12, D15, D25 | Held | 33,000 looks at stores and writes that share a page |
+| D17, D58 | Held | 12,850 appends; 1,410 `ENOSPC`; none of 490 refused appends landed |
+| D27 to D30, D32, D34, D35, D67 | Held, lightly | 1,500 changes of names, 7,450 loads of scenes, 2,100 `fchmod` by a former owner, 8,000 files in a sticky directory |
+| D31, D33 | **Broken: W4, W13** | As before. On a healthy node, `getcwd` gave one old path for 0.9 s |
+| D38, D39, D40 | Held | 23,900 increments, 2,770 of them in SQLite and 2,900 through a mapping; 2,300 locks on ranges. L22 and H14 did not show |
+| The rest | Not checked again | Nor were `spot.py` and `tangle.py` run |
+
+### Runs
+Nodes had the options of the second check.
+
+| Run | Nodes | Seed | Calls | Faults | It showed |
+|---|---|---|---|---|---|
+| `gale mix` pace 150 roles streams,registers,quiet,scenes,ranges,logs,stores | 6 | 28001 | 225,109 | 6 | W4, W13 |
+| `storm pause` pace 250 | 7 | 28002 | 22,070 | 5 | Late report |
+| `gale mix` pace 100 roles stores,races,quiet | 6 | 28003 | 155,785 | 6 | W10, W15 |
+| `storm crash` pace 250 | 7 | 28004 | 22,860 | 5 | Nothing |
+| `gale callers` pace 150 | 6 | 28005 | 44,992 | 2 | W4, W13 |
+| `gale stops` pace 150 | 6 | 28007 | 131,676 | 6 | W13 |
+| `gale mix` pace 100 roles stores,races | 6 | 28008 | 49,480 | 6 | W10 |
+| `squall away` pace 100 roles ledger,database,canvas,neighbours | 6 | 28101 | 7,152 | 5 | Nothing |
+| `squall away` pace 60 roles ledger,database | 6 | 28102 | 11,731 | 5 | Nothing |
+| `squall mix` pace 100 roles ledger,database,canvas,neighbours | 6 | 28103 | 21,611 | 6 | Nothing |
+| `squall away` pace 20 roles database | 5 | 28104 | 746 | 5 | Malformed |
+| `squall pause` pace 100 roles ledger,database,canvas,doomed | 6 | 28105 | 19,782 | 5 | Malformed |
+| `squall away` pace 100 roles ledger,database,canvas,neighbours | 6 | 28106 | 7,165 | 5 | A stall |
+| `squall stops` pace 150 | 6 | 28107 | 77,903 | 6 | Nothing |
+| `squall away` pace 100 roles ledger,database,canvas,neighbours | 6 | 28108 | 8,936 | 5 | Nothing |
+| `squall away` pace 100 roles jobs,ledger,database,doomed,canvas,appends | 6 | 28111 | 32,707 | 5 | Nothing |
+| `squall callers` pace 100 rounds 2 roles canvas,ledger,database,appends,jobs | 6 | 28112 | 24,027 | 4 | Late report |
+| `squall guards` pace 100 roles canvas,ledger,neighbours,jobs,database | 5 | 28113 | 27,993 | 4 | H11 |
+| `squall away` pace 100 roles canvas,neighbours,doomed,jobs | 5 | 28114 | 24,341 | 5 | Nothing |
+| `squall callers` pace 150 | 6 | 28115 | 23,999 | 2 | Late report |
+| `squall away` pace 150 | 6 | 28116 | 50,494 | 5 | Malformed |
+| `squall double` pace 200 | 7 | 28117 | 78,604 | 7 | Malformed, twice |
+| `squall away` pace 100 roles jobs,ledger,database,doomed,canvas,appends | 6 | 28118 | 31,698 | 5 | Malformed |
+| `squall rolling` pace 150 | 6 | 28121 | 48,756 | 5 | Nothing |
+| `squall power` pace 200 roles jobs,ledger,database,refused,appends,neighbours,streams,logs | 6 | 28122 | 81,149 | 11 | Nothing |
+| `squall overfill` pace 150 roles jobs,ledger,database,doomed,refused,appends,neighbours,logs | 6 | 28123 | 45,064 | 1 | Nothing |
+| `squall crash` pace 150 | 6 | 28124 | 56,303 | 3 | Nothing |
+| `squall moves` pace 250 | 7 | 28125 | 47,414 | 5 | Nothing |
+| `squall hidden` pace 250 | 8 | 28126 | 32,584 | 2 | Nothing |
+| `squall mix` pace 150 | 6 | 28127 | 88,118 | 6 | Malformed |
+
 ## The second check: e7668a5 to 5d875fd
 It ran while the fixes for lost data were being made, so each run names its commit, and no commit had every run. The program was the debug build, on Linux 7.3.
 59 runs on 5 to 18 nodes made 5.2 million calls under 338 faults. Two more were void. The host had 32 cores and a load of 35 to 440.
@@ -163,7 +237,7 @@ The cases of `spot.py` ran at 825ca14, e596019 and b4a0348.
 | 5d875fd | `squall moves` pace 250 roles jobs,ledger,appends,neighbours,logs | 7 | 27139 | 24,843 | 5 | Nothing |
 | 5d875fd | `squall away` pace 100 roles jobs,ledger,database,doomed,appends | 6 | 27138 | 42,183 | 5 | Late report |
 
-These runs also reported violations that were traced to the check. It was mended for (a) and (b), and its README warns of (c). The wider excuse that (d) was given has been taken back, since (d) was not traced.
+These runs also reported violations that were traced to the check. It was mended for (a) and (b), and its README warns of (c). The wider excuse that (d) was given has been taken back, since (d) was not traced. The third check traced seven such answers.
 
 - (a) A job that had outlived its node got `ENOTCONN` from a descriptor of the old mount.
 - (b) The `fsync` that asks whether an exit has saved went to a file that another job had since renamed into place.
