@@ -483,6 +483,13 @@ The machines' clocks differed by up to 21 ms. I measured that ten times a second
 - A lock that is refused for nothing goes unseen for 30 s after a fault, since a harmed node's lock may rightly linger.
 - The drills' power cut keeps whatever had reached the loop device, so they cannot see a missing flush of a disk's own cache. The simulator can.
 
+## Seeds and stalls after the fixes for lost data
+At `23817c4`, 250 new seeds ran with each of no option, `--sick`, `--nodes 3`, `--nodes 4`, `--retire` and `--heavy`, from 9110000 in steps of 10,000. None gave a wrong answer.
+Two with `--heavy` never became healthy on cramped disks, 9160107 and 9160154. That is the symptom of B4, but neither has been traced. The same 250 seeds, with their other histories, all pass at `d214d2e`,
+so B4 may have become more likely. `a_repair_ends_while_shards_have_no_room` keeps them.
+
+At `54e34a5` both drills of `make test-stalls` passed once, on a host that was not quiet. The longest call took 3.8 s, and the longest of a bystander 0.17 s.
+
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 

@@ -33,6 +33,14 @@ fn a_repair_ends_while_four_disks_of_nine_have_room() {
     hold_every_promise(NEVER_HEALTHY, [6090275, 6091521, 8600107].map(heavy));
 }
 
+/// Shards run out of room for metadata while fragments wait to be rebuilt. These two have not been traced.
+#[larkfs_bugs::race(B4, "never became healthy")]
+#[test]
+fn a_repair_ends_while_shards_have_no_room() {
+    let heavy = |seed| Scenario { heavy: true, ..Scenario::draw(seed) };
+    hold_every_promise(NEVER_HEALTHY, [9160107, 9160154].map(heavy));
+}
+
 /// One rewrite was refused in every round, and the news of that refusal ruled out all the others.
 #[larkfs_bugs::race(B4, "never became healthy")]
 #[test]
