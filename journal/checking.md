@@ -500,6 +500,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L13: `aio_writes` in `lab/posix/scenarios/asynchronous.py` now goes through `through_aio`, which can submit reads too. It makes the same calls.
   **Verdict:** as strict. It submits the same blocks, and checks each result.
 
+- W4: `record/stale_on_absent_node.py` can run one group of its looks, and its four cases are split by group, so that each has a mark of its own. Every look still meets every fault.
+
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.
 - H6: `a_backup_that_was_read_while_its_node_ran_catches_up` took any panic in ten seconds of the restart for its open bug.

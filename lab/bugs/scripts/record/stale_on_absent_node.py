@@ -1,7 +1,7 @@
 """A node that is paused or killed may make its programs wait or fail. It must not give them a wrong answer.
 
 Node 0 is struck. Node 1 then makes a change, which returns. Programs on node 0 look a second later, each in a process of its own.
-A look that waits, or that fails because the node is dead, is right. Give the names of faults to run only those.
+A look that waits, or that fails because the node is dead, is right. Name faults, or groups of looks, to run only those.
 Exits 1 if a wrong answer is given, 0 if none is, 2 if the case could not be set up.
 """
 import ctypes, errno, fcntl, mmap, os, select, shutil, signal, struct, sys, tempfile, termios, time
@@ -55,6 +55,14 @@ def new_owner(d):
         yield False, "the owner's fchmod gave EPERM"
 
 
+FAULTS = ["pause_node", "pause_both", "kill_node", "kill_both"]
+GROUPS = {"pages": [mapping, sendfile], **{look.__name__: [look] for look in (getcwd, fionread, append_position, new_owner)}}
+
+
+def chosen(names):
+    return [name for name in names if name in sys.argv[1:]] or names
+
+
 def start(look, d):
     (go, tell), (hear, answer) = os.pipe(), os.pipe()
     if not (pid := os.fork()):
@@ -78,7 +86,7 @@ def case(c, fault):
     os.makedirs(there / "before")
     for name in "file", "file2", "file3", "log", "given":
         (there / name).write_bytes(b"old" * 3000)
-    looks = [start(look, here) for look in (mapping, sendfile, getcwd, fionread, append_position, new_owner)]
+    looks = [start(look, here) for group in chosen(GROUPS) for look in GROUPS[group]]
     node = c.processes[0].pid
     guards = [int(child) for task in Path(f"/proc/{node}/task").glob("*/children") for child in task.read_text().split()]
     struck = [*guards, node] if "both" in fault else [node]
@@ -111,9 +119,11 @@ def case(c, fault):
 
 
 def main():
+    if unknown := set(sys.argv[1:]) - {*FAULTS, *GROUPS}:
+        raise LookupError(f"there is no such fault or group: {unknown}")
     with tempfile.TemporaryDirectory() as home, Cluster(shutil.which("larkfs"), f"{home}/c", 5, "--capacity", "128MiB") as c:
         c.up()
-        results = [line for fault in sys.argv[1:] or ["pause_node", "pause_both", "kill_node", "kill_both"] for line in case(c, fault)]
+        results = [line for fault in chosen(FAULTS) for line in case(c, fault)]
     for line in results:
         say(line)
     return int(any("WRONG" in line for line in results))
