@@ -507,6 +507,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - H6: `a_backup_that_was_read_while_its_node_ran_catches_up` took any panic in ten seconds of the restart for its open bug.
   **Verdict:** weaker, since that hid the simulator's own checks too. Repaired: only a panic of the database or the replicas' storage counts.
   **Verdict on the repair:** stricter. Any other panic now fails the build.
+  Since H6 was fixed, it catches no panic at all. The simulated disk now forgets a bad sector of a file that a rename replaces, as it did for one that is removed.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.
   **Verdict:** too weak, since many scripts say that of any exception, so a call that failed now and then was tried until it passed. Repaired: a failed system call gets no second try.
   A cluster that does not start, and a race that a script fails to arrange, still get three.

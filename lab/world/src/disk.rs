@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use larkfs_host::disk::{Disk, DiskSpace, File};
+use larkfs_host::disk::{Disk, DiskSpace, File, Provenance};
 
 use crate::file::Inode;
 
@@ -279,6 +279,7 @@ impl Disk for Mounted {
         let inode = state.names.get(from).cloned().ok_or(ErrorKind::NotFound)?;
         state.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(inode))]);
         // A bad sector goes with its file, and does not spoil the next file of that name.
+        state.bad_sectors.retain(|(name, _)| name != to || from == to);
         let spoiled = state.bad_sectors.iter_mut().filter(|(name, _)| name == from);
         spoiled.for_each(|(name, _)| *name = to.to_owned());
         Ok(())
@@ -305,8 +306,8 @@ impl Disk for Mounted {
         Ok(DiskSpace { total_bytes: state.capacity_bytes, free_bytes })
     }
 
-    fn is_copy(&self, _: &[&str]) -> io::Result<bool> {
-        Ok(self.to_read()?.is_copy)
+    fn provenance(&self, _: &[&str]) -> io::Result<Provenance> {
+        Ok(if self.to_read()?.is_copy { Provenance::Copy } else { Provenance::Original })
     }
 
     fn claim(&self, _: &[&str]) -> io::Result<()> {

@@ -44,13 +44,17 @@ pub enum Request {
 pub struct Listener(UnixListener);
 
 impl Listener {
-    /// The directory must be locked: whatever socket is there is taken to be a dead node's.
-    pub fn bind(data: impl AsFd) -> io::Result<Listener> {
+    /// The directory must be locked: whatever socket is there is taken to be a dead node's. `None` if the disk is too
+    /// full for a new name, which must not keep the node from serving.
+    pub fn bind(data: impl AsFd) -> io::Result<Option<Listener>> {
         let path = socket_path(&data);
         let _stale = fs::remove_file(&path);
-        let listener = UnixListener::bind(path)?;
+        let listener = match UnixListener::bind(path) {
+            Err(error) if larkfs_host::disk::is_full(&error) => return Ok(None),
+            bound => bound?,
+        };
         listener.set_nonblocking(true)?;
-        Ok(Listener(listener))
+        Ok(Some(Listener(listener)))
     }
 
     /// The next request from the node's user or root, if one is waiting.

@@ -73,6 +73,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let outcome = loop {
         trimmer.trim_if_quiet();
         fit_cache(&baton);
+        inbox.listen(&*disk);
         if let Err(moved) = address_watch.check() {
             break Err(moved);
         }

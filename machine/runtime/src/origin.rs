@@ -14,6 +14,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
+use larkfs_host::disk::Provenance;
 use rustix::fs::OFlags;
 
 use crate::directory::open_in;
@@ -23,13 +24,18 @@ const DRAFT: &str = "origin.new";
 const COPIED: &str = "copied\n";
 
 /// With no note, the files are claimed as they are: removing it is how an operator vouches for them.
-pub fn is_copy(directory: &fs::File, names: &[&str]) -> io::Result<bool> {
+pub fn provenance(directory: &fs::File, names: &[&str]) -> io::Result<Provenance> {
     let mut note_file = match open_in(directory, NOTE, OFlags::RDONLY) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return claim(directory, names).map(|()| false),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return claim(directory, names).map(|()| Provenance::Vouched);
+        }
         file => file?,
     };
     let mut note = Vec::new();
-    note_file.read_to_end(&mut note)?;
+    // A note in a bad sector vouches for nothing, and is replaced below.
+    if note_file.read_to_end(&mut note).is_err() {
+        note.clear();
+    }
     let files = inspect(directory, names)?;
     let is_backdated =
         |file: &fs::Metadata| (file.ctime(), file.ctime_nsec()) != (file.mtime(), file.mtime_nsec());
@@ -40,7 +46,7 @@ pub fn is_copy(directory: &fs::File, names: &[&str]) -> io::Result<bool> {
     if is_copy && note != COPIED.as_bytes() {
         write_note(directory, COPIED)?;
     }
-    Ok(is_copy)
+    Ok(if is_copy { Provenance::Copy } else { Provenance::Original })
 }
 
 pub fn claim(directory: &fs::File, names: &[&str]) -> io::Result<()> {
@@ -81,6 +87,19 @@ mod tests {
     use super::*;
 
     const LOG: [&str; 1] = ["log"];
+
+    fn is_copy(directory: &fs::File, names: &[&str]) -> io::Result<bool> {
+        Ok(provenance(directory, names)? == Provenance::Copy)
+    }
+
+    #[test]
+    fn files_with_no_note_are_vouched_for_once() {
+        let data = tempfile::tempdir().unwrap();
+        fs::write(data.path().join("log"), "old").unwrap();
+        let data = fs::File::open(&data).unwrap();
+        assert_eq!(provenance(&data, &LOG).unwrap(), Provenance::Vouched);
+        assert_eq!(provenance(&data, &LOG).unwrap(), Provenance::Original);
+    }
 
     #[test]
     fn every_way_to_put_files_back_is_noticed_until_they_are_claimed() {

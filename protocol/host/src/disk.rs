@@ -31,9 +31,17 @@ pub trait Disk: Send + Sync {
     fn space(&self) -> io::Result<DiskSpace>;
     /// Whether these files show signs of having been put back from a copy since they were claimed. Not every
     /// copy does.
-    fn is_copy(&self, names: &[&str]) -> io::Result<bool>;
+    fn provenance(&self, names: &[&str]) -> io::Result<Provenance>;
     /// Durably takes these files for the originals.
     fn claim(&self, names: &[&str]) -> io::Result<()>;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Provenance {
+    Original,
+    Copy,
+    /// An operator says that the files are up to date, and they have just been claimed. They may well be a copy.
+    Vouched,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

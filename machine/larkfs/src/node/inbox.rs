@@ -1,6 +1,7 @@
 //! All that the main thread waits for, as one stream of news.
 
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -24,7 +25,7 @@ pub enum News {
 }
 
 pub struct Inbox {
-    listener: Listener,
+    listener: Option<Listener>,
     /// Each gets a byte for each piece of news of its kind.
     terminate: UnixStream,
     reload: UnixStream,
@@ -43,7 +44,7 @@ impl Post {
 }
 
 impl Inbox {
-    pub fn new(listener: Listener) -> io::Result<(Inbox, Post)> {
+    pub fn new(listener: Option<Listener>) -> io::Result<(Inbox, Post)> {
         let (terminate, reload) = (catch(&[SIGTERM, SIGINT])?, catch(&[SIGHUP])?);
         let (bell, ringer) = UnixStream::pair()?;
         bell.set_nonblocking(true)?;
@@ -51,11 +52,18 @@ impl Inbox {
         Ok((Inbox { listener, terminate, reload, bell, posted }, Post(sender, Arc::new(ringer))))
     }
 
+    /// Makes the socket for commands, if the start had no room for it.
+    pub fn listen(&mut self, data: impl AsFd) {
+        if self.listener.is_none() {
+            self.listener = Listener::bind(data).ok().flatten();
+        }
+    }
+
     /// Waits at most `limit`.
     pub fn next(&mut self, limit: Duration) -> News {
         let sockets = [&self.terminate, &self.reload, &self.bell];
         let mut ready = sockets.map(|socket| PollFd::new(socket, PollFlags::IN)).to_vec();
-        ready.push(PollFd::new(&self.listener, PollFlags::IN));
+        ready.extend(self.listener.iter().map(|listener| PollFd::new(listener, PollFlags::IN)));
         let _interrupted = poll(&mut ready, Timespec::try_from(limit).ok().as_ref());
         let take_byte = |mut socket: &UnixStream| socket.read(&mut [0]).is_ok_and(|count| count > 0);
         if take_byte(&self.bell) {
@@ -65,7 +73,10 @@ impl Inbox {
         } else if take_byte(&self.reload) {
             News::Reload
         } else {
-            self.listener.accept().map_or(News::Nothing, |(request, replier)| News::Command(request, replier))
+            self.listener
+                .as_ref()
+                .and_then(Listener::accept)
+                .map_or(News::Nothing, |(request, replier)| News::Command(request, replier))
         }
     }
 }

@@ -23,7 +23,7 @@ pub struct Site {
     pub address: SocketAddr,
     pub address_watch: address::Watch,
     pub http: Option<TcpListener>,
-    pub listener: Listener,
+    pub listener: Option<Listener>,
     pub config: Config,
 }
 
@@ -58,6 +58,11 @@ impl Site {
         let config = options.config(&disk, seeds)?;
         let listener =
             Listener::bind(&disk).with_context(|| format!("cannot write in the data directory {shown}"))?;
+        if listener.is_none() {
+            tracing::warn!(
+                "the disk of {shown} is full: commands cannot reach this node until there is room"
+            );
+        }
         if let Some(Err(error)) = options.config.as_ref().map(|file| fstab::remember_disk(disk.path(), file))
         {
             tracing::warn!(%error, "cannot note the data disk beside the configuration file: list it in /etc/fstab");

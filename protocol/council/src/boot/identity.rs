@@ -1,13 +1,14 @@
 //! The file that says whose data directory this is.
 //!
 //! It is replaced whole, by a rename. It holds its record twice, each time as magic, checksum, format
-//! and fields, because a node that loses it loses all its fragments with it.
+//! and fields, because a node that loses it loses all its fragments with it. Each record is one half of the file, fills
+//! whole blocks and is read by itself, so that no bad sector takes both.
 
 use std::io;
 use std::sync::Arc;
 
 use larkfs_base::{ClusterId, ReplicaId, codec};
-use larkfs_host::disk::Disk;
+use larkfs_host::disk::{Disk, read_with_retries};
 use larkfs_host::{Host, Lane};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,7 @@ use crate::contacts::AddressBook;
 const FILE: &str = "identity";
 const DRAFT_FILE: &str = "identity.new";
 const MAGIC: [u8; 8] = *b"larkfsID";
+const BLOCK_BYTES: usize = 4096;
 const FILE_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -56,8 +58,17 @@ impl Identity {
         }
         let file = disk.open(FILE)?;
         let mut bytes = vec![0; file.size()?.min(FILE_BYTES_MAX) as usize];
-        file.read_at(0, &mut bytes)?;
-        Identity::decode(&bytes).map(Some)
+        let half = bytes.len() / 2;
+        let (first, second) = bytes.split_at_mut(half);
+        let reads = [read_with_retries(&*file, 0, first), read_with_retries(&*file, half as u64, second)];
+        match Identity::decode(&bytes) {
+            // A disk that does not answer has not shown that the identity is lost.
+            Err(JoinError::IdentityLost) => {
+                reads.into_iter().collect::<io::Result<()>>()?;
+                Err(JoinError::IdentityLost)
+            }
+            decoded => decoded.map(Some),
+        }
     }
 
     /// Durable when it returns.
@@ -75,7 +86,9 @@ impl Identity {
     }
 
     fn record(&self) -> Vec<u8> {
-        let fields = [&codec::DISK_VERSION.to_le_bytes()[..], &codec::encode(self)].concat();
+        let mut fields = [&codec::DISK_VERSION.to_le_bytes()[..], &codec::encode(self)].concat();
+        let head_bytes = MAGIC.len() + size_of::<u32>();
+        fields.resize((head_bytes + fields.len()).next_multiple_of(BLOCK_BYTES) - head_bytes, 0);
         [&MAGIC[..], &crc_fast::crc32_iscsi(&fields).to_le_bytes(), &fields].concat()
     }
 
@@ -85,7 +98,7 @@ impl Identity {
         if format != codec::DISK_VERSION {
             return Err(JoinError::OtherFormat(format));
         }
-        codec::decode(fields).map_err(|_| JoinError::IdentityLost)
+        codec::decode_prefix(fields).map(|(identity, _padding)| identity).map_err(|_| JoinError::IdentityLost)
     }
 }
 

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use larkfs_host::disk::{Disk, DiskSpace, File};
+use larkfs_host::disk::{Disk, DiskSpace, File, Provenance};
 
 use super::recovery::{CHECK_WANTED, DATABASE, LOGS};
 
@@ -82,8 +82,8 @@ impl Disk for Aside {
     }
 
     /// It never votes, so that does not matter.
-    fn is_copy(&self, _: &[&str]) -> io::Result<bool> {
-        Ok(false)
+    fn provenance(&self, _: &[&str]) -> io::Result<Provenance> {
+        Ok(Provenance::Original)
     }
 
     fn claim(&self, _: &[&str]) -> io::Result<()> {

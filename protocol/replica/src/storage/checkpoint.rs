@@ -7,9 +7,11 @@ use std::time::Duration;
 use futures::future::select;
 use larkfs_base::MIB;
 use larkfs_host::Lane;
+use larkfs_host::disk::File;
 
 use super::database::{Checkpoint, Summary};
-use super::{DISK_FULL_PAUSE, Store};
+use super::wal::Tail;
+use super::{DISK_FULL_PAUSE, OpenError, Store, recovery};
 
 /// A checkpoint that is not due for its size is begun after this long, to give an idle node its memory back.
 const DUE_AFTER: Duration = Duration::from_secs(20);
@@ -64,13 +66,29 @@ impl Store {
             .await;
     }
 
+    /// Does for a start what a checkpoint would, on a disk that has no room for one. The log goes on where it ended.
+    pub(super) async fn go_on_without_checkpoint(&self, tail: Tail) -> Result<(), OpenError> {
+        tracing::warn!(
+            "the disk is full: this node starts, but can store next to nothing until there is room"
+        );
+        let (database, log_files) = (self.database.borrow().clone(), self.wal.files.clone());
+        let rewrite = move || {
+            recovery::write_log_again(&log_files, tail)?;
+            Ok::<_, OpenError>((database.measure()?, used_bytes(&log_files)))
+        };
+        let (table_bytes, log_bytes) = self.host.blocking(Lane::Upkeep, rewrite).await?;
+        self.usage.table_bytes.replace(table_bytes);
+        self.usage.file_bytes.set(log_bytes + self.database_bytes());
+        Ok(())
+    }
+
     fn is_checkpoint_due(&self) -> bool {
         self.checkpoints.wanted.get() > self.checkpoints.begun.get()
             || self.unsaved_bytes() >= self.usage.checkpoint_bytes()
             || self.is_compacting()
     }
 
-    async fn has_room(&self) -> bool {
+    pub(super) async fn has_room(&self) -> bool {
         let needed = ROOM_BYTES + ROOM_PER_UNSAVED_BYTE * self.tables.unsaved_bytes() as u64;
         let disk = self.host.machine().disk();
         let space = self.host.blocking(Lane::Upkeep, move || disk.space()).await;
@@ -91,10 +109,11 @@ impl Store {
         let (database, saved) = (self.database.borrow().clone(), checkpoint.clone());
         let log_files = self.wal.files.clone();
         let save = move || {
-            let log_bytes = log_files.iter().map(|file| file.used_bytes().unwrap_or(0)).sum::<u64>();
+            let log_bytes = used_bytes(&log_files);
             database.save(&saved).map(|(view, table_bytes)| (view, table_bytes, log_bytes))
         };
         let (view, table_bytes, log_bytes) = self.host.blocking(Lane::Upkeep, save).await?;
+        self.wal.note_saved();
         self.usage.table_bytes.replace(table_bytes);
         let view_of_copy = self.compact_a_little(checkpoint).await?;
         self.tables.thaw(view_of_copy.unwrap_or(view));
@@ -107,4 +126,8 @@ impl Store {
         self.host.meters().observe("replica_checkpoint_seconds", self.host.now() - began);
         Ok(())
     }
+}
+
+fn used_bytes(files: &[Arc<dyn File>]) -> u64 {
+    files.iter().map(|file| file.used_bytes().unwrap_or(0)).sum()
 }

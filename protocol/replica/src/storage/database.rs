@@ -137,6 +137,18 @@ impl Database {
         self.0.reusable_bytes.load(Ordering::Relaxed)
     }
 
+    /// Finds the sizes that a checkpoint would, and writes nothing.
+    pub fn measure(&self) -> Result<TableSizes, redb::Error> {
+        self.0.file_bytes.store(self.0.pages.used_bytes()?, Ordering::Relaxed);
+        Self::sizes(&self.0.inner.begin_read()?.open_table(SIZES)?)
+    }
+
+    fn sizes(table: &impl ReadableTable<u64, u64>) -> Result<TableSizes, redb::Error> {
+        let rows = table.iter()?;
+        rows.map(|row| row.map(|(id, bytes)| (TableId(id.value()), bytes.value())).map_err(Into::into))
+            .collect()
+    }
+
     pub fn load(&self) -> Result<Loaded, OpenError> {
         let view = self.view()?;
         let (summary, heads) = Self::rows(&view.transaction)?;
@@ -258,10 +270,7 @@ impl Database {
             transaction.delete_table(definition(&id.0.to_string()))?;
             sizes.remove(id.0)?;
         }
-        sizes
-            .iter()?
-            .map(|row| row.map(|(id, bytes)| (TableId(id.value()), bytes.value())).map_err(Into::into))
-            .collect()
+        Self::sizes(&sizes)
     }
 
     fn save_logs(

@@ -59,6 +59,17 @@ pub fn encode(number: u64, payload: &[u8]) -> Vec<u8> {
     frame
 }
 
+/// How many bytes of each file, with its header, hold the `payloads` that [`read`] has found there.
+pub fn used_bytes(first_file: &[u8], first: u64, payloads: &[Vec<u8>]) -> [usize; 2] {
+    let (sectors, mut used) = (first_file.as_chunks::<SECTOR_BYTES>().0, [SECTOR_BYTES; 2]);
+    for (number, payload) in (first..).zip(payloads) {
+        let rest = sectors.get(used[0] / SECTOR_BYTES..).unwrap_or_default();
+        let is_in_first = used[1] == SECTOR_BYTES && matches!(read_frame(rest, number), Ok(Some(_)));
+        used[usize::from(!is_in_first)] += encoded_len(payload.len());
+    }
+    used
+}
+
 /// The payloads of the frames from number `first` on. They begin in the first of `files`.
 pub fn read(files: [&[u8]; 2], first: u64) -> Result<Vec<Vec<u8>>, Malformed> {
     if !(1..1 << 62).contains(&first) {

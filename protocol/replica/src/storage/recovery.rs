@@ -7,18 +7,18 @@ use std::io;
 use std::sync::Arc;
 
 use larkfs_base::codec;
-use larkfs_host::disk::{Disk, File};
+use larkfs_host::disk::{Disk, File, Provenance};
 
 use super::database::{Checkpoint, Database, Loaded, Summary};
 use super::log::Record;
 use super::pages::read_or_report_damage;
-use super::wal::Cut;
+use super::wal::{Cut, Tail};
 use super::{OpenError, frames};
 
 pub const DATABASE: &str = "raft.db";
 const UNFINISHED_DATABASE: &str = "raft.db.new";
 pub const LOGS: [&str; 2] = ["raft.log.0", "raft.log.1"];
-/// Left by a node that could not read its database.
+/// Left by a node that could not read its database, or that died before it had finished opening it.
 pub const CHECK_WANTED: &str = "raft.check";
 
 /// What a start can tell by itself of the promises that the files may lack.
@@ -39,10 +39,10 @@ pub struct Recovered {
     pub checkpoint: Loaded,
     /// What was synced after the checkpoint.
     pub records: Vec<Record>,
-    pub next_frame: u64,
+    pub tail: Tail,
 }
 
-/// With `is_doubted`, every page of the database is checked.
+/// With `is_doubted`, every page of the database is checked. Without, the next start does that unless [`note_sound`] is called.
 pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError> {
     let names = disk.list()?;
     let exists = |name: &str| names.iter().any(|other| other == name);
@@ -61,18 +61,20 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
     let contents = [read_whole(&*files[0])?, read_whole(&*files[1])?];
     contents.iter().try_for_each(|file| frames::check_header(file))?;
 
-    let origin = match exists(DATABASE) {
-        false => Origin::New,
-        true if disk.is_copy(&LOGS)? => Origin::Copied,
-        true => Origin::Found,
+    if !is_doubted {
+        ask_for_check(disk);
+    }
+    let provenance = if exists(DATABASE) { disk.provenance(&LOGS)? } else { Provenance::Original };
+    let origin = match provenance {
+        _ if !exists(DATABASE) => Origin::New,
+        Provenance::Copy => Origin::Copied,
+        Provenance::Original | Provenance::Vouched => Origin::Found,
     };
 
-    let database = Database::open(disk.open(DATABASE)?, is_doubted || exists(CHECK_WANTED))?;
+    // A copy that was read while its node ran has pages of several checkpoints, each of which passes its own checksum.
+    let is_doubted = is_doubted || exists(CHECK_WANTED) || provenance != Provenance::Original;
+    let database = Database::open(disk.open(DATABASE)?, is_doubted)?;
     let checkpoint = database.load()?;
-    if exists(CHECK_WANTED) {
-        disk.remove(CHECK_WANTED)?;
-    }
-    disk.sync_names()?;
 
     let Cut { second_file, frame } = checkpoint.summary.cut;
     let in_order = [&contents[usize::from(second_file)][..], &contents[usize::from(!second_file)][..]];
@@ -85,7 +87,39 @@ pub fn recover(disk: &dyn Disk, is_doubted: bool) -> Result<Recovered, OpenError
             records.push(record);
         }
     }
-    Ok(Recovered { origin, database, files, checkpoint, records, next_frame: frame + payloads.len() as u64 })
+    let [in_first, in_second] = frames::used_bytes(in_order[0], frame, &payloads).map(|bytes| bytes as u64);
+    let frame = frame + payloads.len() as u64;
+    let tail = if in_second > frames::SECTOR_BYTES as u64 {
+        Tail {
+            next: Cut { second_file: !second_file, frame },
+            offset: in_second,
+            other_file_bytes: Some(in_first),
+        }
+    } else {
+        Tail { next: Cut { second_file, frame }, offset: in_first, other_file_bytes: None }
+    };
+    Ok(Recovered { origin, database, files, checkpoint, records, tail })
+}
+
+/// Spares the next start the check of every page.
+pub fn note_sound(disk: &dyn Disk) -> io::Result<()> {
+    match disk.remove(CHECK_WANTED) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => disk.sync_names(),
+    }
+}
+
+/// Makes the log durable up to `tail`, by writing it over itself, which takes no room.
+pub fn write_log_again(files: &[Arc<dyn File>; 2], tail: Tail) -> Result<(), OpenError> {
+    let last = usize::from(tail.next.second_file);
+    for (file, bytes) in [(&files[1 - last], tail.other_file_bytes.unwrap_or(0)), (&files[last], tail.offset)]
+    {
+        let mut contents = vec![0; bytes as usize];
+        read_or_report_damage(&**file, 0, &mut contents).map_err(redb::Error::Io)?;
+        file.write_at(0, &[&contents])?;
+        file.sync()?;
+    }
+    Ok(())
 }
 
 fn create(disk: &dyn Disk) -> Result<(), OpenError> {
@@ -123,7 +157,7 @@ pub fn claim(disk: &dyn Disk) -> io::Result<()> {
     disk.claim(&LOGS)
 }
 
-/// If even this fails, the next read of the same page asks again.
+/// If even this fails, as on a full disk, the next read of the same page asks again.
 pub fn ask_for_check(disk: &dyn Disk) {
     let _ = disk.open(CHECK_WANTED).and_then(|_| disk.sync_names());
 }

@@ -1,10 +1,13 @@
 //! Groups whose disks fail, lose power or are damaged.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
-use larkfs_base::ShardId;
+use larkfs_base::{Bytes, ShardId};
+use larkfs_host::Lane;
 use larkfs_replica::{Batch, OpenError, RaftGroup, Read, Stamps};
-use larkfs_world::DiskFaults;
+use larkfs_world::{DiskFaults, DiskImage, SimulatedDisk};
 
 use crate::cluster::{Cluster, SHARD, batch, everything, ms};
 use crate::moves::fill;
@@ -248,5 +251,137 @@ fn a_scrub_under_way_survives_the_compaction_of_the_database() {
         cluster.wait(ms(90_000), || cluster.count(0, "replica_compactions") > compactions);
         cluster.world.run_for(ms(100));
         assert_eq!(cluster.computers[0].halted(), None);
+    }
+}
+
+/// Images of a store after each of several checkpoints, which reuse each other's pages.
+fn images_in_turn(cluster: &mut Cluster) -> Vec<DiskImage> {
+    let round = |round: usize| {
+        for part in 0..10 {
+            let mut rows = Batch::default();
+            let keys = (0..300).map(|row| (part * 300 + row) * 7919 * (round + 1) % 5003);
+            keys.for_each(|key| rows.put(format!("key {key}"), vec![round as u8; 100 + key % 300]));
+            cluster.write(SHARD, rows);
+        }
+        cluster.restart(0);
+        cluster.computers[0].disk().copy()
+    };
+    (0..8).map(round).collect()
+}
+
+/// A backup that has read the database up to `bytes` from `early`, and everything else from `late`.
+fn torn_backup(early: &DiskImage, late: &DiskImage, bytes: u64) -> DiskImage {
+    let disk = SimulatedDisk::new(0);
+    disk.restore(early);
+    let mut start = vec![0; bytes.min(disk.size_of("raft.db")) as usize];
+    disk.mount().open("raft.db").unwrap().read_at(0, &mut start).unwrap();
+    disk.restore(late);
+    disk.mount().open("raft.db").unwrap().write_at(0, &[&start]).unwrap();
+    disk.copy()
+}
+
+/// A run of pages with their checksums.
+const RUN_BYTES: u64 = 1025 * 4096;
+
+/// The database used to panic at each start, or to open with rows of another table or time.
+#[test]
+fn a_copy_of_the_database_with_pages_of_two_checkpoints_is_whole_or_is_damage() {
+    let mut cluster = Cluster::with_shard(1, 1);
+    // So that the pages which change lie beyond the first run, and so away from the header.
+    fill(&cluster, 5, 1);
+    let (images, mut damaged) = (images_in_turn(&mut cluster), 0);
+    for (early, late) in (0..images.len()).flat_map(|late| (0..late).map(move |early| (early, late))) {
+        let backup = torn_backup(&images[early], &images[late], RUN_BYTES);
+        // With its own logs, only the database can show that anything is wrong.
+        let disk = cluster.computers[0].disk().clone();
+        disk.restore(&images[early]);
+        let whole = rows_after_a_start(&mut cluster).unwrap();
+        disk.restore(&with_logs_of(&backup, &images[early]).file_by_file());
+        match rows_after_a_start(&mut cluster) {
+            Ok(rows) => assert!(rows == whole, "checkpoints {early} and {late}"),
+            Err(OpenError::Damaged(_)) => damaged += 1,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    assert!(damaged > 0);
+}
+
+fn with_logs_of(image: &DiskImage, other: &DiskImage) -> DiskImage {
+    let [disk, source] = [image, other].map(|image| {
+        let disk = SimulatedDisk::new(0);
+        disk.restore(image);
+        disk
+    });
+    for name in ["raft.log.0", "raft.log.1"] {
+        let mut bytes = vec![0; source.size_of(name) as usize];
+        source.mount().open(name).unwrap().read_at(0, &mut bytes).unwrap();
+        disk.truncate(name, 0);
+        disk.mount().open(name).unwrap().write_at(0, &[&bytes]).unwrap();
+    }
+    disk.copy()
+}
+
+fn rows_after_a_start(cluster: &mut Cluster) -> Result<Vec<(Bytes, Bytes)>, OpenError> {
+    cluster.forget_terms();
+    let storage = cluster.open(0).unwrap()?;
+    cluster.start(0, storage);
+    cluster.world.run_for(ms(1000));
+    let rows = cluster.state(0, SHARD).unwrap();
+    assert_eq!(cluster.computers[0].halted(), None);
+    Ok(rows)
+}
+
+#[test]
+fn a_start_that_dies_in_the_database_is_followed_by_a_check_of_every_page() {
+    let mut cluster = Cluster::with_shard(1, 1);
+    let disk = cluster.computers[0].disk().clone();
+    let is_check_wanted = || disk.mount().list().unwrap().contains(&"raft.check".into());
+    disk.set_faults(DiskFaults { sync_errors: 1.0, prefix: "raft.db", ..DiskFaults::default() });
+    assert!(matches!(cluster.open(0), Some(Err(OpenError::Io(_)))));
+    assert!(is_check_wanted());
+    disk.set_faults(DiskFaults::default());
+    cluster.restart(0);
+    assert!(!is_check_wanted());
+}
+
+/// The power fails around a checkpoint, which may leave the log in both its files. The store then starts on a full disk,
+/// gets room again, and loses power around its next checkpoint.
+#[test]
+fn a_store_that_starts_on_a_full_disk_keeps_every_write() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::new(seed, 1);
+        cluster.found(SHARD, &[0]);
+        // Both files of the log get their room.
+        for _ in 0..2 {
+            cluster.write(SHARD, batch("first", "1"));
+            cluster.restart(0);
+        }
+        let (computer, confirmed) = (cluster.computers[0].clone(), Rc::new(Cell::new(0u32)));
+        computer.set_disk_latency(ms(50));
+        let write_until_power_fails = |cluster: &Cluster| {
+            cluster.wait(ms(5000), || cluster.leader(SHARD).is_some());
+            let ((_, leader), host, count) =
+                (cluster.leader(SHARD).unwrap(), computer.host(), confirmed.clone());
+            computer.spawn(async move {
+                while leader.propose(batch(count.get().to_be_bytes(), "saved")).await.is_ok() {
+                    count.set(count.get() + 1);
+                    host.sleep(ms(40)).await;
+                }
+            });
+            let checkpoints = || computer.host().unfinished_jobs(Lane::Upkeep);
+            cluster.world.run_for(ms(500));
+            computer.disk().set_capacity(1 << 30);
+            cluster.wait(ms(60_000), || !checkpoints().is_empty());
+            cluster.world.run_for(ms(seed * 5));
+            computer.lose_power();
+        };
+        for _life in 0..3 {
+            write_until_power_fails(&cluster);
+            computer.disk().set_capacity(0);
+            cluster.restart(0);
+            cluster.write(SHARD, batch("last", "1"));
+            let rows = BTreeMap::from_iter(cluster.state(0, SHARD).unwrap());
+            assert!((0..confirmed.get()).all(|key| rows.contains_key(&key.to_be_bytes()[..])), "seed {seed}");
+        }
     }
 }
