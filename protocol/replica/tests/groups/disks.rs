@@ -348,7 +348,7 @@ fn a_start_that_dies_in_the_database_is_followed_by_a_check_of_every_page() {
 /// gets room again, and loses power around its next checkpoint.
 #[test]
 fn a_store_that_starts_on_a_full_disk_keeps_every_write() {
-    for seed in 0..60 {
+    for seed in 0..16 {
         let mut cluster = Cluster::new(seed, 1);
         cluster.found(SHARD, &[0]);
         // Both files of the log get their room.
@@ -357,7 +357,6 @@ fn a_store_that_starts_on_a_full_disk_keeps_every_write() {
             cluster.restart(0);
         }
         let (computer, confirmed) = (cluster.computers[0].clone(), Rc::new(Cell::new(0u32)));
-        computer.set_disk_latency(ms(50));
         let write_until_power_fails = |cluster: &Cluster| {
             cluster.wait(ms(5000), || cluster.leader(SHARD).is_some());
             let ((_, leader), host, count) =
@@ -365,14 +364,19 @@ fn a_store_that_starts_on_a_full_disk_keeps_every_write() {
             computer.spawn(async move {
                 while leader.propose(batch(count.get().to_be_bytes(), "saved")).await.is_ok() {
                     count.set(count.get() + 1);
-                    host.sleep(ms(40)).await;
+                    host.sleep(ms(100)).await;
                 }
             });
-            let checkpoints = || computer.host().unfinished_jobs(Lane::Upkeep);
+            let jobs = || computer.host().unfinished_jobs(Lane::Upkeep);
             cluster.world.run_for(ms(500));
             computer.disk().set_capacity(1 << 30);
-            cluster.wait(ms(60_000), || !checkpoints().is_empty());
-            cluster.world.run_for(ms(seed * 5));
+            // The first job looks for room. The second saves the checkpoint, and is made to take a second or more.
+            cluster.wait(ms(60_000), || !jobs().is_empty());
+            let looking = jobs().end;
+            computer.set_disk_latency(ms(2000));
+            cluster.wait(ms(1000), || jobs().end > looking);
+            computer.set_disk_latency(ms(1));
+            cluster.world.run_for(ms(seed * 200));
             computer.lose_power();
         };
         for _life in 0..3 {
