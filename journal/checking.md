@@ -501,6 +501,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** as strict. It submits the same blocks, and checks each result.
 
 - W4: `record/stale_on_absent_node.py` can run one group of its looks, and its four cases are split by group, so that each has a mark of its own. Every look still meets every fault.
+- W9: `writes/async_vectors_torn.py` has the new shapes `aio_batch` and `old_kernel`. It now skips empty lines, which only `aio_batch` writes. A torn or missing line still fails it.
+  Where the limit on pages can be raised, `an_append_of_many_parts_stays_whole` no longer reaches `long_vectors.rs`. The case `aio_write old_kernel` does.
 
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.

@@ -34,7 +34,15 @@ A hidden caller other than root can no longer use `CAP_DAC_OVERRIDE` or `CAP_SET
 - `security/unusual_callers.py` compares the mount with a tmpfs, for random owners, modes, ACLs, groups, capabilities, `setfsuid` and user namespaces, and twenty calls. In over 400 cases the manager refused
   nothing that Linux allows. The only difference was the setgid bit that docs/semantics.md names, which the script now avoids.
 - **Found:** a call through io_uring was judged by the groups that its worker thread was made with. A server that changed its groups got `EACCES`. Such a thread now counts as hidden, and keeps
-  what it shows (`fuse/credentials.rs`). `security/ring_worker.py` fails without that. A capability that the submitter has raised since the worker was made is still not seen.
+  what it shows (`fuse/credentials.rs`). `security/ring_worker.py` fails without that.
 - Read, and not run: a directory's double would let a hidden caller's parked `rename` be judged by later rights. But a node that is root gives no double to a thread that is walking a path, so no way to one was found.
 
-**Open.** A capability that was raised after the worker was made is not seen (`security/ring_capability.py`). The call is refused, which is the safe side. No cure has been tried.
+## Capabilities that are raised after a worker was made
+A change through io_uring gave `EACCES` if its thread had raised a capability since its first use of io_uring. The worker shows the effective set that it was made with, and acts with its submitter's.
+But a process can only lose permitted capabilities, so the worker's permitted set holds all that its submitter can have raised. The change now names those too (`Caller::permitted`).
+Like an unknown group, they count only if the kernel has allowed the call by the inode's present `rights_version`. Otherwise the answer is `ESTALE`, and the kernel checks again.
+For a sticky directory, the kernel's word covers the inodes that the thread's last two lookups found. A worker whose submitter has called `setfsuid` is treated in the same way.
+
+**Tests.** `security/ring_capability.py`, `security/ring_capability_shapes.py`, which compares seven calls with a tmpfs, and `a_capability_that_may_have_been_raised_counts_only_on_the_kernels_word`. Both scripts fail without the fix.
+
+**Cost** (reasoned). Each lookup notes what it found, in a bounded table. **Format.** Wire: `Caller::permitted`.

@@ -11,8 +11,12 @@ would have been simpler, but the kernel would report them as written if the last
 
 **Cost** (reasoned). An append of over 64 parts may start a thread. One user has at most 16 of those. No format changes.
 
-**Left open.** The parts of a 32-bit program's `writev` cannot be found in this way, nor those of an append through io_uring, or in an `io_submit` with other writes. Over 256 pages of those can still be split.
-`writes/async_vectors_torn.py ring_write` shows it.
+**Appends whose parts the node cannot find.** Those of io_uring, of a 32-bit program, and of an `io_submit` with other writes could still be split. Since Linux 6.13, root can raise the limit of 256 pages (`fs.fuse.max_pages_limit`),
+and a mount keeps the value that it was made with. So the node raises it to 2,304 for the moment of its mount, and puts it back (`fuse/page_limit.rs`). One request then holds any write of up to 1 MiB in up to 1,024 parts,
+whoever makes it. `max_read` keeps reads at 1 MiB. `writes/async_vectors_torn.py` with `ring_write` or `aio_batch` fails without this. A node that is killed during its mount leaves the limit raised, which does no harm.
+
+**Left open.** Where the limit cannot be raised, the node logs a warning, and those three kinds can be split. `fuse_direct_io` in `fs/fuse/file.c` sends the parts one after another, and a request carries neither the length
+of its call nor the number of its pages. So the node could only refuse every such append of 256 bytes or more. `writes/async_vectors_torn.py ring_write old_kernel` shows it.
 
 ## Review
 The remainder had no test and no known issue, and now has both: through io_uring, 178 of 200 lines were mixed. An `io_submit` of one write is now cured too, since the node reads its control block (`writes/async_vectors_torn.py aio_write`).

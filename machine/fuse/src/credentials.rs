@@ -23,9 +23,11 @@ const RING_WORKERS_SIGNAL_MASK: u64 = !(1 << (libc::SIGKILL - 1) | 1 << (libc::S
 struct Credentials {
     groups: Vec<u32>,
     capabilities: CapabilitySet,
+    /// Those that it could raise. A process can only lose them, so a thread of io_uring shows all that its submitter has.
+    permitted: CapabilitySet,
     /// `None` if the caller is in the node's own user namespace, where every id has a meaning.
     namespace: Option<MappedIds>,
-    /// A thread of io_uring shows the groups that it was made with, and acts with those of each call's submitter.
+    /// A thread of io_uring shows the identity that it was made with, and acts with that of each call's submitter.
     is_ring_worker: bool,
     /// A program can rename such a thread, but it cannot unblock its signals.
     may_be_ring_worker: bool,
@@ -47,18 +49,22 @@ pub(crate) fn certain_caller_of(request: InHeader) -> Caller {
 
 fn caller_with(request: InHeader, seen: Option<Credentials>) -> Caller {
     let is_hidden = seen.as_ref().map_or(request.uid != 0, |seen| seen.is_ring_worker);
-    let Credentials { mut groups, capabilities, namespace, .. } = seen.unwrap_or(Credentials {
+    let Credentials { mut groups, capabilities, permitted, namespace, .. } = seen.unwrap_or(Credentials {
         groups: Vec::new(),
         capabilities: if request.uid == 0 { CapabilitySet::all() } else { CapabilitySet::empty() },
+        permitted: CapabilitySet::empty(),
         namespace: None,
         is_ring_worker: false,
         may_be_ring_worker: false,
     });
     groups.push(request.gid);
     groups.sort_unstable();
-    let held = CAPABILITIES.into_iter().filter(|&(bit, _)| capabilities.contains(bit));
-    let capabilities = held.map(|(_, capability)| capability).collect();
-    Caller { uid: request.uid, groups, is_hidden, capabilities, namespace, ..Caller::default() }
+    let list = |set: CapabilitySet| {
+        CAPABILITIES.into_iter().filter(|&(bit, _)| set.contains(bit)).map(|(_, it)| it).collect()
+    };
+    let (capabilities, permitted) =
+        (list(capabilities), if is_hidden { list(permitted) } else { Vec::new() });
+    Caller { uid: request.uid, groups, is_hidden, capabilities, permitted, namespace, ..Caller::default() }
 }
 
 /// Nearly every system protects hard links, so one that does not say is taken to.
@@ -90,7 +96,9 @@ impl Credentials {
         let status = read("status")?;
         let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
         // The last of the four ids is the one that file systems go by.
-        if numbers(field("Uid:")?).last()? != caller.uid {
+        let is_same_user = numbers(field("Uid:")?).last()? == caller.uid;
+        let is_ring_worker = field("Name:")?.trim_start().starts_with("iou-");
+        if !is_same_user && (!is_ring_worker || caller.uid == 0) {
             return None;
         }
         let namespace = |thread: &str| fs::read_link(format!("/proc/{thread}/ns/user")).ok();
@@ -98,14 +106,14 @@ impl Credentials {
             true => None,
             false => Some(MappedIds { users: ranges(&read("uid_map")?), groups: ranges(&read("gid_map")?) }),
         };
-        let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
-        let blocked = u64::from_str_radix(field("SigBlk:")?.trim(), 16).ok()?;
+        let mask = |name| u64::from_str_radix(field(name)?.trim(), 16).ok();
         Some(Credentials {
-            groups: numbers(field("Groups:")?).collect(),
-            capabilities: CapabilitySet::from_bits_retain(capabilities),
+            groups: numbers(field("Groups:")?).filter(|_| is_same_user).collect(),
+            capabilities: CapabilitySet::from_bits_retain(if is_same_user { mask("CapEff:")? } else { 0 }),
+            permitted: CapabilitySet::from_bits_retain(mask("CapPrm:")?),
             namespace,
-            is_ring_worker: field("Name:")?.trim_start().starts_with("iou-"),
-            may_be_ring_worker: blocked == RING_WORKERS_SIGNAL_MASK,
+            is_ring_worker,
+            may_be_ring_worker: !is_same_user || mask("SigBlk:")? == RING_WORKERS_SIGNAL_MASK,
         })
     }
 }

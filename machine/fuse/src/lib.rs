@@ -23,6 +23,7 @@ mod mapped_buffers;
 mod mappings;
 mod mount;
 mod moves;
+mod page_limit;
 mod pages;
 mod patience;
 mod readers;

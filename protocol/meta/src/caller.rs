@@ -22,6 +22,8 @@ pub struct Caller {
     /// [`Attr::rights_version`] that it can have gone by. The kernel knows the groups, so its word holds for that version.
     pub judged_by: Vec<(Ino, u64)>,
     pub capabilities: Vec<Capability>,
+    /// Those that a hidden caller is permitted to raise, and so may have had. They count only on its kernel's word.
+    pub permitted: Vec<Capability>,
     /// Anybody can have every capability, by making a user namespace. They then count only over the ids that it maps.
     pub namespace: Option<MappedIds>,
     /// Whether its machine has `fs.protected_hardlinks` set. Only a link needs to say so.
@@ -57,6 +59,18 @@ impl Caller {
             return Ok(certain);
         }
         if self.judged_by.contains(&(attr.ino, attr.rights_version)) { Ok(true) } else { Err(Refusal::Stale) }
+    }
+
+    /// Runs a `check` of its rights over the inode. What only a [permitted](Caller::permitted) capability would allow
+    /// is [granted](Caller::is_granted) if the kernel has vouched for it.
+    pub fn judge<T>(&self, attr: &Attr, check: impl Fn(&Caller) -> Result<T, Refusal>) -> Result<T, Refusal> {
+        match check(self) {
+            Err(refusal @ (Refusal::Denied | Refusal::NotPermitted)) if !self.permitted.is_empty() => {
+                let allowed = check(&Caller { capabilities: self.permitted.clone(), ..self.clone() })?;
+                self.is_granted(attr, false, true)?.then_some(allowed).ok_or(refusal)
+            }
+            verdict => verdict,
+        }
     }
 
     /// Whether the inode's mode and access ACL give it the `wanted` bits. A capability that is only for reading is not counted.

@@ -42,18 +42,24 @@ impl State<'_> {
     pub fn check_rights(self, caller: &Caller, rights: &[(Ino, Right)]) -> Result<(), Obstacle> {
         for &(ino, right) in rights {
             let attr = self.attr(ino)?;
-            match right {
-                Right::ChangeNames => self.check_access(caller, &attr, WRITE | SEARCH)?,
-                Right::RemoveAnyName if is_sticky_for(caller, &attr) => return Err(Obstacle::Retry),
-                Right::RemoveAnyName => {}
-                Right::LeaveStickyDirectory => {
-                    permit(caller.uid == attr.uid || caller.has_over(Capability::Fowner, attr.uid, attr.gid))?
-                }
-                Right::ChangeParent => self.check_access(caller, &attr, WRITE)?,
-                Right::Link => permit(!caller.protects_links || self.is_safe_to_link(caller, &attr)?)?,
+            if right == Right::RemoveAnyName && is_sticky_for(caller, &attr) {
+                return Err(Obstacle::Retry);
             }
+            caller.judge(&attr, |caller| self.check_right(caller, &attr, right))?;
         }
         Ok(())
+    }
+
+    fn check_right(self, caller: &Caller, attr: &Attr, right: Right) -> Result<(), Refusal> {
+        match right {
+            Right::ChangeNames => self.check_access(caller, attr, WRITE | SEARCH),
+            Right::RemoveAnyName => Ok(()),
+            Right::LeaveStickyDirectory => {
+                permit(caller.uid == attr.uid || caller.has_over(Capability::Fowner, attr.uid, attr.gid))
+            }
+            Right::ChangeParent => self.check_access(caller, attr, WRITE),
+            Right::Link => permit(!caller.protects_links || self.is_safe_to_link(caller, attr)?),
+        }
     }
 
     fn is_safe_to_link(self, caller: &Caller, attr: &Attr) -> Result<bool, Refusal> {
@@ -66,6 +72,10 @@ impl State<'_> {
     /// Returns as much of the change as the caller may make: a setgid bit is dropped without an error.
     pub fn check_set_attr(self, caller: &Caller, ino: Ino, set: &SetAttr) -> Result<SetAttr, Refusal> {
         let attr = self.attr(ino)?;
+        caller.judge(&attr, |caller| self.allowed_part(caller, attr, set))
+    }
+
+    fn allowed_part(self, caller: &Caller, attr: Attr, set: &SetAttr) -> Result<SetAttr, Refusal> {
         if set.uid.is_some() || set.gid.is_some() {
             let may_choose = |gid| caller.is_granted(&attr, gid == attr.gid || caller.is_in(gid), true);
             permit(
@@ -133,7 +143,7 @@ impl Draft<'_> {
         value: Option<&Bytes>,
     ) -> Result<(), Refusal> {
         let mut attr = self.load_attr(ino)?;
-        self.state().check_set_xattr(caller, &attr, name, value.is_none())?;
+        caller.judge(&attr, |caller| self.state().check_set_xattr(caller, &attr, name, value.is_none()))?;
         let sets_mode = name == ACCESS_ACL && value.is_some();
         if sets_mode && attr.mode & SETGID != 0 && !caller.may_set_group_id(&attr)? {
             attr.mode &= !SETGID;

@@ -77,6 +77,7 @@ impl Server {
                     LastLookup { location, ino: attr.ino, number, is_for_rename: needs_double, at },
                 );
             }
+            self.note_found(thread, &attr);
             if number == attr.ino {
                 self.push_lookup(&mut reply, thread, &question, Some(&attr));
             } else {

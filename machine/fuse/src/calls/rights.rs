@@ -6,7 +6,7 @@
 //! changed since then, and the caller's right depends on a group, the answer is `ESTALE`, and the kernel checks again.
 
 use larkfs_base::Ino;
-use larkfs_client::{Caller, Client};
+use larkfs_client::{Attr, Caller, Client};
 
 use super::Server;
 use crate::credentials::caller_of;
@@ -57,7 +57,17 @@ impl Server {
             }
             self.note_present_rights(&mut caller, subject).await?;
         }
+        if !caller.permitted.is_empty() {
+            caller.judged_by.extend(self.last_found.borrow().get(&request.pid).into_iter().flatten());
+        }
         Ok(caller)
+    }
+
+    /// The kernel judges a removal from a sticky directory by the inodes that the thread's last two lookups have found.
+    pub(super) fn note_found(&self, thread: u32, attr: &Attr) {
+        let (mut last_found, found) = (self.last_found.borrow_mut(), (attr.ino, attr.rights_version));
+        let previous = last_found.get(&thread).map_or(found, |[_, latest]| latest);
+        last_found.insert(thread, [previous, found]);
     }
 
     /// The kernel checks the subject of a call either just before its request, or else under no lock. A local disk then

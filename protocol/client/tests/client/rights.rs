@@ -347,6 +347,25 @@ fn a_kernels_word_for_a_hidden_caller_holds_only_for_the_rights_that_it_has_seen
 }
 
 #[test]
+fn a_capability_that_may_have_been_raised_counts_only_on_the_kernels_word() {
+    let (_world, ws) = cluster(83, 3);
+    ws[0].run(async |root| {
+        let dir = make(&root, Ino::ROOT, "d", owned(Kind::Directory, 0, 0, 0o777)).await.unwrap();
+        let closed = SetAttr { mode: Some(0o755), ..SetAttr::default() };
+        let present = root.setattr(dir, closed).await.unwrap().attr.rights_version;
+        for (permitted, version, refusal) in [
+            (Capability::DacOverride, 0, Some(Refusal::Stale)),
+            (Capability::Fowner, present, Some(Refusal::Denied)),
+            (Capability::DacOverride, present, None),
+        ] {
+            let (permitted, judged_by) = (vec![permitted], vec![(dir, version)]);
+            let fs = root.on_behalf_of(Caller { is_hidden: true, permitted, judged_by, ..user() });
+            assert_eq!(make(&fs, dir, "f", new(Kind::File)).await.err(), refusal.map(Into::into));
+        }
+    });
+}
+
+#[test]
 fn nobody_makes_a_setgid_program_for_a_group_that_is_not_theirs() {
     let (_world, ws) = cluster(81, 3);
     for (gid, setgid) in [(TEAM, 0o2000), (STRANGER, 0)] {
