@@ -136,9 +136,9 @@ impl Copies {
         self.can_renew(attr) && !self.has(attr, need) && !is_exempt()
     }
 
-    /// Waits until the kernel's copy is no older than `attr`, which has been shown.
-    pub async fn renew(&self, attr: &Attr, need: Need) {
-        self.renew_unless(attr.ino, || self.has(attr, need)).await;
+    /// Waits until the kernel's copy is no older than `attr`, which has been shown. False if that has failed.
+    pub async fn renew(&self, attr: &Attr, need: Need) -> bool {
+        self.renew_unless(attr.ino, || self.has(attr, need)).await
     }
 
     /// After another node has given a file away.
@@ -152,11 +152,11 @@ impl Copies {
         }
     }
 
-    async fn renew_unless(&self, ino: Ino, is_needless: impl Fn() -> bool) {
+    async fn renew_unless(&self, ino: Ino, is_needless: impl Fn() -> bool) -> bool {
         self.await_imposed(ino, |_| true).await;
         self.renewed.wait_until(|| !self.renewing.borrow().contains(&ino)).await;
         if is_needless() {
-            return;
+            return true;
         }
         self.host.meters().add("mount_copies_renewed", 1);
         self.renewing.borrow_mut().insert(ino);
@@ -172,6 +172,7 @@ impl Copies {
             false => self.host.timeout(UNPRIVILEGED_HOLD_MAX, renewal).await.unwrap_or(false),
         };
         before.filter(|_| is_renewed).inspect(|&before| self.ledger.borrow_mut().confirm(ino, before));
+        is_renewed
     }
 
     fn can_renew(&self, attr: &Attr) -> bool {

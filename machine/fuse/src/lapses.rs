@@ -42,10 +42,12 @@ pub(crate) struct Lapses {
     copies: Rc<Copies>,
     /// The last that the guard has been sent.
     deadline: Cell<Instant>,
-    /// The last deadline that was found to have passed.
-    missed: Cell<Instant>,
-    /// The files whose size must be left alone, each with the deadline that it last missed.
-    inflated: RefCell<BTreeMap<Ino, Instant>>,
+    /// Whether that has been found to have passed.
+    is_missed: Cell<bool>,
+    /// How many deadlines have been missed. Their times would not tell them apart, for every lease ends with the same.
+    missed: Cell<u64>,
+    /// The files whose size must be left alone, each with the number of the last deadline that it missed.
+    inflated: RefCell<BTreeMap<Ino, u64>>,
     /// The inflated files whose deflation has not begun.
     queued: RefCell<BTreeSet<Ino>>,
     /// The files that may have been inflated, until the kernel is known to have taken their true size again.
@@ -67,6 +69,7 @@ impl Lapses {
             guard,
             copies,
             deadline: Cell::default(),
+            is_missed: Cell::new(false),
             missed: Cell::default(),
             inflated: RefCell::default(),
             queued: RefCell::default(),
@@ -84,7 +87,7 @@ impl Lapses {
         // Reads go on without a guard. The herald keeps trying.
         let is_told = self.move_deadline().now_or_never().is_some();
         self.guard.opened_for_reading(ino);
-        if !is_told && self.has_passed() {
+        if !is_told && self.look_at_clock() {
             self.note_inflated(ino);
         }
         self.herald.borrow_mut().get_or_insert_with(|| {
@@ -101,7 +104,7 @@ impl Lapses {
 
     /// After the file's last handle has been closed.
     pub fn closed(self: &Rc<Self>, ino: Ino) {
-        if self.guard.closed(ino) && self.has_passed() {
+        if self.guard.closed(ino) && self.look_at_clock() {
             self.note_inflated(ino);
         }
         if !self.guard.has_readers() {
@@ -189,7 +192,7 @@ impl Lapses {
         (INFLATED_BYTES..INFLATED_BYTES + APPENDED_BYTES_MAX).contains(&offset) && self.has_inflated_any()
     }
 
-    pub fn has_inflated_any(self: &Rc<Self>) -> bool {
+    fn has_inflated_any(self: &Rc<Self>) -> bool {
         self.look_at_clock();
         self.has_inflated_any.get()
     }
@@ -207,24 +210,29 @@ impl Lapses {
         let sent = self.guard.set_deadline(|| self.next_deadline()).await;
         // The order was in time only if the old deadline has still not passed.
         self.look_at_clock();
-        self.deadline.set(sent);
+        if self.deadline.replace(sent) != sent {
+            self.is_missed.set(false);
+        }
     }
 
     fn has_passed(&self) -> bool {
         self.host.now() >= self.deadline.get()
     }
 
-    fn look_at_clock(self: &Rc<Self>) {
-        if self.has_passed() && self.missed.replace(self.deadline.get()) != self.deadline.get() {
+    /// Returns whether the deadline has passed.
+    fn look_at_clock(self: &Rc<Self>) -> bool {
+        if self.has_passed() && !self.is_missed.replace(true) {
+            self.missed.update(|missed| missed + 1);
             self.guard.files_open_for_reading().into_iter().for_each(|ino| self.note_inflated(ino));
         }
+        self.is_missed.get()
     }
 
     fn note_inflated(self: &Rc<Self>, ino: Ino) {
         self.has_inflated_any.set(true);
         self.unrestored.borrow_mut().insert(ino);
         self.copies.doubt_size(ino);
-        if self.inflated.borrow_mut().insert(ino, self.deadline.get()).is_none() {
+        if self.inflated.borrow_mut().insert(ino, self.missed.get()).is_none() {
             self.host.meters().add("mount_files_inflated", 1);
             self.queued.borrow_mut().insert(ino);
             if let Some(permit) = self.deflaters.try_take(1) {

@@ -7,6 +7,7 @@
 //! inside the kernel is left to a second process (`guard`), which outlives a stopped or dead node
 //! (`lapses`).
 
+mod anchor;
 mod bridge;
 mod caller;
 mod calls;

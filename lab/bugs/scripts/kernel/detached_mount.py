@@ -1,6 +1,6 @@
 """Files that are open when a mount is detached (umount -l) go on giving right answers, or fail.
 
-The node keeps serving them, as it does for a moment in every clean stop. Exits 1 on an old or absurd size, or on zeroes.
+The node serves them until it has stopped. The same holds if the mount's path comes to lead elsewhere. Exits 1 on an old or absurd size, or on zeroes.
 """
 from kernel_cases import *
 
@@ -30,4 +30,28 @@ def after_a_pause(cluster, a, b, c):
     return detached(cluster, a, b, pause)
 
 
-main([truncated_elsewhere, after_a_pause])
+def out_of_sight(a, b, hide, show):
+    """The mount is still attached, so nothing may fail."""
+    save(b, b"x" * 10000)
+    fd, other, (out, into) = os.open(a, os.O_RDONLY), os.open(b, os.O_WRONLY), os.pipe()
+    os.sendfile(into, fd, 0, 10000), os.read(out, 10000)
+    hide()
+    try:
+        os.ftruncate(other, 10)
+        seen = [os.lseek(fd, 0, os.SEEK_END), os.sendfile(into, fd, 0, 20000)]
+    finally:
+        show(), os.close(fd), os.close(other)
+    return seen != [10, 10], f"the file has 10 bytes; lseek(SEEK_END) gave {seen[0]}, and sendfile {seen[1]}"
+
+
+def under_a_renamed_directory(cluster, a, b, c):
+    above = os.path.dirname(cluster.mounts[0])
+    return out_of_sight(a, b, lambda: os.rename(above, f"{above}.moved"), lambda: os.rename(f"{above}.moved", above))
+
+
+def under_another_mount(cluster, a, b, c):
+    place = cluster.mounts[0]
+    return out_of_sight(a, b, lambda: common.run("mount", "-t", "tmpfs", "cover", place), lambda: common.run("umount", place))
+
+
+main([truncated_elsewhere, after_a_pause, under_a_renamed_directory, under_another_mount])

@@ -58,7 +58,7 @@ impl Copies {
                 self.links.borrow_mut().raising.remove(&ino);
                 self.renewed.notify();
             }
-            floor = self.host.timeout(HOLD_MAX, self.renew_unless(ino, || false)).await.map_or(0, |()| 2);
+            floor = self.host.timeout(HOLD_MAX, self.renew_unless(ino, || false)).await.map_or(0, |_| 2);
         }
         self.links.borrow_mut().floors.insert(ino, floor.saturating_sub(1));
     }
