@@ -10,7 +10,8 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, geteuid};
+use rustix::thread::{CapabilitySet, capability_is_in_bounding_set};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
@@ -88,7 +89,13 @@ impl Node<'_> {
 
     /// A command that runs in the node's network namespace, if it has one.
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
-        self.cluster.plan.network.command(self.index, program)
+        let mut command = self.cluster.plan.network.command(self.index, program);
+        // These clusters are for trials, which must work for an ordinary user and in a container.
+        let has = |capability| capability_is_in_bounding_set(capability) == Ok(true);
+        if !(geteuid().is_root() && has(CapabilitySet::DAC_READ_SEARCH) && has(CapabilitySet::SYS_PTRACE)) {
+            command.env("LARKFS_RISK_WRONG_ANSWERS", "true");
+        }
+        command
     }
 
     /// What `larkfs status --json` says here, healthy or not.

@@ -29,15 +29,18 @@ pub struct Bridge(Rc<Ends>);
 
 struct Ends {
     host: Host,
+    serves_unseen_callers: bool,
     node: OnceCell<(Client, View)>,
     server: OnceCell<Rc<Server>>,
     lock_notes: OnceCell<LockNotes>,
 }
 
 impl Bridge {
-    pub fn new(host: &Host) -> Bridge {
+    /// Programs outside the node's process namespace cannot be seen in `/proc`, and so may get wrong answers.
+    pub fn new(host: &Host, serves_unseen_callers: bool) -> Bridge {
         Bridge(Rc::new(Ends {
             host: host.clone(),
+            serves_unseen_callers,
             node: OnceCell::new(),
             server: OnceCell::new(),
             lock_notes: OnceCell::new(),
@@ -64,7 +67,9 @@ impl Bridge {
         let (client, view) = self.0.node.get().expect("a client is attached before mounting");
         self.0.lock_notes.get_or_init(|| notes).inherit(&self.0.host, client);
         let server = || Server::new(&self.0.host, client, view, device, dir, features, baton);
-        self.0.server.get_or_init(server).clone()
+        let server = self.0.server.get_or_init(server).clone();
+        server.serves_unseen_callers.set(self.0.serves_unseen_callers);
+        server
     }
 }
 

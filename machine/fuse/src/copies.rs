@@ -92,11 +92,6 @@ impl Copies {
         pages: Rc<Pages>,
     ) -> Copies {
         let is_privileged = crate::guard::is_privileged();
-        if !is_privileged {
-            tracing::warn!(
-                "without root's CAP_DAC_READ_SEARCH, a call that races with others may go by a directory's old mode"
-            );
-        }
         Copies {
             host: host.clone(),
             client: client.clone(),

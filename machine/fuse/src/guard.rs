@@ -48,7 +48,7 @@ pub(crate) struct Watch {
 }
 
 /// From the node, one to a packet. The guard answers with the ticket of each that has one, when it is done.
-/// The order's result, if it has one, follows the ticket.
+/// The order's result, if it has one, follows the ticket. A long one takes several packets, each of which says if it is the last.
 #[derive(Serialize, Deserialize)]
 enum Order {
     /// Where the files that are open for reading are listed.
@@ -112,7 +112,7 @@ enum Order {
         start: Ino,
         names: Vec<Bytes>,
     },
-    /// The result is a set of inode numbers.
+    /// The result is a set of inode numbers for each user.
     FindWorkingDirectories {
         ticket: u64,
         mount: OsString,

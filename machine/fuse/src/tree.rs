@@ -10,38 +10,33 @@
 //!
 //! - A manager announces the move. It does so before the `rename` returns, which is what keeps `getcwd` right.
 //! - An answer to the kernel disagrees with the table. That covers announcements that the node has missed.
-//! - A name that is in use has not been confirmed lately. Confirming it keeps the announcements coming.
+//! - A name that is in use has not been confirmed lately. Confirming it keeps the announcements coming (`confirm`).
 
+mod confirm;
 mod removed;
 mod repair;
 mod table;
 mod walks;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, Instant};
-use larkfs_client::{Attr, Client, MOVES_ANNOUNCED_FOR};
-use larkfs_host::{Host, Signal};
+use larkfs_client::{Attr, Client};
+use larkfs_host::{Budget, Host, Signal};
 use larkfs_map::View;
 
 use self::repair::Repair;
 pub(crate) use self::table::{Asked, Location};
-use self::table::{Directory, State, Table};
+use self::table::{State, Table};
 use crate::delivery::Delivery;
 use crate::guard::Guard;
 use crate::recent::Recent;
 use crate::wire::Device;
 
-/// A name that is in use is confirmed again at this age.
-const CONFIRMATION_AGE_MAX: Duration = Duration::from_secs(30);
-/// How often the names above each working directory are checked for their age.
-const SURVEY_PERIOD: Duration = Duration::from_secs(25);
-const _: () =
-    assert!(CONFIRMATION_AGE_MAX.as_secs() + SURVEY_PERIOD.as_secs() < MOVES_ANNOUNCED_FOR.as_secs());
 /// How long another node's `rename` is kept waiting for a repair. The repair goes on afterwards.
 const ANNOUNCEMENT_HOLD_MAX: Duration = Duration::from_secs(2);
 /// The same, while this node is moving a directory itself.
@@ -67,6 +62,9 @@ pub(crate) struct Tree {
     /// This node's moves and removals of directories that are waiting for their managers, and so for other nodes.
     own_changes: Cell<usize>,
     is_surveying: Cell<bool>,
+    /// The users whose surveys are under way, with the working directories that have been found since those began.
+    surveys: RefCell<BTreeMap<u32, Option<BTreeSet<Ino>>>>,
+    survey_turns: Budget,
 }
 
 /// A question about a name, as things stood when the kernel asked it.
@@ -98,6 +96,8 @@ impl Tree {
             announced: RefCell::default(),
             own_changes: Cell::new(0),
             is_surveying: Cell::new(false),
+            surveys: RefCell::default(),
+            survey_turns: Budget::new(confirm::BATCHES_AT_ONCE_MAX),
         })
     }
 
@@ -149,8 +149,7 @@ impl Tree {
         }
         let directory = table.add_reference(attr.ino, location);
         directory.note_answer(delivery);
-        let is_outdated = attr.parent != location.parent
-            || self.announced.borrow().get(&attr.ino).is_some_and(|at| at >= asked.at);
+        let is_outdated = attr.parent != location.parent || self.is_announced_since(attr.ino, *asked);
         let is_in_place = directory.state == State::Placed && directory.location == *location;
         if is_in_place && !is_outdated {
             directory.confirmed = Some(*asked);
@@ -219,45 +218,15 @@ impl Tree {
     }
 
     async fn has_working_directory_in(&self, ino: Ino) -> bool {
-        let working = self.guard.working_directories().await;
-        let table = self.table.borrow();
-        working.into_iter().any(|dir| table.lineage(dir).any(|(above, _)| above == ino))
+        let working = self.guard.working_directories().await.into_values().flatten();
+        self.with_ancestors(working.collect()).await.contains(&ino)
     }
 
-    /// Starts to confirm each name from the directory upwards that needs it.
-    fn confirm_lineage(self: &Rc<Self>, ino: Ino) {
-        let is_due = |(ino, it): (Ino, &Directory)| {
-            (it.state != State::Removed && !self.is_confirmed(it)).then_some(ino)
-        };
-        let due: Vec<Ino> = self.table.borrow().lineage(ino).filter_map(is_due).collect();
-        due.into_iter().for_each(|ino| self.start_repair(ino, |_| ()));
-    }
-
-    /// Whether a move of the directory would have been announced to this node, and will be for a while.
-    fn is_confirmed(&self, directory: &Directory) -> bool {
-        let now = self.asking_now();
-        directory.confirmed.is_some_and(|it| it.lease == now.lease && now.at < it.at + CONFIRMATION_AGE_MAX)
+    fn is_announced_since(&self, ino: Ino, asked: Asked) -> bool {
+        self.announced.borrow().get(&ino).is_some_and(|at| at >= asked.at)
     }
 
     fn asking_now(&self) -> Asked {
         Asked { at: self.host.now(), lease: self.view.lease().map(|lease| lease.id) }
-    }
-
-    /// A program that only calls `getcwd` sends no request, so the node must find the working directories itself.
-    fn start_surveying(self: &Rc<Self>) {
-        if self.is_surveying.replace(true) {
-            return;
-        }
-        let tree = self.clone();
-        self.host.spawn(async move {
-            let mut lease = tree.asking_now().lease;
-            while !tree.table.borrow().is_empty() {
-                let renewed = tree.view.lease_changed().wait_until(|| tree.asking_now().lease != lease);
-                let _either = tree.host.timeout(SURVEY_PERIOD, renewed).await;
-                lease = tree.asking_now().lease;
-                tree.guard.working_directories().await.into_iter().for_each(|dir| tree.confirm_lineage(dir));
-            }
-            tree.is_surveying.set(false);
-        });
     }
 }

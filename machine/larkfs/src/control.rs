@@ -14,6 +14,8 @@ use anyhow::{Result, anyhow, bail};
 use larkfs_base::Ino;
 use larkfs_map::Petition;
 use larkfs_operator::Place;
+use nix::sys::socket::getsockopt;
+use nix::sys::socket::sockopt::PeerCredentials;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +62,8 @@ impl Listener {
     /// The next request from the node's user or root, if one is waiting.
     pub fn accept(&self) -> Option<(Request, Replier)> {
         let (stream, _) = self.0.accept().ok()?;
-        let user = rustix::net::sockopt::socket_peercred(&stream).ok()?.uid;
+        // Not rustix, which fails if the peer's process is outside the node's namespace, and so has no number.
+        let user = rustix::process::Uid::from_raw(getsockopt(&stream, PeerCredentials).ok()?.uid());
         stream.set_read_timeout(Some(COMMAND_LIMIT)).ok()?;
         stream.set_write_timeout(Some(COMMAND_LIMIT)).ok()?;
         let request = match user.is_root() || user == rustix::process::geteuid() {

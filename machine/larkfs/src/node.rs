@@ -61,8 +61,9 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let restarter = post.clone();
     let restart = move || restarter.send(News::Restart);
     let baton = larkfs_runtime::start(disk.clone(), network.clone(), threads, address, restart)?;
+    let takes_risk = options.risk_wrong_answers;
     let baton = baton.map(|rpc, host| {
-        Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host), node: OnceCell::new() })
+        Rc::new(Parts { rpc: rpc.clone(), bridge: Bridge::new(host, takes_risk), node: OnceCell::new() })
     });
     start(&baton, config, post.clone());
     follow_seeds_until_joined(&baton, &options)?;

@@ -72,6 +72,10 @@ pub struct NodeOptions {
     #[arg(long, env = "LARKFS_BOOT_WAIT", value_name = "SECONDS", value_parser = units::parse_seconds)]
     #[arg(default_value = "30")]
     pub boot_wait: Duration,
+    /// Mount without root or before Linux 6.6, and serve programs outside the node's process namespace. Some calls may
+    /// then give wrong answers, such as one `rename` that succeeds on two machines. It is for trials, not for real data
+    #[arg(long, env = "LARKFS_RISK_WRONG_ANSWERS")]
+    pub risk_wrong_answers: bool,
 }
 
 impl NodeOptions {

@@ -6,12 +6,13 @@ mod common;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, Permissions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use common::{LARKFS, TestCluster};
 use tempfile::TempDir;
@@ -131,6 +132,51 @@ fn a_machine_without_dev_fuse() {
     command.args(["--mount", "sh", "-c", r#"mount -t tmpfs none /dev && exec "$@""#, "sh", LARKFS]);
     assert_fails_saying(attempt.add_arguments(&mut command), "modprobe fuse");
     assert!(files(&attempt.data).is_empty());
+}
+
+#[test]
+fn a_machine_on_which_the_mount_could_not_keep_its_promises() {
+    if !larkfs_cluster::has_root() {
+        return;
+    }
+    let cases: [(&[&str], _); 5] = [
+        (&["setpriv", "--bounding-set=-dac_read_search"], "run it as root. To mount all the same"),
+        (&["setpriv", "--bounding-set=-sys_ptrace"], "--risk-wrong-answers"),
+        (&["unshare", "--map-root-user", "--mount"], "outside any user namespace"),
+        (&["setarch", "--uname-2.6"], "use Linux 6.6 or later"),
+        (&["unshare", "--pid", "--kill-child"], "own process namespace"),
+    ];
+    for (words, complaint) in cases {
+        let (attempt, mut command) = (Attempt::new(), Command::new("timeout"));
+        command.arg("60").args(words).arg(LARKFS).env_remove("LARKFS_RISK_WRONG_ANSWERS");
+        assert_fails_saying(attempt.add_arguments(&mut command), complaint);
+        assert!(files(&attempt.data).is_empty());
+    }
+}
+
+#[test]
+fn a_program_outside_the_nodes_process_namespace() {
+    if !larkfs_cluster::has_root() {
+        return;
+    }
+    for takes_risk in [false, true] {
+        let (attempt, mut command) = (Attempt::new(), Command::new("unshare"));
+        command.args(["--pid", "--kill-child", "--mount-proc", LARKFS]);
+        attempt.add_arguments(&mut command).env("LARKFS_RISK_WRONG_ANSWERS", takes_risk.to_string());
+        let mut node = command.spawn().unwrap();
+        let (process, began) = (format!("/proc/{}", node.id()), Instant::now());
+        let mount = attempt.mount.to_str().unwrap();
+        while !fs::read_to_string(format!("{process}/mounts")).unwrap_or_default().contains(mount)
+            && began.elapsed() < Duration::from_secs(120)
+        {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let status = Command::new(LARKFS).args(["status", "--json"]).arg(&attempt.data).output().unwrap();
+        let opened = fs::File::open(format!("{process}/root{mount}")).map(drop).map_err(|error| error.kind());
+        node.kill().and_then(|()| node.wait()).unwrap();
+        assert!(String::from_utf8_lossy(&status.stdout).contains("health"), "{status:?}");
+        assert_eq!(opened, if takes_risk { Ok(()) } else { Err(ErrorKind::PermissionDenied) });
+    }
 }
 
 #[test]

@@ -16,7 +16,9 @@
 //! | `reader` | Reads and prefetches. |
 //! | `locks` | Takes and releases advisory locks. |
 //! | `changes` | Changes names and attributes. |
+//! | `allowance` | Shares out among users what each of them could multiply. |
 
+mod allowance;
 mod changes;
 mod client;
 mod error;

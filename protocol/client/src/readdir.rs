@@ -4,10 +4,10 @@
 //! changes. Each open directory keeps the names that it has given out end to end, and an offset is
 //! where one of them starts: a million entries cost about 20 MB.
 //!
-//! Any user can open any number of directories, so all handles share two budgets. The idle handles of whoever has most
-//! lose their page, which can be fetched again, and at last their names, after which they can only be rewound.
-
-mod allowance;
+//! Any user can open any number of directories, so all handles share their budgets. The idle handles of whoever has
+//! most lose their page, which can be fetched again, and their earlier names, to which they can then no longer seek.
+//! To go on, a listing needs only the names of its last reply. Those are taken only from a user who has very many. If
+//! memory is still short, as when one person has thousands of uids, replies become short instead.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,14 +16,16 @@ use std::rc::Rc;
 use larkfs_base::{Bytes, Ino, MIB};
 use larkfs_meta::{Attr, Entry, Kind, Name, Refusal};
 
-use self::allowance::Allowance;
+use crate::allowance::Allowance;
 use crate::files::{Open, OpenFiles};
 use crate::metadata::Metadata;
 use crate::{DirEntry, Error, Handle, Result};
 
 /// Beyond this, the older half of the offsets can no longer be gone back to.
 const TRAIL_BYTES_MAX: usize = 64 * MIB;
-const ALL_TRAILS_BYTES_MAX: usize = 96 * MIB;
+const ALL_TRAILS_BYTES_MAX: usize = 72 * MIB;
+const ALL_REPLIES_BYTES_MAX: usize = 48 * MIB;
+const USERS_SAFE_REPLIES_BYTES: usize = 16 * MIB;
 const ALL_PAGES_BYTES_MAX: usize = 16 * MIB;
 const AFTER_DOT: u64 = 1;
 const AFTER_DOTS: u64 = 2;
@@ -37,6 +39,8 @@ struct OpenDir {
     /// The offset of the first name in `trail`.
     trail_start: u64,
     page: Option<Page>,
+    /// The names that the next request may follow, with their offsets: the last request's, and those of its reply.
+    last_reply: Vec<(u64, Name)>,
 }
 
 /// The entries that follow a name, or else the first. The kernel seldom takes all that it is given.
@@ -67,6 +71,13 @@ impl OpenDir {
         rest.get(..len.into())
     }
 
+    fn recall(&self, offset: u64) -> Result<Name> {
+        match self.last_reply.iter().find(|&&(at, _)| at == offset) {
+            Some((_, name)) => Ok(name.clone()),
+            None => Ok(Name::new(self.name_at(offset).ok_or(Refusal::Invalid)?)?),
+        }
+    }
+
     /// The offset that `name` had when it last followed `previous`, or else a new one.
     fn offset_of(&mut self, name: &[u8], previous: u64) -> u64 {
         let next =
@@ -87,9 +98,13 @@ impl OpenDir {
     fn give(&mut self, name: Option<&Name>, after: u64, limit: usize) -> Option<Vec<DirEntry>> {
         let given: Vec<_> = self.page.as_ref()?.following(name)?.iter().take(limit).cloned().collect();
         let mut next = after;
+        self.last_reply = Vec::with_capacity(given.len() + 1);
+        self.last_reply.extend(name.map(|name| (after, name.clone())));
         let numbered = given.into_iter().map(|(name, entry)| {
             next = self.offset_of(name.as_bytes(), next);
-            DirEntry { name: Bytes::copy_from_slice(name.as_bytes()), entry, next }
+            let listed = DirEntry { name: Bytes::copy_from_slice(name.as_bytes()), entry, next };
+            self.last_reply.push((next, name));
+            listed
         });
         Some(numbered.collect())
     }
@@ -106,6 +121,7 @@ pub(crate) struct Listings {
     dirs: RefCell<BTreeMap<Handle, Rc<RefCell<OpenDir>>>>,
     pages: RefCell<Allowance>,
     trails: RefCell<Allowance>,
+    replies: RefCell<Allowance>,
 }
 
 impl Listings {
@@ -116,6 +132,7 @@ impl Listings {
             dirs: RefCell::default(),
             pages: Allowance::new(ALL_PAGES_BYTES_MAX).into(),
             trails: Allowance::new(ALL_TRAILS_BYTES_MAX).into(),
+            replies: Allowance::with_safe_share(ALL_REPLIES_BYTES_MAX, USERS_SAFE_REPLIES_BYTES).into(),
         }
     }
 
@@ -127,6 +144,7 @@ impl Listings {
             trail: Vec::new(),
             trail_start: AFTER_DOTS + 1,
             page: None,
+            last_reply: Vec::new(),
         };
         self.dirs.borrow_mut().insert(handle, Rc::new(RefCell::new(open)));
         Ok(handle)
@@ -141,9 +159,10 @@ impl Listings {
         let after = offset.max(AFTER_DOTS);
         let name = match after {
             AFTER_DOTS => None,
-            _ => Some(Name::new(open.borrow().name_at(after).ok_or(Refusal::Invalid)?)?),
+            _ => Some(open.borrow().recall(after)?),
         };
         let mut entries = loop {
+            let limit = if self.replies.borrow().is_overdrawn() { limit.min(1) } else { limit };
             if let Some(entries) = open.borrow_mut().give(name.as_ref(), after, limit) {
                 break entries;
             }
@@ -180,6 +199,7 @@ impl Listings {
         let Some(open) = dirs.get(&handle).map(|open| open.borrow()) else { return };
         let (user, page_bytes, trail_bytes) =
             (open.user, open.page.as_ref().map_or(0, Page::bytes), open.trail.len());
+        let reply_bytes = open.last_reply.iter().map(|it| size_of_val(it) + it.1.as_bytes().len()).sum();
         drop(open);
         for idle in self.pages.borrow_mut().set(handle, user, page_bytes) {
             dirs[&idle].borrow_mut().page = None;
@@ -187,11 +207,15 @@ impl Listings {
         for idle in self.trails.borrow_mut().set(handle, user, trail_bytes) {
             dirs[&idle].borrow_mut().forget_trail();
         }
+        for idle in self.replies.borrow_mut().set(handle, user, reply_bytes) {
+            dirs[&idle].borrow_mut().last_reply = Vec::new();
+        }
     }
 
     pub fn releasedir(&self, handle: Handle) {
         self.pages.borrow_mut().remove(handle);
         self.trails.borrow_mut().remove(handle);
+        self.replies.borrow_mut().remove(handle);
         self.dirs.borrow_mut().remove(&handle);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
 use larkfs_host::rpc::{Method, Request, Service};
-use larkfs_meta::{Attr, Caller, Entry, Name, Redirect, Refusal, Token};
+use larkfs_meta::{Attr, Caller, Entry, Name, Redirect, Refusal};
 use larkfs_shard::{Intent, Obstacle, Right, Step, Ticket, TransactionId};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ const ENQUIRE_AFTER: Duration = Duration::from_millis(250);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Peek {
     pub dir: Ino,
-    pub name: Option<Name>,
+    pub name: Name,
     pub complaint: bool,
 }
 
@@ -72,12 +72,9 @@ impl Request for Resolve {
 
 impl Manager {
     pub(crate) async fn peek(self: Rc<Self>, Peek { dir, name, .. }: Peek) -> <Peek as Request>::Reply {
-        match &name {
-            Some(name) => self.await_name(dir, name).await,
-            None => self.await_intents(&[Token::Inode(dir)]).await,
-        }
+        self.await_name(dir, &name).await;
         let peeked = self.record(|draft| {
-            let entry = name.as_ref().map(|name| draft.state().entry(dir, name)).transpose()?.flatten();
+            let entry = draft.state().entry(dir, &name)?;
             Ok(Peeked { dir: draft.state().directory(dir)?, entry })
         });
         peeked.await

@@ -1,10 +1,11 @@
 //! Requests that read a directory. The kernel keeps no listing.
 
-use larkfs_client::{Caller, Handle};
+use larkfs_client::Handle;
 
 use super::Server;
 use super::records::kind_bits;
 use crate::errno::Result;
+use crate::users::account;
 use crate::wire::abi::{Dirent, HandleIn, OpenOut, ReadIn};
 use crate::wire::{Reply, Request};
 
@@ -14,8 +15,7 @@ const ENTRIES_PER_REPLY_MAX: usize = 1024;
 
 impl Server {
     pub(super) async fn opendir(&self, request: Request) -> Result<Reply> {
-        let user = Caller { uid: request.header.uid, ..Caller::default() };
-        let Handle(fh) = self.client.on_behalf_of(user).opendir(request.ino()).await?;
+        let Handle(fh) = self.client.on_behalf_of(account(request.header.uid)).opendir(request.ino()).await?;
         Ok(Reply::of(&OpenOut { fh, ..OpenOut::default() }))
     }
 

@@ -8,6 +8,7 @@ use rustix::io::Errno;
 
 use super::Server;
 use crate::errno::Result;
+use crate::users::account;
 use crate::wire::abi::{self, FileLock, LkIn, op};
 use crate::wire::{Reply, Request};
 
@@ -31,6 +32,7 @@ impl Server {
             // As on a local disk, a signal ends the call only while another lock is in its way. Otherwise a program with
             // a fast timer would never get even a free lock.
             let patience = self.waiting.borrow().get(&request.header.unique).cloned().unwrap_or_default();
+            let client = client.on_behalf_of(account(request.header.uid));
             match select(pin!(patience.until_interrupted()), pin!(client.await_free(handle, &lock))).await {
                 Either::Left(_) => Err(Errno::INTR)?,
                 Either::Right((waited, _)) => waited?,

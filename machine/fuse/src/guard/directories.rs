@@ -1,6 +1,6 @@
 //! What the guard does for the kernel's tree of directories: walking to a name, and finding the inodes in use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -12,6 +12,7 @@ use rustix::io::{Errno, Result};
 
 use super::renewal::open_by_number;
 use crate::mappings::identify;
+use crate::users::account_of;
 
 /// Looks up each name in turn, from the directory `start` on. Only root can start anywhere but at the top.
 pub(super) fn walk(mount: &Path, start: Ino, names: &[Bytes]) -> Result<()> {
@@ -23,9 +24,17 @@ pub(super) fn walk(mount: &Path, start: Ino, names: &[Bytes]) -> Result<()> {
     names.iter().try_fold(start, |dir, name| rustix::fs::openat(dir, &**name, flags, Mode::empty())).map(drop)
 }
 
-/// The directories of the mount that some visible process works in. Finding them sends no request to the node.
-pub(super) fn working_directories(mount: &Path) -> BTreeSet<Ino> {
-    inodes_on(mount, processes().map(|process| process.join("cwd")))
+/// The directories of the mount that each user's visible processes work in. Finding them sends no request to the node.
+pub(super) fn working_directories(mount: &Path) -> BTreeMap<u32, BTreeSet<Ino>> {
+    let mut by_user: BTreeMap<u32, BTreeSet<Ino>> = BTreeMap::new();
+    let Some((our_device, _)) = identify(mount) else { return by_user };
+    for process in processes() {
+        if let Some((_, dir)) = identify(&process.join("cwd")).filter(|&(device, _)| device == our_device) {
+            let uid = process.metadata().map_or(0, |it| it.uid());
+            by_user.entry(account_of(uid)).or_default().insert(dir);
+        }
+    }
+    by_user
 }
 
 /// The working directories, and the inodes of the mount that some visible process has an `O_PATH` descriptor for.

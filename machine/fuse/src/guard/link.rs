@@ -250,8 +250,8 @@ impl Guard {
         failure.map_or(Ok(()), |errno| Err(Errno::from_raw_os_error(errno)))
     }
 
-    /// The directories of the mount that are some process's working directory.
-    pub async fn working_directories(&self) -> BTreeSet<Ino> {
+    /// The directories of the mount that are some process's working directory, by user.
+    pub async fn working_directories(&self) -> BTreeMap<u32, BTreeSet<Ino>> {
         let order = |ticket| Order::FindWorkingDirectories { ticket, mount: self.mount.clone().into() };
         codec::decode(&self.see_done(order).await).unwrap_or_default()
     }
@@ -355,12 +355,18 @@ impl Line {
     }
 
     fn listen(&self, baton: &Baton<()>) {
-        let mut packet = vec![0; ORDER_BYTES_MAX];
+        let (mut packet, mut unfinished) = (vec![0; ORDER_BYTES_MAX], BTreeMap::<u64, Vec<u8>>::new());
         while let Ok(len) = rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut packet))
-            && let Ok((ticket, result)) = codec::decode_prefix::<u64>(&packet[..len])
+            && let Ok(((ticket, is_last), part)) = codec::decode_prefix::<(u64, bool)>(&packet[..len])
         {
+            let mut result = unfinished.remove(&ticket).unwrap_or_default();
+            result.extend(part);
+            if !is_last {
+                unfinished.insert(ticket, result);
+                continue;
+            }
             let waiter = self.waiting().as_mut().and_then(|waiting| waiting.remove(&ticket));
-            if waiter.is_some_and(|waiter| waiter.send(result.to_vec()).is_ok()) {
+            if waiter.is_some_and(|waiter| waiter.send(result).is_ok()) {
                 baton.enter(|_, _| ());
             }
         }

@@ -188,8 +188,16 @@ impl Shared {
     }
 
     fn answer(&self, ticket: u64, result: impl Serialize) {
-        let _node_may_be_gone =
-            rustix::net::send(&self.socket, &codec::encode(&(ticket, result)), SendFlags::NOSIGNAL);
+        let result = codec::encode(&result);
+        let mut rest = &result[..];
+        loop {
+            let part;
+            (part, rest) = rest.split_at(rest.len().min(ORDER_BYTES_MAX / 2));
+            let packet = [&codec::encode(&(ticket, rest.is_empty()))[..], part].concat();
+            if rustix::net::send(&self.socket, &packet, SendFlags::NOSIGNAL).is_err() || rest.is_empty() {
+                return;
+            }
+        }
     }
 
     /// The kernel raises the size before it locks the new last page, so there is no need to wait for that page.

@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, Instant};
+use larkfs_host::Work;
 use rustix::io::Errno;
 
 use super::table::State;
@@ -110,6 +111,8 @@ impl Tree {
     async fn repair(self: Rc<Self>, ino: Ino) {
         let mut failures = 0;
         while self.table.borrow().get(ino).is_some() {
+            self.host.give_way().await;
+            self.host.charge(Work::Operations(1));
             match self.attempt(ino).await {
                 Attempt::Done => break,
                 Attempt::Hindered => failures = 0,
@@ -202,11 +205,12 @@ impl Tree {
     }
 
     fn can_start_at(&self, ino: Ino) -> bool {
-        let table = self.table.borrow();
+        let (table, now) = (self.table.borrow(), self.asking_now());
+        self.host.charge(Work::Items(table.lineage(ino).count()));
         ino == Ino::ROOT
             || self.can_start_anywhere
                 && table.get(ino).is_some()
-                && table.lineage(ino).all(|(_, it)| it.state == State::Placed && self.is_confirmed(it))
+                && table.lineage(ino).all(|(_, it)| it.state == State::Placed && self.is_confirmed(it, now))
     }
 
     /// The directory's true name, or `None` if it has been removed.
@@ -230,7 +234,7 @@ impl Tree {
     }
 
     /// Looking the name up is also what makes its manager announce the directory's next move to this node.
-    async fn leads_to(&self, Location { parent, name }: &Location, ino: Ino) -> bool {
+    pub(super) async fn leads_to(&self, Location { parent, name }: &Location, ino: Ino) -> bool {
         self.client.lookup(*parent, name).await.is_ok_and(|found| found.ino() == Some(ino))
     }
 

@@ -11,7 +11,7 @@ use larkfs_base::{Bytes, Ino, Instant, LeaseId};
 use crate::delivery::Delivery;
 
 /// `getcwd` gives no path of more names than this. Deeper programs find theirs by way of `..`, a step at a time.
-const LINEAGE_MAX: usize = libc::PATH_MAX as usize / 2;
+pub(super) const LINEAGE_MAX: usize = libc::PATH_MAX as usize / 2;
 
 /// A name in a directory.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -40,10 +40,15 @@ impl Tree {
         if self.has_wrong_parent(attr) && state() == Some(State::Placed) {
             self.suspect(attr.ino, None);
         }
-        self.confirm_lineage(attr.ino);
-        let holds = self.holds(thread, attr.ino);
-        if holds.is_empty() && !self.has_wrong_parent(attr) || self.guard.has_thread(thread) {
+        let due = self.due_from(attr.ino);
+        let is_sound = due.is_empty() && !self.has_wrong_parent(attr);
+        if is_sound && self.holds(thread, attr.ino).is_empty() || self.guard.has_thread(thread) {
             return Ok(false);
+        }
+        self.confirm_until(&due, self.host.now() + COURTESY_MAX).await;
+        let holds = self.holds(thread, attr.ino);
+        if holds.is_empty() && !self.has_wrong_parent(attr) {
+            return Ok(true);
         }
         let phase = caller::phase(&self.host, thread).await;
         let blind_limit = self.host.now() + BLIND_HOLD_MAX;

@@ -55,6 +55,7 @@ impl Site {
             !disk.path().starts_with(options.mount.canonicalize()?),
             "the mount would hide the data directory: choose a --data outside --mount"
         );
+        larkfs_fuse::check_needs(options.risk_wrong_answers)?;
         let config = options.config(&disk, seeds)?;
         let listener =
             Listener::bind(&disk).with_context(|| format!("cannot write in the data directory {shown}"))?;

@@ -41,8 +41,7 @@ impl Locks {
             return Ok(());
         }
         // The question costs an absent machine its lock, so it is asked only about a database.
-        let oldest =
-            self.conflict(file, &Lock { exclusive: true, ..lock.clone() }, Default::default()).await?;
+        let oldest = self.conflict(file, &Lock { exclusive: true, ..lock.clone() }).await?;
         if oldest.is_none_or(|(node, _)| node == self.session.view().me()) {
             return Ok(());
         }

@@ -90,7 +90,6 @@ fn the_user_whose_listings_take_the_memory_is_the_one_who_gets_the_error() {
     });
 }
 
-#[larkfs_bugs::open(S5, "a modest listing has lost its place")]
 #[test]
 fn and_so_is_one_who_has_thousands_of_uids() {
     let (_world, ws) = cluster(93, 3);
@@ -111,7 +110,6 @@ fn and_so_is_one_who_has_thousands_of_uids() {
     });
 }
 
-#[larkfs_bugs::race(S5, "the deadlock is not reported")]
 #[test]
 fn a_deadlock_is_reported_on_a_machine_with_thousands_of_waiters() {
     const CROWDS: u64 = 2;
@@ -151,4 +149,72 @@ fn a_deadlock_is_reported_on_a_machine_with_thousands_of_waiters() {
     }
     let has_ended = || upgrades.iter().any(|upgrade| upgrade.is_ready());
     assert!(world.run_until(Duration::from_secs(20), has_ended), "the deadlock is not reported");
+}
+
+#[test]
+fn a_listing_that_begins_after_thousands_of_uids_have_taken_the_memory_is_whole() {
+    let (_world, ws) = cluster(95, 3);
+    let dir = ws[0].mkdir(Ino::ROOT, "d");
+    ws[0].run(async move |fs| {
+        let names: Vec<_> = (0..200).map(|number| Bytes::from(format!("{number:0>250}"))).collect();
+        for name in &names {
+            fs.make(dir, name, new(Kind::Fifo)).await.unwrap();
+        }
+        let open =
+            async |uid| fs.on_behalf_of(Caller { uid, ..Caller::default() }).opendir(dir).await.unwrap();
+        let mut crowd = Vec::new();
+        for subordinate in 100_000..102_500 {
+            crowd.push(open(subordinate).await);
+        }
+        let (handle, mut offset, mut listed) = (open(1).await, 2, Vec::new());
+        for turn in 0.. {
+            for &other in crowd.iter().filter(|_| turn < 3) {
+                fs.readdir(other, 2, 200).await.unwrap();
+            }
+            // As with `rm -r`, and a kernel that takes only the first of the entries.
+            let Some(first) = fs.readdir(handle, offset, 70).await.unwrap().into_iter().next() else { break };
+            fs.unlink(dir, &first.name).await.unwrap();
+            offset = first.next;
+            listed.push(first.name);
+        }
+        assert_eq!(listed, names);
+    });
+}
+
+#[test]
+fn a_user_with_too_many_waiters_that_could_deadlock_is_refused_and_hides_no_deadlock() {
+    const FILES: u64 = 50;
+    const WAITERS_PER_FILE: u64 = 90;
+    let (world, ws) = cluster(96, 5);
+    let lock = |id, exclusive| Lock {
+        owner: LockOwner { family: LockFamily::Fcntl, id },
+        range: 0..u64::MAX,
+        exclusive,
+        pid: 0,
+    };
+    let share =
+        |handle, id| ws[1].run(async move |fs| fs.lock(handle, lock(id, false), false).await).unwrap();
+    let upgrade = |uid, handle, id| {
+        let fs = ws[1].node.client().on_behalf_of(Caller { uid, ..Caller::default() });
+        ws[1].computer.spawn(async move { fs.lock(handle, lock(id, true), true).await })
+    };
+    let open = |name: &str| ws[1].open(ws[0].save(Ino::ROOT, name, Bytes::new()), Access::Write);
+    let (database, own) = (open("database"), open("own"));
+    [0, 1].into_iter().for_each(|id| share(database, id));
+    (10..10 + WAITERS_PER_FILE).for_each(|id| share(own, id));
+    let handles = Vec::from_iter((0..FILES).map(|number| open(&number.to_string())));
+    handles.iter().for_each(|&handle| share(handle, 2));
+    let (mut upgrades, mut others) = (Vec::new(), Vec::new());
+    for (id, crowd) in (0..).zip(handles.chunks(FILES as usize / 2)) {
+        upgrades.push(upgrade(1, database, id));
+        for &handle in crowd {
+            others.extend((10..10 + WAITERS_PER_FILE).map(|id| upgrade(2, handle, id)));
+        }
+        world.run_for(Duration::from_millis(100));
+    }
+    assert!(world.run_until(Duration::from_secs(10), || upgrades.iter().any(|it| it.is_ready())));
+    assert!(upgrades.iter().filter_map(|it| it.take()).all(|it| it == Err(Refusal::Deadlock.into())));
+    let refused = Vec::from_iter(others.iter().filter_map(|it| it.take()));
+    assert!(refused.iter().all(|it| *it == Err(Refusal::LocksFull.into())));
+    assert!(!refused.is_empty() && others.len() - refused.len() >= 1000, "{} were refused", refused.len());
 }

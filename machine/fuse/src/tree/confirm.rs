@@ -1,0 +1,125 @@
+//! Looking up again the names above the directories that are in use, which keeps their announcements coming.
+//!
+//! A user chooses how many such directories there are, and how deep. So names are confirmed a few at a time, each once in
+//! a survey, and each user has a survey of his own. Only a name that turns out to be wrong becomes a repair.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use larkfs_base::{Ino, Instant};
+use larkfs_client::MOVES_ANNOUNCED_FOR;
+use larkfs_host::Work;
+
+use super::table::{Directory, LINEAGE_MAX, State};
+use super::{Asked, Tree};
+
+/// A name that is in use is confirmed again at this age.
+const CONFIRMATION_AGE_MAX: Duration = Duration::from_secs(30);
+/// How often the names above each working directory are checked for their age.
+const SURVEY_PERIOD: Duration = Duration::from_secs(25);
+const _: () =
+    assert!(CONFIRMATION_AGE_MAX.as_secs() + SURVEY_PERIOD.as_secs() < MOVES_ANNOUNCED_FOR.as_secs());
+const NAMES_AT_ONCE: usize = 64;
+/// For all surveys together.
+pub(super) const BATCHES_AT_ONCE_MAX: usize = 8;
+/// A survey does not wait longer for a name, whose shard may be down.
+const BATCH_TIME_MAX: Duration = Duration::from_secs(1);
+/// A name that gets no answer in time is left to a repair, unless there are this many already.
+const REPAIRS_FOR_SLOW_NAMES_MAX: usize = 256;
+
+impl Tree {
+    /// Whether a move of the directory would have been announced to this node, and will be for a while.
+    pub(super) fn is_confirmed(&self, directory: &Directory, now: Asked) -> bool {
+        directory.confirmed.is_some_and(|it| it.lease == now.lease && now.at < it.at + CONFIRMATION_AGE_MAX)
+    }
+
+    /// Those of `dirs` whose names need to be confirmed, and that no repair is seeing to.
+    fn due_among(&self, dirs: impl Iterator<Item = Ino>) -> Vec<Ino> {
+        let (table, repairs, now) = (self.table.borrow(), self.repairs.borrow(), self.asking_now());
+        let is_due = |it: &Directory| it.state != State::Removed && !self.is_confirmed(it, now);
+        dirs.filter(|ino| table.get(*ino).is_some_and(is_due) && !repairs.contains_key(ino)).collect()
+    }
+
+    /// The same, of the directory and those above it.
+    pub(super) fn due_from(&self, ino: Ino) -> Vec<Ino> {
+        let table = self.table.borrow();
+        self.due_among(
+            table.lineage(ino).map(|(above, _)| above).inspect(|_| self.host.charge(Work::Items(2))),
+        )
+    }
+
+    pub(super) async fn confirm_until(self: &Rc<Self>, dirs: &[Ino], limit: Instant) {
+        for batch in dirs.chunks(NAMES_AT_ONCE).take_while(|_| self.host.now() < limit) {
+            self.confirm(batch, limit).await;
+        }
+    }
+
+    async fn confirm(self: &Rc<Self>, dirs: &[Ino], limit: Instant) {
+        self.host.give_way().await;
+        let due = self.due_among(dirs.iter().copied());
+        self.host.charge(Work::Operations(due.len()));
+        join_all(due.into_iter().map(|ino| self.confirm_name(ino, limit))).await;
+    }
+
+    async fn confirm_name(self: &Rc<Self>, ino: Ino, limit: Instant) {
+        let Some(location) = self.table.borrow().get(ino).map(|it| it.location.clone()) else { return };
+        let asked = self.asking_now();
+        match self.host.until(limit, self.leads_to(&location, ino)).await {
+            Ok(true) if !self.is_elsewhere(ino, &location) && !self.is_announced_since(ino, asked) => {
+                self.table.borrow_mut().get_mut(ino).into_iter().for_each(|it| it.confirmed = Some(asked));
+            }
+            Err(_) if self.repairs.borrow().len() >= REPAIRS_FOR_SLOW_NAMES_MAX => {}
+            _ => self.start_repair(ino, |_| ()),
+        }
+    }
+
+    /// A program that only calls `getcwd` sends no request, so the node must find the working directories itself.
+    pub(super) fn start_surveying(self: &Rc<Self>) {
+        if self.is_surveying.replace(true) {
+            return;
+        }
+        let tree = self.clone();
+        self.host.spawn(async move {
+            let mut lease = tree.asking_now().lease;
+            while !tree.table.borrow().is_empty() {
+                let renewed = tree.view.lease_changed().wait_until(|| tree.asking_now().lease != lease);
+                let _either = tree.host.timeout(SURVEY_PERIOD, renewed).await;
+                lease = tree.asking_now().lease;
+                for (user, dirs) in tree.guard.working_directories().await {
+                    // One that is under way takes these next.
+                    if tree.surveys.borrow_mut().insert(user, Some(dirs)).is_none() {
+                        tree.host.spawn(tree.clone().survey(user));
+                    }
+                }
+            }
+            tree.is_surveying.set(false);
+        });
+    }
+
+    async fn survey(self: Rc<Self>, user: u32) {
+        let next = || self.surveys.borrow_mut().get_mut(&user)?.take();
+        while let Some(dirs) = next() {
+            for batch in self.with_ancestors(dirs).await.chunks(NAMES_AT_ONCE) {
+                let _turn = self.survey_turns.take(1).await;
+                self.confirm(batch, self.host.now() + BATCH_TIME_MAX).await;
+            }
+        }
+        self.surveys.borrow_mut().remove(&user);
+    }
+
+    /// The directories, and then level by level those above them that `getcwd` could name. Each is given once.
+    pub(super) async fn with_ancestors(&self, dirs: BTreeSet<Ino>) -> Vec<Ino> {
+        let (mut all, mut seen, mut level) = (Vec::from_iter(dirs.iter().copied()), dirs, 0);
+        for _ in 1..LINEAGE_MAX {
+            for at in std::mem::replace(&mut level, all.len())..all.len() {
+                self.host.give_way().await;
+                self.host.charge(Work::RecordsRead(1));
+                let parent = self.table.borrow().get(all[at]).map(|it| it.location.parent);
+                all.extend(parent.filter(|&parent| seen.insert(parent)));
+            }
+        }
+        all
+    }
+}
