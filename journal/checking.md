@@ -504,6 +504,9 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - W9: `writes/async_vectors_torn.py` has the new shapes `aio_batch` and `old_kernel`. It now skips empty lines, which only `aio_batch` writes. A torn or missing line still fails it.
   Where the limit on pages can be raised, `an_append_of_many_parts_stays_whole` no longer reaches `long_vectors.rs`. The case `aio_write old_kernel` does.
 
+- L2: `a_lock_that_nobody_else_has_taken_outlasts_its_lease` makes one more write before each cut, because the first write after an `fsync` now waits for the manager. `writes/rename_elsewhere.py` waits for
+  the node's return and 2 s more, in place of the extended attribute that is gone. Their checks are unchanged. The planted bugs `change-before-writes`, `losses-are-forgotten`, `small-files-not-emptied` and `stop-saves-nothing` were remade for the new code.
+
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.
 - H6: `a_backup_that_was_read_while_its_node_ran_catches_up` took any panic in ten seconds of the restart for its open bug.

@@ -24,25 +24,36 @@ The scripts under L2 in `lab/bugs/cases`. The planted bug `full-cluster-buffers`
 **Cost** (reasoned). On a nearly full cluster every write costs a commit, as with `O_DSYNC`. Every write looks at the free space, which takes a pass over the members. Moving a directory waits up to 100 ms
 for unrelated saves, and on a node with a file in doubt it lists the whole tree. No format changes.
 
-**Left open.** A node that has crashed, or is still away, has put no mark on the file (`nor_is_a_file_renamed_into_place_whose_writer_is_still_away`), nor has one whose shard had no room for it.
-The cure that has not been tried is to mark a file when it is created or emptied for writing, and to have its writer's `close` clear that. It costs a commit for each such file, and it must tell a live writer, whose log may be rotated, from a dead one.
-
 A cluster can also fill between a write and its save, by more than the margin. Then only `close`, `fsync` and `rename` can say so.
 
 ## Review
 **A second try succeeded.** A new name was refused only once. So a loop that retries published the file, and a program that removes the old version when its `rename` fails, and tries again, lost both versions.
 A name is now refused until an `fsync` has reported the loss. A directory above the file is still refused only once, because each refusal lists its whole tree.
 
-**Other nodes, and a restart.** The node that drops writes now sets a hidden extended attribute on the file (`client/session/loss_marks.rs`), and every node refuses to let a marked file replace another.
-A `close` that finds no room waits for that mark. The mark names the size and time that the writer last knew, and counts only while the file has them. So it needs no clearing, and does not hit the output of a job that has been run again.
-`fsync` on other nodes ignores it, since one node's lost lock would otherwise fail every healthy writer of a shared file.
-
-Tests: `nor_does_another_node_rename_such_a_file_into_place`, which was expected to fail, `nor_straight_after_a_close_that_found_no_room`, `but_a_version_that_another_node_has_made_since_is_not_held_back` and `rename_elsewhere.py`.
-Cost (reasoned): a `rename` looks at its source's inode, which the kernel has just had fetched. Each loss costs a commit, which changes the file's `ctime`. No format changes.
-
 **Not cured** (reasoned). Python's `shutil.move` copies the file when `rename` fails, and reads do not fail.
 
-**Review of the mark.** On real nodes, `cp -a`, `rsync -aX`, `tar --xattrs` and a rename to a free name all work on a marked file. No listing shows the mark and no copy takes it along, so a copy can replace another file.
-Nobody can set it. Whoever may read the file can read it by its name. Removing it takes the right to write, with which `touch` ends it too.
-**Found:** a file that was put back from a backup with `cp -p` had the marked size and time again, and could replace nothing. Setting another time now removes the mark (`shard/src/inodes.rs`).
-`nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time` fails without that.
+## Other nodes, and crashes
+**How it showed.** Another node, or the same one after a restart, renamed such a file into place. The first cure had the node that dropped the writes set a hidden extended attribute.
+But a node that has crashed or is away can set nothing, and neither could one whose shard had no room.
+
+**Fix.** The manager now knows beforehand. It keeps a list of each file's *writers* (`shard/src/writers.rs`), and a node accepts a write only while it is listed (`client/session/writer_lists.rs`). The attribute is gone.
+- A node is listed by the creation itself, or as it opens the file for writing. It leaves with the commit that an `fsync`, `close` or unlock waits for, or after five idle seconds.
+  So a file that was synced and left open has no mark after a crash. The price is that the next write must wait to be listed again.
+- A `rename` or `link` is refused by the file's manager if the list has anybody else (`Step::Vouch`). The client then asks each writer to save (`client/writer/others.rs`), and tries again.
+  So a healthy node's log can be rotated, and a crash that happened a moment ago is waited out. A writer that is still listed and has no lease, has restarted, or cannot save, counts as a loss.
+- No token covers the list, so changing it waits for no other node.
+- `fsync` reports the mark once, to a program that can only be asking about the writes of others. SQLite syncs a hot journal that it has not written, so a caller that holds a lock is not told.
+- The mark goes with `touch`, with emptying, and with a write by a program that has opened the file since or has been told. Refusing for longer would stop a resumed download, and the rotation of a restarted service's log.
+  A program that had the file open beside the lost writer mends nothing.
+
+**Tests.** `other_writers.rs` in `protocol/client`. In `lost_writes.rs`, `nor_is_a_file_renamed_into_place_whose_writer_is_still_away`, which was expected to fail, and the four tests before it.
+The scripts `rename_elsewhere.py` and `rename_after_a_crash.py`. The planted bug `writes-before-listing`.
+
+**Cost** (reasoned; the counts of calls are in `costs.rs` and `situations.rs`). Creating, writing, closing and renaming a file take no further call. Opening an existing file for writing takes one more commit,
+and so does each first write after an `fsync`, `close` or unlock, which doubles the commits of a database. That write also waits while its node is cut off. Closing a file with nothing left to save takes a commit.
+An `fsync` through a descriptor that has not written asks the manager. A crash marks a file that was open for writing in its last five seconds and not synced, or was mapped, even if nothing was lost.
+
+**Formats.** A shard has a new record (`W`), and its intents a new step and a writer in `Newborn`. On the wire there are `Change::NoteWriter`, `Query::Writers`, `SaveWrites` and `Refusal::HasWriters`, and a flag each in `Create`, `Commit`, `Link` and `Rename`.
+
+**Left open.** A `rename` of a directory looks only for its own node's losses (`nor_is_the_directory_of_such_a_file_moved_into_place`). A file does not know its directories, so each such `rename` would have to
+list its whole tree, or ask every shard. That has not been tried. A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered (reasoned).

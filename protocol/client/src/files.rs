@@ -21,7 +21,7 @@ use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
 pub(crate) use self::held_locks::{Holder, Holding};
 use self::lost_writes::{LossNumber, LostWrites, Untold};
-use crate::session::Stamp;
+use crate::session::Listing;
 use crate::{Error, Handle, Result};
 
 /// No real bound: it makes a budget into a lock for many readers or one writer.
@@ -59,10 +59,9 @@ pub(crate) struct File {
     /// How many commits have been answered.
     pub commits: Cell<u64>,
     pub truncations: Cell<u32>,
-    /// The version that this node's buffered writes follow, as far as it knows.
-    pub stamp: Cell<Option<Stamp>>,
-    /// How many calls of `Session::mark_loss` have yet to be served.
-    pub marks_wanted: Cell<u64>,
+    /// How many writes it has been given.
+    pub writes: Cell<u64>,
+    pub listing: Listing,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -133,6 +132,8 @@ impl Drop for Reading {
 pub(crate) struct OpenFile {
     pub open: Open,
     pub writable: bool,
+    /// The file's count of `writes` when it was opened.
+    pub writes_before: u64,
     /// A write-only handle counts too, since the kernel places its appends by the size.
     _reading: Reading,
     /// The thread that opened it, and the last one to have closed a descriptor of it.
@@ -195,8 +196,8 @@ impl OpenFiles {
             changed: Signal::default(),
             commits: Cell::new(0),
             truncations: Cell::new(0),
-            stamp: Cell::new(None),
-            marks_wanted: Cell::new(0),
+            writes: Cell::new(0),
+            listing: Listing::default(),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             locks: RefCell::default(),
@@ -221,6 +222,7 @@ impl OpenFiles {
         let handle = self.new_handle();
         open.file.handles.borrow_mut().insert(handle);
         let opened = OpenFile {
+            writes_before: open.file.writes.get(),
             open,
             writable,
             _reading: reading,

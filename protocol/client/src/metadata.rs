@@ -7,8 +7,8 @@ use std::rc::Rc;
 
 use larkfs_base::{Bytes, Ino, Timestamp};
 use larkfs_meta::{
-    Answer, Attr, CAPABILITY_XATTR, Data, Entry, Fact, Found, InodeView, Kind, LOSS_MARK_XATTR, Name,
-    Purpose, Query, Refusal, Token,
+    Answer, Attr, CAPABILITY_XATTR, Data, Entry, Fact, Found, InodeView, Kind, Name, Purpose, Query, Refusal,
+    Token,
 };
 
 use self::predict::Predictor;
@@ -103,7 +103,7 @@ impl Metadata {
     pub async fn listxattr(&self, ino: Ino) -> Result<Vec<Bytes>> {
         let is_revoking = self.is_revoking_capabilities(ino);
         let view = self.inode(ino, None).await?;
-        let is_shown = |&name: &&Bytes| name != LOSS_MARK_XATTR && (!is_revoking || name != CAPABILITY_XATTR);
+        let is_shown = |&name: &&Bytes| !is_revoking || name != CAPABILITY_XATTR;
         Ok(view.xattrs.keys().filter(is_shown).cloned().collect())
     }
 

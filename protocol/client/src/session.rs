@@ -14,7 +14,7 @@
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
 //! | `holders` | Telling which changes rely on which locks. |
 //! | `kills` | Telling which changes were left by killed programs. |
-//! | `loss_marks` | Telling other nodes that a file has lost writes. |
+//! | `writer_lists` | Telling other nodes that this one may have unsaved writes to a file, or has lost some. |
 //! | `claims` | Noting who holds each lock, for this node's next process. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
@@ -27,7 +27,6 @@ mod displaced;
 mod holders;
 mod invalidations;
 mod kills;
-mod loss_marks;
 mod openers;
 mod recall;
 mod reclaim;
@@ -35,6 +34,7 @@ mod size_notices;
 mod sweep;
 mod token_map;
 mod tokens;
+mod writer_lists;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,16 +46,16 @@ use futures::{StreamExt, stream};
 use larkfs_base::{Ino, Instant, LeaseId, ShardId};
 use larkfs_host::{Host, Signal};
 use larkfs_map::{HeldLease, View};
-use larkfs_meta::{ListShown, Router, Token};
+use larkfs_meta::{ListShown, Router, Token, WriterId};
 
 use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
 pub(crate) use self::holders::Author;
 use self::invalidations::PendingInvalidations;
-pub(crate) use self::loss_marks::{Stamp, has_loss_mark};
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
+pub(crate) use self::writer_lists::{Listing, Stay};
 use crate::files::{File, OpenFiles};
 use crate::{Error, Kernel};
 
@@ -214,6 +214,17 @@ impl Session {
         self.0.lease.get()
     }
 
+    /// How this process appears among a file's writers. `None` until it has sent a change.
+    pub fn writer_id(&self) -> Option<WriterId> {
+        self.0.run.get().map(|&run| WriterId { node: self.0.view.me(), run })
+    }
+
+    /// Whether the kernel may have pages of the file that a mapping could make dirty.
+    pub fn may_have_stores(&self, ino: Ino) -> bool {
+        (self.pages_held_since(ino).is_some() || self.is_dropping_pages(ino))
+            && self.0.files.may_be_mapped_for_writing(ino)
+    }
+
     /// With no lease, this node was not told if a file that is open here was given away.
     fn renew_owners(&self) {
         let (kernel, files) = (self.0.kernel.clone(), self.0.files.all());
@@ -273,7 +284,7 @@ impl Session {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
         self.0.files.lost.add(file.ino, error);
-        drop(self.mark_loss(file));
+        self.mark_loss(file);
         self.0.files.handles_of(file).iter().for_each(|opened| opened.untold.set(Some(error)));
     }
 

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Extent;
 
-/// The hidden extended attribute that names a size and a time of modification with which a file lacks writes.
-pub const LOSS_MARK_XATTR: &[u8] = b"larkfs.lost-writes";
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     File,

@@ -3,7 +3,7 @@
 use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
     ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
-    INLINE_BYTES_MAX, InodeView, Kind, LOSS_MARK_XATTR, NewInode, Refusal, Revocation, SetAttr, Token,
+    INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, NewInode, Refusal, Revocation, SetAttr, Token,
     XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
@@ -36,7 +36,7 @@ pub fn founding_batch(shard: ShardId) -> Batch {
             contents: Bytes::new(),
         };
         let ino = draft.take_ino();
-        draft.add_inode(&Newborn { ino, parent: Ino::ROOT, inode, xattrs: Xattrs::new() });
+        draft.add_inode(&Newborn { ino, parent: Ino::ROOT, inode, xattrs: Xattrs::new(), writer: None });
     }
     draft.finish().0
 }
@@ -61,6 +61,14 @@ pub struct Newborn {
     parent: Ino,
     inode: NewInode,
     xattrs: Xattrs,
+    /// The node that opens it as it is made.
+    writer: Option<ListedWriter>,
+}
+
+impl Newborn {
+    pub fn opened_by(self, writer: Option<ListedWriter>) -> Newborn {
+        Newborn { writer, ..self }
+    }
 }
 
 impl State<'_> {
@@ -128,7 +136,7 @@ impl State<'_> {
                 }
             }
         }
-        Ok(Newborn { ino: Ino::default(), parent: dir, inode, xattrs })
+        Ok(Newborn { ino: Ino::default(), parent: dir, inode, xattrs, writer: None })
     }
 
     pub fn next_ino(self) -> Ino {
@@ -157,7 +165,7 @@ impl Draft<'_> {
         ino
     }
 
-    pub(crate) fn add_inode(&mut self, Newborn { ino, parent, inode, xattrs }: &Newborn) -> Attr {
+    pub(crate) fn add_inode(&mut self, Newborn { ino, parent, inode, xattrs, writer }: &Newborn) -> Attr {
         let is_directory = inode.kind == Kind::Directory;
         let size = inode.contents.len() as u64;
         let mut attr = Attr {
@@ -182,6 +190,9 @@ impl Draft<'_> {
         }
         if !xattrs.is_empty() {
             self.put(keys::xattrs(*ino), xattrs);
+        }
+        if let Some(writer) = writer {
+            self.list_first_writer(*ino, *writer);
         }
         (self.effects.born, self.effects.adds_metadata) = (Some(*ino), true);
         self.store_attr(&mut attr);
@@ -230,14 +241,11 @@ impl Draft<'_> {
     /// If it sets the size, the file must have nothing [pending](State::has_pending).
     pub fn set_attr(&mut self, ino: Ino, set: &SetAttr) -> Result<Attr, Refusal> {
         self.revoke(ino, set.revoke)?;
-        // A copy from a backup brings back the size and the time that the mark names, and must not revive it.
-        if let Some(mtime) = set.mtime
-            && self.state().xattrs(ino).contains_key(LOSS_MARK_XATTR)
-            && self.load_attr(ino)?.mtime != mtime
-        {
-            self.set_xattr(ino, &Bytes::from_static(LOSS_MARK_XATTR), None, XattrMode::Either)?;
-        }
         let mut attr = self.load_attr(ino)?;
+        // A user accepts a file that has lost writes with `touch`.
+        if attr.kind == Kind::File && (set.size == Some(0) || set.mtime.is_some_and(|it| it != attr.mtime)) {
+            self.forget_losses(ino);
+        }
         if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
             self.note_new_rights(&mut attr);
         }
@@ -319,6 +327,7 @@ impl Draft<'_> {
             self.delete(keys::inode(ino));
             self.delete(keys::xattrs(ino));
             self.delete(keys::locks(ino));
+            self.delete(keys::writers(ino));
         }
         let extents = self.state().scan(keys::extent(ino, 0), extents_max);
         extents.iter().for_each(|extent| self.remove_extent(ino, extent));

@@ -5,7 +5,7 @@
 use std::marker::PhantomData;
 
 use larkfs_base::{Ino, NodeId, Segment, SegmentId};
-use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Xattrs};
+use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Writers, Xattrs};
 
 use crate::locks::HeldLock;
 use crate::pending::Replacement;
@@ -107,6 +107,10 @@ pub(crate) fn pending(ino: Ino, end: u64) -> Key<Replacement> {
 
 pub(crate) fn locks(ino: Ino) -> Key<Vec<HeldLock>> {
     Key::new(b'l').number(ino.0)
+}
+
+pub(crate) fn writers(ino: Ino) -> Key<Writers> {
+    Key::new(b'W').number(ino.0)
 }
 
 pub(crate) fn orphan(ino: Ino) -> Key<Ino> {

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `keys`, `draft` | how records are laid out, read and changed |
 //! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
+//! | `writers` | which nodes may have unsaved writes to a file, or have lost some |
 //! | `rights` | who may make it |
 //! | `pending` | overwriting or truncating any number of extents atomically, in a bounded change |
 //! | `segments` | which stored bytes are live, and the fence that makes "dead" final |
@@ -30,6 +31,7 @@ mod roll;
 mod segments;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 pub use draft::{Draft, Effects, Obstacle, State};
 pub use inodes::{Newborn, founding_batch};

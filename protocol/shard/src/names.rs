@@ -5,7 +5,7 @@
 //! size is the number of its entries.
 
 use larkfs_base::Ino;
-use larkfs_meta::{Attr, Entry, Kind, Name, Refusal, Token};
+use larkfs_meta::{Attr, Entry, Kind, Name, Refusal, Token, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Draft, Newborn, Obstacle, State, keys};
@@ -33,6 +33,8 @@ pub enum Step {
     },
     /// In the root's shard: while this is prepared, no other directory changes its parent.
     HoldTree,
+    /// Changes nothing. A file must have lost no writes, and have no writer but this one.
+    Vouch(Ino, WriterId),
 }
 
 impl Step {
@@ -42,6 +44,7 @@ impl Step {
             Step::Entry { dir: ino, .. } | Step::Link(ino) | Step::Unlink(ino) | Step::Move { ino, .. } => {
                 Some(ino)
             }
+            Step::Vouch(ino, _) => Some(ino),
             Step::HoldTree => Some(Ino::ROOT),
             Step::Add(_) => None,
         }
@@ -89,6 +92,7 @@ impl Draft<'_> {
                 }
                 self.store_attr(&mut attr);
             }
+            Step::Vouch(ino, writer) => self.state().check_sole_writer(*ino, *writer)?,
             Step::HoldTree => self.effects.holds_tree = true,
         }
         Ok(None)

@@ -5,13 +5,6 @@ from pathlib import Path
 from common import judge, run, say
 
 
-def is_marked(path):
-    try:
-        return os.getxattr(path, "larkfs.lost-writes")
-    except OSError:
-        return False
-
-
 def case(cluster):
     here, there = Path(cluster.mounts[4]), Path(cluster.mounts[0])
     (there / "scene").write_bytes(b"saved")
@@ -27,7 +20,8 @@ def case(cluster):
     time.sleep(3)
     cluster.processes[4].send_signal(signal.SIGCONT)
     os.waitpid(child, 0)
-    cluster.wait(lambda: is_marked(there / "new"), 30)
+    assert cluster.wait(lambda: cluster.status()["nodes_up"] == 5)
+    time.sleep(2)
     if (there / "new").read_bytes() != b"first half":
         return 2
     cluster.stop(4)

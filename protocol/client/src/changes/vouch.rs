@@ -1,5 +1,5 @@
 //! A program that gives a file a new name or path takes it to be whole. So the file's buffered writes are saved first,
-//! and the change fails if some have been lost (`files/lost_writes.rs`).
+//! and the change fails if some have been lost here (`files/lost_writes.rs`) or on another node (`writer/others.rs`).
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use larkfs_base::Ino;
 use larkfs_meta::{Entry, Kind, Name, Refusal};
 
 use super::Changes;
-use crate::session::has_loss_mark;
+use crate::writer::Lack;
 use crate::{Error, Result};
 
 /// After this long, finding out which files matter is better than waiting for all of them.
@@ -28,15 +28,14 @@ impl Changes {
         }
     }
 
-    /// The same for a loss that is known only from the file's mark (`session/loss_marks.rs`).
-    pub(super) async fn marked_loss(&self, dir: Ino, name: &Name) -> Result<Option<Error>> {
-        // The `rename` itself says what is wrong with a name.
-        let Ok((Some(Entry { ino, kind: Kind::File }), _)) = self.metadata.entry(dir, name).await else {
-            return Ok(None);
-        };
-        match self.metadata.inode(ino, None).await {
-            Err(Error::Refused(Refusal::Stale)) => Ok(None),
-            view => Ok(has_loss_mark(&*view?).then_some(Error::WritesLost)),
+    /// The same for the writes of other nodes, once the file's manager has said that there may be some.
+    pub(super) async fn vouch_for_others(&self, ino: Ino) -> Result<Option<Error>> {
+        // An `fsync` here may just have reported a loss.
+        self.session.await_marks(&self.files.count_open(ino).file).await;
+        match self.writer.gather_writes(ino).await? {
+            Lack::Nothing => Ok(None),
+            Lack::Reported => Ok(Some(Error::WritesLost)),
+            Lack::Unreported => Err(Error::WritesLost),
         }
     }
 

@@ -21,6 +21,7 @@ impl Reader {
         let in_the_way = pin!(self.session.until_dropping_pages(ino).map(Ok));
         let placed = pin!(self.place_appends(opened.file(), offset.saturating_add(len as u64)));
         select(placed, in_the_way).await.factor_first().0?;
+        let _stay = self.session.get_listed_to_fill(opened.file()).await;
         let mut was_overtaken = false;
         loop {
             self.session.wait_for_lease().await;

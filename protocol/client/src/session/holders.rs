@@ -105,6 +105,13 @@ impl Session {
         if has_lost { Err(Error::LockLost) } else { Ok(()) }
     }
 
+    /// Whether this session's author acts for the holder of any lock.
+    pub fn is_under_a_lock(&self) -> bool {
+        let holders_of = |file: &File| Vec::from_iter(file.locks.borrow().all().map(|(_, it)| it.holder));
+        let holders = Vec::from_iter(self.0.files.all().iter().flat_map(|file| holders_of(file)));
+        self.acts_for(&self.1.into_iter().collect(), &holders)
+    }
+
     pub fn has_locks_in_doubt(&self, file: &File) -> bool {
         file.locks.borrow().all().any(|(_, holding)| holding.is_in_doubt(self.lease()))
     }

@@ -10,6 +10,7 @@ use larkfs_meta::{FILE_BYTES_MAX, Revocation};
 use super::Writer;
 use crate::files::File;
 use crate::files::buffer::{Batch, Edit};
+use crate::session::Stay;
 use crate::{Handle, Place};
 
 /// A program that writes in small calls is no faster than the link, which would idle while a long batch fills.
@@ -27,6 +28,7 @@ pub struct Reservation {
     room: Option<Permit>,
     /// A clean stop waits for this.
     _counted: Permit,
+    _stay: Stay,
 }
 
 impl Writer {
@@ -34,7 +36,8 @@ impl Writer {
         let file = self.writable_unheard(handle).ok()?;
         let room =
             self.can_write_unseen(&file, offset, bytes).then(|| self.dirty.bytes.try_take(bytes))??;
-        Some(Reservation { handle, bytes, room: Some(room), _counted: self.dirty.reservations.try_take(1)? })
+        let (_counted, _stay) = (self.dirty.reservations.try_take(1)?, self.session.stay_if_listed(&file)?);
+        Some(Reservation { handle, bytes, room: Some(room), _counted, _stay })
     }
 
     pub fn write_reserved(

@@ -24,6 +24,7 @@ impl Writer {
         revoke: Revocation,
     ) -> Result<()> {
         let (host, outcome) = (self.session.host(), Rc::new(Cell::new(None)));
+        file.writes.update(|writes| writes + 1);
         self.seal(file);
         {
             let mut buffer = file.buffer.borrow_mut();

@@ -256,6 +256,8 @@ fn a_lock_that_nobody_else_has_taken_outlasts_its_lease() {
     let job = Job::new(8, WHOLE);
     let (locked, data) = (job.locked, job.data);
     for text in ["one", "two"] {
+        // The first write after an `fsync` waits for the file's manager.
+        job.write("???".into()).unwrap();
         job.cut_off();
         job.write(text.into()).unwrap();
         job.ws[4].run(async move |fs| fs.write_back(locked, 0, text.into()).await).unwrap();

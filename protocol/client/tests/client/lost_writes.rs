@@ -227,7 +227,6 @@ fn nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time() {
     assert_eq!(rename(&ws[1], "restored", "scene"), Ok(()));
 }
 
-#[larkfs_bugs::open(L2, "another node has renamed it into place")]
 #[test]
 fn nor_is_a_file_renamed_into_place_whose_writer_is_still_away() {
     let (world, ws) = cluster(8, 5);

@@ -10,6 +10,7 @@ mod kernel;
 mod locks;
 mod lost_writes;
 mod model;
+mod other_writers;
 mod overtaken;
 mod peak;
 mod random;

@@ -1,0 +1,227 @@
+//! Keeping this node on a file's list of [writers](larkfs_meta::Writers) for as long as it may have unsaved writes.
+//!
+//! The node is listed when the file is created or opened for writing, and accepts no write while it is not. It leaves the
+//! list with the commit that an `fsync` or a `close` waits for, so that a crash after those leaves no mark. It also leaves
+//! once the file has been idle for a while. A mapping can be stored to unseen, so the node stays listed while it has pages.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::select;
+use larkfs_base::{Instant, LeaseId};
+use larkfs_meta::{Change, Done, WriterNote};
+
+use super::{Order, Session};
+use crate::files::{File, Open};
+
+/// After this long without a write, a file that is still open is taken to be at rest.
+const IDLE_TIME: Duration = Duration::from_secs(5);
+/// How long a call that has nothing to save waits to leave the list. That only spares the file a needless mark.
+const LEAVING_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a fill waits to be listed. The manager may in turn be waiting for the fill, to have its pages dropped.
+const FILL_PATIENCE: Duration = Duration::from_millis(250);
+
+/// What this node knows of its place on one file's list.
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// The lease under which it was last listed. `None` from when it begins to leave.
+    lease: Cell<Option<LeaseId>>,
+    /// Whether a note, or a commit that ends the listing, is unanswered. They go one at a time, to keep their order.
+    is_changing: Cell<bool>,
+    has_task: Cell<bool>,
+    /// Each [`Stay`] has a reference to this.
+    stays: Rc<()>,
+    /// Until when a handle that is open for writing keeps the node listed. Zero if a program wants it to leave at once.
+    kept_until: Cell<Instant>,
+    is_opening: Cell<bool>,
+    owes_loss: Cell<bool>,
+    owes_report: Cell<bool>,
+}
+
+/// Keeps the node from leaving a file's list, until it is dropped.
+pub(crate) struct Stay {
+    file: Rc<File>,
+    _counted: Rc<()>,
+}
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        if self.file.listing.kept_until.get() == Instant::default() {
+            self.file.changed.notify();
+        }
+    }
+}
+
+impl Listing {
+    fn is_settled(&self) -> bool {
+        !self.is_changing.get() && !self.owes_loss.get() && !self.owes_report.get()
+    }
+}
+
+impl Session {
+    /// `None` unless writes may be accepted at this instant.
+    pub fn stay_if_listed(&self, file: &Rc<File>) -> Option<Stay> {
+        file.listing.lease.get().map(|_| self.stay(file))
+    }
+
+    fn stay(&self, file: &Rc<File>) -> Stay {
+        self.note_use(file);
+        Stay { file: file.clone(), _counted: file.listing.stays.clone() }
+    }
+
+    /// Waits until writes may be accepted.
+    pub async fn get_listed(&self, file: &Rc<File>) -> Stay {
+        let stay = self.stay(file);
+        file.changed.wait_until(|| file.listing.lease.get().is_some()).await;
+        self.note_use(file);
+        stay
+    }
+
+    pub async fn get_listed_to_open(&self, file: &Rc<File>) -> Stay {
+        file.listing.is_opening.update(|is_opening| is_opening || file.listing.lease.get().is_none());
+        self.get_listed(file).await
+    }
+
+    /// For a fill, whose pages can be stored to if the file is open for writing.
+    pub async fn get_listed_to_fill(&self, file: &Rc<File>) -> Option<Stay> {
+        let stay = self.0.files.may_be_mapped_for_writing(file.ino).then(|| self.stay(file))?;
+        let _or_a_moment_later = self.host().timeout(FILL_PATIENCE, self.get_listed(file)).await;
+        Some(stay)
+    }
+
+    /// The manager has listed this node as it made the file, under `lease` or a later one.
+    pub fn note_listed_at_birth(&self, file: &Rc<File>, lease: LeaseId) -> Stay {
+        file.listing.lease.set(Some(lease));
+        self.stay(file)
+    }
+
+    /// The file is being written.
+    pub fn note_use(&self, file: &File) {
+        file.listing.kept_until.set(self.host().now() + IDLE_TIME);
+        if file.listing.lease.get().is_none() {
+            self.tend_listing(file);
+        } else {
+            self.start_task(file);
+        }
+    }
+
+    pub(super) fn mark_loss(&self, file: &File) {
+        file.listing.owes_loss.set(true);
+        file.listing.owes_report.set(false);
+        self.tend_listing(file);
+    }
+
+    pub fn mark_loss_as_reported(&self, file: &File) {
+        file.listing.owes_report.set(true);
+        self.tend_listing(file);
+    }
+
+    /// Waits until the manager knows what this node has lost and reported. A change that may mend the file must come later.
+    pub async fn await_marks(&self, file: &File) {
+        file.changed.wait_until(|| file.listing.is_settled()).await;
+    }
+
+    /// The file's writes have been saved for a program, which may expect a crash to leave no trace on it from now on.
+    pub async fn leave_list(&self, file: &File) {
+        let listing = &file.listing;
+        listing.kept_until.set(Instant::default());
+        file.changed.notify();
+        let has_left = || listing.lease.get().is_none() && !listing.is_changing.get();
+        let is_over =
+            || has_left() || self.must_be_listed(file) || listing.kept_until.get() > Instant::default();
+        let _or_later = self.host().timeout(LEAVING_PATIENCE, file.changed.wait_until(is_over)).await;
+    }
+
+    /// For a commit that takes all of the file's writes. Returns the listing that it is to end, if it may.
+    /// [`Session::end_leaving`] must follow.
+    pub fn begin_leaving(&self, file: &File) -> Option<LeaseId> {
+        let listing = &file.listing;
+        let lease = listing.lease.get().filter(|_| listing.is_settled() && !self.expects_writes(file))?;
+        listing.lease.set(None);
+        listing.is_changing.set(true);
+        Some(lease)
+    }
+
+    /// `still_under` is the listing that a commit which was refused has not ended.
+    pub fn end_leaving(&self, file: &File, still_under: Option<LeaseId>) {
+        file.listing.lease.set(still_under);
+        file.listing.is_changing.set(false);
+        self.tend_listing(file);
+    }
+
+    /// Whether writes may come that would not wait for the node to be listed.
+    fn expects_writes(&self, file: &File) -> bool {
+        Rc::strong_count(&file.listing.stays) > 1 || self.may_have_stores(file.ino)
+    }
+
+    fn must_be_listed(&self, file: &File) -> bool {
+        self.expects_writes(file) || file.buffer.borrow().batches.iter().any(|it| !it.is_tentative())
+    }
+
+    fn tend_listing(&self, file: &File) {
+        self.start_task(file);
+        file.changed.notify();
+    }
+
+    fn start_task(&self, file: &File) {
+        if !file.listing.has_task.replace(true) {
+            self.host().spawn(self.by(None).keep_listing_true(self.0.files.count_open(file.ino)));
+        }
+    }
+
+    async fn keep_listing_true(self, open: Open) {
+        let (file, listing) = (&open.file, &open.file.listing);
+        loop {
+            let (now, kept_until) = (self.host().now(), listing.kept_until.get());
+            match self.note_due(file) {
+                Some(note) => self.send_note(file, note).await,
+                None if listing.lease.get().is_none() && !listing.is_changing.get() => break,
+                // Nothing says when the last page has gone.
+                None => {
+                    let next_look = if kept_until > now { kept_until } else { now + IDLE_TIME };
+                    select(file.changed.notified(), pin!(self.host().sleep_until(next_look))).await;
+                }
+            }
+        }
+        listing.has_task.set(false);
+    }
+
+    fn note_due(&self, file: &File) -> Option<WriterNote> {
+        let listing = &file.listing;
+        let is_kept = || {
+            listing.kept_until.get() > self.host().now() && self.0.files.may_be_mapped_for_writing(file.ino)
+        };
+        // Writes from an earlier lease may yet be dropped. Listed anew, they would mark a version that was made since.
+        let has_earlier_writes = || file.buffer.borrow().batches.iter().any(|it| it.lease != self.lease());
+        match listing.lease.get() {
+            _ if listing.is_changing.get() => None,
+            _ if listing.owes_loss.take() => Some(WriterNote::Lost),
+            _ if listing.owes_report.take() => Some(WriterNote::Reported),
+            None if !self.must_be_listed(file) => None,
+            None if listing.is_opening.get() => Some(WriterNote::Opening),
+            None => Some(WriterNote::Writing),
+            Some(_) if !self.must_be_listed(file) && !is_kept() => Some(WriterNote::Saved),
+            listed if self.lease().is_none() || listed == self.lease() || has_earlier_writes() => None,
+            Some(_) => Some(WriterNote::Writing),
+        }
+    }
+
+    /// A refusal means that the file has gone, or that no manager can answer. Its writes will then fail by themselves.
+    async fn send_note(&self, file: &File, note: WriterNote) {
+        let (ino, listing) = (file.ino, &file.listing);
+        let lists = matches!(note, WriterNote::Opening | WriterNote::Writing);
+        listing.is_changing.set(true);
+        listing.lease.update(|lease| lease.filter(|_| note != WriterNote::Saved));
+        let only_under = if lists { Some(self.wait_for_lease().await.id) } else { None };
+        let order = Order::new(ino.shard(), Change::NoteWriter { ino, note }, Vec::new());
+        let outcome = self.submit(Order { only_under, ..order }).await.outcome;
+        if lists && outcome != Ok(Done::Withdrawn) {
+            listing.lease.set(only_under);
+            listing.is_opening.set(false);
+        }
+        listing.is_changing.set(false);
+        file.changed.notify();
+    }
+}

@@ -1,0 +1,161 @@
+//! No node vouches for a file whose writer has gone with unsaved writes, and no other file is held back.
+
+use std::time::Duration;
+
+use larkfs_base::{Bytes, Ino, Timestamp};
+use larkfs_client::{Access, Error, Handle, Kind, Lock, LockFamily, LockOwner, Place, SetAttr};
+use larkfs_world::World;
+
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, new};
+
+const ROOT: Ino = Ino::ROOT;
+const LOST: Result<(), Error> = Err(Error::WritesLost);
+
+/// Node 4 has created "new", which is to replace "scene".
+struct Job {
+    world: World,
+    ws: Vec<Workstation>,
+    ino: Ino,
+    handle: Handle,
+}
+
+impl Job {
+    fn new(seed: u64) -> Job {
+        let (world, ws) = cluster(seed, 5);
+        ws[0].save(ROOT, "scene", "old".into());
+        let (named, handle) = ws[4].run(async |fs| fs.create(ROOT, b"new", new(Kind::File)).await).unwrap();
+        Job { world, ws, ino: named.stat.attr.ino, handle }
+    }
+
+    fn write(&self, node: usize, handle: Handle) {
+        self.ws[node].run(async move |fs| fs.write(handle, Place::End, "data".into()).await).unwrap();
+    }
+
+    fn fsync(&self, node: usize, handle: Handle) -> Result<(), Error> {
+        self.ws[node].run(async move |fs| fs.fsync(handle).await)
+    }
+
+    /// No time passes, so its lease has yet to end.
+    fn lose_writer(&self) {
+        self.world.isolate(&self.ws[4].computer);
+    }
+
+    fn rename(&self, from: &'static str, to: &'static str) -> Result<(), Error> {
+        self.ws[1].run(async move |fs| fs.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), true).await)
+    }
+
+    fn contents(&self) -> Bytes {
+        self.ws[2].read_all(self.ws[2].open(self.ino, Access::Read))
+    }
+}
+
+#[test]
+fn a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why() {
+    let job = Job::new(1);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.write(4, job.handle);
+    job.lose_writer();
+    let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
+    let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
+    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST; 3]);
+    assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
+    assert_eq!([job.rename("new", "scene"), link(), job.rename("new", "free")], [LOST, Ok(()), Ok(())]);
+    let touch = SetAttr { mtime: Some(Timestamp::default()), ..SetAttr::default() };
+    job.ws[2].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
+    assert_eq!(job.rename("free", "scene"), Ok(()));
+}
+
+#[test]
+fn a_file_that_was_synced_closed_or_at_rest_has_lost_nothing() {
+    let settle: [fn(&Job); 4] = [
+        |job| job.fsync(4, job.handle).unwrap(),
+        |&Job { ref ws, handle, .. }| ws[4].run(async move |fs| fs.flush(handle, None).await).unwrap(),
+        |job| job.world.run_for(Duration::from_secs(6)),
+        |job| {
+            job.world.run_for(Duration::from_secs(2));
+            job.fsync(4, job.handle).unwrap();
+        },
+    ];
+    for settle in settle {
+        let job = Job::new(2);
+        job.write(4, job.handle);
+        settle(&job);
+        job.lose_writer();
+        assert_eq!(job.fsync(2, job.ws[2].open(job.ino, Access::Read)), Ok(()));
+        assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+    }
+}
+
+#[test]
+fn a_healthy_writers_log_is_saved_as_it_is_rotated() {
+    let job = Job::new(3);
+    job.write(4, job.handle);
+    assert_eq!(job.rename("new", "scene"), Ok(()));
+    job.lose_writer();
+    assert_eq!(job.contents(), "data");
+}
+
+#[test]
+fn a_writer_that_returns_with_its_writes_leaves_no_mark() {
+    let job = Job::new(4);
+    job.write(4, job.handle);
+    job.lose_writer();
+    assert_eq!(job.rename("new", "scene"), LOST);
+    job.world.heal();
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+}
+
+#[test]
+fn a_writer_beside_the_one_that_has_gone_neither_fails_nor_mends_the_file_but_a_later_one_mends_it() {
+    let job = Job::new(5);
+    let beside = job.ws[2].open(job.ino, Access::Write);
+    job.write(4, job.handle);
+    job.lose_writer();
+    job.world.run_for(LEASE_ENDS);
+    job.write(2, beside);
+    assert_eq!([job.fsync(2, beside), job.rename("new", "scene")], [Ok(()), LOST]);
+    let resumed = job.ws[3].open(job.ino, Access::Write);
+    assert_eq!(job.rename("new", "scene"), LOST);
+    job.write(3, resumed);
+    assert_eq!([job.fsync(3, resumed), job.rename("new", "scene")], [Ok(()); 2]);
+}
+
+#[test]
+fn a_database_can_sync_the_journal_that_a_crash_has_left() {
+    const LOCK: Lock =
+        Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, range: 0..1, exclusive: true, pid: 7 };
+    let job = Job::new(6);
+    let database = job.ws[2].open(job.ws[0].save(ROOT, "database", "rows".into()), Access::Write);
+    job.write(4, job.handle);
+    job.lose_writer();
+    job.world.run_for(LEASE_ENDS);
+    let journal = job.ws[2].open(job.ino, Access::Write);
+    job.ws[2].run(async move |fs| fs.by(7).lock(database, LOCK, true).await).unwrap();
+    let sync = |thread| job.ws[2].run(async move |fs| fs.by(thread).fsync(journal).await);
+    assert_eq!([sync(7), sync(8)], [Ok(()), LOST]);
+}
+
+#[test]
+fn a_mapping_counts_as_unsaved_for_as_long_as_it_has_pages() {
+    let job @ Job { handle, .. } = Job::new(7);
+    job.write(4, handle);
+    job.fsync(4, handle).unwrap();
+    job.ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
+    job.fsync(4, handle).unwrap();
+    job.world.run_for(Duration::from_secs(20));
+    job.lose_writer();
+    assert_eq!(job.rename("new", "scene"), LOST);
+}
+
+#[larkfs_bugs::open(L2, "its directory has been moved")]
+#[test]
+fn nor_is_the_directory_of_such_a_file_moved_into_place() {
+    let job = Job::new(8);
+    let (dir, ino) = (job.ws[0].mkdir(ROOT, "shot.new"), job.ino);
+    job.ws[4].run(async move |fs| fs.link(ino, dir, b"frame").await).unwrap();
+    job.write(4, job.handle);
+    job.lose_writer();
+    assert!(job.rename("shot.new", "shot").is_err(), "its directory has been moved");
+}
