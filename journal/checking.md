@@ -634,3 +634,4 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** the first is sound, since such a job has descriptors of the old mount. The second was weaker: it would hide a wrong read, and the one case behind it was not traced. It has been taken back.
 - W6: `lab/bugs/scripts/ring.py` can also open a file. Its `rename` submits the same entry as before.
   **Verdict:** as strict. The same values reach the same format in the same order, both buffers live until the call returns, and only a result of 0 counts as success.
+- H7: `known/one_bad_path.py` takes two more shapes as arguments, and is unchanged without one but for a line that it prints. Two tests in `machine/net/tests/loopback.rs` name the size of their packets, which is the full one as before.

@@ -114,5 +114,5 @@ because files need it or because too many others crash too.
 - On disks that are overfull already, two or three seeds in 100 have a save that waits 5 to 9 s for room, with a sick node as with a dead one
   (`sim --cramped --lone-fault 14`, with and without `--sick`).
 - A disk that fails every call stops its node, which then cannot read who it is. Status calls it down, and only its own log says why.
-- A link that is sick towards only some nodes passes the test if one witness is on the good side.
+- A link that is sick towards only some nodes passes the test if one witness is on the good side. [H7](bugs/H7-bad-paths.md) has since cured that.
 - While the real machine is off, a clone cannot be told from a disk that has been moved, and takes its place.

@@ -59,7 +59,7 @@ pub struct Sim {
 }
 
 fn parse_harm(name: &str) -> Result<Harm, String> {
-    let all = [&Harm::ALL[..], &Harm::SICKNESSES].concat();
+    let all = [&Harm::ALL[..], &Harm::SICKNESSES, &[Harm::BadPaths]].concat();
     let found = all.iter().copied().find(|harm| format!("{harm:?}").eq_ignore_ascii_case(name));
     found.ok_or_else(|| format!("the faults are {all:?}"))
 }

@@ -135,6 +135,7 @@ impl Nemesis {
                 self.harm_disk(studio, harm, computer, span);
             }
             Harm::GoneForGood => lose_power(studio, index, Duration::MAX),
+            Harm::BadPaths => self.sicken_paths(studio, &order, span),
             _ if Harm::SICKNESSES.contains(&harm) => self.sicken(studio, harm, index, span),
             _ => self.hinder(studio, harm, &order, span),
         }

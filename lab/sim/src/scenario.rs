@@ -58,6 +58,8 @@ pub enum Harm {
     CrashLoop,
     /// Another machine keeps starting with a copy of the disk.
     Clone,
+    /// Large packets or all of TCP are lost between one machine and some others. No seed draws this by itself.
+    BadPaths,
 }
 
 impl Harm {

@@ -9,6 +9,7 @@ use larkfs_world::{DiskFaults, DiskHang, LinkFault, Outcome};
 
 use crate::Harm;
 use crate::nemesis::{FRAGMENT_FILES, Nemesis};
+use crate::scenario::one_of;
 use crate::studio::{RESTART_PAUSE, State, Studio};
 
 const PACKET_LOSS: f64 = 0.3;
@@ -70,6 +71,24 @@ impl Nemesis {
         computer.sicken_link((direction != 0).then_some(fault), (direction != 1).then_some(fault));
         studio.note_outage(index, OutageKind::Absence, now, now + span);
         self.later(studio, span, move |_| computer.heal_link());
+    }
+
+    /// The paths between the first of `order` and fewer than half of the others, each in one direction or in both.
+    pub(crate) fn sicken_paths(&mut self, studio: &mut Studio, order: &[usize], span: Duration) {
+        let (near, now) = (studio.stations[order[0]].computer.clone(), studio.world.now());
+        let fault = one_of(&mut studio.random, &[LinkFault::DropsLargePackets, LinkFault::BlocksConnections]);
+        studio.note_outage(order[0], OutageKind::Absence, now, now + span);
+        for &index in order[1..].iter().take(studio.random.usize(1..=(order.len() / 2).max(1))) {
+            let (near, far) = (near.clone(), studio.stations[index].computer.clone());
+            let direction = studio.random.u8(..4);
+            if direction != 0 {
+                near.sicken_path_to(&far, fault);
+            }
+            if direction != 1 {
+                far.sicken_path_to(&near, fault);
+            }
+            self.later(studio, span, move |_| near.heal_path_with(&far));
+        }
     }
 
     /// The real machine is excused nothing, and must keep its lease.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::Bytes;
-use larkfs_host::{Class, Message, TestConnection};
+use larkfs_host::{Class, Message, PacketSize, TestConnection};
 
 use crate::computer::{Hardware, address_of, index_of};
 use crate::link::Chunk;
@@ -57,6 +57,8 @@ pub(crate) struct Network {
     cut: BTreeSet<Path>,
     isolated: BTreeSet<usize>,
     streams: BTreeMap<Path, Stream>,
+    /// The paths whose connections use small packets, each with the boot of the process that asked for that.
+    in_small_packets: BTreeMap<Path, u64>,
     breaks: u64,
     pub(crate) tamperer: Option<Tamperer>,
 }
@@ -76,6 +78,7 @@ pub(crate) struct Test {
     core: Rc<Core>,
     /// The path, and when the last acknowledgement arrives if nothing blocks it. `None` if no computer has the address.
     progress: Option<(Path, Duration)>,
+    size: PacketSize,
 }
 
 impl TestConnection for Test {
@@ -86,7 +89,7 @@ impl TestConnection for Test {
             && !network.is_cut((from, to))
             && !network.is_cut((to, from))
             && core.hardware(to).process().is_some()
-            && !core.stalls(&core.hardware(from), &core.hardware(to), <dyn TestConnection>::BYTES)
+            && !core.stalls(&core.hardware(from), &core.hardware(to), <dyn TestConnection>::BYTES, self.size)
     }
 }
 
@@ -137,7 +140,12 @@ impl Core {
         }
     }
 
-    pub(crate) fn test_connection(self: &Rc<Core>, from: &Hardware, to: SocketAddr) -> Test {
+    pub(crate) fn test_connection(
+        self: &Rc<Core>,
+        from: &Hardware,
+        to: SocketAddr,
+        size: PacketSize,
+    ) -> Test {
         let bytes = <dyn TestConnection>::BYTES;
         from.link.borrow_mut().sent_bytes += bytes as u64;
         let progress = self.find(to).map(|to| {
@@ -145,7 +153,18 @@ impl Core {
             let round_trip = |bytes| trip(from, &to, bytes) + trip(&to, from, 0);
             ((from.index, to.index), self.now() + round_trip(0) + round_trip(bytes))
         });
-        Test { core: self.clone(), progress }
+        Test { core: self.clone(), progress, size }
+    }
+
+    pub(crate) fn hang_up_on(&self, from: &Hardware, to: SocketAddr, size: PacketSize) {
+        let Some(to) = self.find(to) else { return };
+        let (path, mut network) = ((from.index, to.index), self.network.borrow_mut());
+        match size {
+            PacketSize::Full => network.in_small_packets.remove(&path),
+            PacketSize::Small => network.in_small_packets.insert(path, from.boot.get()),
+        };
+        network.breaks += 1;
+        network.streams.remove(&path);
     }
 
     pub(crate) fn transmit(&self, from: &Hardware, chunk: Chunk) {
@@ -167,11 +186,13 @@ impl Core {
     fn arrive(self: &Rc<Core>, path: Path, serial: u64, message: Message) {
         let mut network = self.network.borrow_mut();
         let blocked = network.is_cut(path) || !self.hardware(path.1).powered.get();
+        let is_small = network.in_small_packets.get(&path) == Some(&self.hardware(path.0).boot.get());
+        let size = if is_small { PacketSize::Small } else { PacketSize::Full };
         let Some(stream) = network.streams.get_mut(&path).filter(|stream| stream.serial == serial) else {
             return;
         };
         let bytes = message.head.len() + message.body.len();
-        let is_stalled = self.stalls(&self.hardware(path.0), &self.hardware(path.1), bytes);
+        let is_stalled = self.stalls(&self.hardware(path.0), &self.hardware(path.1), bytes, size);
         if is_stalled && stream.held.is_empty() {
             self.after(STALL_LIMIT, move |core| {
                 let is_same = core.network.borrow().streams.get(&path).is_some_and(|it| it.serial == serial);
@@ -202,7 +223,7 @@ impl Core {
     }
 
     /// Loses what is on its way in either direction, and tells both ends.
-    fn break_connection(&self, (a, b): Path) {
+    pub(crate) fn break_connection(&self, (a, b): Path) {
         let mut network = self.network.borrow_mut();
         network.breaks += 1;
         let existed = [(a, b), (b, a)].map(|path| network.streams.remove(&path).is_some());

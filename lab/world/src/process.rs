@@ -9,7 +9,7 @@ use std::time::Duration;
 use larkfs_base::{Bytes, Instant, Timestamp};
 use larkfs_host::disk::Disk;
 use larkfs_host::rpc::Rpc;
-use larkfs_host::{Class, Executor, Job, Lane, Machine, Message, Parcel, TestConnection};
+use larkfs_host::{Class, Executor, Job, Lane, Machine, Message, PacketSize, Parcel, TestConnection};
 
 use crate::computer::{Hardware, address_of};
 use crate::logs;
@@ -169,6 +169,12 @@ impl Machine for Simulated {
         }
     }
 
+    fn hang_up(&self, peer: SocketAddr, size: PacketSize) {
+        if self.is_alive() {
+            self.core.hang_up_on(&self.hardware, peer, size);
+        }
+    }
+
     fn send_datagram(&self, to: SocketAddr, head: Bytes) {
         assert!(head.len() <= 1200, "a datagram of {} bytes is too long", head.len());
         if self.is_alive() {
@@ -180,8 +186,8 @@ impl Machine for Simulated {
         self.hardware.process().map_or(0, |process| process.datagrams_dropped.get())
     }
 
-    fn test_connection(&self, to: SocketAddr) -> Box<dyn TestConnection> {
-        Box::new(self.core.test_connection(&self.hardware, to))
+    fn test_connection(&self, to: SocketAddr, size: PacketSize) -> Box<dyn TestConnection> {
+        Box::new(self.core.test_connection(&self.hardware, to, size))
     }
 
     fn backlog_bytes(&self, class: Class) -> usize {

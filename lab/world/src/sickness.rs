@@ -1,9 +1,10 @@
 //! Links and disks that go on working in part.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_host::{Job, Lane};
+use larkfs_host::{Job, Lane, PacketSize};
 
 use crate::Computer;
 use crate::computer::Hardware;
@@ -41,13 +42,16 @@ pub enum DiskHang {
 pub(crate) struct Sickness {
     outgoing: Option<LinkFault>,
     incoming: Option<LinkFault>,
+    /// On the paths to single computers.
+    towards: BTreeMap<usize, LinkFault>,
     hang: Option<DiskHang>,
     /// Each with the boot of the process that began it.
     hung_jobs: Vec<(u64, Job)>,
 }
 
 fn faults_between(from: &Hardware, to: &Hardware) -> impl Iterator<Item = LinkFault> {
-    [from.sickness.borrow().outgoing, to.sickness.borrow().incoming].into_iter().flatten()
+    let on_path = from.sickness.borrow().towards.get(&to.index).copied();
+    [from.sickness.borrow().outgoing, on_path, to.sickness.borrow().incoming].into_iter().flatten()
 }
 
 impl Core {
@@ -60,10 +64,11 @@ impl Core {
     }
 
     /// Whether a message can never arrive, and so stalls its connection.
-    pub(crate) fn stalls(&self, from: &Hardware, to: &Hardware, bytes: usize) -> bool {
+    pub(crate) fn stalls(&self, from: &Hardware, to: &Hardware, bytes: usize, size: PacketSize) -> bool {
         // A connection needs packets in both directions.
         faults_between(from, to).chain(faults_between(to, from)).any(|it| it == LinkFault::BlocksConnections)
             || bytes > SMALL_PAYLOAD_BYTES_MAX
+                && size == PacketSize::Full
                 && faults_between(from, to).any(|it| it == LinkFault::DropsLargePackets)
     }
 
@@ -109,6 +114,18 @@ impl Computer {
     pub fn heal_link(&self) {
         self.sicken_link(None, None);
         self.core.hang_up(self.index());
+    }
+
+    /// Only the packets from this computer to `peer` are affected.
+    pub fn sicken_path_to(&self, peer: &Computer, fault: LinkFault) {
+        self.hardware.sickness.borrow_mut().towards.insert(peer.index(), fault);
+    }
+
+    /// Heals both directions. The connections between the two are lost.
+    pub fn heal_path_with(&self, peer: &Computer) {
+        self.hardware.sickness.borrow_mut().towards.remove(&peer.index());
+        peer.hardware.sickness.borrow_mut().towards.remove(&self.index());
+        self.core.break_connection((self.index(), peer.index()));
     }
 
     pub fn hang_disk(&self, hang: DiskHang) {

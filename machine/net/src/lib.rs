@@ -39,7 +39,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use larkfs_base::Bytes;
-use larkfs_host::{Class, Message, Parcel};
+use larkfs_host::{Class, Message, PacketSize, Parcel};
 use serde::{Deserialize, Serialize};
 
 pub use crate::handshake::{HandshakeError, PROTOCOL_VERSION, greet};
@@ -90,6 +90,13 @@ impl Network {
         self.0.datagrams.wake_if_needed();
         self.0.control.flush();
         self.0.bulk.flush();
+    }
+
+    /// Drops both connections to `peer`, and has later ones use packets of this size. It takes effect in its turn among
+    /// the parcels, at the next [`flush`](Self::flush).
+    pub fn hang_up(&self, peer: SocketAddr, size: PacketSize) {
+        self.0.control.hang_up(peer, size);
+        self.0.bulk.hang_up(peer, size);
     }
 
     /// Only queues, until the next [`flush`](Self::flush).

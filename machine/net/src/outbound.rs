@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use larkfs_host::{Class, Parcel};
+use larkfs_host::{Class, PacketSize, Parcel};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
@@ -27,6 +27,7 @@ pub(crate) struct Outbound {
     pub peer: SocketAddr,
     pub stream: TcpStream,
     channel: Channel,
+    size: PacketSize,
     key: Key,
     stage: Stage,
     dialled: Instant,
@@ -97,6 +98,7 @@ impl Outbound {
     pub(crate) fn dial(
         peer: SocketAddr,
         channel: Channel,
+        size: PacketSize,
         key: Key,
         registry: &Registry,
         token: Token,
@@ -104,8 +106,9 @@ impl Outbound {
         let now = Instant::now();
         Ok(Outbound {
             peer,
-            stream: connect(peer, channel, registry, token)?,
+            stream: connect(peer, channel, size, registry, token)?,
             channel,
+            size,
             key,
             stage: Stage::Dialling { again_at: now + REDIAL_PAUSE_MIN },
             dialled: now,
@@ -131,7 +134,7 @@ impl Outbound {
                 if now >= *again_at {
                     *again_at = now + (now - self.dialled).clamp(REDIAL_PAUSE_MIN, REDIAL_PAUSE_MAX);
                     if self.stream.peer_addr().is_err() {
-                        self.stream = connect(self.peer, self.channel, registry, token)?;
+                        self.stream = connect(self.peer, self.channel, self.size, registry, token)?;
                     }
                 }
                 Ok(Some(*again_at))
@@ -245,8 +248,14 @@ impl Outbound {
     }
 }
 
-fn connect(peer: SocketAddr, channel: Channel, registry: &Registry, token: Token) -> io::Result<TcpStream> {
-    let mut stream = socket::dial(peer, channel)?;
+fn connect(
+    peer: SocketAddr,
+    channel: Channel,
+    size: PacketSize,
+    registry: &Registry,
+    token: Token,
+) -> io::Result<TcpStream> {
+    let mut stream = socket::dial(peer, channel, size)?;
     registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
     Ok(stream)
 }

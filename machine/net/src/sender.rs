@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use larkfs_host::{Class, Parcel};
+use larkfs_host::{Class, PacketSize, Parcel};
 use mio::{Registry, Waker};
 use slab::Slab;
 
@@ -54,6 +54,7 @@ enum Command {
     /// Whatever run of the peer's process came before this one is gone.
     Running(SocketAddr, Boot),
     Expect(SocketAddr),
+    HangUp(SocketAddr, PacketSize),
 }
 
 impl Sender {
@@ -65,7 +66,9 @@ impl Sender {
             registry,
             all: Slab::new(),
             by_peer: BTreeMap::new(),
+            in_small_packets: BTreeSet::new(),
             dialling: BTreeSet::new(),
+            dials: 0,
             flowing: BTreeSet::new(),
             shares: Shares::default(),
             pacer: Pacer::new(),
@@ -88,6 +91,10 @@ impl Sender {
         self.wake();
     }
 
+    pub(crate) fn hang_up(&self, peer: SocketAddr, size: PacketSize) {
+        lock(&self.inbox).push(Command::HangUp(peer, size));
+    }
+
     /// Dials ahead, for a message that is about to be sent.
     pub(crate) fn expect(&self, peer: SocketAddr) {
         lock(&self.inbox).push(Command::Expect(peer));
@@ -108,9 +115,9 @@ impl Sender {
         // Whoever has them may be waiting for a processor, and the caller may be renewing a lease.
         let Ok(mut connections) = self.connections.try_lock() else { return self.wake() };
         // With others in line, the thread is already due to come back.
-        let (dialling, was_idle) = (connections.dialling.len(), connections.shares.is_empty());
+        let (dials, was_idle) = (connections.dials, connections.shares.is_empty());
         connections.obey(&self.inbox, now);
-        let dialled = connections.dialling.len() != dialling;
+        let dialled = connections.dials != dials;
         let is_left_over = was_idle && connections.feed(now, FLUSH_BYTES_MAX.get()).is_some();
         if is_left_over || dialled || !connections.lost.is_empty() {
             drop(connections);
@@ -140,7 +147,10 @@ struct Connections {
     registry: Registry,
     all: Slab<Connection>,
     by_peer: BTreeMap<SocketAddr, usize>,
+    in_small_packets: BTreeSet<SocketAddr>,
     dialling: BTreeSet<usize>,
+    /// How many connections have ever been dialled.
+    dials: u64,
     /// Bulk connections that may have bytes in the kernel.
     flowing: BTreeSet<usize>,
     shares: Shares,
@@ -163,6 +173,7 @@ impl Connections {
             match command {
                 Command::Send(queued) => self.push(queued, now),
                 Command::Expect(peer) => drop(self.connection_to(peer, now)),
+                Command::HangUp(peer, size) => self.hang_up(peer, size),
                 Command::Running(peer, boot) => {
                     if let Some(&id) = self.by_peer.get(&peer)
                         && self.all[id].outbound.boot().is_some_and(|known| known != boot)
@@ -193,6 +204,16 @@ impl Connections {
         }
     }
 
+    fn hang_up(&mut self, peer: SocketAddr, size: PacketSize) {
+        match size {
+            PacketSize::Full => self.in_small_packets.remove(&peer),
+            PacketSize::Small => self.in_small_packets.insert(peer),
+        };
+        if let Some(&id) = self.by_peer.get(&peer) {
+            socket::reset_at_close(&self.remove(id).stream);
+        }
+    }
+
     fn connection_to(&mut self, peer: SocketAddr, now: Instant) -> Option<usize> {
         self.by_peer.get(&peer).copied().or_else(|| self.dial(peer, now))
     }
@@ -203,11 +224,14 @@ impl Connections {
             self.retire(idle.min_by_key(|(_, other)| other.last_used)?.0);
         }
         let (id, key) = (self.all.vacant_key(), *self.local.keys().spoken());
+        let size = if self.in_small_packets.contains(&peer) { PacketSize::Small } else { PacketSize::Full };
         let outbound =
-            Outbound::dial(peer, self.channel, key, &self.registry, Source::Outbound(id).into()).ok()?;
+            Outbound::dial(peer, self.channel, size, key, &self.registry, Source::Outbound(id).into())
+                .ok()?;
         self.all.insert(Connection { outbound, last_used: now, in_line: Default::default() });
         self.by_peer.insert(peer, id);
         self.dialling.insert(id);
+        self.dials += 1;
         Some(id)
     }
 

@@ -6,9 +6,11 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
+use larkfs_host::PacketSize;
 use mio::net::{TcpListener, TcpStream, UdpSocket};
+use rustix::io::Errno;
 use rustix::io::fcntl_dupfd_cloexec;
-use rustix::net::sockopt;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, getrlimit};
 
 use crate::Channel;
@@ -21,6 +23,8 @@ const UNSENT_BYTES_MAX: i32 = 32 * 1024;
 const RETRANSMIT_MICROS_MIN: i32 = 50_000;
 /// The least that the kernel allows.
 const RETRANSMIT_MILLIS_MAX: i32 = 1000;
+/// What a packet of 576 bytes holds beside its headers.
+const SMALL_SEGMENT_BYTES: i32 = 536;
 const ACCEPT_BACKLOG: i32 = 4096;
 /// A council member hears from every node several times a second.
 const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
@@ -51,8 +55,19 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)
 }
 
 /// Options that a kernel lacks or forbids cost only time, and are left out.
-pub(crate) fn dial(peer: SocketAddr, channel: Channel) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(peer)?;
+pub(crate) fn dial(peer: SocketAddr, channel: Channel, size: PacketSize) -> io::Result<TcpStream> {
+    let family = if peer.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let stream =
+        TcpStream::from_std(rustix::net::socket_with(family, SocketType::STREAM, flags, None)?.into());
+    // The two ends agree on the size when they connect.
+    if size == PacketSize::Small {
+        set_tcp_option(&stream, libc::TCP_MAXSEG, SMALL_SEGMENT_BYTES);
+    }
+    match rustix::net::connect(&stream, &peer) {
+        Ok(()) | Err(Errno::INPROGRESS) => {}
+        Err(error) => return Err(error.into()),
+    }
     stream.set_nodelay(true)?;
     let _ = sockopt::set_tcp_user_timeout(&stream, STALL_LIMIT.as_millis() as u32);
     // Not BBR, which paces each flow at the rate that it last saw: ours come in bursts.
@@ -64,6 +79,11 @@ pub(crate) fn dial(peer: SocketAddr, channel: Channel) -> io::Result<TcpStream> 
         set_tcp_option(&stream, libc::TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX);
     }
     Ok(stream)
+}
+
+/// Closing then resets the connection, so that neither kernel goes on retransmitting or keeps a port in use.
+pub(crate) fn reset_at_close(stream: &TcpStream) {
+    let _only_an_economy = sockopt::set_socket_linger(stream, Some(Duration::ZERO));
 }
 
 /// The socket counts as readable only once it has this many bytes, or has been closed.

@@ -5,11 +5,9 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use larkfs_host::TestConnection;
+use larkfs_host::{PacketSize, TestConnection};
 use mio::net::TcpStream;
-use rustix::net::sockopt;
 
 use crate::{Channel, socket};
 
@@ -26,10 +24,9 @@ struct Dialled {
 }
 
 /// Starts to connect to `peer`, without blocking.
-pub fn test_connection(peer: SocketAddr) -> impl TestConnection {
-    let stream = socket::dial(peer, Channel::Control).ok();
-    // Closing then resets the connection, so that neither kernel goes on retransmitting or keeps a port in use.
-    let _only_an_economy = stream.as_ref().map(|it| sockopt::set_socket_linger(it, Some(Duration::ZERO)));
+pub fn test_connection(peer: SocketAddr, size: PacketSize) -> impl TestConnection {
+    let stream = socket::dial(peer, Channel::Control, size).ok();
+    stream.iter().for_each(socket::reset_at_close);
     let mut unsent = PREAMBLE.to_vec();
     unsent.resize(PAYLOAD_BYTES, 0);
     Dialled { stream, unsent }

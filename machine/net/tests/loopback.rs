@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Rope};
-use larkfs_host::{Class, Message, Parcel, TestConnection};
+use larkfs_host::{Class, Message, PacketSize, Parcel, TestConnection};
 use larkfs_net::{Event, HandshakeError, Keys, Network, greet, test_connection};
 
 /// Only so that a broken test ends.
@@ -173,7 +173,7 @@ fn a_peer_that_stops_is_reported_and_reached_again_when_it_restarts() {
 fn a_test_connection_passes_whether_or_not_the_peer_has_a_thread_to_accept_it() {
     let (running, starved) = (Node::new(&Keys::generate()), TcpListener::bind(free_address()).unwrap());
     for peer in [running.address, starved.local_addr().unwrap()] {
-        let mut connection = test_connection(peer);
+        let mut connection = test_connection(peer, PacketSize::Full);
         let has_passed = |_| {
             thread::sleep(PATIENCE / 6000);
             connection.is_acknowledged()
@@ -183,8 +183,27 @@ fn a_test_connection_passes_whether_or_not_the_peer_has_a_thread_to_accept_it() 
 }
 
 #[test]
+fn a_connection_in_small_packets_asks_its_peer_for_them_too() {
+    let peer = TcpListener::bind(free_address()).unwrap();
+    let _connection = test_connection(peer.local_addr().unwrap(), PacketSize::Small);
+    let (accepted, _) = peer.accept().unwrap();
+    assert!(tcp_segment_bytes(&accepted) <= 536);
+}
+
+#[expect(unsafe_code)]
+fn tcp_segment_bytes(stream: &std::net::TcpStream) -> i32 {
+    let (mut bytes, mut size) = (i32::MAX, size_of::<i32>() as libc::socklen_t);
+    let socket = std::os::fd::AsRawFd::as_raw_fd(stream);
+    // SAFETY: the pointer and size are those of `bytes`.
+    unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_MAXSEG, (&raw mut bytes).cast(), &mut size)
+    };
+    bytes
+}
+
+#[test]
 fn a_test_connection_that_is_refused_never_passes() {
-    let mut connection = test_connection(free_address());
+    let mut connection = test_connection(free_address(), PacketSize::Full);
     for _ in 0..10 {
         assert!(!connection.is_acknowledged());
         thread::sleep(Duration::from_millis(5));

@@ -296,11 +296,12 @@ mod tests {
             Timestamp::default()
         }
         fn send(&self, _: Parcel) {}
+        fn hang_up(&self, _: SocketAddr, _: larkfs_host::PacketSize) {}
         fn send_datagram(&self, _: SocketAddr, _: Bytes) {}
         fn datagrams_dropped(&self) -> u64 {
             0
         }
-        fn test_connection(&self, _: SocketAddr) -> Box<dyn TestConnection> {
+        fn test_connection(&self, _: SocketAddr, _: larkfs_host::PacketSize) -> Box<dyn TestConnection> {
             unimplemented!()
         }
         fn backlog_bytes(&self, _: Class) -> usize {

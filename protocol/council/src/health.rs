@@ -53,6 +53,8 @@ pub struct Progress {
     nodes_opening: Vec<NodeId>,
     /// Those that are up, but have a replica that has not caught up.
     pub nodes_lagging: BTreeSet<NodeId>,
+    /// Between nodes that are up. The lower id comes first.
+    bad_paths: BTreeSet<(NodeId, NodeId)>,
     shards_without_room: u32,
     /// Of all nodes: what users may fill, and what is used by anything but garbage.
     usable_bytes: u64,
@@ -91,6 +93,7 @@ impl Progress {
             nodes_without_room: Vec::new(),
             nodes_opening: Vec::new(),
             nodes_lagging: BTreeSet::new(),
+            bad_paths: BTreeSet::new(),
             shards_without_room: 0,
             usable_bytes: 0,
             live_bytes: 0,
@@ -113,6 +116,8 @@ impl Progress {
                 progress.nodes_opening.push(*node);
             }
             progress.nodes_lagging.extend(report.lagging_replica);
+            let far_end = report.bad_path.filter(|&peer| map.is_up(peer));
+            progress.bad_paths.extend(far_end.map(|peer| (peer.min(*node), peer.max(*node))));
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));
             progress.shards_without_room =
                 progress.shards_without_room.saturating_add(report.shards_without_room);
@@ -166,6 +171,11 @@ impl Health {
         if !progress.nodes_lagging.is_empty() {
             let nodes = names(map, &Vec::from_iter(progress.nodes_lagging.iter().copied()));
             health.raise(Verdict::Degraded, format!("metadata replicas have yet to catch up on: {nodes}"));
+        }
+        for &(one, other) in progress.bad_paths.iter().take(NODES_NAMED_MAX) {
+            let (one, other) = (names(map, &[one]), names(map, &[other]));
+            let advice = "look for a firewall or a wrong MTU on that path";
+            health.raise(Verdict::Degraded, format!("connections stall between {one} and {other}: {advice}"));
         }
         if !progress.nodes_without_room.is_empty() {
             let nodes = names(map, &progress.nodes_without_room);

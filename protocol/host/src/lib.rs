@@ -26,7 +26,7 @@ mod work;
 
 pub use budget::{Budget, Permit};
 pub use executor::{Executor, Host, Task};
-pub use machine::{Class, Job, Lane, Machine, Message, Parcel, TestConnection};
+pub use machine::{Class, Job, Lane, Machine, Message, PacketSize, Parcel, TestConnection};
 pub use meters::{Histogram, Meters, Readings};
 pub use signal::Signal;
 pub use timers::TimedOut;

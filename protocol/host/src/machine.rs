@@ -78,6 +78,15 @@ pub enum Lane {
 
 pub type Job = Box<dyn FnOnce() + Send>;
 
+/// How large the packets of a connection may be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PacketSize {
+    /// As large as the machine's own link allows.
+    Full,
+    /// The 576 bytes that every network carries.
+    Small,
+}
+
 /// A TCP connection that sends some meaningless bytes, to test a path. Dropping it closes it.
 pub trait TestConnection {
     /// Moves the test on, without blocking. Returns whether the peer's kernel has acknowledged all the bytes.
@@ -102,6 +111,10 @@ pub trait Machine {
     /// keep their order, except across a broken connection, which may lose some.
     fn send(&self, parcel: Parcel);
 
+    /// Drops the connections that carry messages to `peer`, with whatever is queued on them, and reports no loss. Later
+    /// ones use packets of this size.
+    fn hang_up(&self, peer: SocketAddr, size: PacketSize);
+
     /// Sends a message of at most 1,200 bytes on a socket of its own, where nothing queues. It may
     /// be lost, repeated or overtaken.
     fn send_datagram(&self, to: SocketAddr, head: Bytes);
@@ -110,7 +123,7 @@ pub trait Machine {
     fn datagrams_dropped(&self) -> u64;
 
     /// Opens a connection that succeeds or fails by the network alone, however busy the peer's threads are.
-    fn test_connection(&self, to: SocketAddr) -> Box<dyn TestConnection>;
+    fn test_connection(&self, to: SocketAddr, size: PacketSize) -> Box<dyn TestConnection>;
 
     /// Bytes of this class that were given to `send` and have not yet left.
     fn backlog_bytes(&self, class: Class) -> usize;

@@ -30,6 +30,8 @@ pub struct Report {
     pub shards_declined: u32,
     /// Shards that it manages, and that refuse new files because a replica has no room for their metadata.
     pub shards_without_room: u32,
+    /// A node that is up, and with which this node's connections stall while datagrams pass.
+    pub bad_path: Option<NodeId>,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it

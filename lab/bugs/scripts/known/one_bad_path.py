@@ -1,12 +1,15 @@
-"""one_bad_path.py: large packets are dropped between one machine and two of the seven others, as by a wrong MTU on one
+"""one_bad_path.py [no_tcp | switch]: large packets are dropped between one machine and two of the seven others, as by a wrong MTU on one
 switch. Do saves on those two end, and does status name anybody?
+
+With `no_tcp`, all of TCP is dropped on those paths. With `switch`, large packets are dropped between the manager and one
+neighbour on one side, and all other machines on the other, so that no third machine can pass messages on.
 
 Exit 1 if a save has not ended after 60 s. Needs root, nft, and `larkfs` on PATH. It runs in a network namespace of its own."""
 import sys, tempfile
 from common import *
 
 if "inside" not in sys.argv:
-    os.execvp("unshare", ["unshare", "--net", sys.executable, __file__, "inside"])
+    os.execvp("unshare", ["unshare", "--net", sys.executable, __file__, "inside", *sys.argv[1:]])
 LARKFS, LIMIT = shutil.which("larkfs"), 60
 
 
@@ -20,6 +23,9 @@ class Tagged(Cluster):
 
 def main(cluster):
     assert run("ip", "link", "set", "lo", "up", "mtu", "1500")[0] == 0
+    if "switch" in sys.argv:
+        # Or the firewall would see small packets merged into large ones, which no switch does.
+        assert run("ip", "link", "set", "lo", "gso_max_segs", "1")[0] == 0
     cluster.up()
     os.mkdir(f"{cluster.mounts[7]}/shot")
     Path(cluster.mounts[7], "shot/scene").touch()
@@ -35,13 +41,17 @@ def main(cluster):
 
     say("saves of 3 kB before the fault:", each(save, far))
     pairs = [pair for index in far for pair in [(sick, index), (index, sick)]]
+    if "switch" in sys.argv:
+        behind = [sick, next(index for index in range(8) if index != sick)]
+        pairs = [(a, b) for a in range(8) for b in range(8) if (a in behind) != (b in behind)]
+    dropped = "meta l4proto tcp" if "no_tcp" in sys.argv else "ip length > 1000"
     marks = "".join(f"meta skgid {5000 + a} ip daddr {cluster.net}.{b + 1} meta mark set 7; " for a, b in pairs)
     rules = f"""table ip sick {{
         chain out {{ type filter hook output priority 0; {marks} }}
-        chain in {{ type filter hook input priority 0; meta mark 7 ip length > 1000 drop; }}
+        chain in {{ type filter hook input priority 0; meta mark 7 {dropped} drop; }}
     }}\n"""
     assert run("nft", "-f", "-", input=rules)[0] == 0
-    say(f"packets of over 1,000 bytes are now dropped between the manager, node {sick}, and nodes {far}")
+    say(f"the manager is node {sick}; packets with `{dropped}` are now dropped on the paths {pairs}")
     saves = each(save, far)
     verdicts = {brief(cluster.status(index)) for index in [sick, *far]}
     run("nft", "delete", "table", "ip", "sick")

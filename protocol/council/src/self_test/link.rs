@@ -74,7 +74,10 @@ impl Local {
         let mut was_sick_last_time = false;
         loop {
             let (began, is_suspect) = (host.now(), finding.get().is_some());
-            let opinion = tester.test(&self.witnesses(), is_suspect).await;
+            let mut opinion = tester.test(&self.witnesses(), is_suspect).await;
+            if self.is_blocked_from_the_council() {
+                opinion = Opinion::Sick(Ailment::StalledConnections);
+            }
             let (probed, took) = (self.view.rpc().probed().notified(), host.now() - began);
             match opinion {
                 Opinion::Sick(ailment) => self.record_finding(finding, Some(ailment)).await,

@@ -9,6 +9,7 @@
 
 mod disk;
 mod link;
+mod paths;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -64,6 +65,7 @@ impl SelfTest {
 impl Local {
     pub fn start_self_tests(self: &Rc<Self>) {
         self.host().spawn(self.clone().keep_testing_link());
+        self.host().spawn(self.clone().keep_reporting_paths());
         self.host().spawn(self.clone().keep_testing_disk());
         self.host().spawn(self.clone().follow_quarantine());
     }

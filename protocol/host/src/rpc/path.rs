@@ -6,11 +6,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::future::join;
 use larkfs_base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::wire::Kind;
 use super::{Method, Peer, Request, Rpc, Service};
+use crate::PacketSize;
 
 /// Longer than a round trip over any link on which a node can keep its lease.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
@@ -28,43 +30,67 @@ impl Request for Ping {
 
 /// Asks the peer to open a test connection to the caller, and to say whether its bytes were acknowledged.
 #[derive(Serialize, Deserialize)]
-struct ConnectBack;
+struct ConnectBack(PacketSize);
 
 impl Request for ConnectBack {
     const METHOD: Method = Method(Service::Rpc, 3);
     type Reply = bool;
 }
 
+/// Asks the peer whether connections pass both ways between it and the node that listens there.
+#[derive(Serialize, Deserialize)]
+struct ConnectOnward(SocketAddr);
+
+impl Request for ConnectOnward {
+    const METHOD: Method = Method(Service::Rpc, 4);
+    type Reply = bool;
+}
+
 impl Rpc {
     /// Sends one small datagram. The answer is how many datagrams the peer has dropped because it read them too slowly.
-    pub async fn ping(&self, to: NodeId) -> Option<u64> {
-        self.ask_once(to, &Ping).await
+    pub async fn ping(&self, to: impl Into<Peer>) -> Option<u64> {
+        self.ask_once(to.into(), &Ping).await
     }
 
     /// Whether a new TCP connection carries full-size packets from this machine to the peer.
     pub async fn can_stream_to(&self, peer: NodeId) -> bool {
         let Some((_, address)) = self.locate(Peer::Node(peer)) else { return false };
-        self.test_connection(address).await
+        self.test_connection(address, PacketSize::Full).await
     }
 
     /// Whether a new TCP connection carries full-size packets from the peer to this machine.
     pub async fn can_stream_from(&self, peer: NodeId) -> bool {
-        self.ask_once(peer, &ConnectBack).await == Some(true)
+        self.ask_once(peer.into(), &ConnectBack(PacketSize::Full)).await == Some(true)
+    }
+
+    pub(super) async fn can_stream_with(&self, peer: SocketAddr, size: PacketSize) -> bool {
+        let inward = async { self.ask_once(Peer::Address(peer), &ConnectBack(size)).await };
+        join(self.test_connection(peer, size), inward).await == (true, Some(true))
+    }
+
+    pub(super) async fn can_pass_on(&self, relay: SocketAddr, peer: SocketAddr) -> bool {
+        self.ask_once(Peer::Address(relay), &ConnectOnward(peer)).await == Some(true)
     }
 
     pub(super) fn serve_path_tests(&self) {
         let host = self.0.host.clone();
         self.serve(move |_, Ping| std::future::ready(host.machine().datagrams_dropped()));
         let rpc = self.clone();
-        self.serve(move |caller, ConnectBack| {
+        self.serve(move |caller, ConnectBack(size)| {
             let rpc = rpc.clone();
-            async move { rpc.test_connection(caller.address).await }
+            async move { rpc.test_connection(caller.address, size).await }
+        });
+        let rpc = self.clone();
+        self.serve(move |_, ConnectOnward(peer)| {
+            let rpc = rpc.clone();
+            async move { rpc.can_stream_with(peer, PacketSize::Full).await }
         });
     }
 
-    async fn test_connection(&self, to: SocketAddr) -> bool {
+    async fn test_connection(&self, to: SocketAddr, size: PacketSize) -> bool {
         let host = &self.0.host;
-        let (mut connection, deadline) = (host.machine().test_connection(to), host.now() + ANSWER_TIME_MAX);
+        let (mut connection, deadline) =
+            (host.machine().test_connection(to, size), host.now() + ANSWER_TIME_MAX);
         let mut pause = POLL_INTERVAL_MIN;
         while !connection.is_acknowledged() {
             if host.now() >= deadline {
@@ -77,8 +103,8 @@ impl Rpc {
     }
 
     /// Unlike [`hail`](Self::hail), this never repeats the datagram, so that its loss can be counted.
-    async fn ask_once<R: Request>(&self, to: NodeId, request: &R) -> Option<R::Reply> {
-        let (_, address) = self.locate(Peer::Node(to))?;
+    async fn ask_once<R: Request>(&self, to: Peer, request: &R) -> Option<R::Reply> {
+        let (to, address) = self.locate(to)?;
         let (call, _waiting, reply) = self.expect_reply(address);
         let head = self.seal(to, Kind::Hail { call, method: R::METHOD }, &codec::encode(request));
         self.send_datagram(address, head);

@@ -7,7 +7,6 @@ use std::rc::Rc;
 use futures::future::LocalBoxFuture;
 use larkfs_base::{Rope, codec};
 
-use super::hail::DATAGRAM_BYTES_MAX;
 use super::wire::Kind;
 use super::{Caller, Method, Refusal, Request, Rpc, Service};
 use crate::{Budget, Message, Permit};
@@ -93,7 +92,7 @@ impl Rpc {
                     tracing::error!(?method, to = %caller.node, "a reply is too long to send");
                     rpc.refuse(caller, call, Refusal::TooLong)
                 }
-                ReplyTo::Hail(_) if message.head.len() <= DATAGRAM_BYTES_MAX => {
+                ReplyTo::Hail(_) if message.head.len() <= rpc.datagram_bytes_max(caller.address) => {
                     rpc.send_datagram(caller.address, message.head)
                 }
                 _ => rpc.send(caller.address, caller.class, message, None),

@@ -79,7 +79,7 @@ impl Silences {
         self.doubts.borrow().contains_key(&peer)
     }
 
-    fn is_silent(&self, peer: SocketAddr) -> bool {
+    pub(super) fn is_silent(&self, peer: SocketAddr) -> bool {
         self.doubts.borrow().get(&peer).is_some_and(|doubt| doubt.probes > PROBES_UNANSWERED_MAX)
     }
 
@@ -160,6 +160,7 @@ impl Rpc {
         let (began, mut is_in_doubt) = (host.now(), silences.is_in_doubt(address));
         // A body is not asked after until it has taken half as long again as bodies have of late.
         let head_start = silences.delivery_time.get() * if has_body { 3 } else { 0 };
+        let mut review_after = self.call_patience() + head_start;
         loop {
             let waited = host.now() - began + head_start;
             let pause = if is_in_doubt { silences.interval() } else { silences.rest(waited) };
@@ -171,6 +172,11 @@ impl Rpc {
             if silences.is_silent(address) {
                 host.meters().add("rpc_silences", 1);
                 return Err(CallError::Silent);
+            }
+            // The peer may have been waiting for a lock or a death, so the same call asks ever more seldom.
+            if host.now() - began >= review_after {
+                review_after *= 2;
+                self.doubt_path(address);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! What comes before every request and reply.
 
+use std::net::SocketAddr;
+
 use larkfs_base::{ClusterId, Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +89,21 @@ pub(super) enum Kind {
     ConnectionLost,
     /// A datagram in answer to any message from a life that the sender has shut out.
     LifeIsOver(Life),
+    /// Wraps a whole message, which the receiver is to pass on.
+    PassOn {
+        to: SocketAddr,
+        class: Class,
+    },
+    /// Wraps a whole message, which the sender passes on.
+    PassedOn {
+        from: SocketAddr,
+    },
+    /// A datagram: the sender may have lost messages that it was to pass on.
+    NotPassedOn {
+        to: SocketAddr,
+    },
+    /// A datagram: the sender's connections with the receiver stall, so the receiver's may do so too.
+    PathInDoubt,
 }
 
 impl Envelope {

@@ -1,5 +1,6 @@
 //! Whole nodes in the simulated world, one situation at a time. The random faults are `larkfs-lab sim`'s.
 
+mod bad_paths;
 mod capacity;
 mod churn;
 mod cleaning;
