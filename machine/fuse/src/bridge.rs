@@ -56,6 +56,16 @@ impl Bridge {
         self.0.node.get_or_init(|| (client.clone(), view.clone()));
     }
 
+    /// Ends once no program can see the mount's pages, which will be old when the machine wakes.
+    pub fn prepare_for_sleep(&self) -> LocalBoxFuture<'static, ()> {
+        self.0.if_mounted(async |server| server.sleep.clone().prepare().await)
+    }
+
+    /// Undoes [`Bridge::prepare_for_sleep`], as soon as that is safe.
+    pub fn wake(&self) -> LocalBoxFuture<'static, ()> {
+        self.0.if_mounted(async |server| server.sleep.clone().wake().await)
+    }
+
     pub(crate) fn serve(
         &self,
         device: Arc<Device>,

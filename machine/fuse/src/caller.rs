@@ -142,6 +142,13 @@ pub(crate) fn is_being_killed(thread: u32) -> bool {
         || stat_in_exit(thread, &status, FLAGS_FIELD).is_some_and(|flags| flags & PF_SIGNALED != 0)
 }
 
+/// False only if the thread can be seen to have no signal waiting for it.
+pub(crate) fn may_have_signal(thread: u32) -> bool {
+    read(thread, "status").is_none_or(|status| {
+        (signals(&status, "SigPnd:") | signals(&status, "ShdPnd:")) & !signals(&status, "SigBlk:") != 0
+    })
+}
+
 /// Whether a signal is ending the thread's process, which therefore cannot give status 0. False if we cannot tell.
 pub(crate) fn is_dying_of_signal(thread: u32) -> bool {
     let Some(status) = read(thread, "status") else { return false };

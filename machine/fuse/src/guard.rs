@@ -15,8 +15,10 @@ mod lapse;
 mod link;
 mod notice;
 mod process;
+mod pulse;
 mod register;
 mod renewal;
+mod reserve;
 mod survey;
 mod threads;
 
@@ -27,10 +29,12 @@ use std::os::fd::RawFd;
 pub(crate) use handles::HANDLE_FLAGS;
 use larkfs_base::{Bytes, Ino, Instant, KIB};
 pub(crate) use link::Guard;
-pub use process::guard;
+pub use process::{guard, reserve_guard};
 pub(crate) use renewal::{BY_NUMBER_NAME, LOCK_PROBE_XATTR, Shortening, is_privileged};
 use serde::{Deserialize, Serialize};
 pub use survey::survey_pages;
+
+use crate::mappings::DeviceNumber;
 
 const ORDER_BYTES_MAX: usize = 64 * KIB;
 pub(crate) const PAGE_BYTES: u64 = 4096;
@@ -55,6 +59,11 @@ enum Order {
     Register {
         descriptor: RawFd,
         mount: OsString,
+        device: Option<DeviceNumber>,
+    },
+    /// Only to be answered.
+    Ping {
+        ticket: u64,
     },
     /// Take the lease to have lapsed at this time, unless another is given first.
     Deadline(Instant),
@@ -62,6 +71,15 @@ enum Order {
     EndLapse {
         ticket: u64,
     },
+    /// The result says whether the guard has acted on its last deadline.
+    HasLapsed {
+        ticket: u64,
+    },
+    /// Done once every program that uses a file is held.
+    HoldAll {
+        ticket: u64,
+    },
+    LetAllGo,
     /// Replaces what the guard knows of a file.
     Describe {
         ino: Ino,

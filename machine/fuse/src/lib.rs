@@ -31,6 +31,7 @@ mod patience;
 mod readers;
 mod recent;
 mod runs;
+mod sleep;
 mod system_call;
 mod tree;
 mod users;
@@ -38,6 +39,6 @@ mod wire;
 mod write_behind;
 
 pub use bridge::Bridge;
-pub use guard::{guard, survey_pages};
+pub use guard::{guard, reserve_guard, survey_pages};
 pub use mount::{Mount, MountError, check, check_needs};
 pub use needs::Lack;

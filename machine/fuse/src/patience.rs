@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkfs_host::{Host, Signal};
 
-use crate::caller::{is_being_killed, is_dying_of_signal, is_gone};
+use crate::caller::{is_being_killed, is_dying_of_signal, is_gone, may_have_signal};
 use crate::wire::abi::{InHeader, op};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,7 +42,8 @@ impl Patience {
         loop {
             let _either = host.timeout(LOOK_INTERVAL, self.changed.notified()).await;
             let is_overdue = host.now() - began > FAILOVER_TIME_MAX && may_fail;
-            if self.interrupted.get() && is_overdue {
+            // The guard's hold interrupts a call too, but with no signal.
+            if self.interrupted.get() && is_overdue && may_have_signal(request.pid) {
                 return;
             }
             // Nobody interrupts a read ahead, but its locked pages can keep a killed program from ending.

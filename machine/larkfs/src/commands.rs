@@ -104,6 +104,19 @@ pub enum Command {
         #[command(flatten)]
         via: Via,
     },
+    /// Hold the programs that use larkfs files, so that they see no old pages when the machine wakes.
+    ///
+    /// The package runs this before the machine sleeps, and `after-sleep` when it has woken. Without that,
+    /// the programs are let go once the machine has been awake for two minutes.
+    BeforeSleep {
+        /// The node's mount or data directory [default: every larkfs mount on this machine]
+        mount: Option<PathBuf>,
+    },
+    /// Let the programs go that `before-sleep` has held.
+    AfterSleep {
+        /// The node's mount or data directory [default: every larkfs mount on this machine]
+        mount: Option<PathBuf>,
+    },
     /// Print all that a node has counted, as JSON.
     #[command(hide = true)]
     Meters(Via),
@@ -141,6 +154,8 @@ impl Command {
             Command::Warm { all, json, path } => files::warm(path, all, json)?,
             Command::Drain { node, cancel, via } => members::drain(&via, &node, cancel)?,
             Command::Forget { node, via } => members::forget(&via, &node)?,
+            Command::BeforeSleep { mount } => tell_each(mount, &Request::PrepareForSleep)?,
+            Command::AfterSleep { mount } => tell_each(mount, &Request::Wake)?,
             Command::Meters(via) => {
                 writeln!(stdout(), "{:#}", via.ask::<serde_json::Value>(Request::Meters)?)?
             }
@@ -164,6 +179,15 @@ impl Via {
         let text = if self.json { serde_json::to_string_pretty(report)? } else { describe(report) };
         Ok(writeln!(stdout(), "{text}")?)
     }
+}
+
+/// Tells the node of `mount`, or else every node of this machine, even if one of them fails.
+fn tell_each(mount: Option<PathBuf>, request: &Request) -> Result<()> {
+    let places = match mount {
+        Some(mount) => vec![mount],
+        None => control::mounts()?.into_iter().map(|(_, mount)| mount).collect(),
+    };
+    Vec::from_iter(places.iter().map(|place| control::ask::<()>(place, request))).into_iter().collect()
 }
 
 /// On stderr, and only if that is a terminal.

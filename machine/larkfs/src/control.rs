@@ -41,6 +41,8 @@ pub enum Request {
     AcceptLosses,
     Refound { gone: Vec<String>, is_confirmed: bool },
     Petition(Petition),
+    PrepareForSleep,
+    Wake,
 }
 
 pub struct Listener(UnixListener);
@@ -106,7 +108,7 @@ pub fn ask<T: DeserializeOwned>(place: &Path, request: &Request) -> Result<T> {
             _ => anyhow!("the node of {shown} is not running ({error}): start it with `larkfs node`"),
         },
     )?;
-    let is_quick = matches!(request, Request::Status | Request::Meters);
+    let is_quick = matches!(request, Request::Status | Request::Meters | Request::PrepareForSleep);
     stream.set_read_timeout(Some(if is_quick { STATUS_LIMIT } else { ANSWER_LIMIT }))?;
     // A node that refuses us may do so before reading.
     let _ = write_line(&stream, request);
@@ -142,7 +144,7 @@ pub fn only_mount() -> Result<PathBuf> {
 }
 
 /// Each node's data directory and mount point, the newest first.
-fn mounts() -> Result<Vec<(PathBuf, PathBuf)>> {
+pub fn mounts() -> Result<Vec<(PathBuf, PathBuf)>> {
     Ok(mount_table::read()?.into_iter().filter(Entry::is_larkfs).map(|it| (it.source, it.dir)).collect())
 }
 

@@ -67,21 +67,17 @@ pub(super) fn send_until_blocked(
     Batch::start_all(threads, files, send).into_iter().flat_map(finish).collect()
 }
 
-/// Returns once each file's notice has ended or is waiting for a page, with the files of the second kind.
+/// Returns once each file's notice has ended or is waiting for a page.
 pub(super) fn send_each(
     threads: &Threads,
     mut files: VecDeque<Ino>,
     send: impl Fn(Ino) + Clone + Send + 'static,
-) -> Vec<Ino> {
-    let mut blocked = Vec::new();
+) {
     while !files.is_empty() {
         let batch = Batch::start(threads, files, send.clone());
         batch.notice.await_end_or_page();
-        let Progress { current, unsent } = batch.stop();
+        files = batch.stop().unsent;
         // The thread may have gone on to another file just before it was stopped.
         batch.notice.await_end_or_page();
-        blocked.extend(current.filter(|_| batch.notice.is_slow()));
-        files = unsent;
     }
-    blocked
 }

@@ -3,9 +3,8 @@
 //! Such a page cannot be dropped until the node has taken its bytes. Meanwhile its other bytes grow old, and a store of
 //! the value that it shows would not be seen. But a notice that waits for the node keeps its page locked and unmapped,
 //! so that every load and store waits too. That takes a thread for each page. Beyond a bound, the programs that have
-//! the file mapped are stopped instead (`hold`).
+//! the file mapped are stopped instead (`hold`). `sendfile` takes a page without its lock, so that is left to the hold too.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use larkfs_base::Ino;
@@ -35,7 +34,7 @@ impl Unwritten {
 }
 
 /// Takes out the files whose pages are too many for `threads` to lock, and returns them.
-pub(super) fn take_excess(threads: &Threads, files: &mut Vec<(Ino, Unwritten)>) -> BTreeSet<Ino> {
+pub(super) fn take_excess(threads: &Threads, files: &mut Vec<(Ino, Unwritten)>) -> Vec<(Ino, Unwritten)> {
     files.sort_by_cached_key(|(_, unwritten)| unwritten.threads_needed());
     let mut needed = threads.busy();
     let fits = |(_, unwritten): &&(Ino, Unwritten)| {
@@ -43,30 +42,30 @@ pub(super) fn take_excess(threads: &Threads, files: &mut Vec<(Ino, Unwritten)>) 
         needed <= LOCKING_THREADS_MAX
     };
     let fitting = files.iter().take_while(fits).count();
-    files.drain(fitting..).map(|(ino, _)| ino).collect()
+    files.split_off(fitting)
 }
 
-pub(super) fn lock_pages(
+/// `dropper` makes the function that drops a page of one file. Returns once every page is locked or gone.
+pub(super) fn lock_pages<F: Fn(Range<u64>) + Clone + Send + 'static>(
     threads: &Threads,
     files: &[(Ino, Unwritten)],
-    drop_pages: impl Fn(Ino, Range<u64>) + Clone + Send + 'static,
+    dropper: impl Fn(Ino) -> F,
 ) {
-    let start = |ino, page: u64| {
-        let drop_pages = drop_pages.clone();
-        Notice::start(threads, move || drop_pages(ino, page..page + PAGE_BYTES))
-    };
-    let mut to_repeat = Vec::new();
+    let start = |drop_page: F, page: u64| Notice::start(threads, move || drop_page(page..page + PAGE_BYTES));
+    let mut notices = Vec::new();
     for &(ino, Unwritten { ref pages, ref being_written }) in files {
+        let drop_page = dropper(ino);
         for page in pages.iter().flat_map(|range| range.clone().step_by(PAGE_BYTES as usize)) {
-            let notice = start(ino, page);
-            to_repeat
-                .extend(being_written.iter().any(|it| it.contains(&page)).then_some((ino, page, notice)));
+            let again = being_written.iter().any(|it| it.contains(&page)).then(|| (drop_page.clone(), page));
+            notices.push((start(drop_page.clone(), page), again));
         }
     }
-    // A page that is being written is unmapped only before it is locked, so a load in between may have mapped it again.
-    for (ino, page, first) in to_repeat {
+    for (first, again) in notices {
         first.await_end_or_sleep_in(libc::SYS_writev);
-        start(ino, page);
+        // A page that is being written is unmapped only before it is locked, so a load in between may have mapped it again.
+        again
+            .map(|(drop_page, page)| start(drop_page, page))
+            .inspect(|it| it.await_end_or_sleep_in(libc::SYS_writev));
     }
 }
 
@@ -83,7 +82,7 @@ mod tests {
             )
         };
         let mut files = vec![file(2, 1000), file(3, 10), file(4, 100)];
-        assert_eq!(take_excess(&Threads::default(), &mut files), [Ino(2)].into());
+        assert!(matches!(take_excess(&Threads::default(), &mut files)[..], [(Ino(2), _)]));
         assert_eq!(files.len(), 2);
     }
 }

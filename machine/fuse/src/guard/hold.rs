@@ -1,106 +1,275 @@
-//! Stopping the programs that have some files mapped, until those files' pages are gone.
+//! Holding back the programs that could see old pages or an old size, for as long as they could.
 //!
-//! They are stopped by `ptrace`. Unlike `SIGSTOP`, that is not seen by a shell, and it ends by itself with the thread
-//! that began it, also if the guard is killed. A stopped program can be killed.
+//! Dropping pages takes time in proportion to their number, and a dirty page cannot be dropped at all until the node
+//! has taken it. So the guard first declares the files *exposed*, and takes each out as it becomes safe. If some are
+//! left when the exposure is due, the programs that use them are found (`search`) and held (`tracer`).
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+mod search;
+mod tracer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 
 use larkfs_base::Ino;
 
-use super::drain::relatives;
+use self::search::{Search, Uses};
+use self::tracer::{Duty, Orders};
 use super::threads::Threads;
-use crate::caller::siblings;
-use crate::holders::{all_processes, lineage};
-use crate::mappings::{DeviceNumber, mappings};
+use crate::mappings::DeviceNumber;
 
-/// A look at a process waits while it is in `mmap`, which may be waiting for the node. Another thread then goes on.
-const LOOK_TIME_MAX: Duration = Duration::from_millis(5);
-const LOOKERS_MAX: usize = 64;
+/// Beyond this, several programs share a tracer, and are held alike.
+const TRACERS_MAX: usize = 64;
+/// How often new processes are looked at and tracers told of changes, at first and after a second.
+const TICK_TIMES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
 
-enum News {
-    Looked { process: u32, has_mapped: bool },
-    Dropped,
+/// Some files of the mount.
+pub(super) enum Files {
+    These(BTreeSet<Ino>),
+    All,
 }
 
-/// Holds the programs that have mapped any of `files` for as long as `drop_pages` takes, and then until the calling
-/// thread ends. The processes of the `readers`, and their descendants, are looked at first.
-pub(super) fn hold_mappers(
-    threads: &Threads,
-    files: BTreeSet<(DeviceNumber, Ino)>,
-    readers: Vec<u32>,
-    drop_pages: impl FnOnce() + Send + 'static,
-) {
-    let (tell, news) = mpsc::channel();
-    let dropper = tell.clone();
-    threads.spawn(move || {
-        drop_pages();
-        let _holder_waits_for_it = dropper.send(News::Dropped);
-    });
-    let (related, all) = (relatives(readers), Vec::from_iter(all_processes()));
-    let (first, rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|process| related.contains(process));
-    let mut seen = BTreeSet::from_iter(first.iter().chain(&rest).copied());
-    let (queue, files) = (Arc::new(Mutex::new(VecDeque::from([first, rest].concat()))), Arc::new(files));
-    let queued = || queue.lock().unwrap_or_else(PoisonError::into_inner);
-    let (mut lookers, mut is_stalled, mut may_have_forked) = (0, true, false);
-    loop {
-        if is_stalled && std::mem::take(&mut may_have_forked) {
-            queued().extend(all_processes().filter(|&process| seen.insert(process)));
+impl Files {
+    fn meet(&self, others: &BTreeSet<Ino>) -> bool {
+        match self {
+            Files::These(files) => !files.is_disjoint(others),
+            Files::All => !others.is_empty(),
         }
-        if is_stalled && !queued().is_empty() && lookers < LOOKERS_MAX {
-            lookers += 1;
-            let (queue, files, tell) = (queue.clone(), files.clone(), tell.clone());
-            threads.spawn(move || look_at_each(&queue, &files, &tell));
+    }
+
+    fn remove(&mut self, safe: &[Ino]) {
+        if let Files::These(files) = self {
+            safe.iter().for_each(|ino| _ = files.remove(ino));
         }
-        let is_finished = (queued().is_empty() || lookers == LOOKERS_MAX) && !may_have_forked;
-        let heard = match is_finished {
-            true => news.recv().map_err(RecvTimeoutError::from),
-            false => news.recv_timeout(LOOK_TIME_MAX),
-        };
-        is_stalled = heard.is_err();
-        match heard {
-            Ok(News::Looked { process, has_mapped: true }) => {
-                hold(process);
-                may_have_forked = true;
+    }
+
+    fn is_empty(&self) -> bool {
+        matches!(self, Files::These(files) if files.is_empty())
+    }
+}
+
+/// What programs must be kept from, and from when on.
+pub(super) struct Exposed {
+    /// A program that has one of these mapped is stopped.
+    pub to_mappings: Files,
+    /// A program that has one of these open runs on, but waits in `sendfile` and the like.
+    pub to_copies: Files,
+    /// The processes of these threads, and their descendants, are looked at first.
+    pub readers: Vec<u32>,
+    pub due: larkfs_base::Instant,
+}
+
+/// It ends when all its files are safe, or when it is dropped.
+pub(super) struct Exposure {
+    holds: Arc<Holds>,
+    number: u64,
+}
+
+/// All the exposures of one mount. They share their tracers, since a thread can have only one.
+#[derive(Default)]
+pub(super) struct Holds {
+    pub device: OnceLock<DeviceNumber>,
+    threads: Threads,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// Counts every change that a tracer must know of. It also numbers the exposures and the tracers.
+    version: u64,
+    exposures: BTreeMap<u64, Exposed>,
+    /// The last exposure for which every process has been looked at.
+    searched_for: u64,
+    tracers: BTreeMap<u64, Charge>,
+    is_watched: bool,
+}
+
+/// The programs of one tracer.
+#[derive(Default)]
+struct Charge {
+    thread: u32,
+    processes: BTreeSet<u32>,
+    unseized: Vec<u32>,
+    uses: Uses,
+    /// The version that it was last told, and the last that it has carried out.
+    told: Option<u64>,
+    obeyed: u64,
+}
+
+impl State {
+    fn next_version(&mut self) -> u64 {
+        self.version += 1;
+        self.version
+    }
+
+    fn must_stop(&self, uses: &Uses) -> bool {
+        self.exposures.values().any(|it| it.to_mappings.meet(&uses.mapped))
+    }
+
+    fn must_hold(&self, uses: &Uses) -> bool {
+        self.must_stop(uses) || self.exposures.values().any(|it| it.to_copies.meet(&uses.open))
+    }
+}
+
+impl Holds {
+    pub fn expose(self: &Arc<Self>, exposed: Exposed) -> Exposure {
+        let mut state = self.state();
+        let number = state.next_version();
+        state.exposures.insert(number, exposed);
+        if !std::mem::replace(&mut state.is_watched, true) {
+            let holds = self.clone();
+            self.threads.spawn(move || holds.watch());
+        }
+        drop(state);
+        let exposure = Exposure { holds: self.clone(), number };
+        exposure.change(|_| ());
+        exposure
+    }
+
+    /// Runs until there is neither an exposure nor a tracer.
+    fn watch(self: Arc<Self>) {
+        let holds = self.clone();
+        let mut search = Search::new(move |process, uses| holds.found(process, uses));
+        let (mut searching_for, mut since) = (0, Instant::now());
+        loop {
+            let mut state = self.state();
+            if state.exposures.is_empty() && state.tracers.is_empty() {
+                state.is_watched = false;
+                return;
             }
-            Ok(News::Looked { .. }) | Err(_) => {}
-            Ok(News::Dropped) => return queued().clear(),
+            // A tracer misses a call that comes just before it begins to wait, so the call is repeated.
+            let behind = state.tracers.values().filter(|it| it.thread != 0 && it.told != Some(state.version));
+            behind.for_each(|it| tracer::rouse(it.thread));
+            let due = || state.exposures.iter().filter(|(_, it)| it.due <= larkfs_runtime::now());
+            let last_due = due().next_back().map(|(&number, _)| number);
+            let is_urgent = due().any(|(_, it)| matches!(it.to_mappings, Files::All));
+            let readers = due().filter(|&(&number, _)| number > searching_for);
+            let readers = Vec::from_iter(readers.flat_map(|(_, it)| it.readers.clone()));
+            drop(state);
+            if let (Some(last_due), Some(&device)) = (last_due, self.device.get()) {
+                if last_due > searching_for {
+                    (searching_for, since) = (last_due, Instant::now());
+                    search.begin_again(readers);
+                }
+                if search.go_on(&self.threads, device, is_urgent) {
+                    self.state().searched_for = searching_for;
+                }
+            }
+            let tick = TICK_TIMES[usize::from(since.elapsed() > Duration::from_secs(1))];
+            drop(self.changed.wait_timeout(self.state(), tick));
         }
     }
-}
 
-fn look_at_each(queue: &Mutex<VecDeque<u32>>, files: &BTreeSet<(DeviceNumber, Ino)>, tell: &Sender<News>) {
-    let next = || queue.lock().unwrap_or_else(PoisonError::into_inner).pop_front();
-    while let Some(process) = next() {
-        // A process whose first thread has ended shows its mappings only through the others.
-        let mut each_threads = siblings(process).into_iter().map(|thread| mappings(thread).peekable());
-        let maps = each_threads.find_map(|mut maps| maps.peek().is_some().then_some(maps));
-        let has_mapped = maps.into_iter().flatten().any(|it| files.contains(&(it.device, it.ino)))
-            // The guard's surveyors map these files too.
-            && lineage(process).is_some_and(|it| !it.contains(&std::process::id()));
-        let _hold_may_be_over = tell.send(News::Looked { process, has_mapped });
-    }
-}
-
-/// A thread that is inside the kernel stops on its way out, and so do the threads and processes that it is starting.
-#[expect(unsafe_code)]
-fn hold(process: u32) {
-    const OPTIONS: libc::c_int =
-        libc::PTRACE_O_TRACECLONE | libc::PTRACE_O_TRACEFORK | libc::PTRACE_O_TRACEVFORK;
-    let mut tried = BTreeSet::new();
-    loop {
-        let new = Vec::from_iter(siblings(process).into_iter().filter(|&thread| tried.insert(thread)));
-        if new.is_empty() {
+    fn found(self: &Arc<Self>, process: u32, uses: &Uses) {
+        if !self.state().must_hold(uses) {
             return;
         }
-        for thread in new {
-            // SAFETY: neither request takes a pointer. If the first is refused, as under a debugger, so is the second.
-            unsafe {
-                libc::ptrace(libc::PTRACE_SEIZE, thread as libc::pid_t, 0usize, OPTIONS as usize);
-                libc::ptrace(libc::PTRACE_INTERRUPT, thread as libc::pid_t, 0usize, 0usize);
-            }
+        let Some(traced_by) = tracer::tracer_of(process) else { return };
+        let mut state = self.state();
+        let version = state.next_version();
+        let among = |is_it: &dyn Fn(&Charge) -> bool| state.tracers.iter().find(|(_, it)| is_it(it));
+        let known = among(&|it| traced_by != 0 && it.thread == traced_by)
+            .or_else(|| among(&|it| it.processes.contains(&process)))
+            .or_else(|| {
+                state
+                    .tracers
+                    .iter()
+                    .nth(process as usize % TRACERS_MAX)
+                    .filter(|_| state.tracers.len() >= TRACERS_MAX)
+            })
+            .map(|(&number, _)| number);
+        let charge = state.tracers.entry(known.unwrap_or(version)).or_default();
+        charge.uses.add(uses);
+        if traced_by == 0 || traced_by != charge.thread {
+            charge.processes.insert(process);
+            charge.unseized.push(process);
         }
+        if known.is_none() {
+            let orders = Commission { holds: self.clone(), number: version };
+            self.threads.spawn(move || tracer::trace(&orders));
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Exposure {
+    /// No load or store can reach an old page of these files any longer.
+    pub fn safe_for_mappings(&self, files: &[Ino]) {
+        self.change(|exposed| exposed.to_mappings.remove(files));
+    }
+
+    /// Nor can a copy, which does not stop at an old end either.
+    pub fn safe_for_copies(&self, files: &[Ino]) {
+        self.change(|exposed| exposed.to_copies.remove(files));
+    }
+
+    /// Waits until the programs are held or need not be, or until `patience` runs out.
+    pub fn await_hold(&self, patience: Duration) {
+        let (began, mut needed) = (Instant::now(), None);
+        while began.elapsed() < patience {
+            let state = self.holds.state();
+            if state.searched_for >= self.number {
+                needed.get_or_insert(state.version);
+            }
+            let is_held = needed.is_some_and(|needed| state.tracers.values().all(|it| it.obeyed >= needed));
+            if is_held || !state.exposures.contains_key(&self.number) {
+                return;
+            }
+            drop(self.holds.changed.wait_timeout(state, TICK_TIMES[0]));
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Exposed)) {
+        let mut state = self.holds.state();
+        let Some(exposed) = state.exposures.get_mut(&self.number) else { return };
+        change(exposed);
+        if exposed.to_mappings.is_empty() && exposed.to_copies.is_empty() {
+            state.exposures.remove(&self.number);
+            self.holds.changed.notify_all();
+        }
+        state.next_version();
+    }
+}
+
+impl Drop for Exposure {
+    fn drop(&mut self) {
+        let none = || Files::These(BTreeSet::new());
+        self.change(|exposed| (exposed.to_mappings, exposed.to_copies) = (none(), none()));
+    }
+}
+
+/// One tracer's view of the holds.
+struct Commission {
+    holds: Arc<Holds>,
+    number: u64,
+}
+
+impl Orders for Commission {
+    fn news(&self, has_tracees: bool) -> Option<Duty> {
+        let mut state = self.holds.state();
+        let (version, charge) = (state.version, state.tracers.get(&self.number)?);
+        let is_idle = !has_tracees && charge.unseized.is_empty();
+        let is_known = charge.told == Some(version);
+        if is_idle || !is_known && !state.must_hold(&charge.uses) {
+            state.tracers.remove(&self.number);
+            return Some(Duty::LetGo);
+        }
+        let must_stop = !is_known && state.must_stop(&charge.uses);
+        let charge = state.tracers.get_mut(&self.number)?;
+        charge.obeyed = charge.told.replace(version).unwrap_or(0);
+        if is_known {
+            return None;
+        }
+        charge.thread = rustix::thread::gettid().as_raw_pid() as u32;
+        Some(Duty::Hold { processes: std::mem::take(&mut charge.unseized), must_stop })
+    }
+
+    fn is_exposed(&self, (device, ino): (DeviceNumber, Ino)) -> bool {
+        self.holds.device.get() == Some(&device)
+            && self.holds.state().exposures.values().any(|it| it.to_copies.meet(&[ino].into()))
     }
 }

@@ -21,14 +21,14 @@ use super::{PAGE_BYTES, WHOLE_FILE};
 
 const PARTS: u64 = 4;
 
-/// Drops the clean pages that `survey` finds, and then calls `report` with whether the file has dirty ones.
+/// Drops the clean pages that `survey` finds, and then calls `report` with the file's dirty ones.
 /// Returns the files that could not be surveyed, and the dirty pages of the others.
 pub(super) fn drop_surveyed(
     threads: &Threads,
     mut files: Vec<Ino>,
     survey: impl Fn(Ino) -> Option<Survey> + Clone + Send + 'static,
     drop_pages: impl Fn(Ino, Range<u64>) + Clone + Send + 'static,
-    report: impl Fn(Ino, bool) + Clone + Send + 'static,
+    report: impl Fn(Ino, &[Range<u64>]) + Clone + Send + 'static,
 ) -> (Vec<Ino>, Vec<(Ino, Unwritten)>) {
     let ((note_unsurveyed, unsurveyed), (note_dirty, dirty)) = (mpsc::channel(), mpsc::channel());
     let drop_clean = move |ino| {
@@ -37,7 +37,7 @@ pub(super) fn drop_surveyed(
             return;
         };
         clean.into_iter().for_each(|range| drop_pages(ino, range));
-        report(ino, !dirty.is_empty());
+        report(ino, &dirty);
         let _caller_may_have_finished = note_dirty.send((ino, Unwritten { pages: dirty, being_written }));
     };
     // A notice can still stick, if a page is made dirty or evicted just after the survey.

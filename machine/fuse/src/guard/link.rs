@@ -1,13 +1,15 @@
-//! The node's end: starts the guard, starts it again if it dies, and gives it orders without blocking.
+//! The node's end: starts the guard, starts another if it dies or falls silent, and gives it orders without blocking.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Command;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use std::{io, thread};
@@ -18,11 +20,14 @@ use larkfs_client::Handle;
 use larkfs_host::{Budget, Host};
 use larkfs_runtime::Baton;
 use rustix::io::Errno;
-use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
+use rustix::net::{self, AddressFamily, SendFlags, Shutdown, SocketFlags, SocketType};
+use rustix::process::{Pid, Signal, kill_process};
 
+use super::pulse::{self, Pulse};
 use super::register::Register;
-use super::{ORDER_BYTES_MAX, Order, Shortening, Watch};
+use super::{ORDER_BYTES_MAX, Order, Shortening, Watch, reserve};
 use crate::caller;
+use crate::mappings::{DeviceNumber, identify};
 use crate::wire::Device;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
@@ -33,16 +38,23 @@ const NOTICES_AT_ONCE_MAX: usize = 32;
 const NOTICE_TURN_TIME: Duration = Duration::from_millis(250);
 /// A guard without privilege may have to wait for a directory whose holder waits for our caller.
 const OPENING_TIME_MAX: Duration = Duration::from_secs(1);
+const PING_TICKET: u64 = u64::MAX;
 
 pub(crate) struct Guard {
     host: Host,
     device: Arc<Device>,
     mount: PathBuf,
+    device_number: Option<DeviceNumber>,
     baton: Baton<()>,
     process: RefCell<Option<Process>>,
     next_start: Cell<Instant>,
+    /// The last that any guard has been sent.
+    deadline: Cell<Instant>,
     watched: RefCell<BTreeMap<Ino, Watch>>,
     being_read: RefCell<BTreeSet<Ino>>,
+    /// Made for the first guard, and shared by all later ones and the reserve.
+    register: RefCell<Option<Register>>,
+    reserve: RefCell<Option<OwnedFd>>,
     /// The handles that append to each file.
     appenders: RefCell<BTreeMap<Ino, BTreeSet<Handle>>>,
     /// The files whose appenders the guard has been given time to prepare for.
@@ -57,11 +69,12 @@ struct Process {
     /// The files whose description it has yet to be told of. A new process is told everything again.
     untold: BTreeSet<Ino>,
     deadline: Instant,
-    register: Register,
+    pulse: Pulse,
 }
 
 struct Line {
     socket: OwnedFd,
+    has_answered_ping: AtomicBool,
     /// By ticket. `None` once the process has ended.
     waiting: Mutex<Option<BTreeMap<u64, oneshot::Sender<Vec<u8>>>>>,
 }
@@ -72,11 +85,15 @@ impl Guard {
             host: host.clone(),
             device,
             mount: mount.to_owned(),
+            device_number: identify(mount).map(|(device, _)| device),
             baton,
             process: RefCell::default(),
             next_start: Cell::default(),
+            deadline: Cell::default(),
             watched: RefCell::default(),
             being_read: RefCell::default(),
+            register: RefCell::default(),
+            reserve: RefCell::default(),
             appenders: RefCell::default(),
             prepared: RefCell::default(),
             next_ticket: Cell::default(),
@@ -84,10 +101,30 @@ impl Guard {
         }
     }
 
+    /// Runs for ever. A guard is replaced without waiting for an order, since a node that is cut off gives none.
+    pub async fn keep_alive(self: Rc<Self>) {
+        loop {
+            self.host.sleep(pulse::LOOK_INTERVAL).await;
+            if let Some(Process { id, line, pulse, .. }) = &mut *self.process.borrow_mut() {
+                let is_unread = rustix::io::ioctl_fionread(&line.socket).is_ok_and(|bytes| bytes > 0);
+                if pulse.look(*id, line.has_answered_ping.swap(false, Ordering::Relaxed) || is_unread) {
+                    line.end(*id);
+                }
+                let _counts_as_silence = line.send(&Order::Ping { ticket: PING_TICKET });
+            }
+            if self.has_readers() {
+                let told = self.insist(|process| self.tell(process));
+                let _or_after_the_next_look = self.host.timeout(pulse::LOOK_INTERVAL, told).await;
+            }
+        }
+    }
+
     /// If the node dies or its lease lapses before the file is closed, no read of it will seem to have met its end.
     pub fn opened_for_reading(&self, ino: Ino) {
         let is_first = self.being_read.borrow_mut().insert(ino);
-        let _or_the_next_guard_is_told = self.attempt(|process| process.register.add(ino));
+        let _or_the_next_guard_is_told =
+            self.register.borrow_mut().as_mut().map(|register| register.add(ino));
+        self.start_in_advance();
         if is_first && self.must_lock_out_appenders(ino) {
             self.describe(ino);
         }
@@ -116,7 +153,7 @@ impl Guard {
 
     /// Returns whether the file was open for reading.
     pub fn closed(&self, ino: Ino) -> bool {
-        self.process.borrow_mut().iter_mut().for_each(|process| process.register.remove(ino));
+        self.register.borrow_mut().iter_mut().for_each(|register| register.remove(ino));
         self.being_read.borrow_mut().remove(&ino)
     }
 
@@ -177,6 +214,10 @@ impl Guard {
             process.line.send(&Order::Describe { ino, watch, has_appenders })?;
             process.untold.remove(&ino);
         }
+        if process.deadline != self.deadline.get() {
+            process.line.send(&Order::Deadline(self.deadline.get()))?;
+            process.deadline = self.deadline.get();
+        }
         Ok(())
     }
 
@@ -188,6 +229,7 @@ impl Guard {
             if process.deadline != deadline {
                 process.line.send(&Order::Deadline(deadline))?;
                 process.deadline = deadline;
+                self.deadline.set(deadline);
             }
             Ok(deadline)
         })
@@ -197,6 +239,21 @@ impl Guard {
     /// Once this ends, the guard inflates no file until its deadline passes again.
     pub async fn end_lapse(&self) {
         self.see_done(|ticket| Order::EndLapse { ticket }).await;
+    }
+
+    /// Holds every program that uses a file of the mount, until [`Guard::let_all_go`].
+    pub async fn hold_all(&self) {
+        self.see_done(|ticket| Order::HoldAll { ticket }).await;
+    }
+
+    /// Does nothing unless it `is_wanted` at the moment when the order can be sent.
+    pub async fn let_all_go(&self, is_wanted: impl Fn() -> bool) {
+        self.insist(|process| if is_wanted() { process.line.send(&Order::LetAllGo) } else { Ok(()) }).await
+    }
+
+    /// Whether the guard has acted on the last deadline that it was given.
+    pub async fn has_lapsed(&self) -> bool {
+        codec::decode(&self.see_done(|ticket| Order::HasLapsed { ticket }).await).unwrap_or(false)
     }
 
     /// Also waits until none of the `readers` can still be using a page that was dropped.
@@ -323,21 +380,39 @@ impl Guard {
     fn start(&self) -> io::Result<Process> {
         let (socket, theirs) =
             net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        let mut register = Register::new()?;
+        let mut register = self.register.borrow_mut();
+        let register = match &mut *register {
+            Some(register) => register,
+            none => none.insert(Register::new()?),
+        };
         self.being_read.borrow().iter().try_for_each(|&ino| register.add(ino))?;
+        if self.reserve.borrow().is_none() {
+            match reserve::engage(&self.device, self.device_number, register.descriptor()) {
+                Ok(connection) => *self.reserve.borrow_mut() = connection,
+                Err(error) => tracing::warn!(%error, "the mount has no reserve guard"),
+            }
+        }
         // Through /proc, so that it is this very program even after an upgrade.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("larkfs").arg("guard").current_dir("/").process_group(0);
         let mut child = command.stdin(self.device.sibling()?.0).stdout(theirs).spawn()?;
-        let line = Arc::new(Line { socket, waiting: Mutex::new(Some(BTreeMap::new())) });
+        let line = Arc::new(Line {
+            socket,
+            has_answered_ping: true.into(),
+            waiting: Mutex::new(Some(BTreeMap::new())),
+        });
         let (id, listened, baton) = (child.id(), line.clone(), self.baton.clone());
         thread::Builder::new().name("guard".into()).spawn(move || {
             listened.listen(&baton);
             let _reaped = child.wait();
         })?;
-        line.send(&Order::Register { descriptor: register.descriptor(), mount: self.mount.clone().into() })?;
+        line.send(&Order::Register {
+            descriptor: register.descriptor().as_raw_fd(),
+            mount: self.mount.clone().into(),
+            device: self.device_number,
+        })?;
         let untold = self.watched.borrow().keys().chain(self.appenders.borrow().keys()).copied().collect();
-        Ok(Process { id, line, untold, deadline: Instant::default(), register })
+        Ok(Process { id, line, untold, deadline: Instant::default(), pulse: Pulse::default() })
     }
 }
 
@@ -354,6 +429,17 @@ impl Line {
         Ok(net::send(&self.socket, &packet, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).map(drop)?)
     }
 
+    /// The guard is killed first, or it would take its node for dead. A thread of it that is stuck in a notice can keep
+    /// its end of the socket open for long after that.
+    fn end(&self, guard: u32) {
+        // Until this is empty, the process has not been reaped, so its number is still its own.
+        if let (Some(_), Some(guard)) = (&*self.waiting(), Pid::from_raw(guard as i32)) {
+            tracing::warn!("the mount's guard does not answer; killing it");
+            let _ended =
+                kill_process(guard, Signal::KILL).and_then(|()| net::shutdown(&self.socket, Shutdown::Both));
+        }
+    }
+
     fn listen(&self, baton: &Baton<()>) {
         let (mut packet, mut unfinished) = (vec![0; ORDER_BYTES_MAX], BTreeMap::<u64, Vec<u8>>::new());
         while let Ok(len) = rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut packet))
@@ -365,6 +451,7 @@ impl Line {
                 unfinished.insert(ticket, result);
                 continue;
             }
+            self.has_answered_ping.fetch_or(ticket == PING_TICKET, Ordering::Relaxed);
             let waiter = self.waiting().as_mut().and_then(|waiting| waiting.remove(&ticket));
             if waiter.is_some_and(|waiter| waiter.send(result).is_ok()) {
                 baton.enter(|_, _| ());

@@ -3,7 +3,7 @@
 mod inflation;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -19,7 +19,9 @@ use super::batch::send_each;
 use super::directories::{held_unopened, walk, working_directories};
 use super::drain::await_readers;
 use super::handles::Handles;
+use super::hold::{Exposed, Exposure, Files, Holds};
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
+use super::reserve::{Estate, await_estate};
 use super::threads::Threads;
 use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
 use crate::wire::Device;
@@ -29,6 +31,11 @@ const NICE: i32 = -10;
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 /// The same at a lapse, where the files must be inflated before the lease ends.
 const LAPSE_DRAIN_TIME_MAX: Duration = Duration::from_millis(100);
+/// Most lapses are dealt with sooner, and disturb no program. The rest of the time before the lease ends is for finding
+/// the programs to hold.
+const HOLD_AFTER: Duration = Duration::from_millis(50);
+/// A program that is in `exec` cannot be held until that ends.
+const HOLDING_TIME_MAX: Duration = Duration::from_secs(5);
 
 struct Shared {
     device: Device,
@@ -36,6 +43,7 @@ struct Shared {
     threads: Threads,
     /// Those that keep programs from dirty pages. They have a bound of their own.
     page_keepers: Threads,
+    holds: Arc<Holds>,
     handles: OnceLock<Arc<Handles>>,
     /// How many lapses the node has declared over. It is held while files are being inflated.
     lapses_ended: RwLock<u64>,
@@ -43,41 +51,34 @@ struct Shared {
 
 /// The whole life of a guard process: it returns once its node has ended.
 pub fn guard() -> io::Result<()> {
-    outlive_the_node();
-    come_first();
-    let shared = Arc::new(Shared {
-        device: Device(io::stdin().as_fd().try_clone_to_owned()?),
-        socket: io::stdout().as_fd().try_clone_to_owned()?,
-        threads: Threads::default(),
-        page_keepers: Threads::default(),
-        handles: OnceLock::new(),
-        lapses_ended: RwLock::default(),
-    });
-    if rustix::net::sockopt::socket_type(&shared.socket) != Ok(rustix::net::SocketType::SEQPACKET) {
+    let socket = prepare_process()?;
+    let shared = Shared::new(Device(io::stdin().as_fd().try_clone_to_owned()?), socket);
+    let (watched, being_read) = shared.obey()?;
+    let readers = Vec::from_iter(watched.values().flat_map(|watch| watch.readers.clone()));
+    shared.outlast_node(&watched, &being_read, || await_readers(readers, LAPSE_DRAIN_TIME_MAX));
+    Ok(())
+}
+
+/// The whole life of a reserve guard. It knows only which files were open for reading, and not who was reading them.
+pub fn reserve_guard() -> io::Result<()> {
+    let socket = prepare_process()?;
+    let Some(Estate { device, number, register }) = await_estate(socket.as_fd())? else { return Ok(()) };
+    let (shared, being_read) = (Shared::new(device, socket), register::read(register.as_raw_fd()));
+    number.map(|number| shared.holds.device.set(number));
+    let watched = being_read.iter().map(|&ino| (ino, Watch::default())).collect();
+    shared.outlast_node(&watched, &being_read, || thread::sleep(LAPSE_DRAIN_TIME_MAX));
+    Ok(())
+}
+
+/// Returns the socket to the node.
+fn prepare_process() -> io::Result<OwnedFd> {
+    let socket = io::stdout().as_fd().try_clone_to_owned()?;
+    if rustix::net::sockopt::socket_type(&socket) != Ok(rustix::net::SocketType::SEQPACKET) {
         return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
     }
-    let (watched, being_read) = shared.obey()?;
-    // Nobody else will answer, and a page that is being filled cannot be dropped until somebody does.
-    let refuser = shared.clone();
-    thread::spawn(move || {
-        let mut buffer = Vec::new();
-        while let Ok(request) = refuser.device.receive(&mut buffer) {
-            refuser.device.reply(request.header.unique, Err(Errno::NOTCONN));
-        }
-    });
-    for &ino in watched.keys() {
-        shared.device.drop_pages(ino, WHOLE_FILE);
-    }
-    await_readers(watched.into_values().flat_map(|watch| watch.readers), LAPSE_DRAIN_TIME_MAX);
-    // Each read must now ask, and so fail. Only after the pages have gone, or their padding would show.
-    for ino in being_read {
-        shared.device.raise_size(ino, INFLATED_BYTES);
-    }
-    // A thread that is still in a notice needs the refuser too.
-    while shared.threads.busy() + shared.page_keepers.busy() > 0 {
-        thread::sleep(Duration::from_millis(1));
-    }
-    Ok(())
+    outlive_the_node();
+    come_first();
+    Ok(socket)
 }
 
 /// A service manager signals the node and its guard together.
@@ -96,19 +97,62 @@ fn come_first() {
 }
 
 impl Shared {
+    fn new(device: Device, socket: OwnedFd) -> Arc<Shared> {
+        Arc::new(Shared {
+            device,
+            socket,
+            threads: Threads::default(),
+            page_keepers: Threads::default(),
+            holds: Arc::default(),
+            handles: OnceLock::new(),
+            lapses_ended: RwLock::default(),
+        })
+    }
+
+    /// Leaves nothing in the kernel that a program could use without being told that the node is dead.
+    fn outlast_node(
+        self: &Arc<Self>,
+        watched: &BTreeMap<Ino, Watch>,
+        being_read: &[Ino],
+        drain: impl FnOnce(),
+    ) {
+        // Nobody else will answer, and a page that is being filled cannot be dropped until somebody does.
+        let refuser = self.clone();
+        thread::spawn(move || {
+            let mut buffer = Vec::new();
+            while let Ok(request) = refuser.device.receive(&mut buffer) {
+                refuser.device.reply(request.header.unique, Err(Errno::NOTCONN));
+            }
+        });
+        let exposure = self.expose(watched, being_read, larkfs_runtime::now());
+        for &ino in watched.keys() {
+            self.device.drop_pages(ino, WHOLE_FILE);
+            exposure.safe_for_mappings(&[ino]);
+        }
+        drain();
+        // Each read must now ask, and so fail. Only after the pages have gone, or their padding would show.
+        being_read.iter().for_each(|&ino| self.device.raise_size(ino, INFLATED_BYTES));
+        drop(exposure);
+        // A thread that is still in a notice needs the refuser too.
+        while self.threads.busy() + self.page_keepers.busy() > 0 {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     /// Returns the files that were being watched when the node ended, and those that were open for reading.
     fn obey(self: &Arc<Self>) -> io::Result<(BTreeMap<Ino, Watch>, Vec<Ino>)> {
         let timer = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK)?;
         let (mut watched, mut register, mut packet) = (BTreeMap::new(), None, vec![0; ORDER_BYTES_MAX]);
         // The files that were open for reading when the deadline passed. The node moves the deadline before it adds a
         // file, and counts on every order that it has sent in time. So the orders are read after the list, all of them.
-        let mut lapsing = None;
-        let mut appended = BTreeSet::new();
+        let (mut lapsing, mut deadline) = (None, Instant::default());
+        let (mut appended, mut has_lapsed, mut total) = (BTreeSet::new(), false, None);
         loop {
             let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
             let patience = lapsing.is_some().then(Timespec::default);
             if rustix::io::retry_on_intr(|| event::poll(&mut ready, patience.as_ref()))? == 0 {
-                self.lapse(watched.clone(), appended.clone(), lapsing.take().unwrap_or_default());
+                self.lapse(watched.clone(), appended.clone(), lapsing.take().unwrap_or_default(), deadline);
+                has_lapsed = true;
                 continue;
             }
             if rustix::io::read(&timer, &mut [0; 8]).is_ok() {
@@ -119,19 +163,30 @@ impl Shared {
                 return Ok((watched, register.map(register::read).unwrap_or_default()));
             };
             match codec::decode(&packet[..len]).map_err(io::Error::other)? {
-                Order::Register { descriptor, mount } => {
+                Order::Register { descriptor, mount, device } => {
+                    device.map(|device| self.holds.device.set(device));
                     register = Some(descriptor);
                     self.handles.get_or_init(|| Handles::new(mount.clone().into()));
                     self.threads.spawn(move || prepare(mount.as_ref()));
                 }
+                Order::Ping { ticket } => self.answer(ticket, ()),
                 Order::Deadline(at) => {
-                    lapsing = None;
+                    (lapsing, deadline, has_lapsed) = (None, at, false);
                     set_timer(&timer, at)?;
                 }
                 Order::EndLapse { ticket } => {
                     *self.lapses_ended.write().unwrap_or_else(PoisonError::into_inner) += 1;
                     self.answer(ticket, ());
                 }
+                Order::HasLapsed { ticket } => self.answer(ticket, has_lapsed),
+                Order::HoldAll { ticket } => {
+                    let (to_mappings, to_copies, due) = (Files::All, Files::All, Instant::default());
+                    let exposure =
+                        self.holds.expose(Exposed { to_mappings, to_copies, readers: Vec::new(), due });
+                    let exposure = total.insert(Arc::new(exposure)).clone();
+                    self.carry_out(ticket, move |_| exposure.await_hold(HOLDING_TIME_MAX));
+                }
+                Order::LetAllGo => total = None,
                 Order::Describe { ino, watch, has_appenders } => {
                     self.handles.get().inspect(|handles| match watch.is_some() || has_appenders {
                         true => handles.hold(&self.threads, ino),
@@ -176,6 +231,16 @@ impl Shared {
                 }
             }
         }
+    }
+
+    /// Has the programs that use these files held, if they are not safe soon after the time `since` when they may be old.
+    fn expose(&self, watched: &BTreeMap<Ino, Watch>, being_read: &[Ino], since: Instant) -> Exposure {
+        self.holds.expose(Exposed {
+            to_mappings: Files::These(watched.keys().copied().collect()),
+            to_copies: Files::These(watched.keys().chain(being_read).copied().collect()),
+            readers: watched.values().flat_map(|watch| watch.readers.clone()).collect(),
+            due: since + HOLD_AFTER,
+        })
     }
 
     fn carry_out<T: Serialize>(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use anyhow::{Context, Result};
+use larkfs_fuse::Bridge;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Readings};
 use larkfs_node::{Node, Status, refound};
@@ -16,14 +17,14 @@ use crate::control::{Replier, Request};
 use crate::http;
 
 pub(super) fn answer(parts: &Parts, host: &Host, request: Request, replier: Replier) {
-    let (node, rpc) = (parts.node.get().cloned(), parts.rpc.clone());
+    let (node, rpc, bridge) = (parts.node.get().cloned(), parts.rpc.clone(), parts.bridge.clone());
     host.spawn(async move {
-        let answer = carry_out(node, &rpc, request).await.map_err(|error| error.to_string());
+        let answer = carry_out(node, &rpc, &bridge, request).await.map_err(|error| error.to_string());
         defer(move || replier.reply(answer));
     });
 }
 
-async fn carry_out(node: Option<Node>, rpc: &Rpc, request: Request) -> Result<Value> {
+async fn carry_out(node: Option<Node>, rpc: &Rpc, bridge: &Bridge, request: Request) -> Result<Value> {
     let node = || {
         node.as_ref().context("the node is waiting to hear from its cluster: start most of the other nodes. If their disks are gone, \
              or were put back from backups, run `larkfs accept-loss`")
@@ -39,6 +40,8 @@ async fn carry_out(node: Option<Node>, rpc: &Rpc, request: Request) -> Result<Va
         Request::RemoveDangling(place) => json!(operator()?.remove_dangling(place).await?),
         Request::AcceptLosses => json!(operator()?.accept_losses().await),
         Request::Refound { gone, is_confirmed } => json!(refound(rpc, &gone, is_confirmed).await?),
+        Request::PrepareForSleep => json!(bridge.prepare_for_sleep().await),
+        Request::Wake => json!(bridge.wake().await),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),
     })
 }

@@ -1,0 +1,115 @@
+"""Programs see no old page although their node's guard could not act: the machine slept, or the guard was stopped or killed.
+
+A program that waits, gets an error or is ended has had an honest answer. Exits 1 on old bytes, or if a program is never let go.
+"""
+from programs import *
+
+import glob, socket, subprocess
+
+
+def guards(cluster):
+    return [int(it) for path in glob.glob(f"/proc/{cluster.processes[0].pid}/task/*/children") for it in open(path).read().split()]
+
+
+def lookers(a, b):
+    """They look at a mapped page, copy a page, and copy from the file's end."""
+    def mapped():
+        map = Map(fd := os.open(a, os.O_RDONLY), PAGE, mmap.PROT_READ)
+        map.load(0, 1), os.close(fd)
+        return map
+
+    def opened():
+        by_sendfile(fd := os.open(a, os.O_RDONLY))
+        return fd
+
+    def copy_end(fd):
+        out, into = os.pipe()
+        return os.read(out, count) if (count := os.sendfile(into, fd, PAGE, 3)) else b""
+    save(b, b"o" * PAGE)
+    return [Program(mapped, lambda map: map.load(2000, 3)), Program(opened, by_sendfile), Program(opened, copy_end)]
+
+
+def change(b):
+    save(b, b"new", 2000), save(b, b"new", PAGE)
+
+
+def verdict(programs, may_fail=False):
+    found = [it.answer() for it in programs]
+    return set(found) - {repr(b"new"), *[""] * may_fail}, f"the looks gave {found}"
+
+
+def sleep(cluster, a, b, meanwhile=lambda: None, order=1):
+    """The programs are the first to run again, which is the worst that can happen when a machine wakes."""
+    programs = lookers(a, b)
+    common.run("larkfs", "before-sleep", cluster.mounts[0])
+    frozen = [cluster.processes[0].pid, *guards(cluster)]
+    [os.kill(it, signal.SIGSTOP) for it in frozen], change(b), meanwhile(), [it.go() for it in programs]
+    for process in frozen[::order]:
+        time.sleep(0.4), os.kill(process, signal.SIGCONT)
+    common.run("larkfs", "after-sleep", cluster.mounts[0])
+    return programs
+
+
+def machine_sleeps(cluster, a, b, c):
+    """The node has a new lease before its guard runs."""
+    return verdict(sleep(cluster, a, b))
+
+
+def machine_wakes_without_a_network(cluster, a, b, c):
+    others = [cluster.processes[it].pid for it in (1, 2)]
+    programs = sleep(cluster, a, b, lambda: [os.kill(it, signal.SIGSTOP) for it in others], order=-1)
+    is_let_go = cluster.wait(lambda: state(programs[0].pid, "TracerPid") == "0", 10)
+    [os.kill(it, signal.SIGCONT) for it in others]
+    shows, seen = verdict(programs)
+    return shows or not is_let_go, f"{seen}; the hold ended without a network: {is_let_go}"
+
+
+def machine_fails_to_sleep(cluster, a, b, c):
+    programs = lookers(a, b)
+    statuses = [common.run("larkfs", command, cluster.mounts[0])[0] for command in ("before-sleep", "after-sleep")]
+    change(b), [it.go() for it in programs]
+    shows, seen = verdict(programs)
+    return shows or statuses != [0, 0], f"{seen}; the commands gave {statuses}"
+
+
+def guard_is_lost_on_a_node_that_is_cut_off(cluster, a, b, c):
+    """The node then has no order for it. Its successor must still learn that the lease lapses, so that every look waits."""
+    seen = []
+    for fault in signal.SIGSTOP, signal.SIGKILL:
+        programs, others = lookers(f"{a}{fault}", f"{b}{fault}"), [cluster.processes[it].pid for it in (1, 2)]
+        [os.kill(it, signal.SIGSTOP) for it in others], time.sleep(0.2), [os.kill(it, fault) for it in guards(cluster)]
+        time.sleep(6), [it.go() for it in programs]
+        seen += [it.answer(1) for it in programs]
+        [os.kill(it, signal.SIGCONT) for it in others], cluster.wait(cluster.is_ok)
+    return any(seen), f"after the lease had lapsed, the looks gave {seen}"
+
+
+def killed_with_its_guard(cluster, a, b, is_reserve_killed):
+    """This script stands in for systemd: it starts a reserve for the node's connection, and another if that is killed."""
+    listener, path = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET), f"{cluster.home}/reserve{is_reserve_killed}"
+    listener.bind(path), listener.listen(), listener.settimeout(10)
+    cluster.stop(0), cluster.start(0, env={"LARKFS_RESERVE_GUARD": path})
+    cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
+    programs, reserves = lookers(a, b), []
+    if select.select([listener], [], [], 10)[0]:
+        connection = listener.accept()[0]
+        start = lambda: subprocess.Popen(["larkfs", "reserve-guard"], stdin=connection, stdout=connection)
+        reserves.append(start())
+    [os.kill(it, signal.SIGKILL) for it in [*guards(cluster), cluster.processes[0].pid, *[it.pid for it in reserves if is_reserve_killed]]]
+    if reserves:
+        reserves[0].wait(30) and start().wait(30), connection.close()
+    change(b), [it.go() for it in programs]
+    outcome = verdict(programs, may_fail=True)
+    cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
+    return outcome
+
+
+def both_are_killed(cluster, a, b, c):
+    return killed_with_its_guard(cluster, a, b, False)
+
+
+def and_the_reserve_too(cluster, a, b, c):
+    return killed_with_its_guard(cluster, a, b, True)
+
+
+main([machine_sleeps, machine_wakes_without_a_network, machine_fails_to_sleep, guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too])

@@ -1,0 +1,177 @@
+"""On a paused node, every road to a dirty page's old bytes waits, and the program that is held comes to no harm.
+
+Exits 1 if a copy gives old bytes or never ends, or if the hold shows in any other way.
+"""
+from programs import *
+
+import socket, subprocess
+
+NEW = b"new"
+
+
+def by_splice(fd):
+    out, into = os.pipe()
+    return os.read(out, os.splice(fd, into, 3, offset_src=2000))
+
+
+def by_ring(fd):
+    """IORING_OP_SPLICE, which a worker thread of the kernel carries out."""
+    (out, into), given, long = os.pipe(), ctypes.create_string_buffer(120), ctypes.c_long
+    ring = libc.syscall(long(425), long(1), given)
+    rings, entry = mmap.mmap(ring, PAGE), mmap.mmap(ring, 64, offset=0x10000000)
+    entry[:] = struct.pack("BBHiqQII12xi16x", 30, 0, 0, into, -1, 2000, 3, 0, fd)
+    struct.pack_into("I", rings, struct.unpack("30I", given.raw)[11], 1)
+    libc.syscall(long(426), long(ring), long(1), long(1), long(1), None, long(0))
+    return os.read(out, 3)
+
+
+def in_new_thread(fd):
+    (thread := in_background(lambda: by_sendfile(fd))).join()
+    return thread.result[0]
+
+
+def in_new_program(fd):
+    code = f"import os; os.sendfile(1, {fd}, 2000, 3)"
+    return subprocess.run([sys.executable, "-c", code], pass_fds=[fd], stdout=subprocess.PIPE).stdout
+
+
+def make_dirty(a, b):
+    """Another program keeps a store in the file's first page."""
+    def store():
+        map = Map(os.open(a, os.O_RDWR), 2 * PAGE)
+        map.load(0, 1), time.sleep(0.5), map.store(0, b"s")
+    save(b, b"o" * 2 * PAGE)
+    return lambda: Program(store, id)
+
+
+def pause(cluster, b):
+    cluster.signal(0, signal.SIGSTOP), save(b, NEW, 2000)
+
+
+def copies_through_a_pause(cluster, a, b, prepare_looks):
+    store = make_dirty(a, b)
+    programs = prepare_looks()
+    storer = store()
+    pause(cluster, b), [it.go() for it in programs.values()], time.sleep(2), cluster.signal(0, signal.SIGCONT)
+    wrong = {name: found for name, it in programs.items() if (found := it.answer()) != repr(NEW)}
+    storer.go()
+    return wrong, f"of {len(programs)} copies, these did not give the saved bytes: {wrong}"
+
+
+def every_road(cluster, a, b, c):
+    """The programs have only opened the file, and are not related to the one that has stored to it."""
+    roads = by_sendfile, by_splice, by_ring, in_new_thread, in_new_program
+    return copies_through_a_pause(cluster, a, b, lambda: {it.__name__: Program(lambda: os.open(a, os.O_RDONLY), it) for it in roads})
+
+
+def more_programs_than_tracers(cluster, a, b, c):
+    return copies_through_a_pause(cluster, a, b, lambda: {it: Program(lambda: os.open(a, os.O_RDONLY), by_sendfile) for it in range(100)})
+
+
+def other_work_goes_on(cluster, a, b, c):
+    """A program that has the file open copies another, gets a signal, and has a thread that waits in epoll_wait."""
+    def prepare():
+        signal.signal(signal.SIGUSR1, lambda *_: signals.append(1))
+        poller, _ = select.epoll(), os.open(a, os.O_RDONLY)
+        return in_background(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 5000))
+
+    def look(poll):
+        local = os.memfd_create("local")
+        os.write(local, b"l" * PAGE), poll.join()
+        return by_sendfile(local), poll.result, signals
+    signals, store = [], make_dirty(a, b)
+    storer, program = store(), Program(prepare, look)
+    pause(cluster, b)
+    if not cluster.wait(lambda: state(program.pid, "TracerPid") != "0", 10):
+        return True, "the program was not held"
+    os.kill(program.pid, signal.SIGUSR1), program.go()
+    found = program.answer(15)
+    cluster.signal(0, signal.SIGCONT)
+    is_let_go = cluster.wait(lambda: state(storer.pid, "TracerPid") == "0", 30)
+    storer.go()
+    return (found, is_let_go) != (repr((b"lll", [0], [1])), True), f"during the pause it gave {found}; afterwards all were let go: {is_let_go}"
+
+
+def job_control(cluster, a, b, c):
+    """One job is stopped before the hold, and one during it. Their shell sees just what it has asked for."""
+    def seen(job, flags):
+        return cluster.wait(lambda: os.waitid(os.P_PID, job.pid, flags | os.WNOHANG), 10) is not None
+    store = make_dirty(a, b)
+    early, late, brief = jobs = [Program(lambda: os.open(a, os.O_RDONLY), look) for look in (by_sendfile, by_sendfile, bool)]
+    storer = store()
+    os.kill(early.pid, signal.SIGSTOP)
+    steps = [seen(early, os.WSTOPPED)]
+    pause(cluster, b)
+    steps.append(cluster.wait(lambda: all(state(it.pid, "TracerPid") != "0" for it in jobs), 10))
+    steps.append(not any(os.waitid(os.P_PID, it.pid, os.WSTOPPED | os.WCONTINUED | os.WNOHANG) for it in jobs))
+    for job in late, brief:
+        os.kill(job.pid, signal.SIGSTOP), steps.append(seen(job, os.WSTOPPED))
+    [it.go() for it in jobs], steps.append(brief.answer(1) is None)
+    os.kill(brief.pid, signal.SIGCONT), steps.append(brief.answer(10) == "True")
+    cluster.signal(0, signal.SIGCONT)
+    steps.append(cluster.wait(lambda: all(state(it.pid, "TracerPid") == "0" and state(it.pid) == "T" for it in (early, late)), 30))
+    for job in early, late:
+        os.kill(job.pid, signal.SIGCONT), steps.append(job.answer() == repr(NEW))
+    storer.go()
+    return not all(steps), f"these steps went right: {steps}"
+
+
+def node_is_killed(cluster, a, b, c):
+    """A copy that is being held when the node dies is let go, and fails."""
+    def look(fd):
+        try:
+            return by_sendfile(fd)
+        except OSError:
+            return "an error"
+    store = make_dirty(a, b)
+    program = Program(lambda: os.open(a, os.O_RDONLY), look)
+    storer = store()
+    pause(cluster, b), program.go(), time.sleep(1), cluster.signal(0, signal.SIGKILL)
+    found = program.answer()
+    storer.go(), cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
+    return found != repr("an error"), f"the copy gave {found}"
+
+
+def waiting_read(cluster, a, b, c):
+    """On a node that is cut off, a read waits for over 10 s. The hold interrupts it, but that is no signal to the program."""
+    def prepare():
+        return os.open(a, os.O_RDONLY)
+
+    def look(fd):
+        return libc.pread(fd, ctypes.create_string_buffer(3), ctypes.c_size_t(3), ctypes.c_long(0))
+    save(b, b"o" * PAGE)
+    program = Program(prepare, look)
+    others = [cluster.processes[it].pid for it in (1, 2)]
+    [os.kill(it, signal.SIGSTOP) for it in others], time.sleep(3), program.go(), time.sleep(0.5)
+    held = common.run("larkfs", "before-sleep", cluster.mounts[0])[0] == 0 and state(program.pid, "TracerPid") != "0"
+    time.sleep(12), [os.kill(it, signal.SIGCONT) for it in others], common.run("larkfs", "after-sleep", cluster.mounts[0])
+    found = program.answer()
+    return not held or found != "3", f"the program was held: {held}; its read gave {found}"
+
+
+def sent_descriptor(cluster, a, b, c):
+    """A program that did not have the file is sent a descriptor of it during the pause."""
+    store, (ours, theirs) = make_dirty(a, b), socket.socketpair()
+    receiver = Program(lambda: None, lambda _: by_sendfile(socket.recv_fds(theirs, 1, 1)[1][0]))
+    sender = Program(lambda: os.open(a, os.O_RDONLY), lambda fd: socket.send_fds(ours, [b"."], [fd]))
+    storer = store()
+    pause(cluster, b), receiver.go(), sender.go(), time.sleep(2), cluster.signal(0, signal.SIGCONT)
+    found = receiver.answer()
+    storer.go()
+    return found != repr(NEW), f"the copy gave {found}"
+
+
+def debugged_program(cluster, a, b, c):
+    """A thread can have only one tracer."""
+    def prepare():
+        if program := os.fork():
+            # As a debugger that has been told to continue.
+            while os.WIFSTOPPED(status := os.waitpid(program, 0)[1]):
+                libc.ptrace(7, program, None, ctypes.c_long(os.WSTOPSIG(status)))
+            os._exit(0)
+        libc.ptrace(0, 0, None, None)
+        return os.open(a, os.O_RDONLY)
+    return copies_through_a_pause(cluster, a, b, lambda: {"debugged": Program(prepare, by_sendfile)})
+
+
+main([every_road, more_programs_than_tracers, other_work_goes_on, job_control, node_is_killed, waiting_read, sent_descriptor, debugged_program])

@@ -1,0 +1,30 @@
+"""Programs that are prepared before a fault, and look at a file after it."""
+from kernel_cases import *
+
+
+class Program:
+    """Runs `prepare`, and later `look` with its result, in a process of its own."""
+
+    def __init__(self, prepare, look):
+        def run():
+            prepared = prepare()
+            os.write(report, b"."), os.read(orders, 1)
+            os.write(report, repr(look(prepared)).encode())
+        (orders, self.order), (self.reports, report) = os.pipe(), os.pipe()
+        self.pid = in_child(run)
+        os.close(report), os.read(self.reports, 1)
+
+    def go(self):
+        os.write(self.order, b".")
+
+    def answer(self, limit=30):
+        return os.read(self.reports, 999).decode() if select.select([self.reports], [], [], limit)[0] else None
+
+
+def state(process, field="State"):
+    return open(f"/proc/{process}/status").read().split(f"\n{field}:")[1].split()[0]
+
+
+def by_sendfile(fd):
+    out, into = os.pipe()
+    return os.read(out, os.sendfile(into, fd, 2000, 3))

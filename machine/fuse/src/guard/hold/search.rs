@@ -1,0 +1,136 @@
+//! Finding the processes that have files of the mount open or mapped.
+//!
+//! A look at a process waits while it is in `exec` or `mmap`, which may be waiting for the node. So several threads
+//! look, and another is started whenever they all seem to be stuck.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use larkfs_base::Ino;
+
+use crate::guard::drain::relatives;
+use crate::guard::threads::Threads;
+use crate::holders::{all_processes, lineage, live_thread};
+use crate::mappings::{DeviceNumber, identify, mappings};
+
+/// So many threads look at once, apart from those that are stuck.
+const LOOKERS: usize = 4;
+const LOOKERS_MAX: usize = 64;
+const STUCK_AFTER: Duration = Duration::from_millis(5);
+/// A look that takes longer is no longer waited for.
+const GIVEN_UP_AFTER: Duration = Duration::from_millis(100);
+/// A process may be sent a descriptor at any time, so all are looked at again after this long.
+const REST_TIME: Duration = Duration::from_millis(500);
+
+/// The files of the mount that a program uses.
+#[derive(Default)]
+pub(super) struct Uses {
+    pub open: BTreeSet<Ino>,
+    pub mapped: BTreeSet<Ino>,
+}
+
+impl Uses {
+    pub fn add(&mut self, more: &Uses) {
+        self.open.extend(&more.open);
+        self.mapped.extend(&more.mapped);
+    }
+}
+
+pub(super) struct Search<F> {
+    report: Arc<F>,
+    progress: Arc<Mutex<Progress>>,
+    seen: BTreeSet<u32>,
+    /// When every process had first been looked at, since the search last began.
+    finished: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Progress {
+    queue: VecDeque<u32>,
+    /// When each look that is under way began.
+    looks: BTreeMap<u32, Instant>,
+    lookers: usize,
+}
+
+impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
+    /// `report` is called for each process, at least once.
+    pub fn new(report: F) -> Self {
+        Search { report: Arc::new(report), progress: Arc::default(), seen: BTreeSet::new(), finished: None }
+    }
+
+    /// The processes of the `readers`, and their descendants, are looked at first.
+    pub fn begin_again(&mut self, readers: Vec<u32>) {
+        let related = relatives(BTreeSet::from_iter(readers));
+        (self.seen, self.finished) = (all_processes().collect(), None);
+        let (first, rest): (Vec<u32>, Vec<_>) = self.seen.iter().partition(|it| related.contains(it));
+        lock(&self.progress).queue = [first, rest].concat().into();
+    }
+
+    /// To be called every few milliseconds. Returns whether every process has been looked at.
+    pub fn go_on(&mut self, threads: &Threads, device: DeviceNumber, is_urgent: bool) -> bool {
+        if self.finished.is_some_and(|at| is_urgent || at.elapsed() > REST_TIME) {
+            self.begin_again(Vec::new());
+        }
+        // A process may have forked before it was held.
+        let new = Vec::from_iter(all_processes().filter(|&process| self.seen.insert(process)));
+        let mut progress = lock(&self.progress);
+        new.into_iter().for_each(|process| progress.queue.push_front(process));
+        let stuck = progress.looks.values().filter(|began| began.elapsed() > STUCK_AFTER).count();
+        let wanted = (stuck + LOOKERS).min(LOOKERS_MAX).min(progress.lookers + progress.queue.len());
+        while progress.lookers < wanted {
+            progress.lookers += 1;
+            let (progress, report) = (self.progress.clone(), self.report.clone());
+            threads.spawn(move || look_at_each(&progress, device, &*report));
+        }
+        if progress.queue.is_empty() && progress.looks.values().all(|began| began.elapsed() > GIVEN_UP_AFTER)
+        {
+            self.finished.get_or_insert_with(Instant::now);
+        }
+        self.finished.is_some()
+    }
+}
+
+impl<F> Drop for Search<F> {
+    fn drop(&mut self) {
+        lock(&self.progress).queue.clear();
+    }
+}
+
+fn look_at_each(shared: &Mutex<Progress>, device: DeviceNumber, report: &impl Fn(u32, &Uses)) {
+    let mut progress = lock(shared);
+    while let Some(process) = progress.queue.pop_front() {
+        if let Entry::Vacant(look) = progress.looks.entry(process) {
+            look.insert(Instant::now());
+            drop(progress);
+            look_at(process, device, report);
+            progress = lock(shared);
+            progress.looks.remove(&process);
+        }
+    }
+    progress.lookers -= 1;
+}
+
+/// The descriptors are reported by themselves first, since the look at the mappings is the likelier to wait.
+fn look_at(process: u32, device: DeviceNumber, report: &impl Fn(u32, &Uses)) {
+    // The guard and its surveyors have these files open too.
+    let is_ours = || lineage(process).is_some_and(|it| it.contains(&std::process::id()));
+    let report = |uses: &Uses| {
+        if !(uses.open.is_empty() && uses.mapped.is_empty() || is_ours()) {
+            report(process, uses);
+        }
+    };
+    let on_mount = |(its_device, ino)| (its_device == device).then_some(ino);
+    let (thread, mut uses) = (live_thread(process), Uses::default());
+    let links = fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
+    uses.open = links.filter_map(|link| on_mount(identify(&link.path())?)).collect();
+    report(&uses);
+    uses.mapped = mappings(thread).filter_map(|it| on_mount((it.device, it.ino))).collect();
+    report(&uses);
+}
+
+fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {
+    progress.lock().unwrap_or_else(PoisonError::into_inner)
+}

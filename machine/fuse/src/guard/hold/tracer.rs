@@ -1,0 +1,260 @@
+//! Holding programs by `ptrace`, on a thread that does nothing else.
+//!
+//! Unlike `SIGSTOP`, that is not seen by a shell, and it ends by itself with the thread that began it, also if the guard
+//! is killed. A held program can be killed. The threads and processes that it starts are held with it.
+//!
+//! A program is either stopped altogether, or runs from one system call to the next. It then waits only at those calls
+//! that would take pages or a size of an exposed file from the kernel's cache, without asking the node.
+
+#![expect(unsafe_code)]
+
+use std::collections::BTreeSet;
+use std::sync::Once;
+use std::time::Duration;
+use std::{io, mem, ptr, thread};
+
+use larkfs_base::Ino;
+use libc::{c_int, c_long};
+
+use crate::caller::{read, siblings};
+use crate::holders::live_thread;
+use crate::mappings::{DeviceNumber, identify};
+
+const ROUSING_SIGNAL: c_int = libc::SIGUSR1;
+const OPTIONS: c_int = libc::PTRACE_O_TRACECLONE
+    | libc::PTRACE_O_TRACEFORK
+    | libc::PTRACE_O_TRACEVFORK
+    | libc::PTRACE_O_TRACESYSGOOD;
+/// The statuses of a thread that has stopped at a system call, and of one that has stopped because it was asked to.
+const AT_CALL: c_int = libc::SIGTRAP | 0x80;
+const INTERRUPTED: c_int = libc::SIGTRAP | libc::PTRACE_EVENT_STOP << 8;
+/// A tracer that has just let go of a program may need a moment to end.
+const SEIZING_TRIES: usize = 5;
+const SEIZING_PAUSE: Duration = Duration::from_millis(2);
+
+/// The calls that use the kernel's cache of a file, each with the argument that names the file.
+const COPIES: [(c_long, usize); 4] =
+    [(libc::SYS_sendfile, 1), (libc::SYS_splice, 0), (libc::SYS_copy_file_range, 0), (libc::SYS_ioctl, 0)];
+/// The same for 32-bit programs, which have two kinds of `sendfile`.
+#[cfg(target_arch = "x86_64")]
+const NARROW_COPIES: [(c_long, usize); 5] = [(187, 1), (239, 1), (313, 0), (377, 0), (54, 0)];
+#[cfg(not(target_arch = "x86_64"))]
+const NARROW_COPIES: [(c_long, usize); 5] = [(187, 1), (239, 1), (340, 0), (391, 0), (54, 0)];
+
+pub(super) enum Duty {
+    /// Hold these processes too.
+    Hold {
+        processes: Vec<u32>,
+        must_stop: bool,
+    },
+    LetGo,
+}
+
+pub(super) trait Orders {
+    /// `None` if nothing has changed since the last call.
+    fn news(&self, has_tracees: bool) -> Option<Duty>;
+    fn is_exposed(&self, file: (DeviceNumber, Ino)) -> bool;
+}
+
+/// The thread that traces a process, or 0. `None` if the process is gone.
+pub(super) fn tracer_of(process: u32) -> Option<u32> {
+    let status = read(live_thread(process), "status")?;
+    status.lines().find_map(|line| line.strip_prefix("TracerPid:"))?.trim().parse().ok()
+}
+
+/// Makes a tracer that is waiting ask for news.
+pub(super) fn rouse(tracer: u32) {
+    // SAFETY: it takes no pointer, and the signal's handler does nothing.
+    unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), tracer, ROUSING_SIGNAL) };
+}
+
+#[derive(Default)]
+struct Tracees {
+    all: BTreeSet<u32>,
+    /// These have stopped, with this status, and have yet to be judged.
+    arrived: Vec<(u32, c_int)>,
+    held: Vec<(u32, c_int)>,
+    must_stop: bool,
+}
+
+/// The programs are let go when the calling thread ends, which it must do next.
+pub(super) fn trace(orders: &impl Orders) {
+    accept_rousing();
+    let (mut tracees, mut has_any) = (Tracees::default(), true);
+    loop {
+        while let Some(duty) = orders.news(has_any) {
+            let Duty::Hold { processes, must_stop } = duty else { return };
+            if must_stop && !tracees.must_stop {
+                tracees.all.iter().for_each(|&thread| _ = request(libc::PTRACE_INTERRUPT, thread, 0));
+            }
+            (tracees.must_stop, has_any) = (must_stop, true);
+            tracees.arrived.append(&mut tracees.held);
+            processes.into_iter().for_each(|process| tracees.seize(process));
+        }
+        // All that have stopped are collected before any goes on, or the busiest would starve the rest.
+        let patience = if tracees.arrived.is_empty() { 0 } else { libc::WNOHANG };
+        match wait(None, libc::WNOWAIT | patience) {
+            Ok(Some((thread, status))) => tracees.note(thread, status),
+            Ok(None) => tracees.judge(orders),
+            Err(error) => has_any = error.kind() == io::ErrorKind::Interrupted,
+        }
+    }
+}
+
+impl Tracees {
+    /// A thread that is inside the kernel stops on its way out.
+    fn seize(&mut self, process: u32) {
+        for _ in 0..SEIZING_TRIES {
+            let (mut tried, mut has_any) = (BTreeSet::new(), false);
+            while let new @ [_, ..] =
+                &Vec::from_iter(siblings(process).into_iter().filter(|&it| tried.insert(it)))[..]
+            {
+                for &thread in new {
+                    if request(libc::PTRACE_SEIZE, thread, OPTIONS) {
+                        request(libc::PTRACE_INTERRUPT, thread, 0);
+                        self.all.insert(thread);
+                    }
+                    has_any |= self.all.contains(&thread);
+                }
+            }
+            if has_any || tried.is_empty() {
+                return;
+            }
+            thread::sleep(SEIZING_PAUSE);
+        }
+    }
+
+    /// The status is `None` if the thread has ended.
+    fn note(&mut self, thread: u32, status: Option<c_int>) {
+        self.all.insert(thread);
+        match status {
+            // A signal whose stop has not been taken off the queue is delivered even if the guard dies now.
+            Some(signal @ ..0x80) => {
+                repeat_interrupted_call(thread);
+                if self.must_stop {
+                    request(libc::PTRACE_INTERRUPT, thread, 0);
+                }
+                request(libc::PTRACE_SYSCALL, thread, signal);
+            }
+            // Its parent learns of an end only once it has been taken here.
+            _ => match wait(Some(thread), libc::WNOHANG) {
+                Ok(Some((_, Some(status)))) => {
+                    if status == INTERRUPTED {
+                        repeat_interrupted_call(thread);
+                    }
+                    self.arrived.push((thread, status));
+                }
+                Ok(Some((_, None))) => _ = self.all.remove(&thread),
+                Ok(None) | Err(_) => {}
+            },
+        }
+    }
+
+    fn judge(&mut self, orders: &impl Orders) {
+        for (thread, status) in mem::take(&mut self.arrived) {
+            let must_wait = || match status {
+                AT_CALL => would_copy(thread, orders),
+                // The workers of io_uring make their copies without any system call.
+                INTERRUPTED => read(thread, "comm").is_some_and(|name| name.starts_with("iou-")),
+                _ => false,
+            };
+            if status >> 8 == libc::PTRACE_EVENT_STOP && status != INTERRUPTED {
+                // Job control has stopped it. It reports again when it is continued.
+                request(libc::PTRACE_LISTEN, thread, 0);
+            } else if self.must_stop || must_wait() {
+                self.held.push((thread, status));
+            } else {
+                request(libc::PTRACE_SYSCALL, thread, 0);
+            }
+        }
+    }
+}
+
+/// The kernel's `struct ptrace_syscall_info`, for the entry to a call.
+#[derive(Default)]
+#[repr(C)]
+struct Call {
+    stage: u8,
+    architecture: u32,
+    pointers: [u64; 2],
+    number: u64,
+    arguments: [u64; 6],
+}
+
+fn would_copy(thread: u32, orders: &impl Orders) -> bool {
+    const GET_SYSCALL_INFO: c_long = 0x420e;
+    const ENTRY: u8 = 1;
+    const IS_64_BIT: u32 = 1 << 31;
+    let mut call = Call::default();
+    // SAFETY: the kernel writes no more than the size that it is given.
+    unsafe { libc::syscall(libc::SYS_ptrace, GET_SYSCALL_INFO, thread, size_of::<Call>(), &mut call) };
+    let copies: &[_] = if call.architecture & IS_64_BIT != 0 { &COPIES } else { &NARROW_COPIES };
+    let is_exposed = |&(_, argument): &(_, usize)| {
+        let link = format!("/proc/{thread}/fd/{}", call.arguments[argument] as u32);
+        identify(link.as_ref()).is_some_and(|file| orders.is_exposed(file))
+    };
+    let number = call.number as c_long;
+    // What has been put in a ring cannot be seen.
+    call.stage == ENTRY
+        && (number == libc::SYS_io_uring_enter
+            || copies.iter().find(|it| it.0 == number).is_some_and(is_exposed))
+}
+
+/// A few calls, such as `epoll_wait`, fail with `EINTR` after any stop. This has the kernel begin them again, unless a
+/// signal's handler is to run. The thread must have stopped where the kernel looks for signals.
+#[cfg(target_arch = "x86_64")]
+fn repeat_interrupted_call(thread: u32) {
+    const ERESTARTNOHAND: i64 = 514;
+    const CODE_SEGMENT_64_BIT: u64 = 0x33;
+    // SAFETY: the registers are plain numbers, and both requests take a pointer to all of them.
+    unsafe {
+        let mut registers: libc::user_regs_struct = mem::zeroed();
+        libc::ptrace(libc::PTRACE_GETREGS, thread, 0usize, &mut registers);
+        let call = registers.orig_rax as c_long;
+        let can_be_repeated = call >= 0 && ![libc::SYS_close, libc::SYS_connect].contains(&call);
+        if registers.cs == CODE_SEGMENT_64_BIT
+            && can_be_repeated
+            && registers.rax as i64 == -i64::from(libc::EINTR)
+        {
+            registers.rax = -ERESTARTNOHAND as u64;
+            libc::ptrace(libc::PTRACE_SETREGS, thread, 0usize, &registers);
+        }
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn repeat_interrupted_call(_: u32) {}
+
+/// For the requests that take no pointer. Returns whether it was granted.
+fn request(request: libc::c_uint, thread: u32, data: c_int) -> bool {
+    // SAFETY: nothing is read or written.
+    unsafe { libc::ptrace(request, thread, 0usize, data as usize) == 0 }
+}
+
+/// A tracee of the calling thread that has stopped, with its status, or has ended.
+fn wait(thread: Option<u32>, flags: c_int) -> io::Result<Option<(u32, Option<c_int>)>> {
+    let (kind, id) = thread.map_or((libc::P_ALL, 0), |thread| (libc::P_PID, thread));
+    let flags = flags | libc::WEXITED | libc::WSTOPPED | libc::__WALL | libc::__WNOTHREAD;
+    // SAFETY: the record is plain numbers, and the call fills in the fields that are read.
+    unsafe {
+        let mut found: libc::siginfo_t = mem::zeroed();
+        if libc::waitid(kind, id, &mut found, flags) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let status = (found.si_code == libc::CLD_TRAPPED).then(|| found.si_status());
+        Ok((found.si_pid() != 0).then(|| (found.si_pid() as u32, status)))
+    }
+}
+
+fn accept_rousing() {
+    extern "C" fn only_interrupt(_: c_int) {}
+    static HANDLED: Once = Once::new();
+    // SAFETY: both records are valid when zeroed, and the handler does nothing.
+    unsafe {
+        let (mut action, mut signals): (libc::sigaction, libc::sigset_t) = mem::zeroed();
+        action.sa_sigaction = only_interrupt as extern "C" fn(c_int) as usize;
+        HANDLED.call_once(|| _ = libc::sigaction(ROUSING_SIGNAL, &action, ptr::null_mut()));
+        libc::sigaddset(&mut signals, ROUSING_SIGNAL);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &signals, ptr::null_mut());
+    }
+}

@@ -1,0 +1,63 @@
+//! The reserve guard, which empties the kernel's caches if a node and its guard are killed together.
+//!
+//! The service manager starts one for each connection to a socket, outside the node's own service. The node sends it a
+//! descriptor of the mount and the register, and keeps the connection until it ends. The reserve only peeks at that
+//! message. So the descriptors stay in the socket, of which the service manager has a copy, and a reserve that is
+//! killed too finds them again when it is restarted.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::{env, slice};
+
+use larkfs_base::codec;
+use rustix::event::{self, PollFd, PollFlags};
+use rustix::net::{
+    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType,
+};
+
+use crate::mappings::DeviceNumber;
+use crate::wire::Device;
+
+/// The variable in which the service names the socket.
+const SOCKET_VARIABLE: &str = "LARKFS_RESERVE_GUARD";
+
+/// What a reserve has been left by its node.
+pub(super) struct Estate {
+    pub device: Device,
+    pub number: Option<DeviceNumber>,
+    pub register: OwnedFd,
+}
+
+/// Returns the connection, which must be kept until the process ends. `None` if no socket has been named.
+pub(super) fn engage(
+    device: &Device,
+    number: Option<DeviceNumber>,
+    register: BorrowedFd,
+) -> io::Result<Option<OwnedFd>> {
+    let Some(path) = env::var_os(SOCKET_VARIABLE) else { return Ok(None) };
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
+    net::connect(&socket, &SocketAddrUnix::new(path)?)?;
+    let (device, mut space) = (device.sibling()?, [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+    let (descriptors, mut control) = ([device.0.as_fd(), register], SendAncillaryBuffer::new(&mut space));
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    net::sendmsg(&socket, &[IoSlice::new(&codec::encode(&number))], &mut control, SendFlags::NOSIGNAL)?;
+    Ok(Some(socket))
+}
+
+/// Waits until the node has ended. `None` if it has left nothing.
+pub(super) fn await_estate(socket: BorrowedFd) -> io::Result<Option<Estate>> {
+    let mut hangup = PollFd::new(&socket, PollFlags::RDHUP);
+    rustix::io::retry_on_intr(|| event::poll(slice::from_mut(&mut hangup), None))?;
+    let (mut packet, mut space) = ([0; 32], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let len = net::recvmsg(socket, &mut [IoSliceMut::new(&mut packet)], &mut control, RecvFlags::PEEK)?.bytes;
+    let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = control.drain().next() else {
+        return Ok(None);
+    };
+    let number = codec::decode(&packet[..len]).map_err(io::Error::other)?;
+    let both = descriptors.next().zip(descriptors.next());
+    Ok(both.map(|(device, register)| Estate { device: Device(device), number, register }))
+}
