@@ -15,11 +15,24 @@ In the second case a page was filled with contents past the kernel's size. Writi
 **Cost.** While a file that is open for reading and writing has been mapped, every read on that node starts a thread and reads up to three files of `/proc`. In one run of a development build,
 on a host with four times as much load as cores, a small read then took 2.1 ms against 18 µs. It has not been timed on a quiet host. A read into a mapping drops that file's pages. No format changes.
 
-**Left open.** Direct I/O whose buffer the node cannot see: an `O_DIRECT` read of another file system, io_uring, or a node that may not look at its callers.
-The first sends the node no request at all, and `fuse_file_mmap` drops the pinned pages by itself, so only refusing shared mappings would cure it. `kernel/read_into_mapping.py from_a_local_disk` shows it.
+**Reads through io_uring.** Their buffers are now found in the process's rings (`fuse/mapped_buffers/rings.rs`). Recent kernels carry a read out inside `io_uring_enter`, and move the ring's head only afterwards, so its entry is known.
+A worker's read is known if only one buffer in the ring fits it. If several do and one is mapped, the read gets `EOPNOTSUPP`: writing to the buffer of a read that has ended would destroy later stores.
+`kernel/ring_read_into_mapping.py` holds a read with its pages pinned while an `mmap` drops them. All twelve of its reads were lost without the fix. Each such look also reads the rings, up to 8 MiB. No format changes.
+
+**Left open.** Direct I/O whose buffer the node cannot see. That is chiefly an `O_DIRECT` read of another file system (`kernel/read_into_mapping.py from_a_local_disk`).
+It is also a read through io_uring whose entry has been overwritten, whose buffer the kernel picks, or whose ring is in ordinary memory, and any read on a node that may not look at its callers.
+
+These cures were worked through, by reading the kernel. None was built.
+- *Not dropping pinned pages.* The node's own drops could spare them. But `fuse_file_mmap` in `fs/fuse/file.c` drops all of a file's pages at every `mmap` of a descriptor with direct I/O, and sends no request that could be refused.
+  `invalidate_complete_folio2` in `mm/truncate.c` does not look at pins. Without direct I/O, `read` would come from the page cache. Updating pages in place, by `NOTIFY_STORE`, would likewise replace only the node's own drops.
+- *Failing the write-back.* A pinned page is dirty, so the node does get it before the drop. But the answer's error only reaches `mapping_set_error`, and `fuse_launder_folio` lets the drop go on.
+- *Holding the write-back until the pin has gone,* and then fetching the page by `NOTIFY_RETRIEVE`. Nothing shows a page's pins: `/proc/kpageflags` has no such flag, `/proc/kpagecount` counts mappings, and `VmPin` counts only
+  pins that a driver accounts for. The counters in `/proc/vmstat` are for the whole machine. And the reader may be waiting, with half of its buffer pinned, for the lock on its mappings that the `mmap` holds.
+- *Reporting the loss at `msync`, `fsync` and `close`.* All that the node sees is a dirty page that has not changed. Every store of an equal value makes one, so programs that clear a mapping would fail. A pinned page with an earlier store does not even look so.
+- *Keeping each page that is written back,* by splicing its request into a pipe, to compare it later. That would see the late bytes. But nothing says when a page may be let go, so it is either unbounded or a timer.
 
 ## Review
-AIO and 32-bit programs are now covered (`fuse/mapped_buffers/calls.rs`). `so_do_reads_through_aio_and_those_of_32_bit_programs` in `stores.py` fails without that. The requests of io_uring are in no call's arguments.
+AIO and 32-bit programs are now covered (`fuse/mapped_buffers/calls.rs`). `so_do_reads_through_aio_and_those_of_32_bit_programs` in `stores.py` fails without that.
 
 The cost was measured again, on a host with ten times as much load as cores: a median of 1.8 ms against 15 µs. No cheaper test was found that is sound.
 The node could remember that a thread had no such mapping until the next fill, since `mmap` drops the pages. But another process can fill a page while that `mmap` is still under way, and thread numbers are used again.

@@ -19,11 +19,20 @@ and the second as an append. A write-only handle was never told that its file ha
 A write through io_uring that extends a file waits for a save. A write through AIO starts a thread.
 When a file grows, each other machine that has it open for writing without `O_APPEND` takes its inode's lock once, which the save waits for. No format changes.
 
-**Left open.** Both take one of the two flags, with io_uring or an `io_submit` of mixed flags. A node that cannot see its callers knows neither flag (W11).
-- An append that follows another machine's truncation leaves a hole, because the kernel is not told that a file has shrunk (W2).
-- `RWF_NOAPPEND` at a place where the file may have ended since this machine's last write still appends.
+**Flags that stayed hidden.** Through io_uring, or in an `io_submit` of mixed flags, `RWF_APPEND` still left a hole after another machine's truncation, and `RWF_NOAPPEND` still appended at a former end of the file.
+1. Of an `io_submit`, only the blocks count that could be the request's source: those of this file that append, or that cover its offset. Those of 32-bit programs are read too.
+2. The entries of a process's rings are read in the same way (`fuse/ring_entries.rs`). A program may reuse an entry at once, so what is found there never moves a write. It only chooses the condition of its commit.
+3. That condition now includes the file's size (`Write::ExpectSize`). If both readings of a request are possible, the file must end exactly at its offset, where they agree. If no entry is found, it must be at least that long.
+   Otherwise the write gets `EAGAIN`, and the kernel is given the true size, so that a second try works. A write that is seen to be plain may leave a hole, as on a local disk.
 
-`writes/async_flags_after_resize.py ring_write` shows both.
+The tests are `a_write_goes_where_its_flags_say_or_nowhere_after_a_resize` and `an_append_leaves_no_hole_though_its_entry_has_left_the_ring` in `appends.py`, and `writes/async_flags_after_resize.py ring_write`.
+It costs a thread and a look at the caller's mappings and rings for each write through io_uring at the end of a file. The format of the wire has the new `Write::ExpectSize`.
+
+**Left open.** `RWF_NOAPPEND` through io_uring appends, if its offset is a size that the kernel may have had, the file has been resized since, and its entry has been overwritten (`writes/noappend_entry_reused.py`).
+`generic_write_checks_count` in `fs/read_write.c` gives a plain append that same offset, and `fuse_write_flags` in `fs/fuse/file.c` sends the descriptor's flags for both. So the two requests are equal in every bit.
+Refusing both would fail ordinary appenders to a shared log, whenever their ring is busy. Only a program loaded into the kernel could tell them apart, by private structures that change between versions.
+With its entry overwritten, `RWF_APPEND` can also land in a hole at the old end, if the file grew while its node was away. It overwrites nothing, and racing plain writers need that place to be allowed.
+A node that cannot see its callers knows neither flag (W11).
 
 ## Review
 The first cure remembered a replaced size for two seconds, and until the next `open`. It had been added after `nor_on_a_save_that_its_paused_node_has_missed` lost a save once, on a busy host.

@@ -1,5 +1,6 @@
 """The kernel places appends, and undoes failed asynchronous writes, by its own size of a file. That may be old."""
 
+import ctypes
 import itertools
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -187,6 +188,60 @@ def the_flags_of_one_submission_need_not_agree(a, b, *_):
         os.lseek(file, 0, os.SEEK_END)
         aio_writes(file, [(b"seven", 0, os.RWF_APPEND), (b"ONE", 0, 0)])
     equal((b / "f").read_bytes(), b"ONE two three five six seven")
+
+
+def mixed_aio_write(descriptor, data, offset, flags=0):
+    """Beside a write to another file, and an empty one to this, which have the other flags."""
+    other = {0: os.RWF_APPEND, os.RWF_APPEND: 0, RWF_NOAPPEND: 0}[flags]
+    memory = ctypes.create_string_buffer(data)
+    with open(os.memfd_create("other"), "wb") as elsewhere:
+        blocks = [(other, elsewhere.fileno(), 1, offset), (flags, descriptor, len(data), offset), (other, descriptor, 0, 1)]
+        return through_aio(*[(flag, 1, file, ctypes.addressof(memory), size, at) for flag, file, size, at in blocks])[1]
+
+
+@root_scenario
+def a_write_goes_where_its_flags_say_or_nowhere_after_a_resize(a, b, *_):
+    shapes = [
+        (0, os.RWF_APPEND, lambda: os.truncate(a / "f", 1), b"o", b"oTWO"),
+        (0, os.RWF_APPEND, lambda: os.truncate(a / "f", 8), b"one \0\0\0\0", b"one \0\0\0\0TWO"),
+        (0, 0, lambda: os.truncate(a / "f", 1), None, b"o\0\0\0TWO"),
+        (os.O_APPEND, 0, lambda: append(a / "f", b"two."), None, b"one two.TWO"),
+        *[(os.O_APPEND, RWF_NOAPPEND, lambda: append(a / "f", b"two."), b"one two.", b"one TWO.")] * HAS_NOAPPEND,
+    ]
+    writes = [mixed_aio_write if it == aio_write else it for it in ASYNCHRONOUS_WRITES]
+    for write, (mode, flags, resize, if_refused, wanted), is_paused in itertools.product(writes, shapes, [False, True]):
+        if is_paused and write != ring_write:
+            continue
+        with descriptor(b / "f", os.O_TRUNC | mode) as file:
+            os.write(file, b"one "), os.fsync(file)
+            try:
+                call = lambda: write(file, b"TWO", 4, flags)
+                error = during_pause(1, resize, call) if is_paused else (resize(), call()) and None
+            except OSError as refusal:
+                error = refusal
+            if error:
+                # A plain write in a batch with appends to its file cannot be told from them.
+                assert error.errno in (errno.EAGAIN, errno.EOPNOTSUPP) and (if_refused or write == mixed_aio_write), error
+                if if_refused:
+                    equal((a / "f").read_bytes(), if_refused)
+                if flags == RWF_NOAPPEND:
+                    continue
+                call()
+        equal((a / "f").read_bytes(), wanted)
+
+
+@root_scenario
+def an_append_leaves_no_hole_though_its_entry_has_left_the_ring(a, b, *_):
+    for _ in range(ring_write in ASYNCHRONOUS_WRITES):
+        with descriptor(b / "f") as file:
+            os.write(file, b"one "), os.fsync(file)
+            ring = LastingRing()
+            with down(1, by="pause"):
+                os.truncate(a / "f", 0)
+                ring.begin_write(file, b"two", 0, os.RWF_APPEND), ring.erase_entries()
+            with contextlib.suppress(BlockingIOError):
+                ring.result()
+        assert (a / "f").read_bytes() in (b"", b"two")
 
 
 @root_scenario

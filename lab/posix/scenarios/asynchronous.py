@@ -103,6 +103,40 @@ def _through_ring(operation, descriptor, offset=0, address=0, length=0, flags=0)
         os.close(ring)
 
 
+class LastingRing:
+    """A ring that keeps its old entries, as those of real programs do."""
+    READ, READ_VECTORS, WRITE, BY_WORKER = _RING_READ, 1, _RING_WRITE, 1 << 4
+
+    def __init__(self, slots=8):
+        terms = ctypes.create_string_buffer(120)
+        self.ring, self.slots, self.sent, self.ended = _call(_RING_SETUP, slots, ctypes.addressof(terms)), slots, 0, 0
+        _, self.tail_at, _, _, _, _, order_at, _, _, _, self.head_at, _, _, _, _, self.results_at = struct.unpack_from("16I", terms, 40)
+        self.queues, self.entries = mmap.mmap(self.ring, mmap.PAGESIZE), mmap.mmap(self.ring, 64 * slots, offset=0x10000000)
+        struct.pack_into(f"{slots}I", self.queues, order_at, *range(slots))
+
+    def submit(self, *requests):
+        """Each has an operation, its options, a descriptor, an offset, an address, a length and flags."""
+        for request in requests:
+            struct.pack_into("BB2xiqQII", self.entries, 64 * (self.sent % self.slots), *request)
+            self.sent += 1
+        struct.pack_into("I", self.queues, self.tail_at, self.sent)
+        _call(_RING_ENTER, self.ring, len(requests), 0, 0, 0, 0)
+
+    def result(self):
+        _call(_RING_ENTER, self.ring, 0, 1, 1, 0, 0)
+        (result,) = struct.unpack_from("8xi", self.queues, self.results_at + 16 * (self.ended % (2 * self.slots)))
+        self.ended += 1
+        struct.pack_into("I", self.queues, self.head_at, self.ended)
+        return _checked(result)
+
+    def begin_write(self, descriptor, data, offset, flags=0):
+        self.buffer = _Buffer(data)
+        self.submit((self.WRITE, self.BY_WORKER, descriptor, offset, self.buffer.address, self.buffer.size, flags))
+
+    def erase_entries(self):
+        self.entries[:] = bytes(len(self.entries))
+
+
 def ring_write(descriptor, data, offset, flags=0):
     buffer = _Buffer(data)
     operation = _RING_WRITE_VECTORS if buffer.is_table else _RING_WRITE

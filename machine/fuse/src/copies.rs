@@ -136,7 +136,7 @@ impl Copies {
         self.renew_unless(attr.ino, || self.has(attr, need)).await
     }
 
-    /// After another node has given a file away.
+    /// After another node has given a file away, or truncated it.
     pub async fn renew_owner(&self, ino: Ino) {
         let _or_the_next_stat_does_it = self.host.timeout(HOLD_MAX, self.renew_if_cached(ino)).await;
     }

@@ -30,6 +30,7 @@ mod pages;
 mod patience;
 mod readers;
 mod recent;
+mod ring_entries;
 mod runs;
 mod sleep;
 mod system_call;

@@ -4,6 +4,7 @@
 //! another thread of the caller is in `mmap`, which may be waiting for this node. So each look has a thread of its own.
 
 mod calls;
+mod rings;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -46,7 +47,7 @@ impl MappedBuffers {
         MappedBuffers { host: host.clone(), baton, device, looks: RefCell::default() }
     }
 
-    /// Finds nothing for a call whose buffer `/proc` does not show, as with io_uring.
+    /// Finds nothing for a call whose buffer `/proc` does not show. Fails if it is one of several, and may be mapped.
     pub async fn find(&self, caller: InHeader, read: ReadIn) -> Result<Vec<MappedPart>> {
         let Some(device) = self.device else { return Ok(Vec::new()) };
         let new = || Budget::new(LOOKS_AT_ONCE_MAX);
@@ -56,30 +57,41 @@ impl MappedBuffers {
             (oneshot::channel(), oneshot::channel::<()>(), self.baton.clone());
         let look = move || {
             let file = (device, Ino(caller.nodeid));
-            let buffers = buffers_of(caller.pid, file, read, || !report.is_canceled()).unwrap_or_default();
-            let parts = buffers.into_iter().flat_map(|buffers| mapped_parts(caller.pid, device, buffers));
-            let _caller_may_have_gone = report.send(parts.collect());
+            let Buffers { lists, are_certain } =
+                buffers_of(caller.pid, file, read, || !report.is_canceled()).unwrap_or_default();
+            let parts = Vec::from_iter(lists.into_iter().flat_map(|it| mapped_parts(caller.pid, device, it)));
+            let _caller_may_have_gone = report.send((are_certain || parts.is_empty()).then_some(parts));
             drop(running);
             baton.enter(|_, _| ());
         };
         thread::Builder::new().name("buffers".into()).spawn(look).map_err(|_| Errno::NOMEM)?;
         self.host.spawn(async move { drop((ended.await, turn)) });
-        Ok(parts.await.map_err(|_| Errno::IO)?)
+        Ok(parts.await.map_err(|_| Errno::IO)?.ok_or(Errno::OPNOTSUPP)?)
     }
 }
 
-/// The addresses to which the bytes of `read` go, in order. If one `io_submit` asks for the same bytes several times,
+/// The addresses to which the bytes of a read go, in order. If one submission asks for the same bytes several times,
 /// nothing says which of its reads this is, so there is a list for each.
+#[derive(Default)]
+struct Buffers {
+    lists: Vec<Vec<Range<u64>>>,
+    /// Otherwise a list may be that of a read which has ended, and whose buffer must be left alone.
+    are_certain: bool,
+}
+
 fn buffers_of(
     thread: u32,
     file: (DeviceNumber, Ino),
     read: ReadIn,
     is_wanted: impl Fn() -> bool,
-) -> Option<Vec<Vec<Range<u64>>>> {
+) -> Option<Buffers> {
     let mut call = caller::read(thread, "syscall")?;
     while call.starts_with("running") && is_wanted() {
         thread::sleep(FALLING_ASLEEP_TIME);
         call = caller::read(thread, "syscall")?;
+    }
+    if let Some(is_submitting) = rings::is_submitting(&call) {
+        return Some(rings::buffers_of(thread, file, read, is_submitting));
     }
     let reads = reads_of(thread, &call)?;
     let is_alone = reads.len() == 1;
@@ -88,7 +100,7 @@ fn buffers_of(
             || identify(format!("/proc/{thread}/fd/{}", asked.descriptor).as_ref()) == Some(file);
         part_of(&asked, read).filter(|buffers| !buffers.is_empty() && (is_alone || is_of_file()))
     });
-    Some(buffers.collect())
+    Some(Buffers { lists: buffers.collect(), are_certain: true })
 }
 
 /// A long read makes several requests.

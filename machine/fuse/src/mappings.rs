@@ -17,6 +17,8 @@ pub(crate) struct Mapping {
     pub device: DeviceNumber,
     pub ino: Ino,
     pub offset: u64,
+    /// It is a part of a ring of io_uring.
+    pub is_ring: bool,
 }
 
 /// In the order of their addresses. This may wait while a thread of the process is in `mmap` or `munmap`.
@@ -38,6 +40,7 @@ fn parse(line: &[u8]) -> Option<Mapping> {
         device: (hex(major)? as u32, hex(minor)? as u32),
         ino: Ino(ino.parse().ok()?),
         offset: hex(offset)?,
+        is_ring: fields.find(|it| *it != Ok("")) == Some(Ok("anon_inode:[io_uring]")),
     })
 }
 

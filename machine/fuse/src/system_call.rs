@@ -18,7 +18,19 @@ const LOOK_INTERVAL: Duration = Duration::from_micros(200);
 const WRITES: &[c_long] =
     &[libc::SYS_write, libc::SYS_pwrite64, libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 
-/// The table of a `writev` or an `io_submit`, in its caller's memory.
+/// The number of `io_submit` for a 32-bit program. The 64-bit call that shares it neither writes nor truncates.
+const NARROW_SUBMIT: c_long = 248;
+
+/// The table of an `io_submit`, in its caller's memory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Submission {
+    pub address: u64,
+    pub count: u64,
+    /// Its pointers have 32 bits.
+    pub is_narrow: bool,
+}
+
+/// The table of a `writev`, in its caller's memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Vectors {
     pub address: u64,
@@ -36,7 +48,7 @@ pub(crate) enum SystemCall {
     WriteInPlace,
     Truncate,
     /// `io_submit`, whose flags are in its control blocks.
-    Submit(Vectors),
+    Submit(Submission),
     /// Chiefly io_uring, whose flags are not among a call's arguments.
     Other,
     /// The node may not look at this thread.
@@ -44,7 +56,7 @@ pub(crate) enum SystemCall {
 }
 
 impl SystemCall {
-    pub fn of_write(flags: i32, vectors: Option<Vectors>) -> SystemCall {
+    fn of_write(flags: i32, vectors: Option<Vectors>) -> SystemCall {
         match flags {
             _ if flags & libc::RWF_APPEND != 0 => SystemCall::Append(vectors),
             _ if flags & libc::RWF_NOAPPEND != 0 => SystemCall::WriteInPlace,
@@ -101,13 +113,17 @@ fn parse(line: &str) -> Option<SystemCall> {
     let mut values = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
     let vectors = Vectors { address: values.nth(1)??, count: values.next()?? };
     let (flags, program_counter) = (values.nth(2)?? as i32, values.nth(1)??);
+    // Its count comes before its table.
+    let submit = |is_narrow| {
+        SystemCall::Submit(Submission { address: vectors.count, count: vectors.address, is_narrow })
+    };
     Some(match number {
         // A worker of io_uring shows whichever call its process was in when the worker was made.
         _ if program_counter == 0 => SystemCall::Other,
         libc::SYS_pwritev2 => SystemCall::of_write(flags, Some(vectors)),
         libc::SYS_writev | libc::SYS_pwritev => SystemCall::Write(Some(vectors)),
-        // Its count comes before its table.
-        libc::SYS_io_submit => SystemCall::Submit(Vectors { address: vectors.count, count: vectors.address }),
+        libc::SYS_io_submit => submit(false),
+        NARROW_SUBMIT if cfg!(target_arch = "x86_64") => submit(true),
         libc::SYS_ftruncate => SystemCall::Truncate,
         _ if WRITES.contains(&number) => SystemCall::Write(None),
         _ => SystemCall::Other,

@@ -8,7 +8,7 @@ use larkfs_client::{Handle, Place};
 use rustix::io::Errno;
 
 use super::Server;
-use super::submissions::read_submission;
+use super::submissions::{Sought, Sources};
 use crate::errno::Result;
 use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes, is_dumping_core};
 use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
@@ -19,8 +19,12 @@ pub(super) enum Caution {
     None,
     /// In the buffer it could be overtaken by another machine's save, and would then land on top of that.
     SaveAtOnce,
-    /// The kernel may have taken its place for the end of the file, so it must also find no bytes there.
-    SaveIntoHole,
+    /// The kernel may have taken its place for the end of the file, so it must also find no bytes there, and a size
+    /// within these bounds.
+    SaveIntoHole {
+        size_min: u64,
+        size_max: u64,
+    },
 }
 
 pub(super) struct Placement {
@@ -40,15 +44,13 @@ impl Server {
         let is_before_kernels_end = offset < *self.copies.possible_sizes(ino).start();
         // This forgets the file's former ends, so it comes second.
         self.copies.note_locked_call(ino);
-        let call = match SystemCall::of(&self.host, caller.pid).await {
-            SystemCall::Submit(blocks) => (self
-                .read_from_caller(caller, move |thread| read_submission(thread, blocks)))
-            .await?
-            .unwrap_or(SystemCall::Other),
-            // It writes a page at a time, and would wait for a save after each.
-            SystemCall::Other if is_dumping_core(caller.pid) => SystemCall::Write(None),
-            call => call,
-        };
+        let sought = Sought { file: self.device_number.map(|it| (it, ino)), offset, has_append_flag };
+        let may_be_append = is_at_kernels_end || shown_size.is_none() || has_append_flag;
+        let (call, sources) = self.look_for_flags(caller, sought, may_be_append).await?;
+        let is_inflated_end = self.lapses.is_inflated_end(offset);
+        // If the file ends just there, an append and a write in place come to the same.
+        let at_end_only = Caution::SaveIntoHole { size_min: offset, size_max: offset };
+        let in_place = |caution| Ok(Placement { place: Place::At(offset), caution, vectors: None });
         let place = match call {
             SystemCall::Append(_) => Place::End,
             SystemCall::WriteInPlace => Place::At(offset),
@@ -56,17 +58,17 @@ impl Server {
             SystemCall::Other | SystemCall::Hidden if has_append_flag && is_before_kernels_end => {
                 Err(Errno::OPNOTSUPP)?
             }
-            _ if has_append_flag || self.lapses.is_inflated_end(offset) => Place::End,
-            SystemCall::Other => {
-                let caution = if is_at_kernels_end {
-                    Caution::SaveIntoHole
-                } else if shown_size < Some(offset) {
-                    Caution::SaveAtOnce
-                } else {
-                    Caution::None
-                };
-                return Ok(Placement { place: Place::At(offset), caution, vectors: None });
+            SystemCall::Other if has_append_flag && sources.has_write_in_place && !is_inflated_end => {
+                return if is_at_kernels_end { in_place(at_end_only) } else { Err(Errno::OPNOTSUPP.into()) };
             }
+            _ if has_append_flag || is_inflated_end => Place::End,
+            SystemCall::Other if may_be_append && sources.has_append => return in_place(at_end_only),
+            SystemCall::Other if is_at_kernels_end => {
+                // After another machine's truncation, only a write that is meant for this place may leave a hole.
+                let size_min = if sources.has_write_in_place { 0 } else { offset };
+                return in_place(Caution::SaveIntoHole { size_min, size_max: u64::MAX });
+            }
+            SystemCall::Other if shown_size < Some(offset) => return in_place(Caution::SaveAtOnce),
             _ => Place::At(offset),
         };
         let vectors = match (place, call) {
@@ -74,6 +76,28 @@ impl Server {
             _ => None,
         };
         Ok(Placement { place, caution: Caution::None, vectors })
+    }
+
+    /// The sources are of interest only for [`SystemCall::Other`], and only if the write `may_be_append`.
+    async fn look_for_flags(
+        &self,
+        caller: InHeader,
+        sought: Sought,
+        may_be_append: bool,
+    ) -> Result<(SystemCall, Sources)> {
+        Ok(match SystemCall::of(&self.host, caller.pid).await {
+            SystemCall::Submit(blocks) => {
+                let call = self.read_from_caller(caller, move |thread| sought.in_submission(thread, blocks));
+                (call.await?.unwrap_or(SystemCall::Other), Sources::ANY)
+            }
+            // It writes a page at a time, and would wait for a save after each.
+            SystemCall::Other if is_dumping_core(caller.pid) => (SystemCall::Write(None), Sources::default()),
+            SystemCall::Other if may_be_append => {
+                let sources = self.read_from_caller(caller, move |thread| Some(sought.in_rings(thread)));
+                (SystemCall::Other, sources.await?.unwrap_or_default())
+            }
+            call => (call, Sources::default()),
+        })
     }
 
     pub(super) fn note_outcome_of_write(&self, handle: Handle, has_failed: bool) {

@@ -1,36 +1,113 @@
-//! The flags of a write through AIO, which are in the control blocks that its `io_submit` was given.
+//! The flags of a write through AIO or io_uring, which are in its caller's memory.
 //!
-//! Nothing says which block a request comes from. So the flags are known only if all the writes among them agree.
+//! Nothing says which entry a request comes from. An `io_submit` still has all of its control blocks, so the flags are
+//! known if those that could be the source agree. A ring may have lost the entry, so it can only raise or lower suspicion.
+
+use larkfs_base::Ino;
 
 use super::caller_memory::{read_memory, words};
-use crate::system_call::{SystemCall, Vectors};
+use crate::mappings::DeviceNumber;
+use crate::ring_entries::{Entry, of_file, ring_entries};
+use crate::system_call::{Submission, SystemCall, Vectors};
 
-const BLOCKS_MAX: u64 = libc::UIO_MAXIOV as u64;
-const POINTER_BYTES: u64 = 8;
-/// The part of a `struct iocb` that has the flags, the command, the buffer and its length.
-const BLOCK_BYTES: u64 = 40;
+/// All of them are read for each of their requests.
+const BLOCKS_MAX: u64 = 4096;
+/// The part of a `struct iocb` that has the flags, the command, the descriptor, the buffer, its length and the offset.
+const BLOCK_BYTES: u64 = 48;
 const WRITE_COMMAND: u16 = 1;
 const WRITE_VECTORS_COMMAND: u16 = 8;
 
-/// The ordinary call that does what the thread's submission is doing.
-pub(super) fn read_submission(thread: u32, Vectors { address, count }: Vectors) -> Option<SystemCall> {
-    let table = read_memory(thread, &[(address, (count <= BLOCKS_MAX).then(|| count * POINTER_BYTES)?)])?;
-    let blocks = Vec::from_iter(words(&table).into_iter().map(|block| (block, BLOCK_BYTES)));
-    let blocks = words(&read_memory(thread, &blocks)?);
-    let mut writes =
-        blocks.as_chunks().0.iter().filter_map(|&[_, key_and_flags, command, address, count]| {
-            // The flags are the upper half of their word in either order of bytes.
-            let (flags, [first, second, ..]) = ((key_and_flags >> 32) as i32, command.to_ne_bytes());
-            match u16::from_ne_bytes([first, second]) {
-                WRITE_COMMAND => Some(SystemCall::of_write(flags, None)),
-                WRITE_VECTORS_COMMAND => Some(SystemCall::of_write(flags, Some(Vectors { address, count }))),
-                _ => None,
+/// A write whose flags are being looked for.
+#[derive(Clone, Copy)]
+pub(super) struct Sought {
+    pub file: Option<(DeviceNumber, Ino)>,
+    pub offset: u64,
+    pub has_append_flag: bool,
+}
+
+/// Which kinds of entry have been found that the write could come from.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sources {
+    pub has_append: bool,
+    pub has_write_in_place: bool,
+}
+
+impl Sources {
+    pub const ANY: Sources = Sources { has_append: true, has_write_in_place: true };
+}
+
+impl Sought {
+    /// The ordinary call that does what the thread's submission is doing, if that can be told.
+    pub fn in_submission(self, thread: u32, submission: Submission) -> Option<SystemCall> {
+        let sources = self.sources(thread, read_blocks(thread, submission)?);
+        let vectors = match sources[..] {
+            [Entry { is_vectored: true, address: Some(address), count, .. }] => {
+                Some(Vectors { address, count })
             }
+            _ => None,
+        };
+        match self.kinds(&sources) {
+            Sources { has_append: true, has_write_in_place: false } => Some(SystemCall::Append(vectors)),
+            Sources { has_append: false, has_write_in_place: true } if self.has_append_flag => {
+                Some(SystemCall::WriteInPlace)
+            }
+            Sources { has_append: false, has_write_in_place: true } => Some(SystemCall::Write(vectors)),
+            _ => None,
+        }
+    }
+
+    pub fn in_rings(self, thread: u32) -> Sources {
+        self.kinds(&self.sources(thread, ring_entries(thread)))
+    }
+
+    fn sources(self, thread: u32, entries: Vec<Entry>) -> Vec<Entry> {
+        let possible =
+            entries.into_iter().filter(|it| it.is_write && (self.appends(it) || it.may_cover(self.offset)));
+        match self.file {
+            Some(file) => of_file(thread, file, possible),
+            None => possible.collect(),
+        }
+    }
+
+    fn kinds(self, sources: &[Entry]) -> Sources {
+        Sources {
+            has_append: sources.iter().any(|it| self.appends(it)),
+            has_write_in_place: sources.iter().any(|it| !self.appends(it)),
+        }
+    }
+
+    fn appends(self, entry: &Entry) -> bool {
+        entry.flags & libc::RWF_APPEND != 0 || self.has_append_flag && entry.flags & libc::RWF_NOAPPEND == 0
+    }
+}
+
+fn read_blocks(thread: u32, Submission { address, count, is_narrow }: Submission) -> Option<Vec<Entry>> {
+    let table_bytes = (count <= BLOCKS_MAX).then(|| count * if is_narrow { 4 } else { 8 })?;
+    let table = read_memory(thread, &[(address, table_bytes)])?;
+    let pointers = match is_narrow {
+        true => table.as_chunks().0.iter().map(|&pointer| u32::from_ne_bytes(pointer).into()).collect(),
+        false => words(&table),
+    };
+    let mut blocks = Vec::new();
+    for some in pointers.chunks(libc::UIO_MAXIOV as usize) {
+        blocks
+            .extend(words(&read_memory(thread, &Vec::from_iter(some.iter().map(|&it| (it, BLOCK_BYTES))))?));
+    }
+    let writes =
+        blocks.as_chunks().0.iter().filter_map(|&[_, key_and_flags, command, address, count, offset]| {
+            let [first, second, _, _, descriptor @ ..] = command.to_ne_bytes();
+            let command = u16::from_ne_bytes([first, second]);
+            [WRITE_COMMAND, WRITE_VECTORS_COMMAND].contains(&command).then_some(Entry {
+                is_write: true,
+                is_vectored: command == WRITE_VECTORS_COMMAND,
+                descriptor: Some(u32::from_ne_bytes(descriptor)),
+                offset: Some(offset),
+                address: Some(address),
+                count,
+                // The flags are the upper half of their word in either order of bytes.
+                flags: (key_and_flags >> 32) as i32,
+                is_being_submitted: true,
+            })
         });
-    let first = writes.next()?;
-    writes.try_fold(first, |one, other| match (one, other) {
-        (SystemCall::Write(_), SystemCall::Write(_)) => Some(SystemCall::Write(None)),
-        (SystemCall::Append(_), SystemCall::Append(_)) => Some(SystemCall::Append(None)),
-        _ => (one == other).then_some(one),
-    })
+    Some(writes.collect())
 }

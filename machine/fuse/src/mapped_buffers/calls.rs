@@ -29,15 +29,9 @@ pub(super) fn reads_of(thread: u32, line: &str) -> Option<Vec<Read>> {
     let mut words = line.split_whitespace();
     let (number, word_bytes) = as_native(words.next()?.parse().ok()?);
     let values = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
-    let [first, second, third, fourth, fifth, _, _, program_counter] =
-        values.collect::<Option<Vec<_>>>()?[..]
-    else {
+    let [first, second, third, fourth, fifth, ..] = values.collect::<Option<Vec<_>>>()?[..] else {
         return None;
     };
-    // A worker of io_uring shows whichever call its process was in when it was made.
-    if program_counter == 0 {
-        return None;
-    }
     let memory = Memory { thread, word_bytes };
     let (descriptor, address, count) = (first as u32, memory.word(second), memory.word(third));
     let offset = if word_bytes == size_of::<u64>() { fourth } else { memory.word(fourth) | fifth << 32 };
@@ -54,9 +48,14 @@ pub(super) fn reads_of(thread: u32, line: &str) -> Option<Vec<Read>> {
 }
 
 /// It moves only at the end of the call.
-fn position(thread: u32, descriptor: u32) -> Option<u64> {
+pub(super) fn position(thread: u32, descriptor: u32) -> Option<u64> {
     let info = caller::read(thread, &format!("fdinfo/{descriptor}"))?;
     info.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
+}
+
+/// Of one buffer, or of an array of `struct iovec`, of a program whose words are as long as the node's.
+pub(super) fn vectors(thread: u32, address: u64, count: u64, is_vectored: bool) -> Option<Vec<(u64, u64)>> {
+    Memory { thread, word_bytes: WORD_BYTES }.vectors(address, count, is_vectored)
 }
 
 /// With the size of the caller's words. A 32-bit program has other numbers, and the 64-bit calls that share them read nothing.
