@@ -493,6 +493,10 @@ At `54e34a5` both drills of `make test-stalls` passed once, on a host that was n
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 
+- W12: the differential's `RemovedParent` is gone, and `RemovedInode` no longer covers directories, so it quotes a new sentence. No run can diverge any longer, and the code for that is gone. `a_working_directory_that_is_removed_elsewhere_is_empty` no longer accepts `ESTALE`,
+  and also lists the directory. `known/long_read.py` can also use `preadv`, and now requires that no read is short.
+- W11: the lab's clusters give `--risk-wrong-answers` when they lack root's privileges, as in `a_node_without_privilege_keeps_its_files_right`. `known/unseen_callers.py` is unchanged, and now ends at the node's refusal.
+
 - L11: the differential's `UnsavedStores` quotes a new sentence of docs/semantics.md, since pages are no longer written whole. What it allows is unchanged.
   The planted bugs `dirty-pages-dropped` and `stop-saves-nothing` were remade for the new code.
   **Verdict:** as strict as before. Both patches plant the same bugs (read, not run). `UnsavedStores` is still needed: another machine does not see stores until they are saved, a `munmap` beside an open descriptor

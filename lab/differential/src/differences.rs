@@ -43,11 +43,8 @@ pub enum Difference {
     DirectorySize,
     /// A directory's times and size are not compared just after it has changed.
     DirectoryTimes,
-    /// Calls that start from a removed inode that is not open may give `ESTALE`, so none that could change anything is made.
+    /// Calls on an `O_PATH` descriptor of a removed file may give `ESTALE`, so none that could change anything is made.
     RemovedInode,
-    /// A path that climbs from an open directory into its removed parent may give `ESTALE`. If the call has changed
-    /// something on the oracle, the two sides differ from then on, and the run goes on in a new directory.
-    RemovedParent,
     /// Making a name in a removed directory may fail with another error that applies too.
     ErrorInRemovedDirectory,
     /// Directories are locked on one node only.
@@ -64,8 +61,7 @@ pub enum Difference {
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 13] = [
-        (Difference::RemovedParent, "Nor does an open directory keep its removed parent."),
+    const SENTENCES: [(Difference, &str); 12] = [
         (
             Difference::ErrorInRemovedDirectory,
             "gives whichever other error applies too, and otherwise `ENOENT`",
@@ -83,7 +79,7 @@ impl Difference {
         (Difference::DirectoryTimes, "A directory's times and size may lag by a second on other machines."),
         (
             Difference::RemovedInode,
-            "So does a program whose working directory, or `O_PATH` descriptor, was removed over a second ago",
+            "So does an `O_PATH` descriptor of a file that was removed over a second ago",
         ),
         (
             Difference::LocksOfPausedNode,
@@ -143,8 +139,6 @@ pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Differenc
             let is_directory = descriptors[fd].inode.kind == FileType::Directory;
             (is_directory && state.programs[&program].node != Node(0)).then_some(Difference::DirectoryLocks)
         }
-        // This can only fail.
-        Call::MakeDirectory { at, .. } if !at.path.contains('/') => None,
         _ => removed_bases(state, program, call).next().map(|_| Difference::RemovedInode),
     }
 }
@@ -152,14 +146,8 @@ pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Differenc
 /// Why the mount may give an answer that is not the oracle's, if it may.
 pub fn excuses(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
     let is_past_grace = |inode: &Inode| state.unlinked_at[&inode.ino].elapsed() > REMOVAL_GRACE;
-    if *actual != Errno::STALE.into() {
-        None
-    } else if removed_bases(state, program, call).any(is_past_grace) {
-        Some(Difference::RemovedInode)
-    } else {
-        let mut parents = call.locations().into_iter().flat_map(|at| removed_parents(state, program, at));
-        parents.any(|parent| is_past_grace(&parent)).then_some(Difference::RemovedParent)
-    }
+    (*actual == Errno::STALE.into() && removed_bases(state, program, call).any(is_past_grace))
+        .then_some(Difference::RemovedInode)
 }
 
 /// Whether `actual` is an error that applies to a call which must fail anyway, because it makes a name in a removed
@@ -289,19 +277,14 @@ pub fn adjust(
     used
 }
 
-/// The removed inodes from which the call starts, if the program holds them without having them open.
+/// The removed files from which the call starts, if the program holds them without having them open.
 fn removed_bases<'a>(state: &'a State, program: Program, call: &'a Call) -> impl Iterator<Item = &'a Inode> {
     let descriptors = &state.programs[&program].descriptors;
     let is_open = move |at: &Location| at.base.is_some_and(|fd| !descriptors[&fd].is_path_only());
     let unopened = call.locations().into_iter().filter(move |at| !is_open(at));
-    unopened.map(move |at| state.base(program, at)).filter(|base| base.is_removed())
-}
-
-/// The removed directories that the `..` at the start of a path lead to.
-fn removed_parents(state: &State, program: Program, at: &Location) -> Vec<Inode> {
-    let leading = at.path.split('/').filter(|&name| name != ".").take_while(|&name| name == "..").count();
-    let parent = |levels| state.oracle.resolve(state.base(program, at), &vec![".."; levels].join("/"), true);
-    (1..=leading).map_while(parent).take_while(Inode::is_removed).collect()
+    unopened
+        .map(move |at| state.base(program, at))
+        .filter(|base| base.is_removed() && base.kind != FileType::Directory)
 }
 
 /// The bytes on which the call's answer or effect depends. Writes to different bytes do not depend on each other.

@@ -7,7 +7,7 @@ use larkfs_cluster::{Cluster, Options};
 
 use crate::error::{Error, Result};
 use crate::generator::{Generator, Workload};
-use crate::session::{Outcome, Session, Tally};
+use crate::session::{Outcome, Session};
 use crate::step::Step;
 use crate::tmpfs::Tmpfs;
 
@@ -47,21 +47,11 @@ impl Rig {
         Ok(Rig { tmpfs, cluster, worker_arguments: options.worker_arguments.clone(), runs: 0 })
     }
 
-    /// Runs the steps that a seed generates, until they end or an answer is wrong. If the two sides diverge on the way,
-    /// the remaining calls and the audit are made in a new directory.
-    pub fn run(&mut self, mut workload: Workload) -> Result<Outcome> {
-        let mut tally = Tally::default();
-        loop {
-            let mut generator = Generator::new(workload);
-            self.runs += 1;
-            let outcome = Session::new(self, self.runs)?.run(|state, calls| generator.next(state, calls))?;
-            tally.add(&outcome.tally);
-            if !outcome.has_diverged {
-                return Ok(Outcome { tally, ..outcome });
-            }
-            workload.calls = workload.calls.saturating_sub(outcome.tally.calls);
-            workload.seed = fastrand::Rng::with_seed(workload.seed).u64(..);
-        }
+    /// Runs the steps that a seed generates, until they end or an answer is wrong.
+    pub fn run(&mut self, workload: Workload) -> Result<Outcome> {
+        let mut generator = Generator::new(workload);
+        self.runs += 1;
+        Session::new(self, self.runs)?.run(|state, calls| generator.next(state, calls))
     }
 
     pub fn replay(&mut self, steps: &[Step]) -> Result<Outcome> {

@@ -30,8 +30,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(2);
 pub struct Outcome {
     pub tally: Tally,
     pub failure: Option<Failure>,
-    /// Whether it stopped early, because a documented difference left the two sides with different contents.
-    pub has_diverged: bool,
 }
 
 /// What one or more runs did.
@@ -57,8 +55,6 @@ struct Twins {
 enum Stop {
     Mismatch(Box<Mismatch>),
     Error(Error),
-    /// A documented difference has left the oracle and the mounts with different contents.
-    Diverged,
 }
 
 impl<E: Into<Error>> From<E> for Stop {
@@ -118,15 +114,14 @@ impl Session<'_> {
             progress = self.perform(&step);
         }
         self.resume()?;
-        let has_diverged = matches!(progress, Err(Stop::Diverged));
         let failure = match progress {
-            Ok(()) | Err(Stop::Diverged) => None,
+            Ok(()) => None,
             Err(Stop::Mismatch(mismatch)) => {
                 Some(Failure { steps: self.steps, events: self.events, mismatch: *mismatch })
             }
             Err(Stop::Error(error)) => return Err(error),
         };
-        Ok(Outcome { tally: self.tally, failure, has_diverged })
+        Ok(Outcome { tally: self.tally, failure })
     }
 
     fn perform(&mut self, step: &Step) -> Progress {
@@ -269,9 +264,6 @@ impl Session<'_> {
             match excuse {
                 Some(difference) => self.tally.allow(difference),
                 None => return Err(self.mismatch(program, call, subject, expected, actual)),
-            }
-            if expected.is_success() && !call.only_looks() {
-                return Err(Stop::Diverged);
             }
         }
         self.tally.refused += u64::from(!expected.is_success());

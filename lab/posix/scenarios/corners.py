@@ -52,11 +52,43 @@ def a_working_directory_that_is_removed_elsewhere_is_empty(a, b, *_):
         (a / "gone").rmdir()
         for pause in (0, ORPHAN_SECONDS):
             time.sleep(pause)
-            with fails("ENOENT", "ESTALE"):
+            with fails("ENOENT"):
                 Path("f").touch()
+            equal((os.listdir(), os.stat(".").st_nlink), ([], 0))
 
     (a / "gone").mkdir()
     finish(start(stay))
+
+
+@scenario
+def a_removed_tree_can_be_climbed_from_within(a, b, *_):
+    def stay(remover):
+        os.chdir(b / "top/middle/bottom")
+        for path in "top/middle/bottom", "top/middle", "top":
+            (remover / path).rmdir()
+        time.sleep(ORPHAN_SECONDS)
+        equal([os.listdir(path) for path in (".", "..", "../..", "../../..")], [[], [], [], ["label"]])
+
+    (a / "label").touch()
+    for remover in a, b:
+        (a / "top/middle/bottom").mkdir(parents=True)
+        finish(start(lambda: stay(remover)))
+
+
+@scenario
+def a_long_read_that_ends_at_a_bad_address_leaves_the_next_nothing_stale(a, b, *_):
+    import ctypes, mmap
+    libc, half = ctypes.CDLL(None), 1 << 20
+    (a / "f").write_bytes(b"o" * 4 * half)
+    buffer, fd = mmap.mmap(-1, 2 * half), os.open(b / "f", os.O_RDONLY)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    equal(libc.mprotect(ctypes.c_void_p(address + half), half, 0), 0)
+    for byte in b"o", b"n":
+        equal(libc.read(fd, ctypes.c_void_p(address), 2 * half), half)
+        equal(set(buffer[:half]), set(byte))
+        with open(a / "f", "r+b") as file:
+            file.write(b"n" * 4 * half)
+    os.close(fd)
 
 
 @root_scenario

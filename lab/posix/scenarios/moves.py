@@ -112,6 +112,25 @@ def a_directory_that_is_moved_and_removed_during_a_pause_has_its_last_parent(a, 
         os.close(descriptor)
 
 
+@scenario
+def getcwd_is_right_after_a_move_whose_program_was_killed(a, b, *_):
+    for inside in "", "/below":
+        top = b / f"top{len(inside)}"
+        make_tree(b, top.name, *(f"{top.name}/{path}" for path in ["wip", "wip/shot", "wip/shot/below", "final"]))
+        with working_in(f"{top}/wip/shot{inside}"):
+            os.stat(a / top.name / "wip/shot")
+            # The move waits for the node that has just seen the directory.
+            with down(0, by="pause"):
+                mover = start(os.rename, top / "wip/shot", top / "final/shot")
+                time.sleep(0.3)
+                mover.kill(), mover.join()
+            time.sleep(3)
+            place = "final" if (a / top.name / "final/shot").exists() else "wip"
+            limit = time.monotonic() + 10
+            eventually(lambda: time.monotonic() > limit or os.readlink("/proc/self/cwd") == f"{top}/{place}/shot{inside}")
+            equal(os.getcwd(), f"{top}/{place}/shot{inside}")
+
+
 @root_scenario
 def getcwd_outlasts_a_failed_move_into_a_removed_directory(a, b, *_):
     make_tree(a, "shot")

@@ -111,6 +111,10 @@ impl Kernel for Ends {
         self.if_mounted(async move |server| server.tree.announce(dir, moved_to).await)
     }
 
+    fn keeps_removed(&self, dir: Ino) -> bool {
+        self.server.get().is_some_and(|server| server.tree.keep_removed(dir))
+    }
+
     fn unfinished_resize(&self, ino: Ino) -> Option<LocalBoxFuture<'static, ()>> {
         Some(self.server.get()?.copies.unfinished_resize(ino)?.boxed_local())
     }

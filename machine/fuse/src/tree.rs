@@ -13,6 +13,7 @@
 //! - A name that is in use has not been confirmed lately. Confirming it keeps the announcements coming (`confirm`).
 
 mod confirm;
+mod own_changes;
 mod removed;
 mod repair;
 mod table;
@@ -163,14 +164,6 @@ impl Tree {
 
     pub fn forget(&self, ino: Ino, references: u64) {
         self.table.borrow_mut().drop_references(ino, references);
-    }
-
-    /// If the name is a directory's, counts its move or removal as under way until the result is dropped.
-    pub fn begin_own_change(&self, of: &Location) -> impl Drop + use<'_> {
-        let has_double = || self.repairs.borrow().values().any(|it| it.destination.as_ref() == Some(of));
-        let count = usize::from(self.table.borrow().occupant(of).is_some() || has_double());
-        self.own_changes.update(|changes| changes + count);
-        scopeguard::guard((), move |()| self.own_changes.update(|changes| changes - count))
     }
 
     /// The kernel is about to carry out a rename that was made on this node.

@@ -56,6 +56,11 @@ pub trait Kernel {
         future::ready(()).boxed_local()
     }
 
+    /// Whether the kernel has this directory, which has been removed. It does not say which directories programs are in.
+    fn keeps_removed(&self, _dir: Ino) -> bool {
+        false
+    }
+
     /// A thread's process, and then that one's ancestors. `None` if the thread has gone, or cannot be seen.
     fn lineage(&self, thread: u32) -> Option<Vec<u32>> {
         Some(vec![thread])

@@ -40,6 +40,7 @@ pub use larkfs_meta::{
     ACCESS_ACL, Attr, CAPABILITY_XATTR, Caller, Capability, Entry, Kind, Lock, LockFamily, LockOwner,
     MappedIds, Name, NewInode, Refusal, Revocation, SetAttr, Unlinked, XattrMode, Xattrs,
 };
+pub use reader::LongRead;
 pub use session::MOVES_ANNOUNCED_FOR;
 pub use types::{Access, Allocate, DirEntry, Handle, Lookup, Named, Place, Seek, Stat, Usage};
 pub use writer::Reservation;

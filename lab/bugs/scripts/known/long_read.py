@@ -8,6 +8,16 @@ from common import *
 SIZE, READS = 2 << 20, 500
 
 
+def read(fd):
+    if "preadv" in sys.argv:
+        halves = [bytearray(SIZE // 2), bytearray(SIZE // 2)]
+        data = (os.preadv(fd, halves, 0) == SIZE) * b"".join(halves)
+    else:
+        data = os.pread(fd, SIZE, 0)
+    assert len(data) == SIZE, "a read was short"
+    return data
+
+
 def main(cluster):
     Path(cluster.mounts[0], "table").write_bytes(bytes(SIZE))
     writer, reader = (os.open(f"{mount}/table", os.O_RDWR) for mount in cluster.mounts[:2])
@@ -22,7 +32,7 @@ def main(cluster):
             os.fsync(writer)
     counter = threading.Thread(target=count)
     counter.start()
-    torn = sum(data[-8:] > data[:8] for data in (os.pread(reader, SIZE, 0) for _ in range(READS)))
+    torn = sum(data[-8:] > data[:8] for data in (read(reader) for _ in range(READS)))
     is_over.set(), counter.join(), os.close(writer), os.close(reader)
     say(f"{torn} of {READS} reads showed the later write without the earlier one")
     return torn > 0

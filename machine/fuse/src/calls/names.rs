@@ -180,8 +180,9 @@ impl Server {
         let (reply, victim) = self.begin_unlink(request.header.pid, Place::new(request.ino(), &name));
         if request.header.opcode == op::RMDIR {
             let location = Location { parent: request.ino(), name };
-            let _changing = self.tree.begin_own_change(&location);
-            client.rmdir(location.parent, &location.name).await?;
+            self.tree
+                .make_own_change(&client, &[&location], client.rmdir(location.parent, &location.name))
+                .await?;
             self.tree.removed(&location);
         } else {
             self.end_unlink(victim, client.unlink_and_count(request.ino(), &name).await?).await;
@@ -231,8 +232,9 @@ impl Server {
         let (from, to) = (Place::new(request.ino(), &name), Place::new(new_dir, &new_name));
         let (reply, victim) = self.begin_unlink(request.header.pid, to);
         let source = Location { parent: request.ino(), name: name.clone() };
-        let _changing = self.tree.begin_own_change(&source);
-        let replaced = client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0).await?;
+        let target = Location { parent: new_dir, name: new_name.clone() };
+        let rename = client.rename_and_count(request.ino(), &name, new_dir, &new_name, flags == 0);
+        let replaced = self.tree.make_own_change(&client, &[&source, &target], rename).await?;
         self.end_unlink(victim, replaced).await;
         self.moves.borrow_mut().renamed(request.header.pid, from, to);
         // If the new parent is a double, the kernel's tree has the directory below that, and needs a repair.

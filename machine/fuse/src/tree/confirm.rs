@@ -26,8 +26,6 @@ const NAMES_AT_ONCE: usize = 64;
 pub(super) const BATCHES_AT_ONCE_MAX: usize = 8;
 /// A survey does not wait longer for a name, whose shard may be down.
 const BATCH_TIME_MAX: Duration = Duration::from_secs(1);
-/// A name that gets no answer in time is left to a repair, unless there are this many already.
-const REPAIRS_FOR_SLOW_NAMES_MAX: usize = 256;
 
 impl Tree {
     /// Whether a move of the directory would have been announced to this node, and will be for a while.
@@ -70,7 +68,7 @@ impl Tree {
             Ok(true) if !self.is_elsewhere(ino, &location) && !self.is_announced_since(ino, asked) => {
                 self.table.borrow_mut().get_mut(ino).into_iter().for_each(|it| it.confirmed = Some(asked));
             }
-            Err(_) if self.repairs.borrow().len() >= REPAIRS_FOR_SLOW_NAMES_MAX => {}
+            Err(_) if !self.has_room_for_repair() => {}
             _ => self.start_repair(ino, |_| ()),
         }
     }

@@ -14,6 +14,21 @@ use super::table::State;
 use super::{Location, Tree};
 
 impl Tree {
+    /// Returns whether the kernel has a directory that is about to be deleted. It then stays until the kernel forgets it,
+    /// which the kernel does once it knows of the removal and no program is inside.
+    pub fn keep_removed(self: &Rc<Self>, ino: Ino) -> bool {
+        let mut table = self.table.borrow_mut();
+        let Some(directory) = table.get_mut(ino) else { return false };
+        directory.kept_open.get_or_insert_with(|| Box::new(self.client.keep_open(ino)));
+        let is_news = directory.state == State::Placed;
+        drop(table);
+        // The question is repeated every second.
+        if is_news && self.has_room_for_repair() {
+            self.suspect(ino, None);
+        }
+        true
+    }
+
     /// The removed directory that the guard's lookup of this name should find, if the name is a placeholder.
     pub fn take_placeholder(&self, location: &Location) -> Option<Ino> {
         self.placeholders.borrow_mut().remove(location)

@@ -15,6 +15,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(1);
 /// A walk may fail because the directories on its way are moving too, but not this often in a row.
 const FAILED_WALKS_MAX: u32 = 100;
 const LISTED_AT_ONCE: usize = 1024;
+/// Beyond this many, a repair that nobody is waiting for is put off.
+const REPAIRS_IN_BACKGROUND_MAX: usize = 256;
 
 /// The work on one directory, from the first doubt about its location until the kernel surely has it right.
 pub(super) struct Repair {
@@ -102,6 +104,10 @@ impl Tree {
             let (retrying_threads, crowded) = Default::default();
             Repair { began: self.host.now(), destination: None, round: 0, retrying_threads, crowded }
         }));
+    }
+
+    pub(super) fn has_room_for_repair(&self) -> bool {
+        self.repairs.borrow().len() < REPAIRS_IN_BACKGROUND_MAX
     }
 
     fn update_repair(&self, ino: Ino, update: impl FnOnce(&mut Repair)) {

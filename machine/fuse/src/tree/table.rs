@@ -3,6 +3,7 @@
 //! An entry lasts until the kernel forgets the directory, so the table is a small fraction of the kernel's own cache
 //! and shrinks with that cache.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
@@ -51,6 +52,8 @@ pub(super) struct Directory {
     pub confirmed: Option<Asked>,
     /// Answers that the kernel may not have taken in yet, and that could move or unname the directory when it does.
     pub answers: Vec<Weak<Delivery>>,
+    /// Counts a removed directory as open, so that the node stays among those who are asked before it is deleted.
+    pub kept_open: Option<Box<dyn Any>>,
 }
 
 impl Directory {
@@ -100,7 +103,14 @@ impl Table {
         let directory = self.directories.entry(ino).or_insert_with(|| {
             self.occupants.insert(location.clone(), ino);
             let (location, state) = (location.clone(), State::Placed);
-            Directory { references: 0, location, state, confirmed: None, answers: Vec::new() }
+            Directory {
+                references: 0,
+                location,
+                state,
+                confirmed: None,
+                answers: Vec::new(),
+                kept_open: None,
+            }
         });
         directory.references += 1;
         directory

@@ -7,7 +7,7 @@
 //!
 //! Processes are looked at only when a lock is given up while changes are unsaved, or after a lease has ended.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Answer, Done};
@@ -165,10 +165,21 @@ impl Session {
         })
     }
 
+    /// Waits until the changes that this session's author has under way have been made or withdrawn.
+    pub fn await_own_changes(&self) -> impl Future<Output = ()> + use<> {
+        let (session, mut changes) = (self.clone(), self.0.changes_under_way.borrow().clone());
+        changes.retain(|_, author| Some(*author) == self.1);
+        async move { session.await_changes(changes).await }
+    }
+
     /// Waits for the changes to names and attributes that are under way for `holders`, but not for later ones.
     pub async fn await_changes_for(&self, holders: &[Holder]) {
         let mut changes = self.0.changes_under_way.borrow().clone();
         changes.retain(|_, author| self.acts_for(&[*author].into(), holders));
+        self.await_changes(changes).await;
+    }
+
+    async fn await_changes(&self, changes: BTreeMap<u64, Author>) {
         let have_ended = || changes.keys().all(|it| !self.0.changes_under_way.borrow().contains_key(it));
         self.0.change_ended.wait_until(have_ended).await;
     }

@@ -31,7 +31,7 @@ impl Session {
 
     pub(super) async fn answer_which_open(self, WhichOpen(mut inos): WhichOpen) -> Vec<Ino> {
         if self.knows_all_open_files().await {
-            inos.retain(|&ino| self.0.files.is_open(ino));
+            inos.retain(|&ino| self.0.kernel.keeps_removed(ino) || self.0.files.is_open(ino));
         }
         inos
     }

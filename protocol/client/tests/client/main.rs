@@ -8,6 +8,7 @@ mod greed;
 mod holders;
 mod kernel;
 mod locks;
+mod long_reads;
 mod lost_writes;
 mod model;
 mod other_writers;

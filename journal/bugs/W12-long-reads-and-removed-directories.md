@@ -1,0 +1,49 @@
+# W12: four differences from a local disk
+
+## One long `read` saw two versions: fixed
+**How it showed.** One `pread` of 2 MiB showed a later write at its end without an earlier one at its start.
+
+**Cause.** The kernel splits a read into requests of 1 MiB, and each was given the version of its own moment. No request says that it is part of a longer call.
+
+**Fix.** For a request of full size, the node reads the length of the caller's system call in `/proc`. It plans the whole range at once, and serves the later requests from that plan, since stored bytes never change
+(`client/reader/long_reads.rs`). A call can end early, at a bad address, and the next must not get its plan. So a request counts as part of the same call only while the thread's count of finished reads is the same (`fuse/calls/long_reads.rs`).
+Plans are bounded: 8,192 extents each, and 144 MiB in all. A part that its plan cannot serve is read afresh, and if the file has changed by then, the call ends early with what it has.
+
+AIO and io_uring show neither a length nor a count, and are still split. So is a `readv` whose first request is not of full size, which takes hundreds of small parts and Linux before 6.13. ext4 keeps none of these whole either.
+
+**Tests.** `known/long_read.py`, with `pread` and with `preadv`. `long_reads.rs` in the client's tests, and `a_long_read_that_ends_at_a_bad_address_leaves_the_next_nothing_stale` in `corners.py`.
+
+**Cost** (reasoned). One read of a file in `/proc` for each request of 1 MiB, which is some tens of microseconds, and 200 µs more if the caller is slow to go to sleep.
+
+## A removed working directory gave `ESTALE`: fixed
+**How it showed.** A second after another machine had removed it, `stat(".")` gave `ESTALE`, where a local disk gives an empty directory.
+
+**Cause.** A manager deletes an inode that no node has open, and the kernel does not say that a program works in a directory.
+
+**Fix.** The node knows every directory that its kernel has, and the kernel forgets a removed one as soon as no program is inside. So the node now claims those too, when the manager asks (`fuse/tree/removed.rs`).
+That also keeps the removed parents of an open directory. A directory that is held only by an `O_PATH` descriptor is kept while its node is still on the shard's roll, which is for at least a minute after its last use.
+
+**Tests.** `known/removed_directory.py`, and two scenarios in `corners.py`. The differential test no longer excuses `ESTALE` from a removed directory, and now makes calls there that could change something.
+
+**Cost** (reasoned). The manager asks about each such directory once a second, as it does for a removed file that is open.
+
+## A lock on a directory holds only on its own machine: forced
+`flock(2)` in `fs/locks.c` calls `f_op->flock` if the file has one, and otherwise `locks_lock_file_wait`, which keeps the lock in this kernel. `vfs_lock_file` does the same with `f_op->lock` for `fcntl`.
+`fuse_init_dir` in `fs/fuse/dir.c` gives every directory `fuse_dir_operations`, which has `llseek`, `read`, `iterate_shared`, `open`, `release`, `fsync` and the two `ioctl`s, and nothing else. No flag of `INIT` or `OPENDIR` changes that.
+So the node gets no request, and can neither wait nor refuse. These ways round were considered, and none was built:
+
+| Way | Why not |
+|---|---|
+| Refuse `OPENDIR` | A descriptor that will be locked is opened like any other. A rule by `O_DIRECTORY` would miss some lockers, and break the programs that open a directory to `fsync` it |
+| Watch `/proc/locks` | It shows a lock only after `flock` has returned to both holders |
+| Have the guard hold an exclusive `flock` on each open directory, and step aside once the cluster's lock is won | A waiter shows in `/proc/locks`, but `LOCK_NB` leaves no trace, and would always fail. That breaks programs that work today on one machine, and does nothing for `fcntl` |
+| Trace every program that has a directory open | Each system call of every shell and file manager would stop twice, and none could be debugged |
+| A security module, by `security_file_lock` | It needs a program in the kernel, and a kernel that was booted to allow one |
+
+`known/directory_lock.py` shows it.
+
+## On a full cluster, a read of the machine's own unsaved appends gives `ENOSPC`: open
+An append has no place in its file until the manager has committed it, since another machine's may come first. There are three possible answers, and this is the one that is not wrong and does not hang.
+To show the bytes at the present end would show a tailing reader a line at an offset that later holds another. To wait would hang a program that appends and then reads, for only its own `close` drops those bytes.
+What lies before them can be read. It takes appends that were accepted in the second before the cluster was known to be full, since `write` itself fails from then on.
+A cure would reserve room for an append before accepting it, which has not been tried. `a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster` shows it.
