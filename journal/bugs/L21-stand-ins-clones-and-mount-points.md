@@ -32,11 +32,23 @@ The tests of `/etc/fstab` and of the clone fail on the program from before the f
 
 `larkfs-mount-point.service` was read and not run. It had no time limit, though the whole boot waits for it. It now has 30 s.
 
+## Machines that miss their disks one at a time
+With no configuration file and no entry in `/etc/fstab`, each was taken for a new image. Its old node left the map after the rebuild, so any number could get duties, and all were hidden when the disks came back.
+
+The machine does know something that a new image lacks: its directory is on a file system higher up than before. Each node now tells the council the path of its directory and the depth of its mount point (`council/lodging.rs`).
+A stand-in that lives beneath its old disk's mount point keeps the old node in the map, and so counts towards the limit of two for as long as it lives. Among fewer than five machines the limit is one.
+That needs no file on the machine, so it also holds for machines that boot from the network.
+
+Tests: `machines_that_miss_their_disks_one_at_a_time_can_go_back_to_them_together`, `machines_that_miss_their_disks_get_duties_only_as_far_as_all_can_go_back_at_once` and `operations/missed_disks.py`.
+Cost: a third machine that gives up its data disk, or gets an image with fewer partitions, has no duties until `accept-loss --yes`. Nor has a new image while two such machines run. `Enrol` and the council's dossier have a new field.
+
 ## What remains
-- A node with no configuration file has no place of its own outside its data directory. If its disk is not in `/etc/fstab` either, it sends exactly what a re-imaged machine sends, and that must get duties. Nothing is erased:
-  if three go back at once, status names the hidden directories, and their data returns when those are started ([stand-ins](../stand-ins.md)).
-  Test: `machines_that_miss_their_disks_one_at_a_time_can_go_back_to_them_together`.
-- A clone on a machine that has all the same ids, or none, cannot be told from a restored backup. Test: `a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off`.
+- **An empty disk at the same mount point** is a new image in all that any program can see, and must get duties. Taking three of those out at once is the loss of three disks. Nothing is erased: status says `lost` and names them, and their data returns
+  when they are started ([stand-ins](../stand-ins.md)). Test: `what_was_saved_to_stand_ins_that_are_abandoned_together_returns_with_their_directories`.
+- **A clone with all the same ids.** A copy of the files under another host name is now refused too. What is left is a copy with the same files on a machine that shows the same ids. It reads and sends exactly what the real machine would after a restore, or with a new address,
+  and the real one is off and says nothing. Any rule that refused the one would refuse the other, and sound disks must start at any address. A new host name alone cannot count, since DHCP and containers hand those out.
+  `a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off` shows the case. `what_only_the_real_disks_hold_outlives_clones_that_took_their_places` shows its bound: two such clones cost nothing, three make status say `lost`,
+  and every file reads right once the real disks are back and, after three, `accept-loss` has been run.
 
 ## Second review
 One node with a configuration file was started again and again under a made-up `/sys/class`. It started with its card renamed, added to, bonded or missing, and with its directory renamed or reached by a symbolic link or a bind mount.

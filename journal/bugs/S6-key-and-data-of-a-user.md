@@ -10,8 +10,17 @@
 
 **Cost.** A node that is set up in one of those ways no longer starts, and says what to change. No format changes.
 
-**Left open.** A user can take port 7400 while the node restarts, and so keep it down. `security/port_taken.py` shows that. No cure has been tried.
-Listening on a port below 1024 avoids it. The cure is to make such a port the default, or to have systemd hold the socket.
+## A user could take the port
+**How it showed.** A user listened on port 7400 while the node restarted, and the node did not start again. The port for `--http` served as well.
+
+**Fix.** The package and the guides now use port 274, which only root can take. A member that finds any port taken tries it for three seconds, and then listens on a free one, which it tells the council as it would a new address (`node/port.rs`).
+Until it has mounted, it goes back to its own as soon as that is free, in case a firewall admits no other. It does without a dashboard whose port is taken. A new node is still refused, with the same message.
+
+Having systemd hold the socket was rejected: it helps only the package, and the kernel would accept connections for a node that is down, which is how peers tell that it is.
+
+**Tests.** `security/port_taken.py` and `security/port_taken_in_cluster.py`. No test shows the return to the port before the mount.
+
+**Cost.** Firewalls and `join` lines must name the new port in new installations. A node on another port is no use as a seed. If an operator chooses a high port, a user can still keep a node down behind a firewall that admits only that port.
 
 ## Review
 **Found:** a data directory of root's that an ACL opened to a user was accepted, since its mode only showed a group that may write. It is now refused, and `security/data_owner.py` fails without that.

@@ -128,6 +128,7 @@ impl State {
             lease_epoch: LEASE.epoch,
             condition: Default::default(),
             is_forgotten: false,
+            machine_tag: 0,
             lease_state: match lease {
                 Phase::Live => LeaseState::Live,
                 Phase::Ending => LeaseState::Ending,

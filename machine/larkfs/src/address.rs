@@ -75,7 +75,7 @@ fn look_up(names: &[String], listen: SocketAddr, report: impl Fn(&str, io::Error
 
 /// For `--listen 0.0.0.0:PORT`, the address from which this machine reaches a seed, or else the world.
 pub fn advertised(listen: SocketAddr, seeds: &[SocketAddr]) -> Result<SocketAddr> {
-    ensure!(listen.port() != 0, "--listen needs a port that other nodes can be told, such as 7400");
+    ensure!(listen.port() != 0, "--listen needs a port that other nodes can be told, such as 274");
     if !listen.ip().is_unspecified() {
         return Ok(listen);
     }

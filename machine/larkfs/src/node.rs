@@ -8,6 +8,7 @@ mod disk_watch;
 mod fstab;
 mod home;
 mod inbox;
+mod port;
 mod pulse;
 mod readiness;
 mod site;
@@ -19,7 +20,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use larkfs_fuse::{Bridge, Mount};
 use larkfs_host::rpc::Rpc;
 use larkfs_net::Network;
@@ -78,6 +79,10 @@ pub fn run(options: NodeOptions) -> Result<()> {
         if let Err(moved) = address_watch.check() {
             break Err(moved);
         }
+        // A firewall may let the others reach only the node's own port.
+        if mount.is_none() && address.port() != options.listen.port() && port::is_free(options.listen) {
+            return Err(begin_again());
+        }
         match inbox.next(CHORE_INTERVAL) {
             News::Nothing => {}
             News::Command(request, replier) => {
@@ -101,9 +106,11 @@ pub fn run(options: NodeOptions) -> Result<()> {
             }
             News::Restart => return Err(begin_again()),
             News::Unmounted => {
-                tracing::warn!("somebody has unmounted the file system");
                 mount = None;
-                break Ok(());
+                // The others rely on this node, and a supervisor starts only one again that has failed.
+                break Err(anyhow!(
+                    "somebody has unmounted the file system; to stop a node, send it SIGTERM"
+                ));
             }
             News::DiskGone(error) => break Err(error),
             News::Terminate | News::Stopped { .. } => break Ok(()),

@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::Lodging;
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Entry {
     /// Founds a cluster, unless the disk already belongs to one.
@@ -18,6 +20,7 @@ pub struct Settings {
     pub name: String,
     /// Nodes of one zone may fail together.
     pub zone: Option<String>,
+    pub lodging: Lodging,
     pub capacity_bytes: u64,
     /// Data fragments in a full stripe. Only the founder's counts.
     pub data_fragments_max: u8,
@@ -32,6 +35,7 @@ impl Settings {
             entry,
             name: name.into(),
             zone: None,
+            lodging: Lodging::default(),
             capacity_bytes,
             data_fragments_max: 8,
             lost_after: Duration::from_secs(300),

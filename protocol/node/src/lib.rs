@@ -12,7 +12,8 @@ use larkfs_cleaner::Cleaner;
 use larkfs_client::{Client, Kernel};
 use larkfs_council::Membership;
 pub use larkfs_council::{
-    Entry, JoinError, RefoundError, Refounding, Settings, Verdict, check_format, refound,
+    Entry, JoinError, Lodging, RefoundError, Refounding, Settings, Verdict, check_format, refound,
+    remembered_peers,
 };
 use larkfs_host::rpc::Rpc;
 use larkfs_log::Log;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use larkfs_base::{Ino, MIB};
-use larkfs_client::Access;
+use larkfs_client::{Access, Error, Seek};
 use larkfs_host::rpc::{Method, Request, Service};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(20);
 pub struct Warmed {
     /// Zero at the end of the file.
     pub bytes: u64,
+    /// Where the next part begins. Holes are passed over.
+    pub end: u64,
     pub nodes: usize,
 }
 
@@ -28,7 +30,8 @@ struct Warm {
 
 impl Request for Warm {
     const METHOD: Method = Method(Service::Operator, 5);
-    type Reply = Option<u64>;
+    /// Where the part that was read begins, and its length.
+    type Reply = Option<(u64, u64)>;
 }
 
 impl Operator {
@@ -45,8 +48,9 @@ impl Operator {
         let replies = self
             .ask_each(nodes.into_iter().map(|node| (node, Warm { ino, offset })).collect(), STEP_TIME_MAX)
             .await;
-        let read: Vec<u64> = replies.into_iter().filter_map(|(_, bytes)| bytes).collect();
-        Warmed { bytes: read.iter().copied().max().unwrap_or(0), nodes: read.len() }
+        let read: Vec<(u64, u64)> = replies.into_iter().filter_map(|(_, part)| part).collect();
+        let (start, bytes) = read.iter().copied().max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
+        Warmed { bytes, end: start.saturating_add(bytes), nodes: read.len() }
     }
 
     pub(crate) fn serve_warming(&self) {
@@ -55,9 +59,16 @@ impl Operator {
             let (client, host) = (client.clone(), host.clone());
             async move {
                 let handle = host.timeout(STEP_TIME_MAX, client.open(ino, Access::Read)).await.ok()?.ok()?;
-                let read = host.timeout(STEP_TIME_MAX, client.read(handle, offset, STEP_BYTES)).await;
+                let read = async {
+                    match client.seek(handle, offset, Seek::Data).await {
+                        Err(Error::PastEnd) => Ok((offset, 0)),
+                        Err(error) => Err(error),
+                        Ok(start) => Ok((start, client.read(handle, start, STEP_BYTES).await?.len() as u64)),
+                    }
+                };
+                let read = host.timeout(STEP_TIME_MAX, read).await;
                 client.release(handle);
-                Some(read.ok()?.ok()?.len() as u64)
+                read.ok()?.ok()
             }
         });
     }

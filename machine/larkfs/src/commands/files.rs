@@ -66,7 +66,10 @@ pub fn warm(path: PathBuf, everywhere: bool, json: bool) -> Result<()> {
             files.push((entry.metadata()?, entry.into_path()));
         }
     }
-    let bar = progress_bar(files.iter().map(|(file, _)| file.len()).sum(), "{bytes} of {total_bytes}");
+    let bar = progress_bar(
+        files.iter().map(|(file, _)| file.len()).fold(0, u64::saturating_add),
+        "{bytes} of {total_bytes}",
+    );
     let mut warming = Warming { files: files.len(), ..Warming::default() };
     for (file, path) in files {
         let mut offset = 0;
@@ -75,8 +78,9 @@ pub fn warm(path: PathBuf, everywhere: bool, json: bool) -> Result<()> {
             ensure!(step.nodes > 0, "{} cannot be read: see `larkfs status`", printable(&path));
             warming.nodes = if warming.bytes == 0 { step.nodes } else { step.nodes.min(warming.nodes) };
             warming.bytes += step.bytes;
-            offset = if step.bytes == 0 { file.len() } else { offset + step.bytes };
-            bar.inc(step.bytes);
+            let next = if step.bytes == 0 { file.len() } else { step.end };
+            bar.inc(next.saturating_sub(offset));
+            offset = next;
         }
     }
     bar.finish_and_clear();

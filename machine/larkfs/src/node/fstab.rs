@@ -35,8 +35,7 @@ pub fn ensure_disk_is_mounted(data: &Path, config: Option<&Path>) -> Result<()> 
 pub fn remember_disk(data: &Path, config: &Path) -> io::Result<()> {
     let (mounts, table) = (read(MOUNTS.as_ref())?, own_table(config));
     let beside = std::path::absolute(config)?.parent().unwrap_or(config).canonicalize()?;
-    let disk = mount_points(&mounts).filter(|path| data.starts_with(path)).max();
-    let Some(disk) = disk.filter(|path| !beside.starts_with(path)) else { return Ok(()) };
+    let Some(disk) = disk_of(data, &mounts).filter(|path| !beside.starts_with(path)) else { return Ok(()) };
     let text = format!(
         "# larkfs does not start unless a disk is mounted here.\ndisk {}\n",
         disk.to_string_lossy().replace(' ', "\\040")
@@ -48,6 +47,16 @@ pub fn remember_disk(data: &Path, config: &Path) -> io::Result<()> {
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::File::open(beside)?.sync_all()
+}
+
+/// How many names the mount point of `data` has, which is a canonical path.
+pub fn mount_depth(data: &Path) -> usize {
+    let disk = read(MOUNTS.as_ref()).ok().and_then(|mounts| disk_of(data, &mounts));
+    disk.map_or(0, |path| path.ancestors().skip(1).count())
+}
+
+fn disk_of(data: &Path, mounts: &str) -> Option<PathBuf> {
+    mount_points(mounts).filter(|path| data.starts_with(path)).max()
 }
 
 fn own_table(config: &Path) -> PathBuf {

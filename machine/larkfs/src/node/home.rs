@@ -27,6 +27,8 @@ const SYSTEM: &str = "/etc/machine-id";
 /// The directory's inode number and birth time, which a copy of its files does not have.
 const DIRECTORY: &str = "directory";
 const PATH: &str = "path";
+/// It may change with the address, or with each new container.
+const HOST: &str = "host";
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -73,6 +75,8 @@ fn is_other_machine(noted: &str, own: &str) -> bool {
     };
     match (agrees(FIRMWARE), agrees(CARD)) {
         (Some(false), _) | (_, Some(false)) => true,
+        // All that machines of one image may differ in.
+        _ if agrees(HOST) == Some(false) && agrees(DIRECTORY) == Some(false) => true,
         (Some(true), _) => false,
         // Containers may see their host's cards, so those vouch only for the very directory that was noted.
         (None, Some(true)) if agrees(DIRECTORY) == Some(true) => false,
@@ -101,10 +105,16 @@ fn describe(data: &Path) -> String {
         (FIRMWARE, read_id(FIRMWARE)),
         (SYSTEM, read_id(SYSTEM)),
         (DIRECTORY, directory),
+        (HOST, Some(rustix::system::uname().nodename().to_string_lossy().into_owned())),
         (PATH, data.to_str().map(String::from)),
     ];
     let cards = cards().into_iter().map(|address| (CARD, Some(address)));
     ids.into_iter().chain(cards).filter_map(|(kind, id)| Some(format!("{kind} {}\n", id?))).collect()
+}
+
+/// An id of the machine that outlasts a new image. The firmware's alone may be shared.
+pub fn hardware() -> Option<String> {
+    Some(format!("{} {}", read_id(FIRMWARE).unwrap_or_default(), cards().first()?))
 }
 
 fn cards() -> Vec<String> {
@@ -137,7 +147,7 @@ mod tests {
 
     /// Each word is a kind's initial and an id.
     fn note_of(words: &str) -> String {
-        let kinds = [("f", FIRMWARE), ("c", CARD), ("s", SYSTEM), ("d", DIRECTORY)];
+        let kinds = [("f", FIRMWARE), ("c", CARD), ("s", SYSTEM), ("d", DIRECTORY), ("h", HOST)];
         let line = |word: &str| {
             kinds.iter().find_map(|(at, kind)| Some(format!("{kind} {}\n", word.strip_prefix(at)?)))
         };
@@ -155,6 +165,10 @@ mod tests {
             ("c1 s1 d1", "c1 s2 d1", false, "a new system id at each boot"),
             ("f1 c1 s1 d1", "f1 c1 s2 d2", false, "a backup on a new installation"),
             ("f1 c1 c2 s1 d1", "f1 c2 c3 s1 d1", false, "one of two cards replaced"),
+            ("s1 d1 h1", "s1 d2 h2", true, "a copy where only the name differs"),
+            ("f1 s1 d1 h1", "f1 s1 d2 h2", true, "a copy in another container of one image"),
+            ("s1 d1 h1", "s1 d1 h2", false, "a new name"),
+            ("s1 d1 h1", "s1 d2 h1", false, "a backup"),
             ("f1 c1 s1 d1", "s1 d1", false, "ids that can no longer be read"),
         ];
         for (noted, own, is_other, case) in cases {

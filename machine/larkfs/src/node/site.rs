@@ -4,13 +4,13 @@
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use larkfs_host::disk::Disk;
-use larkfs_net::{Keys, Network, Threads};
-use larkfs_node::Config;
+use larkfs_net::{Network, Threads};
+use larkfs_node::{Config, Lodging};
 use larkfs_runtime::DataDirectory;
 
-use super::{fstab, home};
+use super::{fstab, home, port};
 use crate::control::Listener;
 use crate::options::NodeOptions;
 use crate::{address, key_file};
@@ -39,16 +39,24 @@ impl Site {
         home::check(&disk)?;
         let is_member = disk.list().is_ok_and(|files| !files.is_empty());
         let seeds = address::seeds(&options.join, options.listen, is_member)?;
-        let address = address::advertised(options.listen, &seeds)?;
+        // With no name server, the default route may leave by another interface than the cluster is on.
+        let landmarks = if seeds.is_empty() { larkfs_node::remembered_peers(&disk) } else { seeds.clone() };
+        let mut address = address::advertised(options.listen, &landmarks)?;
         match address::check_seeds(&seeds, &keys) {
             // Anybody can send a refusal, and a member has the peers that it remembers.
             Err(refusal) if is_member => tracing::warn!("{refusal}; trying the other members"),
             checked => checked?,
         }
-        let address_watch = address::Watch::new(options.listen, address, &seeds);
-        let (network, threads) = bind(options.listen, address, keys)?;
-        let bind_http = |at| TcpListener::bind(at).with_context(|| format!("cannot serve --http on {at}"));
-        let http = options.http.map(bind_http).transpose()?;
+        let address_watch = address::Watch::new(options.listen, address, &landmarks);
+        let (network, threads) = port::bind(options.listen, &mut address, &keys, is_member)?;
+        let bind_http = |at| match TcpListener::bind(at) {
+            Err(error) if is_member && error.kind() == ErrorKind::AddrInUse => {
+                tracing::warn!("something else uses the port of {at}, so this node does without --http");
+                Ok(None)
+            }
+            bound => bound.map(Some).with_context(|| format!("cannot serve --http on {at}")),
+        };
+        let http = options.http.map_or(Ok(None), bind_http)?;
 
         larkfs_fuse::check(&options.mount)?;
         ensure!(
@@ -56,7 +64,9 @@ impl Site {
             "the mount would hide the data directory: choose a --data outside --mount"
         );
         larkfs_fuse::check_needs(options.risk_wrong_answers)?;
-        let config = options.config(&disk, seeds)?;
+        let mut config = options.config(&disk, seeds)?;
+        let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
+        config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth);
         let listener =
             Listener::bind(&disk).with_context(|| format!("cannot write in the data directory {shown}"))?;
         if listener.is_none() {
@@ -70,16 +80,4 @@ impl Site {
         }
         Ok(Site { disk, network, threads, address, address_watch, http, listener, config })
     }
-}
-
-fn bind(listen: SocketAddr, advertised: SocketAddr, keys: Keys) -> Result<(Network, Threads)> {
-    Network::bind(listen, advertised, keys).map_err(|error| match error.kind() {
-        ErrorKind::AddrInUse => {
-            anyhow!("the port of {listen} is in use: stop what uses it, or --listen on another")
-        }
-        ErrorKind::AddrNotAvailable => {
-            anyhow!("{} is not an address of this machine: correct --listen", listen.ip())
-        }
-        _ => anyhow!("cannot listen on {listen}: {error}"),
-    })
 }

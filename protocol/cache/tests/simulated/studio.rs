@@ -61,6 +61,7 @@ impl Studio {
             lease_state: LeaseState::Live,
             condition: Default::default(),
             is_forgotten: false,
+            machine_tag: 0,
         };
         let slot = |index| Slot { node: id_of(index % holders), previous: None };
         let group = |first| Group {

@@ -5,6 +5,7 @@
 //! whole blocks and is read by itself, so that no bad sector takes both.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkfs_base::{ClusterId, ReplicaId, codec};
@@ -109,6 +110,13 @@ pub fn check_format(disk: &dyn Disk) -> Result<(), JoinError> {
         Err(error @ JoinError::OtherFormat(_)) => Err(error),
         _ => Ok(()),
     }
+}
+
+/// Where the other members were when the node last ran. It blocks, and changes nothing.
+pub fn remembered_peers(disk: &dyn Disk) -> Vec<SocketAddr> {
+    let Ok(Some(Identity { mut book, replica, .. })) = Identity::read_from(disk) else { return Vec::new() };
+    book.addresses.remove(&replica.node);
+    book.addresses.into_values().collect()
 }
 
 fn checked(record: &[u8]) -> Option<(u32, &[u8])> {

@@ -188,7 +188,7 @@ impl Chair {
             prolonged: plans.away_for(UNSEATED_AFTER, now),
             are_survived: progress.are_shards_managed,
         };
-        declare_lost(draft, plans.away_for(lost_after, now));
+        declare_lost(draft, plans.away_for(lost_after, now), &plans.stand_ins.unmounted);
 
         let is_calm = !plans.is_crowd_arriving(draft.map(), now);
         let seats_may_change = *draft.succession() == Succession::Complete;
@@ -339,12 +339,14 @@ fn short_of_room(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>) -> (Vec<No
     (those(&is_full), those(&|report| report.repair_lacks_room).into_iter().collect())
 }
 
-fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>) {
-    let mut displaced = displaced(draft.map());
-    displaced.retain(|&node, _| draft.map().is_expected(node));
+fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>, unmounted: &BTreeSet<NodeId>) {
+    let map = draft.map();
+    let mut displaced: BTreeSet<NodeId> =
+        displaced(map).into_keys().chain(unmounted.iter().copied()).collect();
+    displaced.retain(|&node| map.is_expected(node) && map.members[&node].lease_state == LeaseState::Ended);
     let overdue = if is_outage(draft.map()) { BTreeSet::new() } else { overdue };
 
-    for node in displaced.into_keys() {
+    for node in displaced {
         let name = &draft.map().members[&node].name;
         tracing::warn!(%node, name, "a machine is up with another disk; rebuilding what the old disk held");
         stop_waiting_for(draft, node);

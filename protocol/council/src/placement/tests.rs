@@ -28,6 +28,7 @@ fn add(map: &mut ClusterMap, zone: Option<usize>, capacity_bytes: u64) {
         lease_state: LeaseState::Live,
         condition: Default::default(),
         is_forgotten: false,
+        machine_tag: 0,
     };
     map.members.insert(node, member);
 }

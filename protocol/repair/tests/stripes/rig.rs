@@ -58,6 +58,7 @@ impl Rig {
             lease_state: LeaseState::Live,
             condition: Default::default(),
             is_forgotten: false,
+            machine_tag: 0,
         };
         let slots = (1..=slots).map(|index| Slot { node: id(index), previous: None }).collect();
         let map = ClusterMap {
