@@ -519,6 +519,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   Since H6 was fixed, it catches no panic at all. The simulated disk now forgets a bad sector of a file that a rename replaces, as it did for one that is removed.
 - L21: in `machines_that_miss_their_disks_one_at_a_time_can_go_back_to_them_together`, the simulated machines now tell that their disks are not mounted, as real ones do. Before, they could not be told from new images,
   which the test above it still covers. It also reads every file back now. `operations/missed_disks.py` is the same case on real nodes.
+- L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
 - H13: the file in `operations/warm_sparse.py` now has 1 MiB of data in its middle, which `warm` must read. `packaging/test` joins by port 274, as the package now listens there.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.
   **Verdict:** too weak, since many scripts say that of any exception, so a call that failed now and then was tried until it passed. Repaired: a failed system call gets no second try.

@@ -2,7 +2,7 @@
 
 **A restart breaks open files.** The guide did not say so. `docs/operations.md` now does, where it describes stopping and upgrading.
 
-**Shared mappings before Linux 6.6.** They fail with `ENODEV`, and nothing said why. The node now logs a warning when it mounts. No test shows it, since it takes an old kernel.
+**Shared mappings before Linux 6.6.** They failed, and nothing said why. A node now refuses such a kernel ([W11](W11-mounts-that-cannot-keep-the-promises.md)).
 
 **Two interfaces and no name server.** A node with `--listen 0.0.0.0` takes the address by which it reaches its seeds. If none could be found, it took that of the default route, and kept it.
 It now goes by the members that its identity remembers. A node that is not yet a member does not start without a seed. Test: `operations/two_interfaces.py`.
