@@ -38,6 +38,7 @@ test-long: test-package
 
 # Holds real processes to the promised waits while one node dies or is sick: 5 s for any call on another node, and
 # 500 ms more than usual for a call that needs nothing of the victim. The second run strikes the council's leader.
+# The third holds readers of hot tiles to the promised share of throughput.
 # It needs root and a quiet host with 16 cores or more, and takes about ten minutes once the programs are built.
 STALLS = target/release/larkfs-lab check --nodes=12 --workers=2 --pause-ms=30 --fault-seconds=7 \
 	--stall-seconds=5 --bystander-seconds=0.5
@@ -46,6 +47,7 @@ test-stalls: build
 	@scripts/setup tests
 	$(STALLS) --faults=calm,kill,clean-stop,pause,cut,power-loss,disk-errors,truncated-database,clone,$(SICK)
 	$(STALLS) --faults=calm,kill,cut,$(SICK) --at-leader
+	PATH=$(CURDIR)/target/release:$$PATH python3 lab/bugs/scripts/throughput/tiles_cost_of_a_node.py
 
 # The package, on three containers that boot systemd. It needs root, and takes two minutes once the program is built.
 test-package: build

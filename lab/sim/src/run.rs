@@ -8,7 +8,7 @@ use larkfs_check::{Event, History, Promise, Report, check};
 use larkfs_client::Lookup;
 use larkfs_map::Petition;
 use larkfs_node::{DataState, Status, Verdict as Health};
-use larkfs_operator::{Condition, Place};
+use larkfs_operator::{Checked, Condition, Place};
 use larkfs_world::DiskImage;
 use larkfs_world::TURN_MAX;
 
@@ -27,6 +27,8 @@ const MISSING_NODES_WAIT: Duration = Duration::from_secs(12);
 const OPEN_FILES_KEPT: Duration = Duration::from_secs(600);
 /// Users are promised this share of the disks.
 const FULL: f64 = 0.92;
+/// The shortest of the waits after which `fsck` gives up. Where messages are held up for longer, its operator may have to run it again.
+const FSCK_PATIENCE: Duration = Duration::from_secs(2);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
 /// Long enough for the last fragment of the last save to have been stored.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -132,21 +134,28 @@ fn stages(studio: &mut Studio) -> Result<(), String> {
     }
 
     if studio.up().len() >= 5 && studio.random.bool() {
-        if nemesis.has_damaged {
-            studio.tick_until(2 * SCRUB_PERIOD, |_| false);
-            wait_for_rest(studio, "scrubbing")?;
-            wait_for_health(studio, "scrubbing")?;
-            studio.count("audits_after_a_scrub", 1);
-        }
+        wait_for_scrub(studio, &nemesis)?;
         lose_any_two(studio)
     } else if may_fill(&studio.scenario) {
         make_room(studio, &nemesis, released)?;
         wait_for_room_and_health(studio)
     } else if !studio.scenario.lone_fault {
+        wait_for_scrub(studio, &nemesis)?;
         boot_three_without_their_disks(studio)
     } else {
         Ok(())
     }
+}
+
+/// Damage that nobody has found yet is one more lost disk than the last stage counts on.
+fn wait_for_scrub(studio: &mut Studio, nemesis: &Nemesis) -> Result<(), String> {
+    if nemesis.has_damaged {
+        studio.tick_until(2 * SCRUB_PERIOD, |_| false);
+        wait_for_rest(studio, "scrubbing")?;
+        wait_for_health(studio, "scrubbing")?;
+        studio.count("audits_after_a_scrub", 1);
+    }
+    Ok(())
 }
 
 /// That is more than parity covers, so status may say anything but the untruth: whenever it says that the data is
@@ -227,12 +236,17 @@ fn read_survivors(studio: &mut Studio) -> Result<(), String> {
     let index = studio.random.choice(studio.up()).ok_or("no node is up")?;
     let (worker, station) = (studio.client(index).ok_or("no node is up")?, &studio.stations[index]);
     let State::Up { node, .. } = &station.state else { unreachable!("it has a client") };
-    let node = node.clone();
+    let (node, may_ask_again) = (node.clone(), studio.scenario.weather.straggler_delay >= FSCK_PATIENCE);
     let reading = station.computer.spawn(async move {
         let Lookup::Found(kept) = node.client().lookup(Ino::ROOT, b"kept").await.ok()? else { return None };
         let (mut lost, mut next) = (Vec::new(), Some(Place { dir: kept.stat.attr.ino, after: None }));
         while let Some(place) = next {
-            let page = node.operator().check(place).await.ok()?;
+            let mut page = node.operator().check(place.clone()).await;
+            while may_ask_again && !page.as_ref().is_ok_and(is_conclusive) {
+                node.view().host().sleep(STATUS_PERIOD).await;
+                page = node.operator().check(place.clone()).await;
+            }
+            let page = page.ok()?;
             let findings = page.findings.iter().filter(|finding| finding.condition == Condition::Lost);
             lost.extend(
                 findings.map(|finding| String::from_utf8_lossy(finding.name.as_bytes()).into_owned()),
@@ -244,6 +258,11 @@ fn read_survivors(studio: &mut Studio) -> Result<(), String> {
     studio.count("audits_after_an_accepted_loss", 1);
     studio.tick_until(STAGE_LIMIT, |_| reading.is_ready());
     reading.take().flatten().ok_or("the files that survived a loss could not be read".into())
+}
+
+/// A file is `Unavailable` if a manager or a store did not answer in time, which says neither that it is lost nor that it is not.
+fn is_conclusive(page: &Checked) -> bool {
+    page.findings.iter().all(|finding| finding.condition != Condition::Unavailable)
 }
 
 fn status(studio: &mut Studio) -> Option<Status> {
@@ -431,5 +450,41 @@ fn check_stalls(history: &History, power_back_at: Option<Duration>, report: &mut
             Promise::Progress,
             format!("one fault stalled another node for over {STALL_MAX:?}\n    {worst}"),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads the survivors of no loss, while every connection is held up for longer than `fsck` waits.
+    fn read_survivors_amid_a_delay(scenario: Scenario) -> Result<(), String> {
+        let mut studio = Studio::new(&scenario.with_harms(&[crate::Harm::WallClockJump]));
+        form(&mut studio)?;
+        strike_under_load(&mut studio, &mut Nemesis::default());
+        wait_for_rest(&mut studio, "the load")?;
+        // Or the lookup would wait the delay out, before `fsck` began.
+        for station in &studio.stations {
+            let State::Up { node, .. } = &station.state else { continue };
+            let client = node.client();
+            station.computer.run(async move { client.lookup(Ino::ROOT, b"kept").await.unwrap() });
+        }
+        for station in &studio.stations {
+            let (computer, host) = (station.computer.clone(), station.computer.host());
+            computer.set_connection_delay(FSCK_PATIENCE * 2);
+            let _heals = station.computer.spawn(async move {
+                host.sleep(FSCK_PATIENCE * 15).await;
+                computer.set_connection_delay(Duration::ZERO);
+            });
+        }
+        read_survivors(&mut studio)
+    }
+
+    #[test]
+    fn fsck_is_run_again_only_where_messages_may_be_held_up_for_longer_than_it_waits() {
+        let mut scenario = Scenario::draw(1);
+        scenario.plan.mix = larkfs_check::Plan::EVEN_MIX;
+        assert_eq!(read_survivors_amid_a_delay(scenario.clone().with_stragglers(FSCK_PATIENCE * 4)), Ok(()));
+        assert!(read_survivors_amid_a_delay(scenario).is_err());
     }
 }

@@ -67,12 +67,3 @@ fn nor_behind_a_sick_disk() {
     let lone = |seed| Scenario::draw(seed).with_lone_sickness(Duration::from_secs(14));
     hold_every_promise(STALLED, [165, 8500008, 8500225, 8500251].map(lone));
 }
-
-/// The last stage takes a file for a survivor although `fsck` has named it as unavailable, and its read then fails.
-#[larkfs_bugs::race(T2, "the files that survived a loss could not be read")]
-#[test]
-fn the_last_stage_reads_only_the_files_that_survived() {
-    let known = ["the files that survived a loss could not be read", "a call failed on a healthy node"];
-    let slow = |seed| Scenario::draw(seed).with_stragglers(Duration::from_secs(8));
-    hold_every_promise(&known, [8700040, 8700147, 8700400, 8700443, 8700807].map(slow));
-}

@@ -9,11 +9,19 @@ use serde::{Deserialize, Serialize};
 use crate::chunk::Chunk;
 use crate::rosters::SHARES;
 
-/// To the node that stores the chunk.
+/// To the node that stores the chunk, or to its deputy.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub chunk: Chunk,
     pub terms: Terms,
+    pub role: Role,
+}
+
+/// In which role a node is asked for a chunk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Holder,
+    Deputy,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! The reader rebuilds it from the same blocks of other fragments, and fetches those as it fetches
 //! anything: through its own cache, and by referral. Someone who reads the whole segment wants the
 //! other data anyway, so the parity merely takes the missing chunk's place on the link. A crowd
-//! spreads the parity as a tree. No node has to stand in for the holder.
+//! spreads the parity as a tree. Only readers of tiles need a node to stand in for the holder (`deputy`).
 
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ impl Cache {
     }
 
     /// Asks for as few other fragments as could do, and for one more whenever one fails or is late.
-    async fn fetch_or_rebuild(
+    pub(crate) async fn fetch_or_rebuild(
         &self,
         chunk: &Chunk,
         direct: Gathering,

@@ -13,8 +13,9 @@ use larkfs_store::Origin;
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::Cache;
-use crate::calls::{Answer, Claim, Fetch, Referral, Share, Terms};
+use crate::calls::{Answer, Claim, Fetch, Referral, Role, Share, Terms};
 use crate::chunk::Chunk;
+use crate::deputy::DEPUTY_TIME_FACTOR;
 use crate::flight::{Failure, Flight, Progress, Urgency};
 use crate::window::Seat;
 
@@ -50,6 +51,11 @@ impl Cache {
                 && Fragment::all_of(fragment.segment).filter(is_out_of_reach).count() > PARITY_FRAGMENTS
     }
 
+    fn is_beyond_reach(&self, fragment: Fragment) -> bool {
+        self.holders_of(fragment)
+            .is_some_and(|mut all| all.all(|holder| !self.is_worth_asking(holder, fragment)))
+    }
+
     /// Sends a new flight to the disk, or has it wait for room in the window.
     pub(crate) fn launch(&self, flight: &Rc<Flight>) {
         let Chunk { fragment, ref blocks } = flight.chunk;
@@ -64,7 +70,10 @@ impl Cache {
         let Some(mut holders) = self.holders_of(fragment) else {
             return flight.advance(Progress::Failed(Failure::OldMap(self.0.view.map().version + 1)));
         };
-        match holders.find(|&holder| self.is_worth_asking(holder, fragment)) {
+        match holders
+            .find(|&holder| self.is_worth_asking(holder, fragment))
+            .or_else(|| self.deputy_for(flight))
+        {
             Some(holder) => self.0.window.enqueue(flight, holder),
             None => flight.advance(Progress::Failed(Failure::Unreachable)),
         }
@@ -88,15 +97,23 @@ impl Cache {
         let began = self.host().now();
         let is_cheap_to_rebuild = source.is_none() && self.is_cheap_to_rebuild(&flight.chunk);
         flight.may_be_declined.update(|may| may && is_cheap_to_rebuild);
+        let needs_deputy = seat.is_some() && self.is_beyond_reach(flight.chunk.fragment);
+        let deputy = needs_deputy.then(|| self.deputy_for(&flight)).flatten();
         let mut trip = pin!(async {
-            match &seat {
-                Some(seat) => self.fetch(&flight, seat, source).await,
-                None => self.load(&flight).await.map(Some),
+            match (&seat, deputy) {
+                // What a deputy cannot do says nothing of the fragment.
+                (Some(seat), Some(deputy)) => self
+                    .fetch_from(deputy, Role::Deputy, &flight, seat, None)
+                    .await
+                    .or(Err(Failure::Unreachable)),
+                (Some(seat), None) => self.fetch(&flight, seat, source).await,
+                (None, _) => self.load(&flight).await.map(Some),
             }
         });
         let lateness = pin!(async {
             let patience = self.0.pace.borrow().patience(is_cheap_to_rebuild || source.is_some());
             match source {
+                _ if deputy.is_some() => self.host().sleep(patience * DEPUTY_TIME_FACTOR).await,
                 Some(_) => self.until_left_behind(began, patience).await,
                 None => self.host().sleep(patience).await,
             }
@@ -175,7 +192,7 @@ impl Cache {
         let mut failure = Failure::Absent;
         for holder in self.holders_of(flight.chunk.fragment).ok_or(Failure::Unreachable)? {
             let outcome = match self.is_worth_asking(holder, flight.chunk.fragment) {
-                true => self.fetch_from(holder, flight, seat, source).await,
+                true => self.fetch_from(holder, Role::Holder, flight, seat, source).await,
                 false => Err(Failure::Unreachable),
             };
             match outcome {
@@ -191,6 +208,7 @@ impl Cache {
     async fn fetch_from(
         &self,
         holder: NodeId,
+        role: Role,
         flight: &Flight,
         seat: &Seat,
         failed: Option<NodeId>,
@@ -199,7 +217,7 @@ impl Cache {
         let ask = async |terms| {
             seat.blame(Some(holder));
             self.host().meters().add("cache_failed_referrals", matches!(terms, Terms::Insist { .. }).into());
-            let request = Fetch { chunk: flight.chunk.clone(), terms };
+            let request = Fetch { chunk: flight.chunk.clone(), terms, role };
             self.call(holder, &request, flight.urgency.get(), HOLDER_TIME_MAX)
                 .await
                 .or(Err(Failure::Unreachable))

@@ -144,16 +144,23 @@ impl Flights {
 enum Part {
     Have(Blocks),
     Awaited(Rc<Flight>, Range<u32>),
+    Unreachable,
 }
 
 /// One chunk, as it comes together from memory and from flights.
 pub struct Gathering(Vec<Part>);
 
 impl Gathering {
+    /// One that has failed without asking anybody.
+    pub fn unreachable() -> Gathering {
+        Gathering(vec![Part::Unreachable])
+    }
+
     /// That of its worst part.
     pub fn progress(&self) -> Progress {
         let parts = self.0.iter().map(|part| match part {
             Part::Have(blocks) => Progress::Landed(blocks.clone()),
+            Part::Unreachable => Progress::Failed(Failure::Unreachable),
             Part::Awaited(flight, range) => match &*flight.progress.borrow() {
                 Progress::Landed(blocks) => Progress::Landed(blocks.slice(range.clone())),
                 other => other.clone(),

@@ -13,6 +13,7 @@
 //! | `fetch`, `serve` | Otherwise ask the node that stores the chunk, its holder. |
 //! | `referrals`, `hearsay` | A busy holder names an earlier reader of that chunk instead. |
 //! | `degraded` | Rebuild from parity if a flight fails or is late. |
+//! | `deputy` | Have one node rebuild a tile for all its readers. |
 //! | `strays` | Ask a node that has been found to have a fragment of another's slot. |
 //! | `spill` | A holder short of memory borrows an idle peer's. |
 //! | `calls`, `recent` | The messages; the bounded lists behind rosters and referrals. |
@@ -20,6 +21,7 @@
 mod calls;
 mod chunk;
 mod degraded;
+mod deputy;
 mod fetch;
 mod flight;
 mod hearsay;

@@ -6,7 +6,7 @@ use larkfs_host::rpc::Caller;
 use larkfs_stripe::Blocks;
 
 use crate::Cache;
-use crate::calls::{Answer, Claim, Fetch, Offer, Referral, Share, Stay, Terms};
+use crate::calls::{Answer, Claim, Fetch, Offer, Referral, Role, Share, Stay, Terms};
 use crate::chunk::{CHUNK_BYTES_MIN, Chunk};
 use crate::fetch::PEER_TIME_MAX;
 use crate::flight::{Failure, Flight, Urgency};
@@ -60,9 +60,9 @@ impl Cache {
         }
     }
 
-    async fn answer_as_holder(self, caller: Caller, Fetch { chunk, terms }: Fetch) -> (Answer, Rope) {
+    async fn answer_as_holder(self, caller: Caller, Fetch { chunk, terms, role }: Fetch) -> (Answer, Rope) {
         let absent = || (Answer::Absent { map_version: self.0.view.map().version }, Rope::new());
-        if !chunk.is_valid() || !self.0.store.has(chunk.fragment) {
+        if !chunk.is_valid() || role == Role::Holder && !self.0.store.has(chunk.fragment) {
             return absent();
         }
         match self.decide(caller.node, &chunk, terms) {
@@ -77,7 +77,11 @@ impl Cache {
             }
         }
         let urgency = if caller.class == Class::Background { Urgency::Background } else { Urgency::Bulk };
-        match self.gather_whole(&chunk, urgency).await {
+        let found = match role {
+            Role::Holder => self.gather_whole(&chunk, urgency).await,
+            Role::Deputy => self.rebuild_as_deputy(&chunk).await,
+        };
+        match found {
             Ok(blocks) => {
                 self.0.memory.borrow_mut().note_served(&chunk, self.host().now());
                 (Answer::Bytes, self.body_of(blocks))

@@ -27,6 +27,8 @@ const SAMPLE_TIME: Duration = Duration::from_millis(250);
 /// So a link that has become slower is noticed, by the next repair at the latest.
 const MEMORY: Duration = Duration::from_secs(60);
 const BYTES_PER_SECOND_AT_FIRST: f64 = 12.5e6;
+/// A link is never taken for slower than this, or a user who waits for slow disks could hold repair up.
+const BYTES_PER_SECOND_MIN: f64 = BYTES_PER_SECOND_AT_FIRST / 4.0;
 /// Timers are late, and this much of that is made up for.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(5);
 
@@ -51,6 +53,9 @@ pub struct Intake {
 
 struct State {
     link_bytes_per_second: f64,
+    /// The same without the first guess, which may be more than the link can carry.
+    seen_bytes_per_second: f64,
+    is_user_loading: bool,
     others_bytes_per_second: Option<f64>,
     next_probe: Instant,
     probe_pause: Duration,
@@ -113,6 +118,8 @@ impl State {
     fn new(now: Instant, received_bytes: u64) -> State {
         State {
             link_bytes_per_second: BYTES_PER_SECOND_AT_FIRST,
+            seen_bytes_per_second: BYTES_PER_SECOND_MIN,
+            is_user_loading: false,
             others_bytes_per_second: None,
             next_probe: now,
             probe_pause: PROBE_PAUSE_MIN,
@@ -127,6 +134,7 @@ impl State {
             age if age >= SAMPLE_TIME => self.end_sample(now, received_bytes),
             _ => {}
         }
+        self.is_user_loading = is_loading;
         if is_loading {
             self.next_probe = self.next_probe.max(now + SAMPLE_TIME);
         }
@@ -134,11 +142,13 @@ impl State {
 
     fn charge(&mut self, now: Instant, chore: Chore, bytes: usize, share: f64) -> Duration {
         let load = if now >= self.next_probe { LOAD_WHILE_PROBING } else { LOAD_MAX };
-        let unused =
-            self.others_bytes_per_second.map_or(0.0, |others| self.link_bytes_per_second * load - others);
+        // If more could arrive, a user who loads flat out would be getting it.
+        let yields = self.is_user_loading && matches!(chore, Chore::Repair);
+        let link = if yields { self.seen_bytes_per_second } else { self.link_bytes_per_second };
+        let unused = self.others_bytes_per_second.map_or(0.0, |others| link * load - others);
         let rivals =
             (0..CHORES).filter(|&other| other != chore as usize && self.paid_at[other] > now).count();
-        let rate = (unused / (1 + rivals) as f64).max(self.link_bytes_per_second * share);
+        let rate = (unused / (1 + rivals) as f64).max(link * share);
         let paid_at = &mut self.paid_at[chore as usize];
         let late = (now - *paid_at).min(CATCH_UP_TIME_MAX);
         let price = Duration::from_secs_f64(bytes as f64 / rate);
@@ -158,6 +168,7 @@ impl State {
         let gain = bytes as f64 / seconds / self.link_bytes_per_second;
         let has_probed = began >= self.next_probe && self.others_bytes_per_second.is_some();
         self.link_bytes_per_second *= gain.max(1.0);
+        self.seen_bytes_per_second = self.seen_bytes_per_second.max(bytes as f64 / seconds);
         let others = bytes.saturating_sub(own_bytes) as f64 / seconds;
         let mean = self.others_bytes_per_second.get_or_insert(others);
         *mean += (others - *mean) * SAMPLE_WEIGHT;
@@ -168,5 +179,22 @@ impl State {
             self.next_probe = now + self.probe_pause;
             self.probe_pause = (self.probe_pause * 2).min(PROBE_PAUSE_MAX);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repair_yields_to_a_user_who_fills_a_link_that_is_slower_than_the_first_guess() {
+        let (link_bytes_per_second, share) = (5e6, 1.0 / 64.0);
+        let (mut now, mut state) = (Instant::default(), State::new(Instant::default(), 0));
+        for second in 1..=3 {
+            now = now + Duration::from_secs(1);
+            state.observe(now, link_bytes_per_second as u64 * second, true);
+        }
+        let rate = 1e6 / state.charge(now, Chore::Repair, 1_000_000, share).as_secs_f64();
+        assert!(rate <= link_bytes_per_second * share * 1.01, "repair took {rate} bytes a second");
     }
 }

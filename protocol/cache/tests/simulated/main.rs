@@ -5,3 +5,4 @@ mod faults;
 mod peak;
 mod reading;
 mod studio;
+mod tiles;

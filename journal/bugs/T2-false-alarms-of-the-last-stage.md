@@ -1,0 +1,20 @@
+# T2: The simulator's last stage raised false alarms
+
+## How it showed
+With `--stragglers 8000`, five seeds of about a thousand ended with "the files that survived a loss could not be read". Others lost their council, in a stage that was meant to keep it.
+
+## The cause
+Both were faults of the check, and not of the file system.
+- `fsck` gives up on a manager after some seconds, and calls a file `unavailable` if an answer about it does not come. The stage took an error for a failure, and every file that was not called `lost` for a survivor.
+- The stage empties the disks of a minority of the seats. If an earlier fault had damaged a third seat's disk, and nothing had read it yet, that made a majority.
+
+## The fix
+Where a scenario holds messages up for longer than `fsck` waits, the stage asks again until every file has a verdict, within the same limit of time. In all other scenarios the first answer counts, as before.
+And the stage now waits for the scrub after a fault that damages disks, as the stage that takes two nodes down always did (`lab/sim/src/run.rs`).
+
+## The tests
+`fsck_is_run_again_only_where_messages_may_be_held_up_for_longer_than_it_waits` shows both sides of the first rule. `the_last_stage_reads_only_the_files_that_survived` has the five seeds,
+but other fixes had changed their histories, and they passed before this one. The wait for the scrub has no directed test.
+
+## The cost
+Some runs last two scrub periods longer.
