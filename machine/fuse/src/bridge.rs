@@ -156,4 +156,8 @@ impl Kernel for Ends {
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {
         self.if_mounted(async move |server| server.copies.grow(ino, size).await)
     }
+
+    fn shrink(&self, ino: Ino, size: u64) -> Forgetting {
+        self.if_mounted(async move |server| server.copies.shrink(ino, size).await)
+    }
 }

@@ -141,10 +141,9 @@ impl Copies {
         let _or_the_next_stat_does_it = self.host.timeout(HOLD_MAX, self.renew_if_cached(ino)).await;
     }
 
-    pub async fn renew_if_cached(&self, ino: Ino) {
-        if self.device.has_inode(ino) {
-            self.renew_unless(ino, || false).await;
-        }
+    /// False if the kernel has the inode, and the guard cannot find it.
+    pub async fn renew_if_cached(&self, ino: Ino) -> bool {
+        !self.device.has_inode(ino) || self.renew_unless(ino, || false).await
     }
 
     async fn renew_unless(&self, ino: Ino, is_needless: impl Fn() -> bool) -> bool {

@@ -18,6 +18,7 @@ mod process;
 mod pulse;
 mod register;
 mod renewal;
+mod repetition;
 mod reserve;
 mod survey;
 mod threads;
@@ -122,6 +123,11 @@ enum Order {
         ticket: u64,
         mount: OsString,
         ino: Ino,
+    },
+    /// Done once the request that the thread waits for may be failed.
+    Repeat {
+        ticket: u64,
+        thread: u32,
     },
     /// The result is the error number, if the walk failed.
     Walk {

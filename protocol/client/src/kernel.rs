@@ -37,6 +37,12 @@ pub trait Kernel {
         future::ready(()).boxed_local()
     }
 
+    /// Another node has cut an open file to this size. This waits for a question about the file to be answered, but not
+    /// for long.
+    fn shrink(&self, _ino: Ino, _size: u64) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
+
     /// If the kernel is in the middle of a write or a resize of a file that is open for reading, returns a future that
     /// ends with that call. Other nodes' truncations wait for it, but not for long.
     fn unfinished_resize(&self, _ino: Ino) -> Option<LocalBoxFuture<'static, ()>> {

@@ -80,6 +80,8 @@ pub struct Recall {
     pub tokens: Vec<Token>,
     /// With [`Token::Size`], how long that file is now.
     pub size: u64,
+    /// With [`Token::Size`], whether the change may have made that file shorter.
+    pub is_truncation: bool,
     /// With [`Token::Location`], that directory's new parent and name, unless it was removed.
     pub moved_to: Option<(Ino, Name)>,
 }

@@ -3,6 +3,8 @@
 //! While such a file is inflated, its lock must stay held, so that no append goes by the inflated size. The guard
 //! takes the lock with `fsync` (`guard/appenders.rs`). If a `write` or another `fsync` already has the lock, the next
 //! append could get in ahead of the guard. So none of these calls is answered while the kernel's size may be inflated.
+//!
+//! The guard locks only the files that are known to have appenders. Any other append from the inflated size is made again.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use std::time::Duration;
 use futures::future::select;
 use larkfs_base::Ino;
 use larkfs_host::Lane;
+use rustix::io::Errno;
 
 use super::Server;
 use crate::caller;
@@ -40,6 +43,18 @@ impl Server {
             reply = again().await;
         }
         reply
+    }
+
+    /// The kernel would give the descriptor a position near 2^63 if this write succeeded. So it waits for the true
+    /// size, and is then failed and made again.
+    pub(super) async fn refuse_inflated_write(&self, caller: InHeader, may_append: bool) -> Errno {
+        let ino = Ino(caller.nodeid);
+        self.lapses.await_true_size(ino).await;
+        if !may_append || !self.copies.renew_if_cached(ino).await {
+            return Errno::IO;
+        }
+        self.guard.prepare_repetition(caller.pid).await;
+        Errno::INTR
     }
 
     /// Answers the guard's `fsync`. A program that waits for the lock cannot die, so its death ends the wait too.

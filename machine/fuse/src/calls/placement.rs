@@ -47,7 +47,11 @@ impl Server {
         let sought = Sought { file: self.device_number.map(|it| (it, ino)), offset, has_append_flag };
         let may_be_append = is_at_kernels_end || shown_size.is_none() || has_append_flag;
         let (call, sources) = self.look_for_flags(caller, sought, may_be_append).await?;
-        let is_inflated_end = self.lapses.is_inflated_end(offset);
+        if self.lapses.is_inflated_end(offset) {
+            let may_append =
+                has_append_flag || !matches!(call, SystemCall::Write(_) | SystemCall::WriteInPlace);
+            return Err(self.refuse_inflated_write(caller, may_append).await.into());
+        }
         // If the file ends just there, an append and a write in place come to the same.
         let at_end_only = Caution::SaveIntoHole { size_min: offset, size_max: offset };
         let in_place = |caution| Ok(Placement { place: Place::At(offset), caution, vectors: None });
@@ -58,10 +62,10 @@ impl Server {
             SystemCall::Other | SystemCall::Hidden if has_append_flag && is_before_kernels_end => {
                 Err(Errno::OPNOTSUPP)?
             }
-            SystemCall::Other if has_append_flag && sources.has_write_in_place && !is_inflated_end => {
+            SystemCall::Other if has_append_flag && sources.has_write_in_place => {
                 return if is_at_kernels_end { in_place(at_end_only) } else { Err(Errno::OPNOTSUPP.into()) };
             }
-            _ if has_append_flag || is_inflated_end => Place::End,
+            _ if has_append_flag => Place::End,
             SystemCall::Other if may_be_append && sources.has_append => return in_place(at_end_only),
             SystemCall::Other if is_at_kernels_end => {
                 // After another machine's truncation, only a write that is meant for this place may leave a hole.

@@ -287,6 +287,11 @@ impl Guard {
         self.see_done(|ticket| Order::TryInodeLock { ticket, mount: self.mount.clone().into(), ino }).await;
     }
 
+    /// If the thread's request is now failed with `EINTR`, its load or call is made again, if the guard can trace it.
+    pub async fn prepare_repetition(&self, thread: u32) {
+        self.see_done(|ticket| Order::Repeat { ticket, thread }).await;
+    }
+
     pub fn has_thread(&self, thread: u32) -> bool {
         self.process.borrow().as_ref().is_some_and(|process| caller::belongs_to(thread, process.id))
     }

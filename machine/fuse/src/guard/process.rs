@@ -21,6 +21,7 @@ use super::drain::await_readers;
 use super::handles::Handles;
 use super::hold::{Exposed, Exposure, Files, Holds};
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
+use super::repetition::repeat_after_failure;
 use super::reserve::{Estate, await_estate};
 use super::threads::Threads;
 use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
@@ -219,6 +220,10 @@ impl Shared {
                 Order::TryInodeLock { ticket, mount, ino } => {
                     let shared = self.clone();
                     self.carry_out(ticket, move |_| try_inode_lock(&shared.threads, mount.as_ref(), ino))
+                }
+                Order::Repeat { ticket, thread } => {
+                    let shared = self.clone();
+                    self.threads.spawn(move || repeat_after_failure(thread, || shared.answer(ticket, ())))
                 }
                 Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
                     walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)

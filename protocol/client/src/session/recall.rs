@@ -52,11 +52,12 @@ impl Session {
     }
 
     pub(super) async fn answer_recall(self, recall: Recall) -> Vec<Ino> {
-        let Recall { shard, serial, tokens, size, moved_to } = recall;
+        let Recall { shard, serial, tokens, size, is_truncation, moved_to } = recall;
         self.host().meters().add("client_recalls", 1);
         self.meet_term(shard, serial.term);
         self.let_go(tokens.clone());
-        if let Some(&Token::Size(ino)) = tokens.iter().find(|token| matches!(token, Token::Size(_))) {
+        let resized = tokens.iter().find(|token| matches!(token, Token::Size(_))).map(Token::ino);
+        if let Some(ino) = resized {
             self.grow(ino, size);
         }
         match tokens[..] {
@@ -69,6 +70,9 @@ impl Session {
             .invalidations
             .wait(shard, |term, pages| term < serial.term || pages.is_none_or(has_changed))
             .await;
+        if let Some(ino) = resized.filter(|&ino| is_truncation && self.0.files.is_read(ino)) {
+            self.0.kernel.shrink(ino, size).await;
+        }
 
         let still_read =
             if tokens.is_empty() { self.0.files.read_in(shard) } else { self.0.files.still_read(&tokens) };
