@@ -28,23 +28,68 @@ log of each shard, also from what was set aside. Every node sets its metadata as
 - A node that had missed its charter was vouched for by seats that had no map yet, was shut out, and restarted without end. A greeting now names its era.
 - A random search showed that copies can form a council by themselves, and then wait for ever for a voter that has set its metadata aside. That now counts as a reason to found anew.
 
+## Names and inodes of different ages
+A file that was moved between two shards, after the copy of one and before that of the other, had both names or neither. With both, removing one destroyed the file. Nothing ever compared shards.
+
+The map now says when names are in doubt: after a founding, after a write-off, and when a chair is elected that has had no lease since it started. The last covers snapshots, which no start can tell from a power cut.
+The root's manager then compares all names with all inodes (`operator/src/names`), and no orphan is deleted until it has finished. [The guide](../../docs/operations.md#names-after-a-restore) has what it does in each case.
+
+| Option | |
+|---|---|
+| Changes of names wait until all is compared | One shard that is down would stop all the others, after every power cut. Rejected |
+| Only `accept-loss` compares | A user can remove one of two names first, and snapshots start with no operator. Rejected |
+| **Compare while users work** | Every change of a name raises its inode's `names_version`, so a count is exact if that is the same before and after. Chosen |
+
+A directory, and a file outside its directory's shard, remembers its last name, so that most go back where they were and not to `lost+found`.
+An inode whose names change during every one of several readings is taken to be sound. That takes a program that keeps moving the very file that a restore has harmed.
+
+## A shard with no copy
+It was never founded again, because a disk might yet turn up. Now a founding replaces it by an empty *placeholder*, and `accept-loss` founds anew for that even if the council works.
+Only a census of all disks can show that there is no copy, and only a restart of all nodes lets a group of that name begin again.
+
+That must not make the loss final. So a placeholder is given no inodes, not even if it has the root directory, and no fragment of its shard is ever swept. A node that comes back with a copy of the real shard
+keeps it, and status asks for `accept-loss`, which puts it back. The placeholder had only names, and their inodes remember those.
+
+## Both sides of a dead switch
+Two sides that had given each other up never called each other again. If one had kept the council and only written the other off, it was of an earlier era, and would have lost its saves however large it was.
+
+Every founding and write-off is now a *parting* in the lineage, with the number of nodes that it kept. Each chair calls every 5 s at the addresses that were given up (`council/src/contacts/rivals.rs`).
+Where neither side knows the other's last parting, the one that kept fewer stops, as soon as it hears a node of the other that has a lease. So one stray machine stops nobody.
+Its disks are not set aside by themselves, since that would have its saves swept. They wait as those of a fork do, and the other side's status names them until an operator takes them in.
+`accept-loss --yes --gone` now writes the nodes off even if no file needs them, or there would be no parting to count.
+
+## Several commands at once
+A run that had frozen some nodes and then failed left them frozen for two minutes. And a frozen seat still answered its own renewals, so the next run heard a council and did nothing.
+Now a frozen node restarts after 8 s without word from the run, and never counts as hearing a council. A run that is interrupted tries again by itself, up to five times.
+
 ## What stays open
-Each has a test that may fail, or is expected to. The first was cured in part by the review below; the other two were not attempted.
-- A file that the cleaner rewrote between two backups can be lost, and is named. It packs small files 20 s after they are saved, and on twelve real nodes that cost all 36 of them.
-  If the rewrite falls in the middle of the backups, each stripe is on fewer than eight of its ten disks, and nothing can get it back afterwards.
-- A file that was moved between two shards, after the copy of one and before that of the other, has both names or neither. With neither, its inode is still there, and a cure would
-  search every shard for inodes without names. With both, deleting one deletes the file.
-- A shard of which no disk has a copy is not founded again, because that would be final, and a disk may yet turn up. The rest of the tree works, but status never becomes `ok`.
+**A file that moves during the backups.** Say that ten disks are copied one by one, and that a stripe of 8+2 is rewritten after the fifth. Five copies have a fragment of the old stripe, and the other five one of the new.
+Neither can be decoded, so the bytes are in no backup. Keeping the old stripe for a time only helps rounds that are shorter than that time, and a node cannot see that it is being copied.
+So no cure exists for all rounds, short of never freeing room. The loss is always reported: a founding has every segment verified, status says `lost`, and the files are named.
+Nothing from before the founding is swept from a shard until it has been verified, nor while it has a lost file.
+
+**Snapshots of most seats, or of two replicas.** `machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer` starts three machines of five twice from the same images, with the other two off.
+The first time there has only been a power cut, and the cluster promises to answer with two machines down. The second time the other two have a later save. What runs has the same disks and hears the same silence,
+and a later clock fits a long power cut. So any rule that answers the first time gives an old answer the second time. Only waiting for every machine cures it, and then one dead disk keeps the cluster down after every power cut.
 
 ## The tests
 `protocol/node/tests/simulated/refounding.rs`, on 3, 4, 5 and 12 nodes: new images, backups of any ages, the same backups twice, all five seats gone, a council that was only
 cut off, and a power cut at any moment of the founding. Its random test has passed 120 seeds, and runs 16. `a_node_scrubs_its_metadata_within_minutes_of_its_start`.
+`restoring.rs` moves files at random during the backups, removes one of two names at once, and loses a shard and gets it back. `rivals.rs` has the dead switch, and four commands at once.
 On real nodes: `known/council_gone.py`, and `operations/backups_and_new_images.py` on 3, 4 and 12.
 
 ## The cost (reasoned)
 - The founding restarts every node, so open files fail and unsaved writes are lost, as in a crash. Each node needs room for a second copy of the shards that it brings.
 - For the first seconds a shard has one voter. Afterwards an epoch takes about eight bytes in place of two, in every record that names a segment.
 - Formats: `era` in the identity, `Greeting` and `Admitted`; `AskHoldings`, `AskLatestMap`, `Charter` and `RemoveName`; the file `charter`; `council` in the command's JSON.
+- After every cold start, all names and inodes are read twice, and the names again for any suspect, with one commit for each 512 records. The root's manager needs about 100 bytes of memory for each directory,
+  and for each file outside its directory's shard, while that lasts. Deleted files keep their room until it ends, and so for as long as any shard is down after a power cut.
+- One more record for each directory, and for each file outside its directory's shard. One more byte in each inode.
+- The fragments of a shard that was lost are never freed, unless it comes back.
+- Each chair sends a small message every 5 s to each address that was given up and is not in use, up to 1,024. A node that starts asks eight of them.
+- Formats: `names_version` in an inode; the shard key `N`; `name` in `Step::Move` and `Newborn`; `names_doubted_at`, `parted_from`, `Lineage.partings` and `Shard.placeholder` in the map, and the council's keys `n` and `p`;
+  `Kinship::Rival`, `Greeting.has_lease`, `Held.placeholders`, `Charter.sources`, `Report.has_missing_shard` and `Acceptance.are_names_pending`; the petitions `ConfirmShards` and `NamesAgree`;
+  `StayFrozen`, `Challenge` and the operator's methods 20 to 25, in place of `RemoveName`; `mended` in the command's JSON.
 
 ## Review
 Tried in the simulator: two commands at once, one on each side of a dead switch, and stopped machines copied in turn while 120 small files were due to be packed. All three broke something.
@@ -57,11 +102,10 @@ Refounding on full disks and under busy mounts was only read.
   - A first version also rested after a crash, and however full the disks were. Saves were then refused at 85%, so it rests only after a stop, and up to 80%: `overwrites_go_on_while_nodes_are_stopped_in_turn`.
   - The cost (reasoned): where machines are stopped all day, small files stay as three copies, and partly dead segments stay, until there is a pause or the disks are 80% full.
   - Copies of running nodes, and rounds with longer pauses, are not covered. A cure for those must write a new stripe long before it is used, and keep the old one long afterwards. It has not been tried.
-- **Open: a command on each side of a dead switch leaves two clusters** that ignore each other after it is mended. Each operator has named the other's machines as gone, and both sides hold saves.
-  No cure was tried. Stopping one side by the eras' random numbers could stop 598 machines for the sake of two.
+- **A command on each side of a dead switch left two clusters.** That has [since been cured](#both-sides-of-a-dead-switch).
 
 ## Second review
 - **Four commands at once on seven simulated nodes,** in 24 seeds, always ended in one council, and the cluster recovered. But in five seeds the commands left nodes down, and running it again found nothing to do.
-  That lasted for about two minutes, which is how long a node stays frozen, and a later run then succeeded. The cause was not traced.
+  That lasted for about two minutes, which is how long a node stays frozen, and a later run then succeeded. That has [since been cured](#several-commands-at-once).
 - On real nodes, 120 files and directories that were made between three restarts of all had 120 inode numbers. A full cluster restarted, and could be read and emptied.
 - Removed files gave their room back in 3 s while the cleaner rested.

@@ -165,6 +165,7 @@ pub(crate) mod tests {
             parent: Ino(0),
             version: 0,
             rights_version: 0,
+            names_version: 0,
         }
     }
 

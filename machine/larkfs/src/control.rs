@@ -39,6 +39,7 @@ pub enum Request {
     Check(Place),
     RemoveDangling(Place),
     AcceptLosses,
+    Mendings,
     Refound { gone: Vec<String>, is_confirmed: bool },
     Petition(Petition),
     PrepareForSleep,

@@ -39,8 +39,28 @@ impl Cleaner {
         let cleaner = self.clone();
         self.0.managers.serve(
             |ask: &AskFates| (ask.shard, ask.complaint),
-            move |manager, ask| cleaner.clone().fates(manager, ask.segments),
+            move |manager, ask| cleaner.clone().fates_for_sweep(manager, ask.segments),
         );
+    }
+
+    /// Backups of different ages may hold a file's bytes where its shard no longer has them, or does not yet. So nothing from
+    /// before the council was founded anew is swept until the shard is known to have no unreadable file.
+    async fn fates_for_sweep(
+        self,
+        manager: Rc<Manager>,
+        segments: Vec<SegmentId>,
+    ) -> Result<Vec<Fate>, Redirect> {
+        let era = self.0.view.map().lineage.era();
+        let summary = manager.applied(|state| state.loss_summary()).await;
+        let mut fates = self.fates(manager, segments.clone()).await?;
+        for (_, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < era) {
+            if summary.verified_through < era {
+                *fate = Fate::Open;
+            } else if summary.has_records() {
+                *fate = Fate::Live;
+            }
+        }
+        Ok(fates)
     }
 
     pub(crate) async fn fates(
@@ -48,6 +68,10 @@ impl Cleaner {
         manager: Rc<Manager>,
         segments: Vec<SegmentId>,
     ) -> Result<Vec<Fate>, Redirect> {
+        // Only the real shard knows, and a copy of it may yet turn up.
+        if self.0.view.map().is_placeholder(manager.shard()) {
+            return Ok(vec![Fate::Live; segments.len()]);
+        }
         let fates = || manager.applied(|state| segments.iter().map(|&id| state.fate(id)).collect::<Vec<_>>());
         let open = segments.iter().zip(fates().await).filter(|&(_, fate)| fate == Fate::Open);
         let fences = self.fences_past(manager.shard(), open.map(|(&id, _)| id)).await;

@@ -61,6 +61,7 @@ pub struct Progress {
     live_bytes: u64,
     /// Those whose disks are full short of their capacity.
     nodes_squeezed: Vec<NodeId>,
+    nodes_with_missing_shards: Vec<NodeId>,
     /// By the latest reports, however old their maps.
     pub shards_unmanaged: usize,
     pub are_shards_managed: bool,
@@ -98,6 +99,7 @@ impl Progress {
             usable_bytes: 0,
             live_bytes: 0,
             nodes_squeezed: Vec::new(),
+            nodes_with_missing_shards: Vec::new(),
             shards_unmanaged: shards_unmanaged(map, reports),
             are_shards_managed: true,
             are_shards_settled: true,
@@ -115,6 +117,7 @@ impl Progress {
             if reports.contains_key(node) && !report.is_store_open {
                 progress.nodes_opening.push(*node);
             }
+            progress.nodes_with_missing_shards.extend(report.has_missing_shard.then_some(node));
             progress.nodes_lagging.extend(report.lagging_replica);
             let far_end = report.bad_path.filter(|&peer| map.is_up(peer));
             progress.bad_paths.extend(far_end.map(|peer| (peer.min(*node), peer.max(*node))));
@@ -187,6 +190,11 @@ impl Health {
                 ),
             }
         }
+        if !progress.nodes_with_missing_shards.is_empty() {
+            let nodes = names(map, &progress.nodes_with_missing_shards);
+            let concern = "directories that were given up have turned up, and `larkfs accept-loss --yes` brings them back";
+            health.raise(Verdict::Unavailable, format!("{concern} from: {nodes}"));
+        }
         if let shards @ 1.. = progress.shards_without_room {
             let advice = "delete small files, or raise the capacity of the fullest nodes";
             health.raise(Verdict::Full, format!("{shards} shards have no room for more metadata: {advice}"));
@@ -255,6 +263,11 @@ impl Health {
             let joined = map.members.len();
             health
                 .raise(Verdict::Forming, format!("writes need {NODES_MIN} nodes, and {joined} have joined"));
+        }
+        if map.names_doubted_at.is_some() {
+            let concern =
+                "names are being compared with their files: deleted files keep their room until then";
+            health.raise(Verdict::Settling, concern);
         }
         let is_lost = |node| map.members.get(&node).is_none_or(|member| member.standing == Standing::Lost);
         let (lost, awaited): (Vec<_>, Vec<_>) = missed(map).into_iter().partition(|&node| is_lost(node));

@@ -55,6 +55,8 @@ impl Manager {
             }
             from = round.get(ORPHANS_PER_ROUND_MAX - 1).map_or(Ino::default(), |last| Ino(last.0 + 1));
             self.host().sleep(GRACE).await;
+            // While names are in doubt, an orphan may have one in another shard that its link count knows nothing of.
+            self.view.map_changed().wait_until(|| self.view.map().names_doubted_at.is_none()).await;
 
             self.orphans.unclaimed.replace(round.iter().copied().collect());
             let mut enrolments = self.applied(|state| state.enrolments()).await;

@@ -12,7 +12,7 @@ mod view;
 
 pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Readability, Shard, Slot, Standing};
 pub use condition::{Ailment, Condition};
-pub use lineage::{Kinship, Lineage, Mark, Reign};
+pub use lineage::{Kinship, Lineage, Mark, Parting, Reign};
 pub use missing::Missing;
 pub use petition::{Petition, PetitionError, Ruling};
 pub use space::{Garbage, Report, Space, StoreHistory, Verification};

@@ -3,6 +3,9 @@
 //! A version number alone cannot. Seats that are all put back from old disks form a council, and number their maps as
 //! the real council once did. So each chair marks the versions that it writes as its *reign*. Two maps that give one
 //! version to different reigns have forked.
+//!
+//! Operators can fork it too, if each has one side of a dead switch go on without the other. So each such *parting* is
+//! remembered. Two maps whose latest partings are unknown to each other are *rivals*.
 
 use larkfs_base::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,16 @@ pub struct Lineage {
     pub eras: Vec<u64>,
     /// The latest of the present era, in order.
     pub reigns: Vec<Reign>,
+    /// The latest of all eras, in order.
+    pub partings: Vec<Parting>,
+}
+
+/// An operator has founded the council anew, or written nodes off. Between rivals, the greater parting wins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Parting {
+    pub nodes_kept: usize,
+    /// The version of the map that made it.
+    pub tag: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,8 +54,10 @@ pub enum Kinship {
     SameLine,
     /// The other is of a later era.
     Superseded,
-    /// The other is of an earlier era, or of one that an operator began beside this one.
+    /// The other is of an earlier era.
     Estranged,
+    /// Operators have had each go on without the other. The one that `yields` has kept fewer nodes, or no more.
+    Rival { yields: bool },
     /// From version `at` on, this one was written by a council that had forgotten what the other holds.
     RolledBack { at: u64 },
     /// The same is true of the other.
@@ -87,6 +102,12 @@ impl Lineage {
     pub fn kinship(&self, version: u64, other: &Lineage, other_version: u64) -> Kinship {
         let common = version.min(other_version);
         if common > 0 && self.eras != other.eras {
+            if let (Some(ours), Some(theirs)) = (self.partings.last(), other.partings.last())
+                && !other.partings.contains(ours)
+                && !self.partings.contains(theirs)
+            {
+                return Kinship::Rival { yields: ours < theirs };
+            }
             return if other.eras.starts_with(&self.eras) { Kinship::Superseded } else { Kinship::Estranged };
         }
         let starts = self.reigns.iter().chain(&other.reigns).map(|reign| reign.from);
@@ -108,7 +129,7 @@ mod tests {
 
     fn lineage(eras: &[u64], reigns: &[(u64, i64)]) -> Lineage {
         let reign = |&(from, seconds)| Reign { from, began: Timestamp { seconds, nanos: 0 }, tag: 0 };
-        Lineage { eras: eras.into(), reigns: reigns.iter().map(reign).collect() }
+        Lineage { eras: eras.into(), reigns: reigns.iter().map(reign).collect(), partings: Vec::new() }
     }
 
     #[test]

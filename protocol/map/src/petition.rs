@@ -31,6 +31,10 @@ pub enum Petition {
     WriteOff(Vec<NodeId>),
     /// Its holder has resumed it after a lapse. Once this is granted, the lease will not be ended for that lapse.
     ConfirmLease(LeaseId),
+    /// Changes nothing, and is granted if the cluster has just so many shards.
+    ConfirmShards { count: usize },
+    /// All names and inodes have been found to agree, in a comparison that began after this version of the map.
+    NamesAgree { doubted_at: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

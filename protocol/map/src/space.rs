@@ -32,6 +32,8 @@ pub struct Report {
     pub shards_without_room: u32,
     /// A node that is up, and with which this node's connections stall while datagrams pass.
     pub bad_path: Option<NodeId>,
+    /// Set if it has set aside a copy of a shard in whose place the cluster has a placeholder.
+    pub has_missing_shard: bool,
 }
 
 /// How far a store's writes have got, by the numbers of its batches. A store that opens with fewer batches than it

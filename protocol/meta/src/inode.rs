@@ -42,6 +42,8 @@ pub struct Attr {
     pub version: u64,
     /// Rises whenever the mode, the owner, the group or an ACL is set.
     pub rights_version: u64,
+    /// Rises whenever the inode gains a name, loses one, or is moved.
+    pub names_version: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,8 +21,9 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(4);
 pub struct Acceptance {
     /// Segments whose loss had not been accepted before.
     pub segments: u64,
-    /// Shards that did not answer, or are still finding out what they have lost.
+    /// Shards that did not answer, or are still finding out what they have lost. It is not zero while names are being mended.
     pub shards_pending: u64,
+    pub are_names_pending: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,14 +47,21 @@ impl Operator {
             let request = |complaint| AcceptLosses { shard, last_suspicion, complaint };
             let reply =
                 self.view.host().timeout(ANSWER_TIME_MAX, self.managers.router().call(shard, request));
-            reply.await.ok().and_then(Result::ok).unwrap_or(Acceptance { segments: 0, shards_pending: 1 })
+            reply
+                .await
+                .ok()
+                .and_then(Result::ok)
+                .unwrap_or(Acceptance { shards_pending: 1, ..Acceptance::default() })
         };
         let replies = stream::iter((0..=u16::MAX).map(ShardId).take(shards)).map(ask);
         let add = async |all: Acceptance, one: Acceptance| Acceptance {
             segments: all.segments.saturating_add(one.segments),
             shards_pending: all.shards_pending.saturating_add(one.shards_pending),
+            are_names_pending: self.view.map().names_doubted_at.is_some(),
         };
-        replies.buffer_unordered(CALLS_AT_ONCE_MAX).fold(Acceptance::default(), add).await
+        let mut all = replies.buffer_unordered(CALLS_AT_ONCE_MAX).fold(Acceptance::default(), add).await;
+        all.shards_pending = all.shards_pending.max(all.are_names_pending.into());
+        all
     }
 
     pub(crate) fn serve_acceptance(&self) {
@@ -74,5 +82,5 @@ async fn accept(manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, R
     if segments > 0 {
         tracing::warn!(shard = %ask.shard, segments, "an operator has accepted the loss of data");
     }
-    Ok(Acceptance { segments, shards_pending: is_pending.into() })
+    Ok(Acceptance { segments, shards_pending: is_pending.into(), are_names_pending: false })
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use larkfs_base::{Ino, NodeId, Segment, ShardId};
 use larkfs_meta::{Entry, Kind, Name, Refusal, SegmentState, Verify};
+use larkfs_shard::Link;
 use larkfs_store::ask_holders;
 use larkfs_stripe::Fragment;
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,8 @@ impl Operator {
     async fn check_page(&self, place: Place, removes_dangling: bool) -> Result<Checked, OperatorError> {
         let leased = self.view.host().timeout(CALL_TIME_MAX, self.view.wait_for_lease()).await;
         leased.map_err(|_| OperatorError::Isolated)?;
+        // Until the names are mended, one may lead to an inode that does not count it.
+        let removes_dangling = removes_dangling && self.view.map().names_doubted_at.is_none();
         let (entries, first) = self.look(&place).await?;
         let end_of = |page: &[(Name, Entry)]| Some(page.get(ENTRIES_PER_STEP_MAX - 1)?.0.clone());
         let (mut end, mut second) = (end_of(&entries), BTreeMap::new());
@@ -100,7 +103,9 @@ impl Operator {
                 Condition::Safe => {}
                 condition => {
                     if condition == Condition::Dangling && removes_dangling {
-                        self.remove_dangling_name(place.dir, &name, entry).await?;
+                        // No inode number is used twice, so it will never lead anywhere. Nor can a user remove it.
+                        self.set_name(&Link { dir: place.dir, name: name.clone() }, Some(entry), None)
+                            .await?;
                     }
                     checked.findings.push(Finding { name, condition });
                 }

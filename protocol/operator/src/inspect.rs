@@ -104,7 +104,11 @@ impl Operator {
         self.inspect(ino.shard(), |complaint| InspectInode { ino, from, complaint }).await
     }
 
-    async fn inspect<R, T>(&self, shard: ShardId, request: impl Fn(bool) -> R) -> Result<T, OperatorError>
+    pub(crate) async fn inspect<R, T>(
+        &self,
+        shard: ShardId,
+        request: impl Fn(bool) -> R,
+    ) -> Result<T, OperatorError>
     where
         R: Request<Reply = Result<Result<T, Refusal>, Redirect>>,
     {

@@ -9,17 +9,20 @@
 //! | `inspect` | reading a shard without tokens |
 //! | `check` | `fsck` |
 //! | `accept` | `accept-loss` |
+//! | `names` | making names and inodes agree after a restore |
 //! | `locate`, `warm` | `where` and `warm` |
 
 mod accept;
 mod activity;
 mod check;
-mod dangling;
 mod inspect;
 mod locate;
+mod names;
 mod survey;
 mod warm;
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -37,6 +40,7 @@ pub use accept::Acceptance;
 pub use activity::{Activity, BusyNode};
 pub use check::{Checked, Condition, Finding, Place};
 pub use locate::{Cached, Location, Stripe};
+pub use names::{Mendings, Mismatch};
 pub use survey::{BusyFile, NodeState, NodeSummary, Survey, Vitals};
 pub use warm::Warmed;
 
@@ -63,6 +67,7 @@ pub struct Operator {
     log: Log,
     managers: Managers,
     store: Store,
+    mendings: Rc<RefCell<Mendings>>,
 }
 
 impl Operator {
@@ -81,10 +86,11 @@ impl Operator {
             log: log.clone(),
             managers: managers.clone(),
             store: store.clone(),
+            mendings: Rc::default(),
         };
         operator.serve_inspections();
         operator.serve_acceptance();
-        operator.serve_removals();
+        operator.start_mending_names();
         operator.serve_vitals();
         operator.serve_residence();
         operator.serve_warming();

@@ -3,14 +3,14 @@
 use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
     ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
-    INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, NewInode, Refusal, Revocation, SetAttr, Token,
+    INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, Name, NewInode, Refusal, Revocation, SetAttr, Token,
     XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
 
 use crate::pending::Replacement;
-use crate::{Draft, State, keys};
+use crate::{Draft, Link, State, keys};
 
 /// Names and values together, for one inode. They travel with every view of it.
 const XATTR_BYTES_MAX: usize = 128 * KIB;
@@ -36,7 +36,14 @@ pub fn founding_batch(shard: ShardId) -> Batch {
             contents: Bytes::new(),
         };
         let ino = draft.take_ino();
-        draft.add_inode(&Newborn { ino, parent: Ino::ROOT, inode, xattrs: Xattrs::new(), writer: None });
+        draft.add_inode(&Newborn {
+            ino,
+            parent: Ino::ROOT,
+            inode,
+            xattrs: Xattrs::new(),
+            writer: None,
+            name: None,
+        });
     }
     draft.finish().0
 }
@@ -59,6 +66,7 @@ pub struct Newborn {
     /// Zero until its shard has numbered it.
     pub(crate) ino: Ino,
     parent: Ino,
+    name: Option<Name>,
     inode: NewInode,
     xattrs: Xattrs,
     /// The node that opens it as it is made.
@@ -68,6 +76,11 @@ pub struct Newborn {
 impl Newborn {
     pub fn opened_by(self, writer: Option<ListedWriter>) -> Newborn {
         Newborn { writer, ..self }
+    }
+
+    /// It will [remember](State::last_name) that name.
+    pub fn named(self, name: &Name) -> Newborn {
+        Newborn { name: Some(name.clone()), ..self }
     }
 }
 
@@ -136,7 +149,7 @@ impl State<'_> {
                 }
             }
         }
-        Ok(Newborn { ino: Ino::default(), parent: dir, inode, xattrs, writer: None })
+        Ok(Newborn { ino: Ino::default(), parent: dir, inode, xattrs, writer: None, name: None })
     }
 
     pub fn next_ino(self) -> Ino {
@@ -165,7 +178,10 @@ impl Draft<'_> {
         ino
     }
 
-    pub(crate) fn add_inode(&mut self, Newborn { ino, parent, inode, xattrs, writer }: &Newborn) -> Attr {
+    pub(crate) fn add_inode(
+        &mut self,
+        Newborn { ino, parent, name, inode, xattrs, writer }: &Newborn,
+    ) -> Attr {
         let is_directory = inode.kind == Kind::Directory;
         let size = inode.contents.len() as u64;
         let mut attr = Attr {
@@ -184,6 +200,7 @@ impl Draft<'_> {
             parent: if is_directory { *parent } else { Ino::default() },
             version: 0,
             rights_version: 0,
+            names_version: 0,
         };
         if size > 0 {
             self.add_extent(*ino, &Extent { offset: 0, data: Data::Inline(inode.contents.clone()) });
@@ -193,6 +210,9 @@ impl Draft<'_> {
         }
         if let Some(writer) = writer {
             self.list_first_writer(*ino, *writer);
+        }
+        if let Some(name) = name.clone() {
+            self.remember_name(&attr, &Link { dir: *parent, name });
         }
         (self.effects.born, self.effects.adds_metadata) = (Some(*ino), true);
         self.store_attr(&mut attr);
@@ -328,6 +348,7 @@ impl Draft<'_> {
             self.delete(keys::xattrs(ino));
             self.delete(keys::locks(ino));
             self.delete(keys::writers(ino));
+            self.delete(keys::last_name(ino));
         }
         let extents = self.state().scan(keys::extent(ino, 0), extents_max);
         extents.iter().for_each(|extent| self.remove_extent(ino, extent));

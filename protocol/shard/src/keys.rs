@@ -9,7 +9,7 @@ use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Writers, Xattrs};
 
 use crate::locks::HeldLock;
 use crate::pending::Replacement;
-use crate::{Decision, Enrolment, Intent, Loss, LossSummary, Piece, Receipt, Ticket, Usage};
+use crate::{Decision, Enrolment, Intent, Link, Loss, LossSummary, Piece, Receipt, Ticket, Usage};
 
 pub(crate) struct Key<V> {
     pub bytes: larkfs_replica::Key,
@@ -82,8 +82,21 @@ pub(crate) fn xattrs(ino: Ino) -> Key<Xattrs> {
     Key::new(b'x').number(ino.0)
 }
 
+/// Those of all directories, from `dir` on.
+pub(crate) fn all_entries(dir: Ino) -> Key<Entry> {
+    Key::new(b'n').number(dir.0)
+}
+
 pub(crate) fn entries(dir: Ino) -> Key<Entry> {
-    Key::new(b'n').number(dir.0).family()
+    all_entries(dir).family()
+}
+
+pub(crate) fn all_entries_after(link: &Link) -> Key<Entry> {
+    all_entries(link.dir).bytes(link.name.as_bytes()).successor()
+}
+
+pub(crate) fn last_name(ino: Ino) -> Key<Link> {
+    Key::new(b'N').number(ino.0)
 }
 
 pub(crate) fn entry(dir: Ino, name: &Name) -> Key<Entry> {

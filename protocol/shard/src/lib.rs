@@ -9,6 +9,7 @@
 //! | `keys`, `draft` | how records are laid out, read and changed |
 //! | `inodes`, `acl`, `names`, `extents`, `locks` | what each change does to a file or a directory |
 //! | `writers` | which nodes may have unsaved writes to a file, or have lost some |
+//! | `links` | what it takes to bring an inode back in line with names in other shards |
 //! | `rights` | who may make it |
 //! | `pending` | overwriting or truncating any number of extents atomically, in a bounded change |
 //! | `segments` | which stored bytes are live, and the fence that makes "dead" final |
@@ -21,6 +22,7 @@ mod extents;
 mod inodes;
 mod intents;
 mod keys;
+mod links;
 mod locks;
 mod losses;
 mod names;
@@ -36,6 +38,7 @@ mod writers;
 pub use draft::{Draft, Effects, Obstacle, State};
 pub use inodes::{Newborn, founding_batch};
 pub use intents::{Decision, Intent, Ticket, TransactionId};
+pub use links::Link;
 pub use losses::{Loss, LossKind, LossSummary};
 pub use names::Step;
 pub use rights::{Right, is_sticky_for};

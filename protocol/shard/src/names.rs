@@ -8,7 +8,7 @@ use larkfs_base::Ino;
 use larkfs_meta::{Attr, Entry, Kind, Name, Refusal, Token, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Draft, Newborn, Obstacle, State, keys};
+use crate::{Draft, Link, Newborn, Obstacle, State, keys};
 
 const LINKS_MAX: u32 = 65_000;
 
@@ -30,6 +30,7 @@ pub enum Step {
     Move {
         ino: Ino,
         to: Ino,
+        name: Name,
     },
     /// In the root's shard: while this is prepared, no other directory changes its parent.
     HoldTree,
@@ -85,12 +86,13 @@ impl Draft<'_> {
             }
             Step::Link(ino) => return Ok(Some(self.link(*ino)?)),
             Step::Unlink(ino) => return Ok(Some(self.unlink(*ino)?)),
-            Step::Move { ino, to } => {
+            Step::Move { ino, to, name } => {
                 let mut attr = self.load_named(*ino)?;
                 if attr.kind == Kind::Directory {
                     attr.parent = *to;
                 }
-                self.store_attr(&mut attr);
+                self.remember_name(&attr, &Link { dir: *to, name: name.clone() });
+                self.store_renamed(&mut attr);
             }
             Step::Vouch(ino, writer) => self.state().check_sole_writer(*ino, *writer)?,
             Step::HoldTree => self.effects.holds_tree = true,
@@ -152,7 +154,7 @@ impl Draft<'_> {
             LINKS_MAX.. => return Err(Refusal::TooManyLinks),
             _ => attr.nlink += 1,
         }
-        self.store_attr(&mut attr);
+        self.store_renamed(&mut attr);
         Ok(attr)
     }
 
@@ -170,7 +172,7 @@ impl Draft<'_> {
             self.put(keys::orphan(ino), &ino);
             self.effects.orphaned = true;
         }
-        self.store_attr(&mut attr);
+        self.store_renamed(&mut attr);
         Ok(attr)
     }
 

@@ -1,23 +1,29 @@
 //! `larkfs accept-loss`: names what is lost, and has the cluster carry on without it.
 
 mod council;
+mod waiting;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use larkfs_map::Petition;
 use larkfs_node::{Refounding, Status, Verdict};
-use larkfs_operator::{Acceptance, Condition, NodeState, NodeSummary};
+use larkfs_operator::{Acceptance, Condition, Mendings, Mismatch, NodeState, NodeSummary};
 use serde::Serialize;
 
+use self::waiting::explained;
 use super::check::{Finding, walk};
-use super::{Exit, Via, members, word};
+use super::{Exit, Via, members, printable, word};
 use crate::control::Request;
 use crate::units::counted;
 
 const POLL: Duration = Duration::from_millis(500);
 /// The command gives up on shards that do not answer once nothing else has happened for this long.
 const SHARDS_WAIT_MAX: Duration = Duration::from_secs(60);
+/// And in any case after this long, if the cluster is still harmed.
+const ACCEPTING_TIME_MAX: Duration = Duration::from_secs(600);
+/// The files are named again if more losses are found meanwhile, but not for ever.
+const NAMINGS_MAX: usize = 4;
 /// The council leaves `lost` only once every manager has reported the acceptance.
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
 
@@ -31,6 +37,8 @@ struct Report {
     nodes: Vec<String>,
     /// A directory stands for all that is below it.
     files: Vec<Finding>,
+    /// The files whose names have been mended since the nodes started.
+    mended: Mendings,
     /// Why the list of files could not be made.
     error: Option<String>,
     health: Verdict,
@@ -40,14 +48,15 @@ struct Report {
 pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
     let via = &via.by_data_directory()?;
     // A node that is waiting for its cluster has no status.
-    let before = via.ask::<Status>(Request::Status).map_or(Verdict::Isolated, |status| status.health);
-    if before >= Verdict::Unavailable
-        && let Some(refounding) = via.ask(Request::Refound { gone: gone.into(), is_confirmed })?
+    let health = || via.ask::<Status>(Request::Status).map_or(Verdict::Isolated, |status| status.health);
+    let ask_nodes = || via.ask(Request::Refound { gone: gone.into(), is_confirmed });
+    if health() >= Verdict::Unavailable
+        && let Some(refounding) = explained(via, "asking every node what it holds", ask_nodes)?
     {
         return refound(via, refounding, is_confirmed);
     }
     ensure!(
-        before != Verdict::Isolated,
+        health() != Verdict::Isolated,
         "this node has yet to reach the council, but other nodes hear it: check this node's network, or ask one of those"
     );
     let nodes = nodes_to_write_off(via, gone)?;
@@ -56,7 +65,9 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
     let mut status: Status = via.ask(Request::Status)?;
     let is_harmed = |status: &Status| matches!(status.health, Verdict::Lost | Verdict::Unavailable);
     let has_dangling = files.iter().flatten().any(|file| file.condition == Condition::Dangling);
-    let accepted = is_confirmed && (is_harmed(&status) || has_dangling || has_waiting_stand_in(via, &nodes)?);
+    // Nodes that are named are given up even if no file needs them, so that they cannot come back as a later cluster.
+    let accepted = is_confirmed
+        && (is_harmed(&status) || has_dangling || !gone.is_empty() || has_waiting_stand_in(via, &nodes)?);
     if accepted {
         via.ask::<()>(Request::Petition(Petition::WriteOff(nodes.iter().map(|node| node.id).collect())))?;
         files = accept_and_name_files(via);
@@ -69,6 +80,7 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         nodes: nodes.iter().map(|node| format!("{} ({})", node.name, node.id)).collect(),
         error: files.as_ref().err().map(|error| format!("{error:#}")),
         files: files.unwrap_or_default(),
+        mended: via.ask(Request::Mendings).unwrap_or_default(),
         health: status.health,
         concerns: status.concerns,
     };
@@ -79,7 +91,7 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
 /// The files can be named only once the new council works.
 fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
     let (files, health, concerns) = if accepted {
-        council::await_return(via, &refounding)?;
+        explained(via, "waiting for the nodes to start again", || council::await_return(via, &refounding))?;
         let (files, status) = (accept_and_name_files(via), await_verdict(via)?);
         (files, status.health, status.concerns)
     } else {
@@ -91,6 +103,7 @@ fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
         council: Some(refounding),
         error: files.as_ref().err().map(|error| format!("{error:#}")),
         files: files.unwrap_or_default(),
+        mended: via.ask(Request::Mendings).unwrap_or_default(),
         health,
         concerns,
     };
@@ -118,46 +131,78 @@ fn has_waiting_stand_in(via: &Via, old: &[NodeSummary]) -> Result<bool> {
 }
 
 fn unreadable_files(via: &Via) -> Result<Vec<Finding>> {
-    let mut findings = walk(via, Request::Check).context("cannot name the files")?.findings;
+    let checked = explained(via, "checking every file", || walk(via, Request::Check));
+    let mut findings = checked.context("cannot name the files")?.findings;
     findings.retain(|finding| finding.condition > Condition::ReducedRedundancy);
     Ok(findings)
 }
 
 /// The files are named after the last acceptance that found anything, so no loss is accepted without being named.
 fn accept_and_name_files(via: &Via) -> Result<Vec<Finding>> {
-    let (mut fewest_pending, mut progressed_at) = (u64::MAX, Instant::now());
-    while fewest_pending > 0 && progressed_at.elapsed() < SHARDS_WAIT_MAX {
+    explained(via, "waiting for every shard to check its files and names", || accept(via))?;
+    for _ in 0..NAMINGS_MAX {
+        let files = unreadable_files(via)?;
+        let Acceptance { segments, are_names_pending, .. } = via.ask(Request::AcceptLosses)?;
+        if segments == 0 {
+            if files.iter().any(|file| file.condition == Condition::Dangling) {
+                ensure!(
+                    !are_names_pending,
+                    "the names cannot be mended until every shard answers: run this again then"
+                );
+                explained(via, "removing the names that lead nowhere", || walk(via, Request::RemoveDangling))
+                    .context("cannot remove the names that lead nowhere")?;
+            }
+            return Ok(files);
+        }
+    }
+    bail!("more losses keep being found: run this again once no more machines go down")
+}
+
+fn accept(via: &Via) -> Result<()> {
+    let (began, mut fewest_pending, mut progressed_at) = (Instant::now(), u64::MAX, Instant::now());
+    loop {
         std::thread::sleep(POLL);
-        let Acceptance { segments, shards_pending } = via.ask(Request::AcceptLosses)?;
+        let Acceptance { segments, shards_pending, are_names_pending } = via.ask(Request::AcceptLosses)?;
         if segments > 0 || shards_pending < fewest_pending {
             (fewest_pending, progressed_at) = (shards_pending, Instant::now());
         }
-    }
-    loop {
-        let files = unreadable_files(via)?;
-        if via.ask::<Acceptance>(Request::AcceptLosses)?.segments == 0 {
-            if files.iter().any(|file| file.condition == Condition::Dangling) {
-                walk(via, Request::RemoveDangling).context("cannot remove the names that lead nowhere")?;
-            }
-            return Ok(files);
+        let is_overdue = progressed_at.elapsed() >= SHARDS_WAIT_MAX || began.elapsed() >= ACCEPTING_TIME_MAX;
+        // While every shard works, the mending of names takes as long as there are names to read.
+        let is_mending = || {
+            are_names_pending
+                && via.ask::<Status>(Request::Status).is_ok_and(|it| it.health < Verdict::Unavailable)
+        };
+        if shards_pending == 0 || is_overdue && !is_mending() {
+            return Ok(());
         }
     }
 }
 
 fn await_verdict(via: &Via) -> Result<Status> {
     let began = Instant::now();
-    loop {
-        let status: Status = via.ask(Request::Status)?;
-        if status.health < Verdict::Unavailable || began.elapsed() >= VERDICT_WAIT_MAX {
-            return Ok(status);
+    explained(via, "waiting for the council's verdict", || {
+        loop {
+            let status: Status = via.ask(Request::Status)?;
+            if status.health < Verdict::Unavailable || began.elapsed() >= VERDICT_WAIT_MAX {
+                return Ok(status);
+            }
+            std::thread::sleep(POLL);
         }
-        std::thread::sleep(POLL);
-    }
+    })
+}
+
+fn describe_mendings(Mendings { count, listed }: &Mendings) -> String {
+    let line = |(mismatch, path): &(Mismatch, String)| {
+        format!("{:18}  {}\n", word(mismatch), printable(path.as_ref()))
+    };
+    let total = format!("{} had names of another age, and can be reached again\n", counted(*count, "file"));
+    listed.iter().map(line).chain((*count > 0).then_some(total)).collect()
 }
 
 fn describe(report: &Report) -> String {
     let mut text =
         report.council.as_ref().map(|it| council::describe(it, report.accepted)).unwrap_or_default();
+    text += &describe_mendings(&report.mended);
     text.extend(report.files.iter().map(Finding::line));
     text += &match &report.error {
         Some(error) => format!("{error}\n"),

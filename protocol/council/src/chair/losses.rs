@@ -4,11 +4,11 @@
 //! council marks the group as suspected, and each manager verifies its own segments. The worst that the managers report
 //! goes into the map at once. Good news goes in only when every shard has confirmed it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkfs_base::{GroupId, Instant, NodeId, PARITY_FRAGMENTS};
-use larkfs_map::{ClusterMap, Edit, Group, LeaseState, Readability, Shard, Standing, Verification};
+use larkfs_map::{ClusterMap, Edit, Group, LeaseState, Parting, Readability, Shard, Standing, Verification};
 
 use crate::calls::Filed;
 use crate::ledger::{Dossier, Draft};
@@ -78,6 +78,13 @@ pub fn write_off(draft: &mut Draft, mut nodes: Vec<NodeId>) -> Result<(), String
         }
     }
     nodes.extend(map.members.keys().filter(|&&node| !map.is_expected(node)));
+    let fresh = nodes.iter().filter(|&&node| !draft.dossier(node).is_written_off);
+    let addresses = BTreeSet::from_iter(fresh.map(|node| map.members[node].address));
+    if !addresses.is_empty() {
+        let nodes_kept = map.members.keys().filter(|&&node| map.is_up(node)).count();
+        draft
+            .edit(map.partings_and(Parting { nodes_kept, tag: draft.next_version() }, addresses.into_iter()));
+    }
     for node in nodes {
         if !draft.dossier(node).is_written_off {
             let name = &draft.map().members[&node].name;
@@ -96,7 +103,15 @@ pub fn write_off(draft: &mut Draft, mut nodes: Vec<NodeId>) -> Result<(), String
     // The survivors may have missed that a segment was deleted.
     suspect_groups(draft, |_, _, _| !narrowed.is_empty());
     narrowed.into_iter().chain([Edit::Recovering(true)]).for_each(|edit| draft.edit(edit));
+    doubt_names(draft);
     Ok(())
+}
+
+/// Has all names compared with their inodes.
+pub fn doubt_names(draft: &mut Draft) {
+    if !draft.map().shards.is_empty() {
+        draft.edit(Edit::NamesDoubted(Some(draft.next_version())));
+    }
 }
 
 /// When the list is full, the node that joined first makes way.

@@ -89,6 +89,10 @@ impl Chair {
         local.atlas.adopt(draft.map().clone());
         let (from, tag) = (draft.next_version(), host.random(|random| random.random()));
         draft.edit(Edit::Reign(Reign { from, began: host.wall_clock(), tag }));
+        // The council has been down. Nothing tells a power cut from snapshots of different ages that were put back.
+        if local.restarted_at.is_some() && local.view.lease().is_none() {
+            losses::doubt_names(&mut draft);
+        }
         let chair = Rc::new(Chair {
             local: local.clone(),
             leader: leader.clone(),
@@ -115,6 +119,7 @@ impl Chair {
             host.spawn_scoped(chair.clone().spread_news()),
             host.spawn_scoped(chair.clone().complete_successions()),
             host.spawn_scoped(chair.clone().plan()),
+            host.spawn_scoped(local.contacts.clone().seek_rivals()),
             host.spawn_scoped(chair.clone().review_quarantines()),
         ];
         leader.deposed().await;

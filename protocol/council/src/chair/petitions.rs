@@ -60,6 +60,15 @@ fn decide(draft: &mut Draft, inquiry: &mut Inquiry, petition: Petition) -> Rulin
         Petition::Drain { node, draining } => drain(draft, node, draining),
         Petition::Forget(node) => return inquiry.forget(draft, node),
         Petition::WriteOff(nodes) => write_off(draft, nodes),
+        Petition::ConfirmShards { count } => {
+            (draft.map().shards.len() == count).then_some(()).ok_or_else(|| "shards have been added".into())
+        }
+        Petition::NamesAgree { doubted_at } => {
+            if draft.map().names_doubted_at == Some(doubted_at) {
+                draft.edit(Edit::NamesDoubted(None));
+            }
+            Ok(())
+        }
     };
     outcome.map_or_else(Ruling::Denied, |()| Ruling::Granted)
 }

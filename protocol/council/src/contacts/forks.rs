@@ -73,7 +73,7 @@ impl Contacts {
             match greeting.kinship {
                 Kinship::RolledBack { at } => rolled_back_at = Some(at),
                 Kinship::OtherRolledBack { .. } => is_other_running |= greeting.map_version > 0,
-                Kinship::SameLine | Kinship::Superseded | Kinship::Estranged => {}
+                Kinship::SameLine | Kinship::Superseded | Kinship::Estranged | Kinship::Rival { .. } => {}
             }
         }
         if rolled_back_at.is_some() && self.view.get().is_some() {

@@ -70,12 +70,12 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
 
     let edits = (0..=u16::MAX).map(ShardId).zip(sets).filter_map(|(id, set)| {
         let replicas: Vec<_> = set.into_iter().map(|node| replica_of(map, node)).collect();
-        let founders = match map.shard(id) {
+        let shard = match map.shard(id) {
             Some(shard) if shard.replicas == replicas => return None,
-            Some(shard) => shard.founders.clone(),
-            None => replicas.clone(),
+            Some(shard) => Shard { replicas, ..shard.clone() },
+            None => Shard { founders: replicas.clone(), replicas, placeholder: None },
         };
-        Some(Edit::Shard(id, Shard { founders, replicas }))
+        Some(Edit::Shard(id, shard))
     });
     edits.collect()
 }

@@ -9,7 +9,7 @@ use std::io;
 use larkfs_base::{NodeId, ReplicaId, ShardId};
 use larkfs_host::Host;
 use larkfs_map::ClusterMap;
-use larkfs_replica::{RaftGroup, Storage};
+use larkfs_replica::{Position, RaftGroup, Storage};
 use serde::{Deserialize, Serialize};
 
 use super::holdings::Attempt;
@@ -28,8 +28,8 @@ pub struct Charter {
     pub map: ClusterMap,
     /// No node has ever had a higher number.
     pub last_node: NodeId,
-    /// Who has the best copy of each shard that has any.
-    pub sources: Vec<(ShardId, NodeId)>,
+    /// Who has the best copy of each shard that has any, and where its log ends.
+    pub sources: Vec<(ShardId, NodeId, Position)>,
     /// Far above any term that those have reached.
     pub term: u64,
 }
@@ -61,8 +61,9 @@ pub async fn carry_out(host: &Host, identity: &mut Identity) -> Result<Option<St
         identity.write(host).await?;
     }
     let storage = Storage::open(host).await?;
-    let own = sources.iter().filter(|&&(_, source)| source == node);
-    storage.salvage(me, term, &Vec::from_iter(own.map(|&(shard, _)| RaftGroup::Shard(shard)))).await?;
+    let own = sources.iter().filter(|&&(_, source, _)| source == node);
+    let copies = Vec::from_iter(own.map(|&(shard, _, last)| (RaftGroup::Shard(shard), last)));
+    storage.salvage(me, term, &copies).await?;
     if map.council.seats == [me] {
         // The old seats have stopped by now, but their last grants may still be relied on.
         host.sleep(TERM).await;

@@ -13,6 +13,7 @@
 
 pub(crate) mod charter;
 pub(crate) mod holdings;
+pub(crate) mod placeholders;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,12 +27,16 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::charter::Charter;
-use self::holdings::{AskHoldings, AskLatestMap, Attempt, Held, Holdings};
+use self::holdings::{AskHoldings, AskLatestMap, Attempt, Held, Holdings, StayFrozen};
 use self::plan::Census;
 
 const ASKED_AT_ONCE_MAX: usize = 64;
 /// A node reads through all the metadata that it has set aside before it answers.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(30);
+const REMINDER_PAUSE: Duration = Duration::from_secs(1);
+/// Runs that meet may spoil each other, so each tries again after a pause that it draws at random.
+const ATTEMPTS_MAX: usize = 5;
+const RETRY_PAUSE: Duration = Duration::from_secs(3);
 
 /// What founding the council anew does, or would do. The fields' names are what `--json` prints.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -47,7 +52,7 @@ pub struct Refounding {
     pub shards: usize,
     /// They go on from a copy that may lack their last changes.
     pub shards_in_doubt: usize,
-    /// No disk that answers has a copy of them.
+    /// No disk that answers has a copy of them, so they begin again empty.
     pub shards_missing: usize,
 }
 
@@ -74,8 +79,29 @@ pub enum RefoundError {
 /// restarts, this one too.
 ///
 /// Returns `None`, and does nothing, while any node hears a council that can do the job: that is, unless backups have left
-/// some shard without a copy that it can go on from.
+/// some shard without a copy that it can go on from, or nodes have come back with what the cluster had given up.
 pub async fn refound(
+    rpc: &Rpc,
+    gone: &[String],
+    is_confirmed: bool,
+) -> Result<Option<Refounding>, RefoundError> {
+    let mut outcome = try_refounding(rpc, gone, is_confirmed).await;
+    for _ in 1..ATTEMPTS_MAX {
+        if !matches!(outcome, Err(RefoundError::Interrupted(_))) {
+            break;
+        }
+        tracing::warn!(?outcome, "founding the council anew was interrupted, and is tried again");
+        rpc.host().sleep(rpc.host().jitter(RETRY_PAUSE)).await;
+        outcome = match try_refounding(rpc, gone, is_confirmed).await {
+            // They have answered before, so they are most likely restarting.
+            Err(RefoundError::Awaited(nodes)) => Err(RefoundError::Interrupted(nodes.join(", "))),
+            outcome => outcome,
+        };
+    }
+    outcome
+}
+
+async fn try_refounding(
     rpc: &Rpc,
     gone: &[String],
     is_confirmed: bool,
@@ -94,6 +120,7 @@ pub async fn refound(
 
     let attempt =
         Attempt { began: rpc.host().wall_clock(), tag: rpc.host().random(|random| random.random()) };
+    let _reminders = rpc.host().spawn_scoped(keep_frozen(rpc.clone(), attempt, census.addresses().collect()));
     let census = take_census(rpc, gone, Some(attempt)).await?;
     let outlook = census.outlook()?;
     if let Some(silent) = outlook.nodes_awaited.first() {
@@ -106,6 +133,13 @@ pub async fn refound(
     hand_out(rpc, &charter, others).await?;
     hand_out(rpc, &charter, [rpc.address()].into_iter()).await?;
     Ok(Some(outlook))
+}
+
+async fn keep_frozen(rpc: Rpc, attempt: Attempt, addresses: Vec<SocketAddr>) {
+    loop {
+        rpc.host().sleep(REMINDER_PAUSE).await;
+        addresses.iter().for_each(|&address| rpc.cast(Peer::Address(address), &StayFrozen(attempt)));
+    }
 }
 
 /// Asks this node, and then every address that any answer names.
@@ -130,7 +164,10 @@ async fn take_census(rpc: &Rpc, gone: &[String], freezes: Option<Attempt>) -> Re
             }
         }
     }
-    let own = held.get_key_value(&rpc.address()).ok_or(RefoundError::NoHoldings)?;
+    let own = held.get_key_value(&rpc.address()).ok_or_else(|| match freezes {
+        Some(_) => RefoundError::Interrupted(rpc.address().to_string()),
+        None => RefoundError::NoHoldings,
+    })?;
     let (&address, latest) =
         held.iter().fold(own, |best, it| if it.1.is_later_than(best.1) { it } else { best });
     let map: ClusterMap = (rpc.call(Peer::Address(address), &AskLatestMap, ANSWER_TIME_MAX).await)

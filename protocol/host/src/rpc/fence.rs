@@ -7,12 +7,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use larkfs_base::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::Rpc;
 use super::wire::{Envelope, Kind, Refusal};
+use super::{Peer, Request, Rpc};
 
 /// Whose word a process relies on. One that is still finding that out has no life, and is heard by all.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,7 @@ pub(super) struct Fence {
     earlier_eras: RefCell<BTreeSet<u64>>,
     /// The first incarnation of each node that has not been written off.
     written_off: RefCell<BTreeMap<NodeId, Incarnation>>,
+    on_later_era: RefCell<Option<Rc<dyn Fn(SocketAddr)>>>,
 }
 
 impl Rpc {
@@ -39,11 +41,24 @@ impl Rpc {
         self.0.fence.earlier_eras.borrow_mut().extend(eras);
     }
 
+    /// `ask` is called in place of a restart when a node of another era says that this one's life is over. Its side may
+    /// be the one that has to yield.
+    pub fn on_later_era(&self, ask: impl Fn(SocketAddr) + 'static) {
+        self.0.fence.on_later_era.replace(Some(Rc::new(ask)));
+    }
+
     /// Shuts out the incarnations of `node` that are before `first_heard`.
     pub fn shut_out(&self, node: NodeId, first_heard: Incarnation) {
         let mut written_off = self.0.fence.written_off.borrow_mut();
         let known = written_off.entry(node).or_default();
         *known = first_heard.max(*known);
+    }
+
+    /// Like [`cast`](Self::cast), but it names no life, and so is heard by all. It must not speak for any metadata.
+    pub fn cast_past_fence<R: Request>(&self, to: impl Into<Peer>, request: &R) {
+        let life = self.0.fence.own.take();
+        self.cast(to, request);
+        self.0.fence.own.set(life);
     }
 
     /// Whether a message may be acted on. A sender whose life is over is told so.
@@ -62,8 +77,14 @@ impl Rpc {
         if is_over || life.era != own.era { Err(Refusal::OtherLife) } else { Ok(()) }
     }
 
-    pub(super) fn hear_that_life_is_over(&self, life: Life) {
-        if self.0.fence.own.get() == Some(life) {
+    pub(super) fn hear_that_life_is_over(&self, life: Life, from: SocketAddr, sender: Option<Life>) {
+        if self.0.fence.own.get() != Some(life) {
+            return;
+        }
+        let ask = self.0.fence.on_later_era.borrow().clone();
+        if let Some(ask) = ask.filter(|_| sender.is_some_and(|it| it.era != life.era)) {
+            ask(from);
+        } else {
             self.0
                 .host
                 .machine()

@@ -91,14 +91,15 @@ impl Storage {
         Ok(Store::open_all_aside(host).await?.iter().flat_map(Store::copies).collect())
     }
 
-    /// Durably begins each of `groups` in `term`, from the longest log of it that was set aside. Those that this store has
-    /// already are left alone, so it can be repeated after a crash.
-    pub async fn salvage(&self, me: ReplicaId, term: u64, groups: &[RaftGroup]) -> Result<(), OpenError> {
+    /// Durably begins each group in `term`, from the log of it that was set aside and ends as `copies` says, or else from the
+    /// longest. Those that this store has already are left alone, so it can be repeated after a crash.
+    pub async fn salvage(&self, me: ReplicaId, term: u64, copies: &Copies) -> Result<(), OpenError> {
         let (store, aside) = (&self.0, Store::open_all_aside(&self.0.host).await?);
-        for &group in groups.iter().filter(|&&group| store.log(group).is_none()) {
+        for &(group, last) in copies.iter().filter(|&&(group, _)| store.log(group).is_none()) {
             let logs =
                 aside.iter().filter_map(|old| old.log(group)).filter(|log| log.borrow().state.is_some());
-            let Some(longest) = logs.max_by_key(|log| log.borrow().last()) else { continue };
+            let merit = |log: &SharedLog| (log.borrow().last() == last, log.borrow().last());
+            let Some(longest) = logs.max_by_key(merit) else { continue };
             let table = store.copy_in(&longest).await?;
             let index = longest.borrow().last().index + 1;
             store.install_alone(group, me, Position { term, index }, &table)?;

@@ -42,7 +42,9 @@ pub fn describe(refounding: &Refounding, is_done: bool) -> String {
     let nodes = counted(refounding.nodes_kept as u64, "node");
     let mut text = match is_done {
         true => format!("founded the council anew on {nodes}, and restarted them\n"),
-        false => format!("the council is gone. Accepting would found it anew on {nodes}, and restart them\n"),
+        false => format!(
+            "the council is gone, or cannot mend this. Accepting would found it anew on {nodes}, and restart them\n"
+        ),
     };
     text += "each directory goes on from the latest copy that those have. What was saved after that copy is lost, and cannot \
              be named: all since the backups, if disks were put back from backups\n";
@@ -52,7 +54,10 @@ pub fn describe(refounding: &Refounding, is_done: bool) -> String {
         );
     }
     if shards_missing > 0 {
-        text += &format!("{shards_missing} of {shards} shards have no copy on any disk that answers\n");
+        text += &format!(
+            "{shards_missing} of {shards} shards have no copy on any disk that answers, and begin again empty. \
+             What lay below their directories goes to lost+found\n"
+        );
     }
     let lists = [
         (
