@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use rustix::io::Errno;
 
@@ -63,5 +65,25 @@ fn a_loss_is_reported_until_it_is_accepted_and_the_command_names_exactly_the_fil
         failing.iter().for_each(|&number| fs::write(reader.join(path(number)), scene(number)).unwrap());
         eventually("all safe", || larkfs(&["fsck"], &mounts[0]).0 == 0);
         eventually("no concern", || report(&["status"], &mounts[0])["concerns"][0].is_null());
+    });
+}
+
+#[test]
+fn the_command_says_what_it_waits_for_while_machines_are_down() {
+    with_cluster(8, &[], |cluster| {
+        let mount = &cluster.mounts()[0];
+        let council = report(&["status"], mount)["council"].as_array().unwrap().clone();
+        let mut others: Vec<usize> = (1..8).collect();
+        others.sort_by_key(|&index| council.iter().any(|id| format!("n{id}") == id_of(cluster, index)));
+        others[..3].iter().for_each(|&index| cluster.node(index).unwrap().stop().unwrap());
+        eventually("the verdict", || report(&["status"], mount)["health"] == "unavailable");
+
+        let mut command = Command::new(env!("CARGO_BIN_EXE_larkfs"));
+        let mut command =
+            command.args(["accept-loss", "--yes"]).arg(mount).stderr(Stdio::piped()).spawn().unwrap();
+        let mut notes = BufReader::new(command.stderr.take().unwrap()).lines().map_while(Result::ok);
+        let has_said = notes.any(|it| it.starts_with("still ")) && notes.any(|it| it.contains("3 down"));
+        let _or_has_ended = (command.kill(), command.wait());
+        assert!(has_said, "it waited without a word");
     });
 }
