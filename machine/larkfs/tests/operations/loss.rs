@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use rustix::io::Errno;
 
@@ -78,7 +78,7 @@ fn the_command_says_what_it_waits_for_while_machines_are_down() {
         others[..3].iter().for_each(|&index| cluster.node(index).unwrap().stop().unwrap());
         eventually("the verdict", || report(&["status"], mount)["health"] == "unavailable");
 
-        let mut command = Command::new(env!("CARGO_BIN_EXE_larkfs"));
+        let mut command = Command::new(LARKFS);
         let mut command =
             command.args(["accept-loss", "--yes"]).arg(mount).stderr(Stdio::piped()).spawn().unwrap();
         let mut notes = BufReader::new(command.stderr.take().unwrap()).lines().map_while(Result::ok);

@@ -1,6 +1,6 @@
 //! Telling the operator what a command is waiting for, since some of its steps take minutes while machines are down.
 
-use std::io::{Write, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,10 @@ const NOTE_PAUSE: Duration = Duration::from_secs(5);
 
 /// Does `work`, and for as long as that takes keeps saying on stderr that it is `doing` so, with what is wrong in the cluster.
 pub fn explained<T>(via: &Via, doing: &str, work: impl FnOnce() -> T) -> T {
+    // A program that wants JSON may read both streams as one.
+    if via.json && !stderr().is_terminal() {
+        return work();
+    }
     std::thread::scope(|scope| {
         let (began, (_until_done, done)) = (Instant::now(), mpsc::channel::<()>());
         scope.spawn(move || {
