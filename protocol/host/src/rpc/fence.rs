@@ -23,13 +23,15 @@ pub struct Life {
     pub incarnation: Incarnation,
 }
 
+type Ask = Rc<dyn Fn(SocketAddr)>;
+
 #[derive(Default)]
 pub(super) struct Fence {
     pub own: Cell<Option<Life>>,
     earlier_eras: RefCell<BTreeSet<u64>>,
     /// The first incarnation of each node that has not been written off.
     written_off: RefCell<BTreeMap<NodeId, Incarnation>>,
-    on_later_era: RefCell<Option<Rc<dyn Fn(SocketAddr)>>>,
+    on_later_era: RefCell<Option<Ask>>,
 }
 
 impl Rpc {
