@@ -80,8 +80,11 @@ impl Contacts {
                 host.machine().halt(OUTRANKED)
             }
             Kinship::Rival { .. } => {
-                if self.rivals().len() < REMEMBERED_MAX || self.rivals.borrow().contains_key(&from) {
-                    self.rivals.borrow_mut().insert(from, host.now());
+                let mut rivals = self.rivals.borrow_mut();
+                rivals.insert(from, host.now());
+                if rivals.len() > REMEMBERED_MAX {
+                    let oldest = rivals.iter().min_by_key(|&(_, at)| at).map(|(&address, _)| address);
+                    rivals.retain(|&address, _| Some(address) != oldest);
                 }
             }
             Kinship::Superseded if has_started => {
