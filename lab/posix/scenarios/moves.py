@@ -113,6 +113,16 @@ def a_directory_that_is_moved_and_removed_during_a_pause_has_its_last_parent(a, 
 
 
 @scenario
+def a_directory_is_followed_to_the_top_of_the_mount(a, b, *_):
+    make_tree(a, "shot")
+    name = f"{a.name}.shot"
+    with working_in(b / "shot"):
+        (a / "shot").rename(a.parent / name)
+        equal(os.getcwd(), str(b.parent / name))
+        (a.parent / name).rename(a / "shot")
+
+
+@scenario
 def getcwd_is_right_after_a_move_whose_program_was_killed(a, b, *_):
     for inside in "", "/below":
         top = b / f"top{len(inside)}"

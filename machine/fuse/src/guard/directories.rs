@@ -18,7 +18,8 @@ use crate::users::account_of;
 pub(super) fn walk(mount: &Path, start: Ino, names: &[Bytes]) -> Result<()> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let start = match start {
-        Ino::ROOT => rustix::fs::open(mount, flags, Mode::empty())?,
+        // The way into the mount may be a link in `/proc`.
+        Ino::ROOT => rustix::fs::open(mount, flags - OFlags::NOFOLLOW, Mode::empty())?,
         _ => open_by_number(mount, start).map_err(|_| Errno::NOENT)?,
     };
     names.iter().try_fold(start, |dir, name| rustix::fs::openat(dir, &**name, flags, Mode::empty())).map(drop)
