@@ -191,7 +191,7 @@ pub(crate) fn are_only_killed_waiting(threads: Vec<u32>) -> bool {
     has_killed
 }
 
-fn signals(status: &str, label: &str) -> u64 {
+pub(crate) fn signals(status: &str, label: &str) -> u64 {
     let mask = status.lines().find_map(|line| line.strip_prefix(label));
     mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0)
 }

@@ -93,7 +93,7 @@ def killed_with_its_guard(cluster, a, b, is_reserve_killed):
     programs, reserves = lookers(a, b), []
     if select.select([listener], [], [], 10)[0]:
         connection = listener.accept()[0]
-        start = lambda: subprocess.Popen(["larkfs", "reserve-guard"], stdin=connection, stdout=connection)
+        start = lambda: subprocess.Popen("LISTEN_FDS=1 exec larkfs reserve-guard 3<&0", shell=True, stdin=connection)
         reserves.append(start())
     [os.kill(it, signal.SIGKILL) for it in [*guards(cluster), cluster.processes[0].pid, *[it.pid for it in reserves if is_reserve_killed]]]
     if reserves:

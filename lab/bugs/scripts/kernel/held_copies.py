@@ -150,28 +150,35 @@ def waiting_read(cluster, a, b, c):
 
 
 def sent_descriptor(cluster, a, b, c):
-    """A program that did not have the file is sent a descriptor of it during the pause."""
-    store, (ours, theirs) = make_dirty(a, b), socket.socketpair()
-    receiver = Program(lambda: None, lambda _: by_sendfile(socket.recv_fds(theirs, 1, 1)[1][0]))
-    sender = Program(lambda: os.open(a, os.O_RDONLY), lambda fd: socket.send_fds(ours, [b"."], [fd]))
-    storer = store()
-    pause(cluster, b), receiver.go(), sender.go(), time.sleep(2), cluster.signal(0, signal.SIGCONT)
-    found = receiver.answer()
-    storer.go()
-    return found != repr(NEW), f"the copy gave {found}"
+    """Two programs take a descriptor of the file only during the pause. One of them has been sent it before."""
+    def receiver(end):
+        return Program(lambda: None, lambda _: by_sendfile(socket.recv_fds(end, 1, 1)[1][0]))
+
+    def programs():
+        (now, early), (later, late) = socket.socketpair(), socket.socketpair()
+        found = {"early": receiver(early), "late": receiver(late)}
+        early.close(), late.close()
+
+        def prepare():
+            socket.send_fds(now, [b"."], [fd := os.open(a, os.O_RDONLY)])
+            return fd
+        return {**found, "sender": Program(prepare, lambda fd: socket.send_fds(later, [b"."], [fd]) and NEW)}
+    return copies_through_a_pause(cluster, a, b, programs)
 
 
 def debugged_program(cluster, a, b, c):
-    """A thread can have only one tracer."""
-    def prepare():
+    """A thread can have only one tracer. One of the programs blocks every signal that it can."""
+    def prepare(blocks_signals):
         if program := os.fork():
             # As a debugger that has been told to continue.
             while os.WIFSTOPPED(status := os.waitpid(program, 0)[1]):
                 libc.ptrace(7, program, None, ctypes.c_long(os.WSTOPSIG(status)))
             os._exit(0)
+        if blocks_signals:
+            in_background(int).join(), signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         libc.ptrace(0, 0, None, None)
         return os.open(a, os.O_RDONLY)
-    return copies_through_a_pause(cluster, a, b, lambda: {"debugged": Program(prepare, by_sendfile)})
+    return copies_through_a_pause(cluster, a, b, lambda: {it: Program(lambda: prepare(it), by_sendfile) for it in (False, True)})
 
 
 main([every_road, more_programs_than_tracers, other_work_goes_on, job_control, node_is_killed, waiting_read, sent_descriptor, debugged_program])

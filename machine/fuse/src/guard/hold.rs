@@ -4,6 +4,8 @@
 //! has taken it. So the guard first declares the files *exposed*, and takes each out as it becomes safe. If some are
 //! left when the exposure is due, the programs that use them are found (`search`) and held (`tracer`).
 
+mod copies;
+mod debugged;
 mod search;
 mod tracer;
 
@@ -92,6 +94,9 @@ struct Charge {
     processes: BTreeSet<u32>,
     unseized: Vec<u32>,
     uses: Uses,
+    /// Whether one of them is the debugger of a program that must be held, and the programs still to be trapped.
+    has_debugger: bool,
+    untrapped: Vec<u32>,
     /// The version that it was last told, and the last that it has carried out.
     told: Option<u64>,
     obeyed: u64,
@@ -108,7 +113,8 @@ impl State {
     }
 
     fn must_hold(&self, uses: &Uses) -> bool {
-        self.must_stop(uses) || self.exposures.values().any(|it| it.to_copies.meet(&uses.open))
+        let may_copy = |files: &Files| files.meet(&uses.open) || uses.may_receive && !files.is_empty();
+        self.must_stop(uses) || self.exposures.values().any(|it| may_copy(&it.to_copies))
     }
 }
 
@@ -150,7 +156,7 @@ impl Holds {
             if let (Some(last_due), Some(&device)) = (last_due, self.device.get()) {
                 if last_due > searching_for {
                     (searching_for, since) = (last_due, Instant::now());
-                    search.begin_again(readers);
+                    search.begin(readers);
                 }
                 if search.go_on(&self.threads, device, is_urgent) {
                     self.state().searched_for = searching_for;
@@ -165,6 +171,14 @@ impl Holds {
         if !self.state().must_hold(uses) {
             return;
         }
+        if let Some(debugger) = tracer::tracer_of(process).and_then(debugged::debugger) {
+            self.assign(debugger, uses, Some(process));
+        }
+        self.assign(process, uses, None);
+    }
+
+    /// Gives a process to a tracer, for the sake of its own `uses` or those of a program that it `debugs`.
+    fn assign(self: &Arc<Self>, process: u32, uses: &Uses, debugs: Option<u32>) {
         let Some(traced_by) = tracer::tracer_of(process) else { return };
         let mut state = self.state();
         let version = state.next_version();
@@ -181,6 +195,8 @@ impl Holds {
             .map(|(&number, _)| number);
         let charge = state.tracers.entry(known.unwrap_or(version)).or_default();
         charge.uses.add(uses);
+        charge.has_debugger |= debugs.is_some();
+        charge.untrapped.extend(debugs);
         if traced_by == 0 || traced_by != charge.thread {
             charge.processes.insert(process);
             charge.unseized.push(process);
@@ -258,14 +274,16 @@ impl Orders for Commission {
             state.tracers.remove(&self.number);
             return Some(Duty::LetGo);
         }
-        let must_stop = !is_known && state.must_stop(&charge.uses);
+        let must_stop = !is_known && (charge.has_debugger || state.must_stop(&charge.uses));
         let charge = state.tracers.get_mut(&self.number)?;
         charge.obeyed = charge.told.replace(version).unwrap_or(0);
         if is_known {
             return None;
         }
         charge.thread = rustix::thread::gettid().as_raw_pid() as u32;
-        Some(Duty::Hold { processes: std::mem::take(&mut charge.unseized), must_stop })
+        let (processes, debugged) =
+            (std::mem::take(&mut charge.unseized), std::mem::take(&mut charge.untrapped));
+        Some(Duty::Hold { processes, debugged, must_stop })
     }
 
     fn is_exposed(&self, (device, ino): (DeviceNumber, Ino)) -> bool {

@@ -22,7 +22,7 @@ use super::handles::Handles;
 use super::hold::{Exposed, Exposure, Files, Holds};
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
 use super::repetition::repeat_after_failure;
-use super::reserve::{Estate, await_estate};
+use super::reserve::{Estate, await_estate, take_connection};
 use super::threads::Threads;
 use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
 use crate::wire::Device;
@@ -52,7 +52,12 @@ struct Shared {
 
 /// The whole life of a guard process: it returns once its node has ended.
 pub fn guard() -> io::Result<()> {
-    let socket = prepare_process()?;
+    outlive_the_node();
+    come_first();
+    let socket = io::stdout().as_fd().try_clone_to_owned()?;
+    if rustix::net::sockopt::socket_type(&socket) != Ok(rustix::net::SocketType::SEQPACKET) {
+        return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
+    }
     let shared = Shared::new(Device(io::stdin().as_fd().try_clone_to_owned()?), socket);
     let (watched, being_read) = shared.obey()?;
     let readers = Vec::from_iter(watched.values().flat_map(|watch| watch.readers.clone()));
@@ -62,24 +67,15 @@ pub fn guard() -> io::Result<()> {
 
 /// The whole life of a reserve guard. It knows only which files were open for reading, and not who was reading them.
 pub fn reserve_guard() -> io::Result<()> {
-    let socket = prepare_process()?;
+    outlive_the_node();
+    come_first();
+    let socket = take_connection()?;
     let Some(Estate { device, number, register }) = await_estate(socket.as_fd())? else { return Ok(()) };
     let (shared, being_read) = (Shared::new(device, socket), register::read(register.as_raw_fd()));
     number.map(|number| shared.holds.device.set(number));
     let watched = being_read.iter().map(|&ino| (ino, Watch::default())).collect();
     shared.outlast_node(&watched, &being_read, || thread::sleep(LAPSE_DRAIN_TIME_MAX));
     Ok(())
-}
-
-/// Returns the socket to the node.
-fn prepare_process() -> io::Result<OwnedFd> {
-    let socket = io::stdout().as_fd().try_clone_to_owned()?;
-    if rustix::net::sockopt::socket_type(&socket) != Ok(rustix::net::SocketType::SEQPACKET) {
-        return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
-    }
-    outlive_the_node();
-    come_first();
-    Ok(socket)
 }
 
 /// A service manager signals the node and its guard together.

@@ -10,11 +10,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use larkfs_base::Ino;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
+use crate::caller::read;
 use crate::guard::drain::relatives;
 use crate::guard::threads::Threads;
 use crate::holders::{all_processes, lineage, live_thread};
-use crate::mappings::{DeviceNumber, identify, mappings};
+use crate::mappings::{DeviceNumber, mappings};
 
 /// So many threads look at once, apart from those that are stuck.
 const LOOKERS: usize = 4;
@@ -22,20 +24,23 @@ const LOOKERS_MAX: usize = 64;
 const STUCK_AFTER: Duration = Duration::from_millis(5);
 /// A look that takes longer is no longer waited for.
 const GIVEN_UP_AFTER: Duration = Duration::from_millis(100);
-/// A process may be sent a descriptor at any time, so all are looked at again after this long.
-const REST_TIME: Duration = Duration::from_millis(500);
+/// A descriptor may have been passed on before its sender was held. So all are looked at again, ever less often.
+const REST_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// The files of the mount that a program uses.
 #[derive(Default)]
 pub(super) struct Uses {
     pub open: BTreeSet<Ino>,
     pub mapped: BTreeSet<Ino>,
+    /// Whether it has been sent descriptors that it has yet to take, which may be of any file.
+    pub may_receive: bool,
 }
 
 impl Uses {
     pub fn add(&mut self, more: &Uses) {
         self.open.extend(&more.open);
         self.mapped.extend(&more.mapped);
+        self.may_receive |= more.may_receive;
     }
 }
 
@@ -43,7 +48,8 @@ pub(super) struct Search<F> {
     report: Arc<F>,
     progress: Arc<Mutex<Progress>>,
     seen: BTreeSet<u32>,
-    /// When every process had first been looked at, since the search last began.
+    began: Instant,
+    /// When every process had first been looked at, since they were last queued.
     finished: Option<Instant>,
 }
 
@@ -58,11 +64,22 @@ struct Progress {
 impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
     /// `report` is called for each process, at least once.
     pub fn new(report: F) -> Self {
-        Search { report: Arc::new(report), progress: Arc::default(), seen: BTreeSet::new(), finished: None }
+        Search {
+            report: Arc::new(report),
+            progress: Arc::default(),
+            seen: BTreeSet::new(),
+            began: Instant::now(),
+            finished: None,
+        }
     }
 
     /// The processes of the `readers`, and their descendants, are looked at first.
-    pub fn begin_again(&mut self, readers: Vec<u32>) {
+    pub fn begin(&mut self, readers: Vec<u32>) {
+        self.began = Instant::now();
+        self.queue_all(readers);
+    }
+
+    fn queue_all(&mut self, readers: Vec<u32>) {
         let related = relatives(BTreeSet::from_iter(readers));
         (self.seen, self.finished) = (all_processes().collect(), None);
         let (first, rest): (Vec<u32>, Vec<_>) = self.seen.iter().partition(|it| related.contains(it));
@@ -71,8 +88,8 @@ impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
 
     /// To be called every few milliseconds. Returns whether every process has been looked at.
     pub fn go_on(&mut self, threads: &Threads, device: DeviceNumber, is_urgent: bool) -> bool {
-        if self.finished.is_some_and(|at| is_urgent || at.elapsed() > REST_TIME) {
-            self.begin_again(Vec::new());
+        if self.finished.is_some_and(|at| is_urgent || at.elapsed() > REST_TIME_MAX.min(at - self.began)) {
+            self.queue_all(Vec::new());
         }
         // A process may have forked before it was held.
         let new = Vec::from_iter(all_processes().filter(|&process| self.seen.insert(process)));
@@ -118,14 +135,25 @@ fn look_at(process: u32, device: DeviceNumber, report: &impl Fn(u32, &Uses)) {
     // The guard and its surveyors have these files open too.
     let is_ours = || lineage(process).is_some_and(|it| it.contains(&std::process::id()));
     let report = |uses: &Uses| {
-        if !(uses.open.is_empty() && uses.mapped.is_empty() || is_ours()) {
+        if !(uses.open.is_empty() && uses.mapped.is_empty() && !uses.may_receive || is_ours()) {
             report(process, uses);
         }
     };
     let on_mount = |(its_device, ino)| (its_device == device).then_some(ino);
     let (thread, mut uses) = (live_thread(process), Uses::default());
-    let links = fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
-    uses.open = links.filter_map(|link| on_mount(identify(&link.path())?)).collect();
+    for link in fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten() {
+        // This asks no file system.
+        let Ok(it) = statx(CWD, link.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::TYPE)
+        else {
+            continue;
+        };
+        uses.open.extend(on_mount(((it.stx_dev_major, it.stx_dev_minor), Ino(it.stx_ino))));
+        if FileType::from_raw_mode(it.stx_mode.into()).is_socket() {
+            let info = read(thread, &format!("fdinfo/{}", link.file_name().display())).unwrap_or_default();
+            uses.may_receive |=
+                info.lines().any(|line| line.strip_prefix("scm_fds: ").is_some_and(|it| it != "0"));
+        }
+    }
     report(&uses);
     uses.mapped = mappings(thread).filter_map(|it| on_mount((it.device, it.ino))).collect();
     report(&uses);

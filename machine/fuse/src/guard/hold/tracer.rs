@@ -4,7 +4,7 @@
 //! is killed. A held program can be killed. The threads and processes that it starts are held with it.
 //!
 //! A program is either stopped altogether, or runs from one system call to the next. It then waits only at those calls
-//! that would take pages or a size of an exposed file from the kernel's cache, without asking the node.
+//! that would take pages or a size of an exposed file from the kernel's cache, without asking the node (`copies`).
 
 #![expect(unsafe_code)]
 
@@ -16,6 +16,8 @@ use std::{io, mem, ptr, thread};
 use larkfs_base::Ino;
 use libc::{c_int, c_long};
 
+use super::copies::Call;
+use super::debugged::trap;
 use crate::caller::{read, siblings};
 use crate::holders::live_thread;
 use crate::mappings::{DeviceNumber, identify};
@@ -32,19 +34,12 @@ const INTERRUPTED: c_int = libc::SIGTRAP | libc::PTRACE_EVENT_STOP << 8;
 const SEIZING_TRIES: usize = 5;
 const SEIZING_PAUSE: Duration = Duration::from_millis(2);
 
-/// The calls that use the kernel's cache of a file, each with the argument that names the file.
-const COPIES: [(c_long, usize); 4] =
-    [(libc::SYS_sendfile, 1), (libc::SYS_splice, 0), (libc::SYS_copy_file_range, 0), (libc::SYS_ioctl, 0)];
-/// The same for 32-bit programs, which have two kinds of `sendfile`.
-#[cfg(target_arch = "x86_64")]
-const NARROW_COPIES: [(c_long, usize); 5] = [(187, 1), (239, 1), (313, 0), (377, 0), (54, 0)];
-#[cfg(not(target_arch = "x86_64"))]
-const NARROW_COPIES: [(c_long, usize); 5] = [(187, 1), (239, 1), (340, 0), (391, 0), (54, 0)];
-
 pub(super) enum Duty {
     /// Hold these processes too.
     Hold {
         processes: Vec<u32>,
+        /// These have their debuggers among this tracer's processes.
+        debugged: Vec<u32>,
         must_stop: bool,
     },
     LetGo,
@@ -83,13 +78,14 @@ pub(super) fn trace(orders: &impl Orders) {
     let (mut tracees, mut has_any) = (Tracees::default(), true);
     loop {
         while let Some(duty) = orders.news(has_any) {
-            let Duty::Hold { processes, must_stop } = duty else { return };
+            let Duty::Hold { processes, debugged, must_stop } = duty else { return };
             if must_stop && !tracees.must_stop {
                 tracees.all.iter().for_each(|&thread| _ = request(libc::PTRACE_INTERRUPT, thread, 0));
             }
             (tracees.must_stop, has_any) = (must_stop, true);
             tracees.arrived.append(&mut tracees.held);
             processes.into_iter().for_each(|process| tracees.seize(process));
+            debugged.into_iter().filter(|_| must_stop && !tracees.all.is_empty()).for_each(trap);
         }
         // All that have stopped are collected before any goes on, or the busiest would starve the rest.
         let patience = if tracees.arrived.is_empty() { 0 } else { libc::WNOHANG };
@@ -170,34 +166,15 @@ impl Tracees {
     }
 }
 
-/// The kernel's `struct ptrace_syscall_info`, for the entry to a call.
-#[derive(Default)]
-#[repr(C)]
-struct Call {
-    stage: u8,
-    architecture: u32,
-    pointers: [u64; 2],
-    number: u64,
-    arguments: [u64; 6],
-}
-
 fn would_copy(thread: u32, orders: &impl Orders) -> bool {
     const GET_SYSCALL_INFO: c_long = 0x420e;
-    const ENTRY: u8 = 1;
-    const IS_64_BIT: u32 = 1 << 31;
     let mut call = Call::default();
     // SAFETY: the kernel writes no more than the size that it is given.
     unsafe { libc::syscall(libc::SYS_ptrace, GET_SYSCALL_INFO, thread, size_of::<Call>(), &mut call) };
-    let copies: &[_] = if call.architecture & IS_64_BIT != 0 { &COPIES } else { &NARROW_COPIES };
-    let is_exposed = |&(_, argument): &(_, usize)| {
-        let link = format!("/proc/{thread}/fd/{}", call.arguments[argument] as u32);
-        identify(link.as_ref()).is_some_and(|file| orders.is_exposed(file))
-    };
-    let number = call.number as c_long;
-    // What has been put in a ring cannot be seen.
-    call.stage == ENTRY
-        && (number == libc::SYS_io_uring_enter
-            || copies.iter().find(|it| it.0 == number).is_some_and(is_exposed))
+    call.must_wait(thread, |descriptor| {
+        identify(format!("/proc/{thread}/fd/{descriptor}").as_ref())
+            .is_some_and(|file| orders.is_exposed(file))
+    })
 }
 
 /// A few calls, such as `epoll_wait`, fail with `EINTR` after any stop. This has the kernel begin them again, unless a
