@@ -505,6 +505,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** as strict. It submits the same blocks, and checks each result.
 
 - W4: `record/stale_on_absent_node.py` can run one group of its looks, and its four cases are split by group, so that each has a mark of its own. Every look still meets every fault.
+  The planted bug `guard-sleeps` was remade for the new code.
 - W9: `writes/async_vectors_torn.py` has the new shapes `aio_batch` and `old_kernel`. It now skips empty lines, which only `aio_batch` writes. A torn or missing line still fails it.
   Where the limit on pages can be raised, `an_append_of_many_parts_stays_whole` no longer reaches `long_vectors.rs`. The case `aio_write old_kernel` does.
 

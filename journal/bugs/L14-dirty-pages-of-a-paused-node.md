@@ -1,25 +1,39 @@
 # L14: a paused node's dirty pages stayed readable and writable
 
 **How it showed.** Three seconds after another machine's `fsync`, seven of eight loads gave the old byte. A store of the value that the page still showed was confirmed by `msync`, and vanished.
+When that was cured, `sendfile` and `splice` still gave the old bytes.
 
 **Cause.** A dirty page cannot be dropped until the node has taken it. One thread of the guard dropped them all, and stuck at the first. The others were unmapped, but a fault mapped them again without asking.
+And `filemap_get_pages`, which `sendfile` uses, takes a page that is up to date without its lock.
 
 **Fix.**
 1. A notice that waits for the node keeps its page locked, and a fault waits for that lock. So the guard sends one notice for each dirty page, on up to 1,024 threads (`guard/dirty.rs`).
-2. For the files that do not fit, it stops every process that has them in `/proc/PID/maps`, with `ptrace`, until their pages have gone (`guard/hold.rs`).
+2. For the files that do not fit, it stops every process that has them mapped, with `ptrace`, until their pages have gone (`guard/hold.rs`).
+3. Every process that has a file with dirty pages *open* is traced from one system call to the next. A thread waits only when it begins `sendfile`, `splice`, `copy_file_range` or `ioctl` on that file,
+   sends its descriptor away, or enters io_uring (`hold/copies.rs`). Its new threads and children are traced with it, and so is a process that has descriptors waiting in a socket.
+4. A thread can have only one tracer. So a program's debugger is stopped, and the program's threads are sent a harmless signal, which they must report to it (`hold/debugged.rs`).
 
-Stopping alone would be one mechanism and not two. But it freezes a whole program for one store, also the threads that never touch the page, and it is refused without root or under a debugger.
+Stopping everybody would be one mechanism and not three. But it would freeze a whole program, for as long as its node is away, because another has stored to a file that it has open.
 
-**Tests.** The last three scenarios of `stores.py` in `lab/posix`, and the scripts under L14 in `lab/bugs/cases`.
+A hold must do no harm of its own:
+- It ends with the tracing thread, so also when the guard is killed. The node kills a guard that is stopped ([H11](H11-a-silent-guard.md)).
+- A job that is stopped stays stopped (`PTRACE_LISTEN`), and its shell hears only what it would have heard anyway.
+- A fatal signal does not end a traced process by itself, so the tracer lets one thread go to take it, with its call skipped.
+- Any stop makes `epoll_wait` fail with `EINTR`. On x86-64 the tracer has the kernel repeat such a call, with its whole timeout.
+- The kernel reports the stop to the node as an interrupt, so a read that had waited ten seconds would have failed. That now takes a real signal (`patience.rs`).
 
-**Cost** (reasoned). Up to about 1,100 more threads in the guard while its node is away. A program with over 4 MiB of unwritten stores stands still from a lapse until they are written, and its `epoll_wait` may return `EINTR`. No format changes.
+**Tests.** The last three scenarios of `stores.py` in `lab/posix`, and the scripts under L14 in `lab/bugs/cases`. `kernel/held_copies.py` has the roads, and the harms.
 
-**Left open.**
-- `sendfile` and `splice` take a page without its lock, so they still give a dirty page's old bytes. `kernel/paused_mappings.py copy_of_a_dirty_page` shows it. Stopping every process that has such a file open would cure that. It has not been tried.
-- Beyond the 1,024 pages, a program that cannot be traced is not stopped.
-- All of this must be done in the 300 ms before the lease ends, like the rest of the guard's work (W3).
+**Cost.** Up to about 1,200 more threads in the guard while its node is away. A program with over 4 MiB of unwritten stores stands still from a lapse until they are written.
+A traced program's system calls took 20 µs each, measured in a development build on a very busy host. No format changes.
+
+**Limits** (reasoned; no test shows them).
+- The programs must be found in the 350 ms that are left of the lease. That took 0.15 ms for each process of the machine, on the same host. Those that are known to have used the file, and their descendants, come first.
+- A thread that two mounts' guards both need is held only for the first. A node without root can hold nobody.
+- These get past the hold: a descriptor that is taken by `pidfd_getfd`, or sent by a 32-bit program, for up to a second; a file that is only registered in an io_uring;
+  a debugged thread that blocks every signal; and the other threads of a process that is waiting in `exec`.
 
 ## Review
-A held program that kept starting threads and processes went on unharmed, got the signal that was sent meanwhile, and kept its stores, also when the guard was killed during the hold (`kernel/held_programs.py`).
-A held program that was killed undid a later save; that is cured under [L12](L12-stores-left-behind.md). A program under a debugger was not tried.
-The kernel's source agrees that a notice keeps a dirty page locked until it is written (`fuse_launder_folio`). `sendfile` is still open, and its cure is still untried.
+Of the first two steps: a held program that kept starting threads and processes went on unharmed, got the signal that was sent meanwhile, and kept its stores, also when the guard was killed during the hold (`kernel/held_programs.py`).
+A held program that was killed undid a later save; that is cured under [L12](L12-stores-left-behind.md).
+The kernel's source agrees that a notice keeps a dirty page locked until it is written (`fuse_launder_folio`).

@@ -12,8 +12,22 @@ That wait now ends as soon as the map says *ended* (`council/src/renewal.rs`). W
 The wait remains while the lease is only *ending*, since the others are then still waiting too.
 
 ## What remains
-Until a renewal is answered, nothing in the machine shows that time has passed. That takes up to 400 ms, or the rest of the lease if the node is also cut off.
-The only cure would be to ask another machine before every answer, which is to have no leases, and a mapped page would still be read without any call.
+Until a renewal is answered, the node does not know that time has passed. That takes up to 400 ms, or the rest of the lease if the node is also cut off.
+
+These signs were considered. The first two were read in the sources, and the rest are reasoned; none was tried on a paused machine.
+
+| Sign | Why it does not serve |
+|---|---|
+| `CLOCK_BOOTTIME`, the wall clock | Linux derives all its clocks from one source. QEMU reads the paravirtual clock when it stops a guest, and sets it back to that value before the guest runs again (`kvmclock_vm_state_change`). A wall clock is put right only later, by a program. |
+| `PVCLOCK_GUEST_STOPPED` | The hypervisor does set this flag. The kernel clears it at its next read of the clock, and tells only its own watchdogs (`pvclock_clocksource_read`). |
+| The processor's counter | Where it runs on and is the clock's source, the clock has not stopped, and the node is right already. A guest that is saved and restored has it set back too. |
+| Steal time | It counts time that a processor waited to run. A paused one is not waiting. |
+| The hardware clock, `ptp_kvm` | Each follows the host only on some hypervisors and settings. Reading one is a trap to the host before every answer. |
+| Probes from other nodes | They arrive some time after the program's call, or never if the node is cut off. |
+
+So the case is forced. Take two runs: in one the machine is paused with all its clocks just before a `read`, and another node saves meanwhile; in the other there is no pause and no save. Up to the next message that it receives,
+the node sees the same in both, so it gives the same answer, which is wrong in one. It could avoid that only by waiting for a new message before every answer, which is to have no leases and no cache.
+A mapped page would still be read without any call ([W4](W4-pages-with-no-guard.md)).
 
 ## The tests
 `a_node_whose_clock_was_paused_with_it_reads_nothing_stale_once_it_has_reached_the_council` fails without the fix. `nor_at_the_moment_that_it_wakes` shows what remains, and is expected to fail.

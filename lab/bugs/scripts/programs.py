@@ -1,6 +1,8 @@
 """Programs that are prepared before a fault, and look at a file after it."""
 from kernel_cases import *
 
+import glob
+
 
 class Program:
     """Runs `prepare`, and later `look` with its result, in a process of its own."""
@@ -19,6 +21,10 @@ class Program:
 
     def answer(self, limit=30):
         return os.read(self.reports, 999).decode() if select.select([self.reports], [], [], limit)[0] else None
+
+
+def guards(cluster):
+    return [int(it) for path in glob.glob(f"/proc/{cluster.processes[0].pid}/task/*/children") for it in open(path).read().split()]
 
 
 def state(process, field="State"):

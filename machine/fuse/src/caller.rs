@@ -149,6 +149,13 @@ pub(crate) fn may_have_signal(thread: u32) -> bool {
     })
 }
 
+/// Whether a signal is waiting that will end the thread's process. A traced thread has to take it first.
+pub(crate) fn has_fatal_signal(thread: u32) -> bool {
+    let status = read(thread, "status").unwrap_or_default();
+    let any_of = |labels: &[&str]| labels.iter().fold(0, |all, label| all | signals(&status, label));
+    any_of(&["SigPnd:", "ShdPnd:"]) & !any_of(&["SigBlk:", "SigCgt:", "SigIgn:"]) & !HARMLESS_SIGNAL_BITS != 0
+}
+
 /// Whether a signal is ending the thread's process, which therefore cannot give status 0. False if we cannot tell.
 pub(crate) fn is_dying_of_signal(thread: u32) -> bool {
     let Some(status) = read(thread, "status") else { return false };

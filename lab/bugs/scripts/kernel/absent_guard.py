@@ -4,11 +4,7 @@ A program that waits, gets an error or is ended has had an honest answer. Exits 
 """
 from programs import *
 
-import glob, socket, subprocess
-
-
-def guards(cluster):
-    return [int(it) for path in glob.glob(f"/proc/{cluster.processes[0].pid}/task/*/children") for it in open(path).read().split()]
+import socket, subprocess
 
 
 def lookers(a, b):

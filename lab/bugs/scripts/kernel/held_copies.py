@@ -4,7 +4,7 @@ Exits 1 if a copy gives old bytes or never ends, or if the hold shows in any oth
 """
 from programs import *
 
-import socket, subprocess
+import resource, socket, subprocess
 
 NEW = b"new"
 
@@ -132,6 +132,40 @@ def node_is_killed(cluster, a, b, c):
     return found != repr("an error"), f"the copy gave {found}"
 
 
+def fatal_signals(cluster, a, b, c):
+    """A program that waits in a copy, and one that is stopped for its many stores, are ended by SIGTERM during the pause."""
+    def store():
+        map = Map(os.open(a, os.O_RDWR), 3000 * PAGE)
+        map.load(0, 1), time.sleep(0.5), map.store(0, b"s" * 3000 * PAGE)
+
+    def is_ending(program):
+        """Its files are closed only once the node is back."""
+        return state(program.pid) == "Z" or "VmSize" not in open(f"/proc/{program.pid}/status").read()
+    save(b, b"o" * 3000 * PAGE)
+    out, into = os.pipe()
+    programs = [Program(lambda: os.open(a, os.O_RDONLY), lambda fd: os.sendfile(into, fd, 2000, 3)), Program(store, id)]
+    pause(cluster, b), programs[0].go(), time.sleep(1), [os.kill(it.pid, signal.SIGTERM) for it in programs]
+    in_time = cluster.wait(lambda: all(map(is_ending, programs)), 10)
+    cluster.signal(0, signal.SIGCONT)
+    found = in_time, [os.waitstatus_to_exitcode(os.waitpid(it.pid, 0)[1]) for it in programs], select.select([out], [], [], 0)[0]
+    return found != (True, [-signal.SIGTERM] * 2, []), f"whether they ended in time, their statuses, and what was copied: {found}"
+
+
+def threads_for_many_dirty_files(cluster, a, b, c):
+    """2,000 small files each have a store in their last page."""
+    def store():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        maps = [Map(os.open(f"{a}/{name}", os.O_RDWR), 3) for name in range(2000)]
+        [map.store(0, b"s") for map in maps], time.sleep(1)
+    os.mkdir(b), common.each(lambda name: save(f"{b}/{name}", b"old"), range(2000))
+    storer = Program(store, id)
+    (guard,) = guards(cluster)
+    cluster.signal(0, signal.SIGSTOP), time.sleep(12)
+    count = len(os.listdir(f"/proc/{guard}/task"))
+    cluster.signal(0, signal.SIGCONT), storer.go()
+    return count > 1500, f"the guard had {count} threads"
+
+
 def waiting_read(cluster, a, b, c):
     """On a node that is cut off, a read waits for over 10 s. The hold interrupts it, but that is no signal to the program."""
     def prepare():
@@ -181,4 +215,5 @@ def debugged_program(cluster, a, b, c):
     return copies_through_a_pause(cluster, a, b, lambda: {it: Program(lambda: prepare(it), by_sendfile) for it in (False, True)})
 
 
-main([every_road, more_programs_than_tracers, other_work_goes_on, job_control, node_is_killed, waiting_read, sent_descriptor, debugged_program])
+main([every_road, more_programs_than_tracers, other_work_goes_on, job_control, node_is_killed, fatal_signals,
+      threads_for_many_dirty_files, waiting_read, sent_descriptor, debugged_program])

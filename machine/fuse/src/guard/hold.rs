@@ -150,6 +150,7 @@ impl Holds {
             let due = || state.exposures.iter().filter(|(_, it)| it.due <= larkfs_runtime::now());
             let last_due = due().next_back().map(|(&number, _)| number);
             let is_urgent = due().any(|(_, it)| matches!(it.to_mappings, Files::All));
+            let needs_mappings = state.exposures.values().any(|it| !it.to_mappings.is_empty());
             let readers = due().filter(|&(&number, _)| number > searching_for);
             let readers = Vec::from_iter(readers.flat_map(|(_, it)| it.readers.clone()));
             drop(state);
@@ -158,7 +159,7 @@ impl Holds {
                     (searching_for, since) = (last_due, Instant::now());
                     search.begin(readers);
                 }
-                if search.go_on(&self.threads, device, is_urgent) {
+                if search.go_on(&self.threads, device, is_urgent, needs_mappings) {
                     self.state().searched_for = searching_for;
                 }
             }

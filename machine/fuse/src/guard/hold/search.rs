@@ -59,6 +59,7 @@ struct Progress {
     /// When each look that is under way began.
     looks: BTreeMap<u32, Instant>,
     lookers: usize,
+    needs_mappings: bool,
 }
 
 impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
@@ -76,6 +77,7 @@ impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
     /// The processes of the `readers`, and their descendants, are looked at first.
     pub fn begin(&mut self, readers: Vec<u32>) {
         self.began = Instant::now();
+        lock(&self.progress).needs_mappings = true;
         self.queue_all(readers);
     }
 
@@ -87,13 +89,20 @@ impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
     }
 
     /// To be called every few milliseconds. Returns whether every process has been looked at.
-    pub fn go_on(&mut self, threads: &Threads, device: DeviceNumber, is_urgent: bool) -> bool {
+    pub fn go_on(
+        &mut self,
+        threads: &Threads,
+        device: DeviceNumber,
+        is_urgent: bool,
+        needs_mappings: bool,
+    ) -> bool {
         if self.finished.is_some_and(|at| is_urgent || at.elapsed() > REST_TIME_MAX.min(at - self.began)) {
             self.queue_all(Vec::new());
         }
         // A process may have forked before it was held.
         let new = Vec::from_iter(all_processes().filter(|&process| self.seen.insert(process)));
         let mut progress = lock(&self.progress);
+        progress.needs_mappings = needs_mappings;
         new.into_iter().for_each(|process| progress.queue.push_front(process));
         let stuck = progress.looks.values().filter(|began| began.elapsed() > STUCK_AFTER).count();
         let wanted = (stuck + LOOKERS).min(LOOKERS_MAX).min(progress.lookers + progress.queue.len());
@@ -121,8 +130,9 @@ fn look_at_each(shared: &Mutex<Progress>, device: DeviceNumber, report: &impl Fn
     while let Some(process) = progress.queue.pop_front() {
         if let Entry::Vacant(look) = progress.looks.entry(process) {
             look.insert(Instant::now());
+            let needs_mappings = progress.needs_mappings;
             drop(progress);
-            look_at(process, device, report);
+            look_at(process, device, needs_mappings, report);
             progress = lock(shared);
             progress.looks.remove(&process);
         }
@@ -131,7 +141,7 @@ fn look_at_each(shared: &Mutex<Progress>, device: DeviceNumber, report: &impl Fn
 }
 
 /// The descriptors are reported by themselves first, since the look at the mappings is the likelier to wait.
-fn look_at(process: u32, device: DeviceNumber, report: &impl Fn(u32, &Uses)) {
+fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &impl Fn(u32, &Uses)) {
     // The guard and its surveyors have these files open too.
     let is_ours = || lineage(process).is_some_and(|it| it.contains(&std::process::id()));
     let report = |uses: &Uses| {
@@ -155,8 +165,10 @@ fn look_at(process: u32, device: DeviceNumber, report: &impl Fn(u32, &Uses)) {
         }
     }
     report(&uses);
-    uses.mapped = mappings(thread).filter_map(|it| on_mount((it.device, it.ino))).collect();
-    report(&uses);
+    if needs_mappings {
+        uses.mapped = mappings(thread).filter_map(|it| on_mount((it.device, it.ino))).collect();
+        report(&uses);
+    }
 }
 
 fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {

@@ -1,7 +1,7 @@
 //! Holding programs by `ptrace`, on a thread that does nothing else.
 //!
 //! Unlike `SIGSTOP`, that is not seen by a shell, and it ends by itself with the thread that began it, also if the guard
-//! is killed. A held program can be killed. The threads and processes that it starts are held with it.
+//! is killed. A held program can be killed, within a second if the signal is not `SIGKILL`. The threads and processes that it starts are held with it.
 //!
 //! A program is either stopped altogether, or runs from one system call to the next. It then waits only at those calls
 //! that would take pages or a size of an exposed file from the kernel's cache, without asking the node (`copies`).
@@ -18,7 +18,7 @@ use libc::{c_int, c_long};
 
 use super::copies::Call;
 use super::debugged::trap;
-use crate::caller::{read, siblings};
+use crate::caller::{has_fatal_signal, read, siblings};
 use crate::holders::live_thread;
 use crate::mappings::{DeviceNumber, identify};
 
@@ -147,6 +147,7 @@ impl Tracees {
     }
 
     fn judge(&mut self, orders: &impl Orders) {
+        let mut is_any_dying = false;
         for (thread, status) in mem::take(&mut self.arrived) {
             let must_wait = || match status {
                 AT_CALL => would_copy(thread, orders),
@@ -157,10 +158,13 @@ impl Tracees {
             if status >> 8 == libc::PTRACE_EVENT_STOP && status != INTERRUPTED {
                 // Job control has stopped it. It reports again when it is continued.
                 request(libc::PTRACE_LISTEN, thread, 0);
-            } else if self.must_stop || must_wait() {
-                self.held.push((thread, status));
-            } else {
+            } else if !self.must_stop && !must_wait() {
                 request(libc::PTRACE_SYSCALL, thread, 0);
+            } else if !is_any_dying && has_fatal_signal(thread) && (status != AT_CALL || skip_call(thread)) {
+                // It takes the signal before it runs any of its program. A second thread would find none, and run on.
+                is_any_dying = request(libc::PTRACE_SYSCALL, thread, 0);
+            } else {
+                self.held.push((thread, status));
             }
         }
     }
@@ -201,6 +205,19 @@ fn repeat_interrupted_call(thread: u32) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn repeat_interrupted_call(_: u32) {}
+
+/// Keeps a thread from making the call at which it has stopped. Returns whether that could be done.
+#[cfg(target_arch = "x86_64")]
+fn skip_call(thread: u32) -> bool {
+    const CALL_NUMBER: usize = mem::offset_of!(libc::user_regs_struct, orig_rax);
+    // SAFETY: it takes no pointer.
+    unsafe { libc::ptrace(libc::PTRACE_POKEUSER, thread, CALL_NUMBER, -1isize) == 0 }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn skip_call(_: u32) -> bool {
+    false
+}
 
 /// For the requests that take no pointer. Returns whether it was granted.
 fn request(request: libc::c_uint, thread: u32, data: c_int) -> bool {
