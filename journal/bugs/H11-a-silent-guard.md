@@ -13,7 +13,7 @@ The guard left two threads waiting for each file whose last page was dirty.
 - The survey now says whether a last page is dirty, so no thread waits to find out. Dirty pages take at most 1,024 threads, and the files beyond that share one.
   A lapse's other notices take 256, and the hold 128. What else can stick is one notice for each fill that a program is waiting for.
 
-**Tests.** `record/paused_guard.py`, where the save now takes 1.2 s. `kernel/absent_guard.py guard_is_lost_on_a_node_that_is_cut_off`, and `kernel/held_copies.py threads_for_many_dirty_files`.
+**Tests.** `record/paused_guard.py`, where the save now takes 1.2 s. `kernel/absent_guard.py guard_is_lost_on_a_node_that_is_cut_off` and `guard_is_stopped_while_it_holds_programs`, and `kernel/held_copies.py threads_for_many_dirty_files`.
 
 **Cost** (reasoned). Five wake-ups a second in each process, once a guard has been started. A guard cannot be kept in a debugger. No format changes.
 

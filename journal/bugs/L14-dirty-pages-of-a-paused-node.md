@@ -19,7 +19,8 @@ A hold must do no harm of its own:
 - It ends with the tracing thread, so also when the guard is killed. The node kills a guard that is stopped ([H11](H11-a-silent-guard.md)).
 - A job that is stopped stays stopped (`PTRACE_LISTEN`), and its shell hears only what it would have heard anyway.
 - A fatal signal does not end a traced process by itself, so the tracer lets one thread go to take it, with its call skipped.
-- Any stop makes `epoll_wait` fail with `EINTR`. On x86-64 the tracer has the kernel repeat such a call, with its whole timeout.
+- Any stop makes `epoll_wait` fail with `EINTR`. On x86-64 the tracer has the kernel repeat such a call, with its whole timeout. That misses some: two programs that forked all the time had 148 in 275 holds.
+  In that run none of 71,000 signals was lost or doubled, though the guard was killed or stopped eleven times.
 - The kernel reports the stop to the node as an interrupt, so a read that had waited ten seconds would have failed. That now takes a real signal (`patience.rs`).
 
 **Tests.** The last three scenarios of `stores.py` in `lab/posix`, and the scripts under L14 in `lab/bugs/cases`. `kernel/held_copies.py` has the roads, and the harms.

@@ -41,7 +41,7 @@ def sleep(cluster, a, b, meanwhile=lambda: None, order=1):
     frozen = [cluster.processes[0].pid, *guards(cluster)]
     [os.kill(it, signal.SIGSTOP) for it in frozen], change(b), meanwhile(), [it.go() for it in programs]
     for process in frozen[::order]:
-        time.sleep(0.4), os.kill(process, signal.SIGCONT)
+        time.sleep(0.2), os.kill(process, signal.SIGCONT)
     common.run("larkfs", "after-sleep", cluster.mounts[0])
     return programs
 
@@ -66,6 +66,14 @@ def machine_fails_to_sleep(cluster, a, b, c):
     change(b), [it.go() for it in programs]
     shows, seen = verdict(programs)
     return shows or statuses != [0, 0], f"{seen}; the commands gave {statuses}"
+
+
+def guard_is_stopped_while_it_holds_programs(cluster, a, b, c):
+    """They are let go when the node replaces it. So the node must not be among them."""
+    programs = lookers(a, b)
+    common.run("larkfs", "before-sleep", cluster.mounts[0])
+    [os.kill(it, signal.SIGSTOP) for it in guards(cluster)], change(b), [it.go() for it in programs]
+    return verdict(programs)
 
 
 def guard_is_lost_on_a_node_that_is_cut_off(cluster, a, b, c):
@@ -108,4 +116,5 @@ def and_the_reserve_too(cluster, a, b, c):
     return killed_with_its_guard(cluster, a, b, True)
 
 
-main([machine_sleeps, machine_wakes_without_a_network, machine_fails_to_sleep, guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too])
+main([machine_sleeps, machine_wakes_without_a_network, machine_fails_to_sleep, guard_is_stopped_while_it_holds_programs,
+      guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too])

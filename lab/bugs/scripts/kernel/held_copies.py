@@ -73,7 +73,10 @@ def other_work_goes_on(cluster, a, b, c):
     def prepare():
         signal.signal(signal.SIGUSR1, lambda *_: signals.append(1))
         poller, _ = select.epoll(), os.open(a, os.O_RDONLY)
-        return in_background(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 5000))
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+        poll = in_background(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 5000))
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])
+        return poll
 
     def look(poll):
         local = os.memfd_create("local")

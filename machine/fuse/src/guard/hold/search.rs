@@ -6,6 +6,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
+use std::os::unix::process::parent_id;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -142,8 +143,9 @@ fn look_at_each(shared: &Mutex<Progress>, device: DeviceNumber, report: &impl Fn
 
 /// The descriptors are reported by themselves first, since the look at the mappings is the likelier to wait.
 fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &impl Fn(u32, &Uses)) {
-    // The guard and its surveyors have these files open too.
-    let is_ours = || lineage(process).is_some_and(|it| it.contains(&std::process::id()));
+    // The guard and its surveyors have these files open too, and the node has the mount's top directory.
+    let is_ours =
+        || process == parent_id() || lineage(process).is_some_and(|it| it.contains(&std::process::id()));
     let report = |uses: &Uses| {
         if !(uses.open.is_empty() && uses.mapped.is_empty() && !uses.may_receive || is_ours()) {
             report(process, uses);
