@@ -46,6 +46,8 @@ But a node that has crashed or is away can set nothing, and neither could one wh
 - The mark goes with `touch`, with emptying, and with a write by a program that has opened the file since or has been told. Refusing for longer would stop a resumed download, and the rotation of a restarted service's log.
   A program that had the file open beside the lost writer mends nothing.
 
+At first every `close` waited only half a second to leave the list. The simulator's seed 71 then marked an empty file that had been closed, so the close of a file that has been changed now waits for as long as it takes.
+
 **Tests.** `other_writers.rs` in `protocol/client`. In `lost_writes.rs`, `nor_is_a_file_renamed_into_place_whose_writer_is_still_away`, which was expected to fail, and the four tests before it.
 The scripts `rename_elsewhere.py` and `rename_after_a_crash.py`. The planted bug `writes-before-listing`.
 

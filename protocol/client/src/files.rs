@@ -59,7 +59,7 @@ pub(crate) struct File {
     /// How many commits have been answered.
     pub commits: Cell<u64>,
     pub truncations: Cell<u32>,
-    /// How many writes it has been given.
+    /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
     pub listing: Listing,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write

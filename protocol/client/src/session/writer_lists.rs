@@ -18,7 +18,7 @@ use crate::files::{File, Open};
 
 /// After this long without a write, a file that is still open is taken to be at rest.
 const IDLE_TIME: Duration = Duration::from_secs(5);
-/// How long a call that has nothing to save waits to leave the list. That only spares the file a needless mark.
+/// How long the close of a file that has not been changed waits to leave the list.
 const LEAVING_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a fill waits to be listed. The manager may in turn be waiting for the fill, to have its pages dropped.
 const FILL_PATIENCE: Duration = Duration::from_millis(250);
@@ -94,6 +94,7 @@ impl Session {
     /// The manager has listed this node as it made the file, under `lease` or a later one.
     pub fn note_listed_at_birth(&self, file: &Rc<File>, lease: LeaseId) -> Stay {
         file.listing.lease.set(Some(lease));
+        file.writes.update(|writes| writes + 1);
         self.stay(file)
     }
 
@@ -131,7 +132,10 @@ impl Session {
         let has_left = || listing.lease.get().is_none() && !listing.is_changing.get();
         let is_over =
             || has_left() || self.must_be_listed(file) || listing.kept_until.get() > Instant::default();
-        let _or_later = self.host().timeout(LEAVING_PATIENCE, file.changed.wait_until(is_over)).await;
+        match file.writes.get() {
+            0 => _ = self.host().timeout(LEAVING_PATIENCE, file.changed.wait_until(is_over)).await,
+            _ => file.changed.wait_until(is_over).await,
+        }
     }
 
     /// For a commit that takes all of the file's writes. Returns the listing that it is to end, if it may.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use larkfs_base::Ino;
 use larkfs_meta::{Found, Query, Refusal, SaveWrites, WriterId};
+use rand::seq::IndexedRandom;
 
 use super::Writer;
 use crate::Result;
@@ -63,7 +64,17 @@ impl Writer {
         if map.version >= run && map.lease_of(node).is_none_or(|lease| map.has_ended(lease)) {
             return Some(false);
         }
-        let reply = view.rpc().call(node, &SaveWrites { ino, run }, SAVE_TIME_MAX).await.ok();
+        let save = SaveWrites { ino, run };
+        let mut reply = view.rpc().call(node, &save, SAVE_TIME_MAX).await.ok();
+        // Two nodes that cannot reach each other both keep their leases.
+        let seats = map.council.seats.iter().map(|seat| seat.node);
+        let relays =
+            Vec::from_iter(seats.filter(|&it| it != node && it != view.me() && view.is_responsive(it)));
+        if reply.is_none()
+            && let Some(&relay) = self.session.host().random(|random| relays.choose(random))
+        {
+            reply = view.rpc().call_via(relay, node, &save, SAVE_TIME_MAX).await.ok();
+        }
         if reply.is_none() {
             view.map_wanted().notify();
             self.session.host().sleep(RETRY_PAUSE).await;

@@ -88,6 +88,19 @@ fn a_file_that_was_synced_closed_or_at_rest_has_lost_nothing() {
 }
 
 #[test]
+fn the_close_of_a_new_file_returns_only_once_a_crash_would_leave_no_mark() {
+    let job @ Job { handle, .. } = Job::new(9);
+    job.lose_writer();
+    let fs = job.ws[4].node.client();
+    let closed = job.ws[4].computer.spawn(async move { fs.flush(handle, None).await });
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!(closed.take(), None);
+    job.world.heal();
+    job.world.run_for(LEASE_ENDS);
+    assert_eq!(closed.take(), Some(Ok(())));
+}
+
+#[test]
 fn a_healthy_writers_log_is_saved_as_it_is_rotated() {
     let job = Job::new(3);
     job.write(4, job.handle);
