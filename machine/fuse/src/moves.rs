@@ -166,6 +166,7 @@ pub(crate) mod tests {
             version: 0,
             rights_version: 0,
             names_version: 0,
+            emptyings: 0,
         }
     }
 

@@ -62,6 +62,12 @@ pub(crate) struct File {
     /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
     pub listing: Listing,
+    /// Whether the kernel may still have pages from an earlier lease.
+    pub has_earlier_pages: Cell<bool>,
+    /// Whether a program that could have stored to those had been killed when the present lease began.
+    pub had_killed_mapper: Cell<bool>,
+    /// See [`Attr::emptyings`](larkfs_meta::Attr::emptyings). No page is from a later version.
+    pub emptyings_at_fill: Cell<Option<u32>>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -141,8 +147,6 @@ pub(crate) struct OpenFile {
     pub closer: Cell<Option<u32>>,
     /// The process that opened it, if it is for writing. That may outlive the thread.
     pub process: Cell<Option<u32>>,
-    /// Whether all who could have mapped the file for writing had been killed when the present lease began.
-    pub was_dying: Cell<bool>,
     /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
     pub has_lost_stores: Cell<bool>,
     /// The last owner to have locked through it.
@@ -198,6 +202,9 @@ impl OpenFiles {
             truncations: Cell::new(0),
             writes: Cell::new(0),
             listing: Listing::default(),
+            has_earlier_pages: Cell::new(false),
+            had_killed_mapper: Cell::new(false),
+            emptyings_at_fill: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             locks: RefCell::default(),
@@ -229,7 +236,6 @@ impl OpenFiles {
             opener,
             closer: Cell::new(None),
             process: Cell::new(None),
-            was_dying: Cell::new(false),
             has_lost_stores: Cell::new(false),
             locker: Cell::new(None),
             failure: Cell::new(None),

@@ -228,6 +228,7 @@ fn unborn_root() -> InodeView {
         version: 0,
         rights_version: 0,
         names_version: 0,
+        emptyings: 0,
     };
     let (xattrs, extents) = Default::default();
     InodeView { attr, xattrs, extents, mapped: 0..u64::MAX, must_ask_to_open: false }

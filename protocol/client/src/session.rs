@@ -178,7 +178,7 @@ impl Session {
             if latest.is_some() {
                 let wait = self.0.kills_known_at.get().map_or(Duration::ZERO, |_| NEWS_OF_KILLS_TIME);
                 self.0.kills_known_at.set(Some(self.host().now() + wait));
-                self.note_killed_mappers();
+                self.note_earlier_pages();
                 self.follow_sizes_anew();
                 self.renew_owners();
             }

@@ -44,6 +44,8 @@ pub struct Attr {
     pub rights_version: u64,
     /// Rises whenever the inode gains a name, loses one, or is moved.
     pub names_version: u64,
+    /// How often a file has been truncated to nothing. It wraps around.
+    pub emptyings: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -201,6 +201,7 @@ impl Draft<'_> {
             version: 0,
             rights_version: 0,
             names_version: 0,
+            emptyings: 0,
         };
         if size > 0 {
             self.add_extent(*ino, &Extent { offset: 0, data: Data::Inline(inode.contents.clone()) });
@@ -277,6 +278,7 @@ impl Draft<'_> {
             let cut = (size < attr.size).then(|| Replacement::new(ino, size..attr.size, None));
             self.publish(&mut attr, cut);
             (attr.size, attr.mtime) = (size, self.now);
+            attr.emptyings = attr.emptyings.wrapping_add(u32::from(size == 0));
         }
         if let Some(mode) = set.mode {
             attr.mode = mode & MODE_BITS;

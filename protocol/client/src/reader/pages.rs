@@ -43,6 +43,8 @@ impl Reader {
                 return Err(Error::LockLost);
             }
             if self.session.lend_pages(ino, since) {
+                let view = self.session.cached_inode(ino, None);
+                opened.file().emptyings_at_fill.set(view.map(|view| view.attr.emptyings));
                 let end = offset + bytes.len() as u64;
                 if bytes.len() < len {
                     opened.file().kernel_size.update(|size| size.min(end));

@@ -6,7 +6,7 @@
 use super::{Author, Session};
 use crate::Handle;
 use crate::files::buffer::Batch;
-use crate::files::{File, Open, OpenFile, Reading};
+use crate::files::{File, Open, Reading};
 
 impl Session {
     pub fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
@@ -26,28 +26,43 @@ impl Session {
                 let handles = batch.handles.iter().filter_map(|&handle| self.0.files.opened(handle).ok());
                 handles.filter_map(|opened| opened.process.get()).any(|process| kernel.is_killed(process))
             }
-            Author::Mappers(_) => self.are_mappers_killed(file),
+            // A child may have inherited the mapping, which only the release of its handle rules out.
+            Author::Mappers(_) => batch.stores().is_none() && self.are_mappers_killed(file),
         })
     }
 
-    /// Programs share a file's pages, so the stores are kept for as long as one that may have made them lives.
     fn are_mappers_killed(&self, file: &File) -> bool {
         let writers = self.0.files.handles_of(file).into_iter().filter(|opened| opened.writable);
         writers.map(|opened| opened.process.get()).all(|it| it.is_some_and(|it| self.0.kernel.is_killed(it)))
     }
 
+    /// Whether a program that has opened the file for writing has been killed, and is still on its way out.
+    pub fn has_dying_mapper(&self, file: &File) -> bool {
+        let writers = self.0.files.handles_of(file).into_iter().filter(|opened| opened.writable);
+        writers.filter_map(|opened| opened.process.get()).any(|it| self.0.kernel.is_killed(it))
+    }
+
     /// As a lease begins. The kernel hands over only so many dirty pages at once, so some that are older may yet come.
-    pub(super) fn note_killed_mappers(&self) {
-        for file in self.0.files.all() {
-            let are_killed = self.is_dropping_pages(file.ino) && self.are_mappers_killed(&file);
-            self.0.files.handles_of(&file).iter().for_each(|opened| opened.was_dying.set(are_killed));
+    /// By then their program may have gone, while the release of its handle is queued behind other files' pages.
+    pub(super) fn note_earlier_pages(&self) {
+        for file in self.0.files.all().into_iter().filter(|file| self.is_dropping_pages(file.ino)) {
+            file.has_earlier_pages.set(true);
+            file.had_killed_mapper.update(|had| had || self.has_dying_mapper(&file));
+            let (session, lease) = (self.clone(), self.lease());
+            self.host().spawn(async move {
+                session.0.invalidations.wait_for_all_pages(file.ino).await;
+                // A later lease has a task of its own if it needs one.
+                if session.lease() == lease || !session.is_dropping_pages(file.ino) {
+                    file.has_earlier_pages.set(false);
+                    file.had_killed_mapper.set(false);
+                }
+            });
         }
     }
 
-    /// Whether stores that arrive now were left by killed programs under a lease that has lapsed. By their commit it may
-    /// be too late to tell: the programs have gone, and the release of their handles is queued behind other files' pages.
-    pub fn are_stores_too_late(&self, opened: &OpenFile) -> bool {
-        (self.sync_lease().is_none() || opened.was_dying.get()) && self.are_mappers_killed(opened.file())
+    /// Whether stores that arrive now may have been left by a killed program, under a lease that has lapsed.
+    pub fn may_be_left_by_killed(&self, file: &File) -> bool {
+        file.had_killed_mapper.get() || self.sync_lease().is_none() && self.has_dying_mapper(file)
     }
 
     /// Whether this session's author has been killed, and has yet to give up its call.

@@ -14,7 +14,8 @@ use larkfs_base::{Instant, LeaseId};
 use larkfs_meta::{Change, Done, WriterNote};
 
 use super::{Order, Session};
-use crate::files::{File, Open};
+use crate::Result;
+use crate::files::{File, Open, OpenFile};
 
 /// After this long without a write, a file that is still open is taken to be at rest.
 const IDLE_TIME: Duration = Duration::from_secs(5);
@@ -112,6 +113,11 @@ impl Session {
         file.listing.owes_loss.set(true);
         file.listing.owes_report.set(false);
         self.tend_listing(file);
+    }
+
+    /// Reports this node's own record of a loss, if that is due, and lets the manager know.
+    pub fn tell_fsync(&self, opened: &OpenFile) -> Result<()> {
+        self.0.files.lost.tell_fsync(opened).inspect_err(|_| self.mark_loss_as_reported(opened.file()))
     }
 
     pub fn mark_loss_as_reported(&self, file: &File) {

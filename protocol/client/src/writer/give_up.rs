@@ -5,6 +5,7 @@
 //! run again elsewhere, and the write would land on what has been saved since.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId};
@@ -22,13 +23,13 @@ impl Writer {
     pub fn abandon(&self, handle: Handle) {
         let Ok(opened) = self.files.opened(handle) else { return };
         for batch in &mut opened.file().buffer.borrow_mut().batches {
-            batch.has_killed_writer |= batch.handles.contains(&handle);
+            batch.has_killed_writer |= batch.handles.contains(&handle) && batch.stores().is_none();
         }
         opened.file().changed.notify();
     }
 
     pub(super) fn is_abandoned(file: &File, batch: &Batch) -> bool {
-        batch.has_killed_writer || !batch.handles.is_subset(&file.handles.borrow())
+        batch.has_killed_writer || batch.is_closed(&file.handles.borrow())
     }
 
     /// Whether some of the file's writes were made under a lease that is not valid at this instant.
@@ -38,7 +39,7 @@ impl Writer {
     }
 
     /// Returns the lease under which the file's writes may be committed.
-    pub(super) async fn lease_for_commit(&self, file: &File) -> LeaseId {
+    pub(super) async fn lease_for_commit(&self, file: &Rc<File>) -> LeaseId {
         let lease = self.session.wait_for_lease().await.id;
         if !self.has_writes_in_doubt(file) {
             return lease;
@@ -46,9 +47,11 @@ impl Writer {
         let lease = self.session.wait_for_news_of_kills().await;
         for batch in file.buffer.borrow_mut().batches.iter_mut().filter(|it| it.lease != Some(lease)) {
             batch.has_killed_writer = batch.has_killed_writer || self.session.has_dying_author(file, batch);
+            batch.has_killed_mapper |= batch.stores().is_some() && self.session.has_dying_mapper(file);
         }
         self.give_up_abandoned(file);
-        file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| batch.lease = Some(lease));
+        self.await_killed_mappers(file).await;
+        file.buffer.borrow_mut().batches.iter_mut().for_each(|batch| self.carry_over(file, batch, lease));
         lease
     }
 
@@ -57,7 +60,7 @@ impl Writer {
         if file.buffer.borrow_mut().take_back_tentative() {
             file.changed.notify();
         }
-        let is_closed = |batch: &Batch| !batch.handles.is_subset(&file.handles.borrow());
+        let is_closed = |batch: &Batch| batch.is_closed(&file.handles.borrow());
         let stuck = file.buffer.borrow().stuck();
         if let Some(error) = stuck {
             self.give_up_batches(file, error, is_closed);
@@ -73,10 +76,11 @@ impl Writer {
         file.buffer.borrow_mut().batches.retain(|batch| {
             let goes = !batch.sent
                 && !batch.is_tentative()
-                && (is_chosen(batch) || !batch.handles.is_disjoint(&handles));
+                && (is_chosen(batch) || batch.stores().is_none() && !batch.handles.is_disjoint(&handles));
             if goes {
                 handles.extend(&batch.handles);
-                has_stores |= batch.has_stores();
+                // A batch of stores goes only with all of its handles.
+                has_stores |= batch.has_stores() && batch.stores().is_none();
                 last = Some(batch.number);
             }
             !goes

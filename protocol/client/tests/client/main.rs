@@ -7,6 +7,7 @@ mod costs;
 mod greed;
 mod holders;
 mod kernel;
+mod late_stores;
 mod locks;
 mod long_reads;
 mod lost_writes;

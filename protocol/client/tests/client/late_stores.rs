@@ -1,0 +1,122 @@
+//! Stores from before a lapse undo no later save, whoever made them, and are otherwise kept while anybody may want them.
+
+use larkfs_base::{Bytes, Ino, KIB};
+use larkfs_client::{Access, Error, Handle, Place};
+use larkfs_world::World;
+
+use crate::cluster::{LEASE_ENDS, Workstation, cluster};
+
+const PAGE: usize = 4 * KIB;
+const OPENER: u32 = 7;
+
+/// On node 4, each of a file's two pages has had its first byte changed from `o` to `s`. That node is now away.
+struct Absence {
+    world: World,
+    ws: Vec<Workstation>,
+    ino: Ino,
+    mapped: Handle,
+    /// Another program's handle on that node.
+    beside: Handle,
+}
+
+fn pages(firsts: &[u8]) -> Bytes {
+    firsts.iter().flat_map(|&first| [first].into_iter().chain([b'o'; PAGE - 1])).collect()
+}
+
+impl Absence {
+    fn new(seed: u64) -> Absence {
+        let (world, ws) = cluster(seed, 5);
+        let ino = ws[0].save(Ino::ROOT, "array", pages(b"oo"));
+        let [mapped, beside] = [OPENER, OPENER + 1]
+            .map(|thread| ws[4].run(async move |fs| fs.by(thread).open(ino, Access::Write).await).unwrap());
+        ws[4].run(async move |fs| fs.fill_pages(mapped, 0, 2 * PAGE).await).unwrap();
+        world.isolate(&ws[4].computer);
+        ws[4]
+            .run(async move |fs| fs.write_stores(mapped, 0, Some(pages(b"oo")), pages(b"ss")).await)
+            .unwrap();
+        world.run_for(LEASE_ENDS);
+        Absence { world, ws, ino, mapped, beside }
+    }
+
+    fn save_elsewhere(&self, access: Access, offset: u64, bytes: Bytes) {
+        let handle = self.ws[1].open(self.ino, access);
+        self.ws[1].run(async move |fs| {
+            fs.write(handle, Place::At(offset), bytes).await.and(fs.flush(handle, None).await).unwrap()
+        });
+    }
+
+    fn release(&self, handle: Handle) {
+        self.ws[4].run(async move |fs| fs.release(handle));
+    }
+
+    /// Returns the first byte of each page, once the node is back.
+    fn end(&self) -> [u8; 2] {
+        self.world.heal();
+        self.world.run_for(4 * LEASE_ENDS);
+        let contents = self.ws[2].read_all(self.ws[2].open(self.ino, Access::Read));
+        [contents[0], contents[PAGE]]
+    }
+
+    fn fsync(&self, handle: Handle) -> Result<(), Error> {
+        self.ws[4].run(async move |fs| fs.fsync(handle).await)
+    }
+}
+
+#[test]
+fn a_page_that_has_been_saved_since_is_dropped_and_that_is_reported_once() {
+    let absence = Absence::new(1);
+    absence.save_elsewhere(Access::Write, 0, "N".into());
+    assert_eq!(&absence.end(), b"Ns");
+    assert_eq!([(); 2].map(|()| absence.fsync(absence.mapped)), [Err(Error::WritesLost), Ok(())]);
+}
+
+#[test]
+fn beside_a_killed_program_all_of_them_go_since_the_later_save_may_repeat_old_bytes() {
+    let absence = Absence::new(2);
+    absence.release(absence.mapped);
+    absence.save_elsewhere(Access::Write, 0, pages(b"No"));
+    assert_eq!(&absence.end(), b"No");
+}
+
+#[test]
+fn so_they_do_if_the_file_has_been_made_anew_with_the_same_bytes() {
+    let absence = Absence::new(3);
+    absence.save_elsewhere(Access::Truncate, 0, pages(b"oo"));
+    assert_eq!(&absence.end(), b"oo");
+}
+
+#[test]
+fn a_child_keeps_its_stores_when_the_opener_is_killed_and_other_bytes_are_saved() {
+    let absence = Absence::new(4);
+    absence.release(absence.beside);
+    absence.ws[4].kernel.killed.borrow_mut().insert(OPENER);
+    absence.save_elsewhere(Access::Write, 1, "N".into());
+    assert_eq!((&absence.end(), absence.fsync(absence.mapped)), (b"ss", Ok(())));
+}
+
+#[test]
+fn so_does_a_program_whose_pages_the_kernel_wrote_through_a_killed_ones_handle() {
+    let absence = Absence::new(5);
+    absence.release(absence.mapped);
+    assert_eq!((&absence.end(), absence.fsync(absence.beside)), (b"ss", Ok(())));
+}
+
+#[test]
+fn nothing_lands_if_the_killed_programs_handle_is_only_slow_to_go() {
+    let absence = Absence::new(6);
+    absence.release(absence.beside);
+    absence.ws[4].kernel.killed.borrow_mut().insert(OPENER);
+    absence.world.heal();
+    absence.world.run_for(LEASE_ENDS / 2);
+    absence.release(absence.mapped);
+    assert_eq!(&absence.end(), b"oo");
+}
+
+#[larkfs_bugs::open(L23, "they have landed")]
+#[test]
+fn nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them() {
+    let absence = Absence::new(7);
+    absence.release(absence.mapped);
+    absence.save_elsewhere(Access::Write, 0, pages(b"oo"));
+    assert!(&absence.end() == b"oo", "they have landed");
+}
