@@ -62,6 +62,11 @@ pub(crate) struct File {
     /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
     pub listing: Listing,
+    /// Whether the kernel's write-backs may be held until they are saved (see `Writer::save_stores`).
+    pub is_unattended: Cell<bool>,
+    /// The count of `commits` after the last that did not wait for other nodes' pages, and how far those have gone since.
+    pub drops_owed: Cell<u64>,
+    pub drops_done: Cell<u64>,
     /// Whether the kernel may still have pages from an earlier lease.
     pub has_earlier_pages: Cell<bool>,
     /// Whether a program that could have stored to those had been killed when the present lease began.
@@ -202,6 +207,9 @@ impl OpenFiles {
             truncations: Cell::new(0),
             writes: Cell::new(0),
             listing: Listing::default(),
+            is_unattended: Cell::new(false),
+            drops_owed: Cell::new(0),
+            drops_done: Cell::new(0),
             has_earlier_pages: Cell::new(false),
             had_killed_mapper: Cell::new(false),
             emptyings_at_fill: Cell::new(None),

@@ -44,6 +44,20 @@ def exits_side_by_side(_, a, b, c):
     return any(counts), f"after each exit, so many of 8 places were still zero: {counts}"
 
 
+def exits_just_after_a_drop(cluster, a, b, c):
+    """Another machine's save takes a program's dirty pages. The program then exits, and its node is killed at once."""
+    def fill():
+        only_mapped(a, size).store(0, b"s" * size)
+        yield
+        os.read(hear, 1)
+    size, (hear, tell) = 16 * MIB, os.pipe()
+    save(b, b"\0", size)
+    child, = together(fill())
+    save(b, b"x", size + PAGE), os.write(tell, b"."), os.waitpid(child, 0), cluster.signal(0, signal.SIGKILL)
+    missing = size - contents(c, 0, size).count(b"s")
+    return missing, f"{missing} bytes of the stores of a program that had exited were lost"
+
+
 def crossed_files(_, a, b, c):
     """Each machine unmaps a file with many separate dirty pages, and has one dirty page of the other's file."""
     def work(path, own, other):
@@ -222,7 +236,7 @@ def counter_of_short_jobs(_, a, b, c):
     return count != 100, f"100 jobs counted to {count}"
 
 
-main([exits_side_by_side, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
+main([exits_side_by_side, exits_just_after_a_drop, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
       exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
       counter_of_short_jobs])

@@ -12,6 +12,7 @@ use crate::caller::are_only_killed_waiting;
 use crate::errno::Result;
 use crate::guard::PAGE_BYTES;
 use crate::mapped_buffers::MappedPart;
+use crate::pages::Anchoring;
 use crate::wire::abi::InHeader;
 
 /// Much less than the time for which a new lease's commits wait for news of kills.
@@ -27,24 +28,37 @@ impl Server {
     ) -> Result<()> {
         let ino = Ino(request.nodeid);
         let (old, len) = (self.pages.originals.replace(ino, offset, &pages), pages.len());
+        let is_unattended = || self.pages.may_outlive_descriptors(ino);
+        if is_unattended() {
+            self.client.expect_unattended_stores(ino);
+        }
         self.client.write_stores(handle, offset, old, pages).await?;
-        self.save_if_unattended(ino, request.unique, len as u64 <= PAGE_BYTES && self.pages.is_dropping(ino))
-            .await;
+        if is_unattended() {
+            self.save_unattended(ino, request.unique, offset, len as u64).await;
+        }
         Ok(())
     }
 
     /// A program that has closed its descriptor makes no further call that could save its stores. But `munmap` and
-    /// `exit` wait for its pages to be written. A drop writes one page at a time, so its stores are saved at its end.
-    async fn save_if_unattended(&self, ino: Ino, request: u64, may_serve_drop: bool) {
-        if !self.pages.may_outlive_descriptors(ino) {
-            return;
-        }
-        if !may_serve_drop || self.client.has_writes_in_doubt(ino) {
-            if let Some(_turn) = self.pages.await_turn_to_save(ino, request).await {
-                self.hold_until_saved(ino).await;
+    /// `exit` wait for its pages to be written.
+    async fn save_unattended(&self, ino: Ino, request: u64, offset: u64, len: u64) {
+        let may_serve_drop = len <= PAGE_BYTES && self.pages.is_dropping(ino);
+        let anchoring = match may_serve_drop && !self.client.has_writes_in_doubt(ino) {
+            true => self.pages.anchor(ino, request, offset + PAGE_BYTES).await,
+            false => Anchoring::Hold,
+        };
+        match anchoring {
+            Anchoring::Hold => {
+                if let Some(_turn) = self.pages.await_turn_to_save(ino, request).await {
+                    self.hold_until_saved(ino).await;
+                }
             }
-            return;
+            Anchoring::Answer => {}
+            Anchoring::Refused => self.save_after_drop(ino),
         }
+    }
+
+    fn save_after_drop(&self, ino: Ino) {
         if let Some(dropped) = self.pages.first_to_await_end_of_drop(ino) {
             let client = self.client.clone();
             self.host.spawn(async move {
