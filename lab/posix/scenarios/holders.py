@@ -182,8 +182,8 @@ def a_bystander_keeps_no_lock_from_before_a_restart(a, *_):
         (a / family).touch()
         bystanders.append(Program(family, a / family, OPEN, "os.fork() and os._exit(os.wait()[1])"))
         holders.append(Program(family, a / family, OPEN))
-        if family == "lockf":
-            bystanders.append(Program(family, a / family, OPEN))
+        bystanders.append(Program(family, a / family, OPEN))
+        bystanders.append(Program(family, a / family, "(it := threading.Thread(target=os.open, args=(path, os.O_RDONLY))).start(); it.join()"))
         assert holders[-1].does(LOCK)
         bystanders.append(Program(family, a / family, OPEN, OPEN))
     for _ in range(2):
@@ -209,6 +209,9 @@ def holders_that_are_hard_to_find_change_nothing_after_a_restart(a, *_):
         # An orphan has inherited the lock, and has opened the file for itself too.
         ("flock", OPEN, LOCK, orphan, OPEN),
         ("ofd", OPEN, LOCK, orphan, OPEN),
+        # The same, before the lock was taken.
+        ("flock", OPEN, "held, parent, (hear, tell) = file, os.getpid(), os.pipe()", "os.fork() and (os.read(hear, 1), lock(held), os._exit(0))",
+         OPEN, "os.write(tell, b'.')", "while os.getppid() == parent: os.sched_yield()"),
         # The holder had the file open before.
         ("flock", OPEN, OPEN, LOCK),
     ]

@@ -11,12 +11,13 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Claim, Client, Forgetting, Kernel, Name};
-use larkfs_host::Host;
+use larkfs_host::{Host, Lane};
 use larkfs_map::View;
 use larkfs_runtime::Baton;
 
 use crate::caller::{belongs_to, is_process_dying_of_signal, process_of};
 use crate::calls::Server;
+use crate::descriptors::{descriptor_being_locked, has_only_others};
 use crate::holders::{
     DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
 };
@@ -143,6 +144,22 @@ impl Kernel for Ends {
         let readers = self.server.get().map(|server| server.pages.readers(ino)).unwrap_or_default();
         readers.into_iter().any(|thread| belongs_to(thread, process))
             || self.has_any_open(process, &[ino].into())
+    }
+
+    fn strangers_to_lock(
+        &self,
+        thread: u32,
+        ino: Ino,
+        mut processes: Vec<u32>,
+    ) -> LocalBoxFuture<'static, Vec<u32>> {
+        let Some(descriptor) = descriptor_being_locked(thread) else {
+            return std::future::ready(Vec::new()).boxed_local();
+        };
+        let (host, search) = (self.host.clone(), move || {
+            processes.retain(|&process| has_only_others(process, ino, thread, descriptor));
+            processes
+        });
+        async move { host.blocking(Lane::Compute, search).await }.boxed_local()
     }
 
     fn is_locking_for_process(&self, thread: u32) -> bool {

@@ -14,6 +14,7 @@ mod calls;
 mod copies;
 mod credentials;
 mod delivery;
+mod descriptors;
 mod errno;
 mod guard;
 mod holders;

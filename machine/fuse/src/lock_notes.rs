@@ -165,10 +165,8 @@ fn has_old_mapping(process: u32, ino: Ino, old: &OldMounts) -> bool {
 /// For a process that has the file open. It takes after the nearest of its ancestors of which anything is known.
 fn may_hold(process: u32, claim: &Claim) -> bool {
     let is_holder = |it: u32| it == claim.locker || Some(it) == claim.opener;
-    let bystanders =
-        BTreeSet::from_iter(claim.bystanders.iter().filter_map(|&it| lineage(it)?.first().copied()));
     let mut lineage = lineage(process).unwrap_or_default().into_iter();
-    lineage.find(|it| is_holder(*it) || bystanders.contains(it)).is_none_or(is_holder)
+    lineage.find(|it| is_holder(*it) || claim.bystanders.contains(it)).is_none_or(is_holder)
 }
 
 /// Returns those of the claims that have a keeper.

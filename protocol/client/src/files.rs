@@ -150,7 +150,7 @@ pub(crate) struct OpenFile {
     /// The thread that opened it, and the last one to have closed a descriptor of it.
     pub opener: Option<u32>,
     pub closer: Cell<Option<u32>>,
-    /// The process that opened it, if it is for writing. That may outlive the thread.
+    /// The process that opened it. That may outlive the thread.
     pub process: Cell<Option<u32>>,
     /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
     pub has_lost_stores: Cell<bool>,

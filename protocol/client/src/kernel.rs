@@ -19,7 +19,7 @@ pub struct Claim {
     pub is_of_process: bool,
     /// The process that opened that descriptor.
     pub opener: Option<u32>,
-    /// Threads that have opened the file for themselves, while their processes did not have that descriptor.
+    /// Processes that have opened the file for themselves, and did not have that descriptor then or when it was locked.
     pub bystanders: Vec<u32>,
 }
 
@@ -90,6 +90,16 @@ pub trait Kernel {
     /// Whether a thread is known to be waiting for an `fcntl` lock of its process, rather than one of a descriptor.
     fn is_locking_for_process(&self, _thread: u32) -> bool {
         true
+    }
+
+    /// Those of `processes` that have the file open, and certainly not through the descriptor that a thread is locking.
+    fn strangers_to_lock(
+        &self,
+        _thread: u32,
+        _ino: Ino,
+        _processes: Vec<u32>,
+    ) -> LocalBoxFuture<'static, Vec<u32>> {
+        future::ready(Vec::new()).boxed_local()
     }
 
     /// Whether a process has had a page of the file filled, or may have a descriptor of it.

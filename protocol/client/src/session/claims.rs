@@ -4,8 +4,10 @@
 //! be held by any process that has the file open, since `/proc` does not tell one descriptor from another. So the
 //! processes that are known not to hold it are noted too, and the successor does not wait for them.
 
+use std::time::Duration;
+
 use larkfs_base::{Ino, LeaseId};
-use larkfs_meta::{Lock, LockFamily};
+use larkfs_meta::{Lock, LockFamily, LockOwner};
 
 use super::Session;
 use crate::files::{File, Holder, Holding, OpenFile};
@@ -13,6 +15,8 @@ use crate::{Claim, Handle};
 
 /// Further ones count as holders after a restart.
 const BYSTANDERS_MAX: usize = 256;
+/// The search may wait for an `exec`, which may be waiting for this node.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(1);
 
 impl Session {
     /// For a lock that this session's thread has just been granted, and is still waiting for.
@@ -22,15 +26,16 @@ impl Session {
             && self.thread().is_none_or(|thread| kernel.is_locking_for_process(thread));
         let opener = match is_of_process {
             true => opened.opener,
-            false => opened.opener.and_then(|thread| self.process_of(thread)),
+            false => opened.process.get(),
         };
         let holder = Holder { ino: file.ino, is_of_process, locker: lock.pid, opener };
         let mut holding = Holding::new(lease, handle, holder);
         // A process that is older than the descriptor cannot have inherited it.
         if !is_of_process && opener.is_some() {
             let handles = file.handles.borrow();
-            let openers =
-                handles.range(..handle).filter_map(|&it| Some((it, self.0.files.opened(it).ok()?.opener?)));
+            let openers = handles
+                .range(..handle)
+                .filter_map(|&it| Some((it, self.0.files.opened(it).ok()?.process.get()?)));
             holding.bystanders = openers.take(BYSTANDERS_MAX).collect();
         }
         holding
@@ -40,21 +45,42 @@ impl Session {
     pub fn note_opener(&self, file: &File, handle: Handle) {
         let is_of_descriptor = |it: &Holding| !it.holder.is_of_process && it.lease != LeaseId::default();
         let is_wanted = file.locks.borrow().all().any(|(_, it)| is_of_descriptor(it));
-        let Some(thread) = self.thread().filter(|_| is_wanted) else { return };
-        if self.process_of(thread).is_none() || self.0.kernel.has_any_open(thread, &[file.ino].into()) {
+        let process = self.0.files.opened(handle).ok().and_then(|opened| opened.process.get());
+        let Some(process) = process.filter(|_| is_wanted) else { return };
+        if self.0.kernel.has_any_open(process, &[file.ino].into()) {
             return;
         }
         for holding in file.locks.borrow_mut().all_mut().filter(|it| is_of_descriptor(it)) {
             holding.bystanders.retain(|own, _| file.handles.borrow().contains(own));
             if holding.bystanders.len() < BYSTANDERS_MAX {
-                holding.bystanders.insert(handle, thread);
+                holding.bystanders.insert(handle, process);
             }
         }
         self.note_locks(file);
     }
 
-    fn process_of(&self, thread: u32) -> Option<u32> {
-        self.0.kernel.lineage(thread)?.first().copied()
+    /// For a lock that this session's thread has just been granted. A process that opened the file after the lock's
+    /// descriptor, and before the lock, may also have inherited that descriptor. The kernel is asked which have not.
+    pub async fn note_earlier_openers(&self, file: &File, owner: LockOwner) {
+        let unknown = |holding: &Holding| {
+            let later = Vec::from_iter(file.handles.borrow().range(holding.handle..).skip(1).copied());
+            let later = later.into_iter().filter(|it| !holding.bystanders.contains_key(it));
+            let openers = later.filter_map(|it| Some((it, self.0.files.opened(it).ok()?.process.get()?)));
+            let is_other =
+                |&(_, it): &(Handle, u32)| it != holding.holder.locker && Some(it) != holding.holder.opener;
+            Vec::from_iter(
+                openers.filter(is_other).take(BYSTANDERS_MAX.saturating_sub(holding.bystanders.len())),
+            )
+        };
+        let openers = file.locks.borrow().of(owner).filter(|it| !it.holder.is_of_process).map(unknown);
+        let Some((thread, openers)) = self.thread().zip(openers.filter(|it| !it.is_empty())) else { return };
+        let search =
+            self.0.kernel.strangers_to_lock(thread, file.ino, openers.iter().map(|it| it.1).collect());
+        let strangers = self.host().timeout(SEARCH_TIME_MAX, search).await.unwrap_or_default();
+        if let Some(holding) = file.locks.borrow_mut().of_mut(owner) {
+            holding.bystanders.extend(openers.into_iter().filter(|(_, it)| strangers.contains(it)));
+        }
+        self.note_locks(file);
     }
 
     /// Must be called whenever a lock on the file has been taken or given up.
