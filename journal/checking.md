@@ -512,6 +512,11 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L2: `a_lock_that_nobody_else_has_taken_outlasts_its_lease` makes one more write before each cut, because the first write after an `fsync` now waits for the manager. `writes/rename_elsewhere.py` waits for
   the node's return and 2 s more, in place of the extended attribute that is gone. Their checks are unchanged. The planted bugs `change-before-writes`, `losses-are-forgotten`, `small-files-not-emptied` and `stop-saves-nothing` were remade for the new code.
 
+- H14: `a_bystander_keeps_no_lock_from_before_a_restart` has two more bystanders for each kind of lock, and `holders_that_are_hard_to_find_change_nothing_after_a_restart` one more holder. Nothing was taken out.
+
+- L2: `random_calls_agree_with_a_plain_file_system_while_nodes_are_cut_off` allows a `rename` or `link` to fail with `WritesLost`, and change nothing, while a node with no lease has that file, or one below that directory,
+  open for writing. Nobody can tell that from `nor_is_a_file_renamed_into_place_whose_writer_is_still_away`, which demands the failure.
+
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.
 - H6: `a_backup_that_was_read_while_its_node_ran_catches_up` took any panic in ten seconds of the restart for its open bug.

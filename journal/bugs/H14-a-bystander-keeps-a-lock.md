@@ -14,12 +14,15 @@ The note of a lock now says who may hold it (`session/claims.rs`), and each owne
 
 A bystander that is later sent the locked descriptor through a socket, or adopts an orphan that has it, is misjudged once the locker and the opener have gone.
 
-## What stays open
-A process that opened the file between the holder's `open` and its lock still keeps a descriptor's lock. Telling it from an heir would need a search of its descriptors at every `open` of a file that is open already.
-So does one whose opening thread has ended, and every process if the holder's had. The choice is then between a wait and two holders. `known/bystander_before_the_lock.py` shows it.
+## Openers between the `open` and the lock
+A process that opened the file after the holder's `open` and before its lock still kept the lock (`known/bystander_before_the_lock.py`). So did one whose opening thread had ended, since the note named threads.
+
+Each handle now remembers its opener's process. When a descriptor is locked, `kcmp` compares it with each descriptor that such a process has of the file (`fuse/descriptors.rs`), and one that has only others is a bystander.
+That call waits for an `exec`, so it is made outside the node's lock and given a second. If it fails or is late, the process counts as a holder, which is the safe side.
 
 ## Tests
-The script, and `a_bystander_keeps_no_lock_from_before_a_restart` in `holders.py`, for all three kinds of lock and through two restarts.
+The two scripts. In `holders.py`, `a_bystander_keeps_no_lock_from_before_a_restart` has all three kinds of lock, two restarts and an ended thread, and `holders_that_are_hard_to_find_change_nothing_after_a_restart` has an heir that opened the file before the lock.
 
 ## Cost
-Reasoned, not measured. Opening a file on which this machine holds a descriptor's lock searches the opener's descriptors in `/proc`, and replaces the note. The notes have a new layout, and last only until the next boot.
+Reasoned, not measured. Every `open` reads its caller's status in `/proc`. Opening a file on which this machine holds a descriptor's lock searches the opener's descriptors, and replaces the note. Taking such a lock searches those of the file's later openers.
+The notes have a new layout, and last only until the next boot.

@@ -9,27 +9,41 @@ So did one whose program closed its descriptor, filled the mapping and exited wi
 1. An unlock, a downgrade, `rename` (of a directory too), `link`, a change of the modification time and a clean stop first drop the pages that may hold stores (`Writer::collect_stores`).
    An unlock does so for every file that its holder may have mapped, after it has saved the holder's writes.
 2. Once a descriptor of a handle that could map the file has been closed, a write-back is held until it and the later ones are saved (`fuse/calls/stores.rs`, `fuse/pages/holds.rs`). A page cannot be dropped meanwhile, and two machines could wait
-   for each other in that way. So when a drop begins, the write-back waits only until its commit has been sent, and for half a second at most (three after a lapse).
+   for each other in that way. The last section says how that is avoided.
 
 **Tests.** The first six scenarios of `stores.py` in `lab/posix`, and the scripts under L12 in `lab/bugs/cases`.
 
 **Cost** (reasoned). After each unlock, the pages of its holder's writable mappings are filled again, and the unlock waits for other programs' buffered stores too. A program that exits with such a mapping
 on a node that is cut off waits, unless it was killed. No format changes.
 
-**What remains.** `exit` sends no request for a mapping: `fuse_vma_close` only waits for dirty pages, and `RELEASE` is sent in the background. If a drop has just taken the last dirty page, there is nothing to hold.
-Those stores are committed as soon as the drop ends, but that takes as long as any save of their size. Before Linux 6.16 neither `munmap` nor a drop waits for a page that is already being written (read in the source, not run).
+`exit` sends no request for a mapping: `fuse_vma_close` only waits for dirty pages, and `RELEASE` is sent in the background. Before Linux 6.16 neither `munmap` nor a drop waits for a page that is already being written (read in the source, not run).
 
 ## Review
-Four attacks broke it, all in `kernel/unattended_stores.py`. Three are cured, and each failed before its cure.
+Four attacks broke it, all in `kernel/unattended_stores.py`. Each failed before its cure.
 1. **Two machines waited for each other for 23 s,** with no fault (`crossed_files`). Held write-backs of one file took all 128 of the kernel's background requests, so another file's dirty page could not be dropped.
    Now about two write-backs of a file are held, and stand for the rest. It takes 0.1 s. Some 64 files that are all unmapped at once could still fill that room (reasoned).
 2. **A killed program's stores undid a later save** after a pause, because holding its write-back kept its handle open (`killed_worker`). It is now let go. [L23](L23-killed-programs-stores.md) has the other shapes.
 3. **An unlock left stores behind** if the descriptor had been sent by a stranger (`passed_descriptor`). It now also covers the files that its holder has open, or has had filled.
    Covering every mapping was tried and undone: each unlock then dropped unrelated programs' pages, which exposed them to the next case and to what remains of L13.
-4. **Open: an exit can return long before its save** (`exits_side_by_side`). Two machines fill 32 MiB each of one array and exit together. In four to six exits of six, a third machine then still read zeroes.
-   Each one's commit waits for the other's drop, so one must let go. A cure that has not been tried: a drop holds the last page that it writes, which the kernel keeps locked, and counts as done without it.
+4. **An exit could return long before its save** (`exits_side_by_side`). Two machines fill 32 MiB each of one array and exit together. In four to six exits of six, a third machine then still read zeroes.
+   Each one's commit waits for the other's drop, so one must let go.
 
 A counter of short jobs under a lock, and exits during a pause, were right. The kernel's source agrees with the claims about `fuse_vma_close` and `RELEASE`, which is synchronous only for virtiofs.
 
 ## Second review
 Four programs on one machine filled 8 MiB each of one file, with their descriptors closed, and exited together. In four rounds, another machine then read all that they had stored.
+
+## Exits during a drop
+**Cause.** A write-back was let go half a second after a drop had begun, saved or not. And the pages that a drop itself wrote were not held at all, so an exit just after it had nothing to wait for.
+
+**Fix.** Letting a drop count as done without a held page was not tried, because `sendfile` reads a locked page. The circle is broken at the manager instead.
+1. A manager recalls other nodes' pages only after a commit is durable. So the commits of such a file are answered before that (`skips_wait`), and wait for no drop. A later `msync`, `close` or unlock waits with `Change::AwaitDrops`.
+   A write-back is now held until its stores are durable, drop or no drop, and then 200 ms more for other nodes' pages.
+2. The first page that a drop writes is held as an *anchor*, while a second drop takes the pages behind it (`fuse/pages/anchors.rs`). So an exit finds a page being written until all of them are saved.
+
+**Tests.** `exits_side_by_side`, and `exits_just_after_a_drop`, which kills the node straight after the exit. `exits_as_its_lease_lapses` shows that a node with no lease holds on.
+
+**Cost** (reasoned). Another machine's save now waits while this machine saves its unattended stores to that file. An `msync` of such a file takes one more commit. On the wire, `Commit` has a new flag and there is `Change::AwaitDrops`.
+
+**What remains.** A hold must end, because a drop that does not costs the node its lease, and a new manager commits nothing until the drops of the old term are over. So it ends when no commit has been answered for 2 s,
+or after 10 s (`exits_while_saves_stand_still`). A drop gets eight anchors, or a program that never stops storing would keep it from ending (reasoned). And another machine's mapping can show the old bytes for a moment after the exit (reasoned).

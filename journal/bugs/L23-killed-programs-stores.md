@@ -6,20 +6,21 @@ With 30 files of 256 separate dirty pages each, that happened to 29.
 **Cause.** The kernel sends only 128 background requests at once. So many pages reached the node only under its new lease, and passed for new stores.
 Others were buffered in time, but by their commit the program had gone while the release of its handle was still in that queue, so it passed for alive.
 
-**Fix.** The question is asked as a page arrives, when its program is still waiting for it. Stores are dropped, and recorded as lost, if all who opened the file for writing have been killed,
-and either the node has no valid lease or they were already dying when its lease began (`client/session/kills.rs`).
+**The first fix** dropped stores as they arrived, if all who had opened the file for writing had been killed. That was wrong both ways. A live program that merely had the file open let a killed one's stores land
+(`killed_beside_a_live_mapper`). And a live child that had inherited a mapping lost its stores with its killed parent, and all its later ones too (`worker_outlives_its_killed_parent`), which `d214d2e` had saved.
 
-**Tests.** `outside/killed_stores.py`, and the cases `killed_*` of `kernel/unattended_stores.py`. `exits_during_a_pause` and `exits_with_many_pages` check that a normal exit keeps its stores.
+**Fix.** The kernel does not say who stored, so the node no longer guesses (`client/writer/late_stores.rs`).
+1. Stores belong to all the handles that are open for writing, not to the one through which the kernel happened to write them. They are abandoned once all of those have gone. A child's mapping keeps its handle.
+2. If an opener has been killed, the commit waits until it has gone and the kernel has handed over no page for half a second, or for five seconds at most. By then the release of its handle has come, if it will.
+3. Stores from an earlier lease are *late*. They are compared with the file as it now is, and committed on the condition that its extents have not changed since. A page is dropped if a byte that was stored to has been replaced.
+   All are dropped if the file has been emptied, or if a page has been overtaken and a program that could have stored has gone, since a later save repeats some old bytes by chance.
+   That is recorded as a loss, but fails no handle.
 
-**Cost** (reasoned). A look in `/proc` for each write-back during a lapse. No format changes.
+**Tests.** `late_stores.rs` in `protocol/client`. `outside/killed_stores.py`, and the cases `killed_*` and `worker_outlives_its_killed_parent` of `kernel/unattended_stores.py`.
+`exits_during_a_pause` and `exits_with_many_pages` check that a normal exit keeps its stores. The planted bug `late-stores-unchecked`.
 
-**What remains.** The kernel does not say who stored. If a live program on that machine has the file open for writing, the stores can be kept (`killed_beside_a_live_mapper`).
-If the killed program had inherited the file from one that has since closed it, they are dropped only if its handle is released within half a second of the new lease (reasoned).
+**Cost** (reasoned). Buffered stores keep their earlier bytes, so they count three times their size and not twice. Late stores are read back before they are written. Every inode has a new field, `emptyings`, on disk and on the wire.
+Two live programs that store to the same byte on two machines, across a lapse, now cost the earlier one that page, and an `EIO`.
 
-## Review
-**Found, and open: a live worker loses its stores with its killed parent** (`worker_outlives_its_killed_parent`). The node goes by who opened the file, and a child can inherit the mapping.
-If the parent is killed during a pause, the child's unsaved stores are dropped. Its handle then stays failed, so its later stores are dropped too. `msync` gives `EIO`, and a child that only exits hears nothing (reasoned).
-`d214d2e` saved both stores, so this is a cost of the fixes for killed programs. With no pause, nothing is lost.
-
-No cure was tried. Keeping the stores whenever a live process has had a page filled would let any reader bring the old bug back. The fix stays, because that bug overwrote saved data and told nobody.
-A cure must find out whether a live child maps the file, and a look at its mappings can wait for the node itself.
+**What remains.** Beside a live program, a killed one's stores land if nobody has changed the bytes under them, as they would on a local disk. A save in place that has written the same bytes again cannot be told from that
+(`nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them`). Comparing extents would not tell either: the cleaner moves them, and another machine's stores rewrite whole pages. It would drop a live program's stores for those.

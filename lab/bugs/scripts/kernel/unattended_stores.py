@@ -58,6 +58,29 @@ def exits_just_after_a_drop(cluster, a, b, c):
     return missing, f"{missing} bytes of the stores of a program that had exited were lost"
 
 
+def exits_as_its_lease_lapses(cluster, a, b, c, others=(1, 2)):
+    """A program exits while its node is dropping the file's pages, and other nodes answer nothing for a while."""
+    def fill():
+        only_mapped(a, size).store(0, b"s" * size)
+        yield
+        os.read(hear, 1)
+    size, (hear, tell) = 4 * MIB, os.pipe()
+    save(b, b"\0", size)
+    child, = together(fill())
+    saver = in_background(lambda: save(b, b"x", size + PAGE))
+    time.sleep(0.03), [cluster.signal(node, signal.SIGSTOP) for node in others], os.write(tell, b".")
+    has_ended = cluster.wait(lambda: os.waitpid(child, os.WNOHANG)[0], 15)
+    has_ended and cluster.signal(0, signal.SIGKILL), [cluster.signal(node, signal.SIGCONT) for node in others]
+    has_ended or os.waitpid(child, 0), saver.join()
+    missing = size - contents(c, 0, size).count(b"s")
+    return missing, f"{missing} bytes of the stores of a program that had exited were lost"
+
+
+def exits_while_saves_stand_still(cluster, a, b, c):
+    """Its node keeps its lease, and the file's manager may be the one that is stopped."""
+    return exits_as_its_lease_lapses(cluster, a, b, c, others=(1,))
+
+
 def crossed_files(_, a, b, c):
     """Each machine unmaps a file with many separate dirty pages, and has one dirty page of the other's file."""
     def work(path, own, other):
@@ -236,7 +259,7 @@ def counter_of_short_jobs(_, a, b, c):
     return count != 100, f"100 jobs counted to {count}"
 
 
-main([exits_side_by_side, exits_just_after_a_drop, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
+main([exits_side_by_side, exits_just_after_a_drop, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
       exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
       counter_of_short_jobs])
