@@ -14,13 +14,13 @@ Others were buffered in time, but by their commit the program had gone while the
 2. If an opener has been killed, the commit waits until it has gone and the kernel has handed over no page for half a second, or for five seconds at most. By then the release of its handle has come, if it will.
 3. Stores from an earlier lease are *late*. They are compared with the file as it now is, and committed on the condition that its extents have not changed since. A page is dropped if a byte that was stored to has been replaced.
    All are dropped if the file has been emptied, or if a page has been overtaken and a program that could have stored has gone, since a later save repeats some old bytes by chance.
-   That is recorded as a loss, but fails no handle.
+   A store that a later save has replaced is no loss. Any other that is dropped is recorded as one, but fails no handle.
 
 **Tests.** `late_stores.rs` in `protocol/client`. `outside/killed_stores.py`, and the cases `killed_*` and `worker_outlives_its_killed_parent` of `kernel/unattended_stores.py`.
 `exits_during_a_pause` and `exits_with_many_pages` check that a normal exit keeps its stores. The planted bug `late-stores-unchecked`.
 
 **Cost** (reasoned). Buffered stores keep their earlier bytes, so they count three times their size and not twice. Late stores are read back before they are written. Every inode has a new field, `emptyings`, on disk and on the wire.
-Two live programs that store to the same byte on two machines, across a lapse, now cost the earlier one that page, and an `EIO`.
+Two live programs that store to the same byte on two machines, across a lapse, now cost the earlier one its other stores to that page, and if there are any an `EIO`.
 
 **What remains.** Beside a live program, a killed one's stores land if nobody has changed the bytes under them, as they would on a local disk. A save in place that has written the same bytes again cannot be told from that
 (`nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them`). Comparing extents would not tell either: the cleaner moves them, and another machine's stores rewrite whole pages. It would drop a live program's stores for those.

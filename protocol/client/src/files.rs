@@ -62,6 +62,8 @@ pub(crate) struct File {
     /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
     pub listing: Listing,
+    /// Whether a page has been filled over buffered stores. A later store to it may be newer than another node's save.
+    pub has_shown_stores: Cell<bool>,
     /// Whether the kernel's write-backs may be held until they are saved (see `Writer::save_stores`).
     pub is_unattended: Cell<bool>,
     /// The count of `commits` after the last that did not wait for other nodes' pages, and how far those have gone since.
@@ -207,6 +209,7 @@ impl OpenFiles {
             truncations: Cell::new(0),
             writes: Cell::new(0),
             listing: Listing::default(),
+            has_shown_stores: Cell::new(false),
             is_unattended: Cell::new(false),
             drops_owed: Cell::new(0),
             drops_done: Cell::new(0),

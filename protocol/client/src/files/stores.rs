@@ -48,9 +48,11 @@ impl StoredPage {
         }
     }
 
-    /// Whether `present` still has all the bytes that these stores replaced.
-    pub fn replaces(&self, present: &[u8]) -> bool {
-        self.runs().all(|run| present.get(run.clone()) == self.before.get(run))
+    /// How many of the bytes that these stores replaced are no longer in `present`, and how many still are.
+    pub fn count_overtaken(&self, present: &[u8]) -> (usize, usize) {
+        let (overtaken, kept): (Vec<_>, Vec<_>) =
+            self.runs().flatten().partition(|&at| present.get(at) != self.before.get(at));
+        (overtaken.len(), kept.len())
     }
 
     fn followed_by(&self, later: &StoredPage) -> StoredPage {

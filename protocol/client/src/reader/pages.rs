@@ -11,6 +11,7 @@ use larkfs_base::Rope;
 use larkfs_meta::{Purpose, Query};
 
 use super::{Destination, Reader};
+use crate::files::buffer::Batch;
 use crate::{Error, Handle, Result};
 
 impl Reader {
@@ -43,6 +44,10 @@ impl Reader {
                 return Err(Error::LockLost);
             }
             if self.session.lend_pages(ino, since) {
+                let is_present =
+                    |it: &Batch| it.has_stores() && !it.is_late && it.lease == self.session.lease();
+                let shows_stores = opened.file().buffer.borrow().batches.iter().any(is_present);
+                opened.file().has_shown_stores.update(|has| has || shows_stores);
                 let view = self.session.cached_inode(ino, None);
                 opened.file().emptyings_at_fill.set(view.map(|view| view.attr.emptyings));
                 let end = offset + bytes.len() as u64;

@@ -4,6 +4,8 @@
 //! therefore saved only if the bytes that they replace are still there. Otherwise another node has saved those bytes since,
 //! and the page is dropped. A later save may happen to repeat some old bytes. So all of a file's late stores are dropped
 //! if the file has been emptied, or if any page has been overtaken and a program that could have stored has been killed.
+//!
+//! A store that a later save has replaced is no loss. Any other that is dropped is recorded as one.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -26,6 +28,16 @@ const RELEASE_TIME: Duration = Duration::from_millis(500);
 /// Other programs may never stop storing, and a killed one may be waiting for this very commit.
 const RELEASE_WAIT_MAX: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Late stores, compared with the file as it now is.
+#[derive(Default)]
+struct Comparison {
+    /// The offsets of the pages in which a byte that was stored to is no longer as it was.
+    overtaken: Vec<u64>,
+    /// Whether those pages also have stores to bytes that are.
+    has_others: bool,
+    emptyings: Option<u32>,
+}
 
 impl Writer {
     /// If a killed program's handles go, nobody lives who could have stored, and its stores are abandoned. If they stay,
@@ -55,7 +67,8 @@ impl Writer {
 
     /// Drops those of the first batch's `pages` that have been overtaken, and returns whether it may go on as it is.
     pub(super) async fn check_late_stores(&self, file: &File, pages: &Pages) -> bool {
-        let Some((overtaken, emptyings)) = self.find_overtaken(file.ino, pages).await else {
+        let Some(Comparison { overtaken, has_others, emptyings }) = self.compare(file.ino, pages).await
+        else {
             self.session.forget_extents(file.ino);
             self.session.host().sleep(super::STUCK_RETRY_PAUSE).await;
             return false;
@@ -76,20 +89,21 @@ impl Writer {
             first.remove_stores(|offset| overtaken.binary_search(&offset).is_ok());
         }
         drop(buffer);
-        self.session.note_lost_batches(file, number, Error::WritesLost);
+        if !was_emptied && (has_lost_mapper || has_others || file.has_shown_stores.get()) {
+            self.session.note_lost_batches(file, number, Error::WritesLost);
+        }
         // Pages that have been filled meanwhile show those stores.
         self.session.let_go(vec![Token::Pages(file.ino)]);
         false
     }
 
-    /// The offsets of the pages in which a byte that was stored to is no longer as it was, and how often the file has been
-    /// emptied. `None` if that cannot be read for now.
-    async fn find_overtaken(&self, ino: Ino, pages: &[(u64, StoredPage)]) -> Option<(Vec<u64>, Option<u32>)> {
-        let (host, mut overtaken, mut window) = (self.session.host(), Vec::new(), None);
-        let emptyings = match self.metadata.inode(ino, None).await {
+    /// `None` if the file cannot be read for now.
+    async fn compare(&self, ino: Ino, pages: &[(u64, StoredPage)]) -> Option<Comparison> {
+        let (host, mut found, mut window) = (self.session.host(), Comparison::default(), None);
+        found.emptyings = match self.metadata.inode(ino, None).await {
             // The commit says that the file has gone.
-            Err(Error::Refused(Refusal::Stale)) => return Some((overtaken, None)),
-            view => view.ok()?.attr.emptyings,
+            Err(Error::Refused(Refusal::Stale)) => return Some(found),
+            view => Some(view.ok()?.attr.emptyings),
         };
         for adjacent in pages.chunk_by(|one, next| range_of(one).end == next.0) {
             let Range { start, end } = span_of(adjacent);
@@ -108,11 +122,14 @@ impl Writer {
             for page @ (offset, stored) in adjacent {
                 let range = range_of(page);
                 let bytes = committed.slice((range.start - start) as usize..(range.end - start) as usize);
-                overtaken.extend((!stored.replaces(&bytes.to_bytes())).then_some(*offset));
+                if let (1.., others) = stored.count_overtaken(&bytes.to_bytes()) {
+                    found.overtaken.push(*offset);
+                    found.has_others |= others > 0;
+                }
                 host.charge(Work::Bytes(stored.bytes.len()));
                 host.give_way().await;
             }
         }
-        Some((overtaken, Some(emptyings)))
+        Some(found)
     }
 }

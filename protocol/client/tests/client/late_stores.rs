@@ -1,7 +1,7 @@
 //! Stores from before a lapse undo no later save, whoever made them, and are otherwise kept while anybody may want them.
 
 use larkfs_base::{Bytes, Ino, KIB};
-use larkfs_client::{Access, Error, Handle, Place};
+use larkfs_client::{Access, Client, Error, Handle, Place};
 use larkfs_world::World;
 
 use crate::cluster::{LEASE_ENDS, Workstation, cluster};
@@ -63,11 +63,21 @@ impl Absence {
 }
 
 #[test]
-fn a_page_that_has_been_saved_since_is_dropped_and_that_is_reported_once() {
+fn a_store_that_a_later_save_has_replaced_is_no_loss() {
     let absence = Absence::new(1);
     absence.save_elsewhere(Access::Write, 0, "N".into());
+    assert_eq!((&absence.end(), absence.fsync(absence.mapped)), (b"Ns", Ok(())));
+}
+
+#[test]
+fn the_other_stores_to_its_page_go_with_it_and_that_is_reported_once() {
+    let absence @ Absence { mapped, .. } = Absence::new(8);
+    let store = async move |fs: Client| fs.write_stores(mapped, 0, Some("soo".into()), "sss".into()).await;
+    absence.ws[4].run(store).unwrap();
+    absence.save_elsewhere(Access::Write, 1, "N".into());
+    absence.save_elsewhere(Access::Write, 0, "N".into());
     assert_eq!(&absence.end(), b"Ns");
-    assert_eq!([(); 2].map(|()| absence.fsync(absence.mapped)), [Err(Error::WritesLost), Ok(())]);
+    assert_eq!([(); 2].map(|()| absence.fsync(mapped)), [Err(Error::WritesLost), Ok(())]);
 }
 
 #[test]
