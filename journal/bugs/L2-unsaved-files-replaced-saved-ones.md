@@ -57,5 +57,7 @@ An `fsync` through a descriptor that has not written asks the manager. A crash m
 
 **Formats.** A shard has a new record (`W`), and its intents a new step and a writer in `Newborn`. On the wire there are `Change::NoteWriter`, `Query::Writers`, `SaveWrites` and `Refusal::HasWriters`, and a flag each in `Create`, `Commit`, `Link` and `Rename`.
 
-**Left open.** A `rename` of a directory looks only for its own node's losses (`nor_is_the_directory_of_such_a_file_moved_into_place`). A file does not know its directories, so each such `rename` would have to
-list its whole tree, or ask every shard. That has not been tried. A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered (reasoned).
+**Directories.** A file does not know its directories, so a `rename` of one searches its tree (`Query::Search`), nearest first. Each marked file refuses one such `rename` (`a_directory_above_such_a_file_is_refused_once`).
+That costs a question for each directory, and the `rename` waits for their managers.
+
+**Left open.** The search ends after 256 questions (`so_is_a_tree_of_hundreds_of_directories`). With no bound, moving a project would take minutes, while its machine could move no other directory. A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered (reasoned).

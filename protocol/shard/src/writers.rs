@@ -41,6 +41,7 @@ impl Draft<'_> {
                     writers.loss = Some(LossMark {
                         is_reported: mark.is_reported && other.is_reported,
                         is_reopened: mark.is_reopened && other.is_reopened,
+                        has_refused_a_path: mark.has_refused_a_path && other.has_refused_a_path,
                     });
                 }
                 writers.listed.push(own);
@@ -49,7 +50,7 @@ impl Draft<'_> {
             WriterNote::Lost if writers.listed.iter().any(|it| it.id() == own.id()) => {
                 writers.loss = Some(LossMark::default());
             }
-            WriterNote::Lost | WriterNote::Reported => {}
+            WriterNote::Lost | WriterNote::Reported | WriterNote::RefusedPath => {}
         });
         match note {
             WriterNote::Opening => {
@@ -57,6 +58,9 @@ impl Draft<'_> {
             }
             WriterNote::Reported => {
                 self.change_marks(ino, |mark| Some(LossMark { is_reported: true, ..mark }))
+            }
+            WriterNote::RefusedPath => {
+                self.change_marks(ino, |mark| Some(LossMark { has_refused_a_path: true, ..mark }))
             }
             WriterNote::Writing | WriterNote::Saved | WriterNote::Lost => {}
         }

@@ -5,24 +5,36 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use larkfs_base::Ino;
-use larkfs_meta::{Entry, Kind, Name, Refusal};
+use larkfs_meta::{Change, Entry, Found, Kind, Name, Query, Refusal, WriterNote};
 
 use super::Changes;
+use crate::session::Order;
 use crate::writer::Lack;
 use crate::{Error, Result};
 
 /// After this long, finding out which files matter is better than waiting for all of them.
 const ALL_SAVES_PATIENCE: Duration = Duration::from_millis(100);
 
+/// Bounds the questions that one `rename` of a directory asks about other nodes' writes. The kernel moves no other
+/// directory meanwhile.
+const LEADS_MAX: usize = 256;
+
+/// What the search of a tree has yet to look into.
+enum Lead {
+    /// With the last of its names that is done.
+    Directory(Ino, Option<Name>),
+    File(Ino),
+}
+
 impl Changes {
     /// Returns the error that the `rename` must give rather than replace anything, if there is one.
     pub(super) async fn vouch_for_name(&self, dir: Ino, name: &Name) -> Result<Option<Error>> {
-        let may_have_stores = self.writer.files_that_may_have_stores().next().is_some();
-        if !self.writer.has_any_writes() && !may_have_stores && self.files.lost.is_empty() {
-            return Ok(None);
-        }
-        match self.metadata.entry(dir, name).await?.0 {
-            Some(Entry { ino, kind: Kind::Directory }) => self.vouch_for_tree(ino).await.map(|()| None),
+        // The `rename` itself says what is wrong with a name.
+        match self.metadata.entry(dir, name).await.map_or(None, |(entry, _)| entry) {
+            Some(Entry { ino, kind: Kind::Directory }) => {
+                let own = self.vouch_for_tree(ino).await;
+                own.and(self.vouch_for_others_below(ino).await).map(|()| None)
+            }
             Some(Entry { ino, .. }) => self.vouch_for_file(ino).await.map(|()| self.files.lost.error(ino)),
             None => Ok(None),
         }
@@ -35,7 +47,51 @@ impl Changes {
         match self.writer.gather_writes(ino).await? {
             Lack::Nothing => Ok(None),
             Lack::Reported => Ok(Some(Error::WritesLost)),
-            Lack::Unreported => Err(Error::WritesLost),
+            Lack::Hinted | Lack::Unreported => Err(Error::WritesLost),
+        }
+    }
+
+    /// The same for the files of a tree, nearest first. Each loss fails one `rename`, since the error cannot name the file.
+    async fn vouch_for_others_below(&self, top: Ino) -> Result<()> {
+        let (mut pending, mut left, mut outcome) = (vec![Lead::Directory(top, None)], LEADS_MAX, Ok(()));
+        while !pending.is_empty() {
+            left -= pending.len();
+            let followed = join_all(pending.drain(..).map(|lead| self.follow(lead))).await;
+            for leads in followed {
+                outcome = outcome.and(leads.map(|leads| pending.extend(leads)));
+            }
+            // A file that is given is likelier to matter than the rest of a directory.
+            pending.sort_by_key(|lead| matches!(lead, Lead::Directory(..)));
+            pending.truncate(left);
+        }
+        outcome
+    }
+
+    async fn follow(&self, lead: Lead) -> Result<Vec<Lead>> {
+        match lead {
+            Lead::Directory(dir, after) => match self.session.ask(Query::Search { dir, after }).await.outcome
+            {
+                Ok(Found::Leads { entries, more_after }) => {
+                    let lead = |Entry { ino, kind }| match kind {
+                        Kind::Directory => Lead::Directory(ino, None),
+                        _ => Lead::File(ino),
+                    };
+                    let rest = more_after.map(|name| Lead::Directory(dir, Some(name)));
+                    Ok(rest.into_iter().chain(entries.into_iter().map(lead)).collect())
+                }
+                // It has been removed meanwhile.
+                _ => Ok(Vec::new()),
+            },
+            // This node's own record has the last word on the files that are in it.
+            Lead::File(ino) if self.files.lost.error(ino).is_some() => Ok(Vec::new()),
+            Lead::File(ino) if self.writer.gather_writes(ino).await? < Lack::Unreported => Ok(Vec::new()),
+            Lead::File(ino) => {
+                tracing::warn!(%ino, "a directory is not moved, because this file in it may lack writes");
+                let note = Change::NoteWriter { ino, note: WriterNote::RefusedPath };
+                let (session, order) = (self.session.clone(), Order::new(ino.shard(), note, Vec::new()));
+                self.session.run_detached(async move { session.submit(order).await }).await;
+                Err(Error::WritesLost)
+            }
         }
     }
 

@@ -76,10 +76,6 @@ impl LostWrites {
         );
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.by_ino.borrow().is_empty() && self.overflow.get().is_none()
-    }
-
     pub fn is_crowded(&self) -> bool {
         self.by_ino.borrow().len() >= CROWDED_FILES
     }

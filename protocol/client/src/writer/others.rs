@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use larkfs_base::Ino;
-use larkfs_meta::{Found, Query, Refusal, SaveWrites, WriterId};
+use larkfs_meta::{Found, LossMark, Query, Refusal, SaveWrites, WriterId};
 use rand::seq::IndexedRandom;
 
 use super::Writer;
@@ -24,6 +24,8 @@ pub(crate) enum Lack {
     Nothing,
     /// An `fsync` has said so.
     Reported,
+    /// Only a `rename` of a directory has.
+    Hinted,
     Unreported,
 }
 
@@ -48,8 +50,11 @@ impl Writer {
             if awaited.is_empty() {
                 let failed = others.filter(|it| has_saved.get(&it.id()) == Some(&Some(false)));
                 let marks = failed.map(|it| it.mark).chain(writers.loss);
-                let lacks =
-                    marks.map(|mark| if mark.is_reported { Lack::Reported } else { Lack::Unreported });
+                let lacks = marks.map(|mark| match mark {
+                    LossMark { is_reported: true, .. } => Lack::Reported,
+                    LossMark { has_refused_a_path: true, .. } => Lack::Hinted,
+                    _ => Lack::Unreported,
+                });
                 return Ok(lacks.max().unwrap_or(Lack::Nothing));
             }
             let replies = join_all(awaited.iter().map(|&writer| self.ask_to_save(writer, ino))).await;

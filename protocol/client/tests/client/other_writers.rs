@@ -162,13 +162,25 @@ fn a_mapping_counts_as_unsaved_for_as_long_as_it_has_pages() {
     assert_eq!(job.rename("new", "scene"), LOST);
 }
 
-#[larkfs_bugs::open(L2, "its directory has been moved")]
-#[test]
-fn nor_is_the_directory_of_such_a_file_moved_into_place() {
-    let job = Job::new(8);
-    let (dir, ino) = (job.ws[0].mkdir(ROOT, "shot.new"), job.ino);
+/// Returns the results of two tries.
+fn move_directory_above_a_loss(depth: usize) -> [Result<(), Error>; 2] {
+    let job @ Job { ino, .. } = Job::new(8);
+    let dir = (0..depth).fold(job.ws[0].mkdir(ROOT, "shot.new"), |dir, _| job.ws[0].mkdir(dir, "frames"));
     job.ws[4].run(async move |fs| fs.link(ino, dir, b"frame").await).unwrap();
     job.write(4, job.handle);
     job.lose_writer();
-    assert!(job.rename("shot.new", "shot").is_err(), "its directory has been moved");
+    let tries = [(); 2].map(|()| job.rename("shot.new", "shot"));
+    assert_eq!(job.rename("new", "free"), LOST);
+    tries
+}
+
+#[test]
+fn a_directory_above_such_a_file_is_refused_once() {
+    assert_eq!([0, 3].map(move_directory_above_a_loss), [[LOST, Ok(())]; 2]);
+}
+
+#[larkfs_bugs::open(L2, "its directory has been moved")]
+#[test]
+fn so_is_a_tree_of_hundreds_of_directories() {
+    assert!(move_directory_above_a_loss(300)[0] == LOST, "its directory has been moved");
 }
