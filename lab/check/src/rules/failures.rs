@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Promise, Report};
+use crate::content::Mark;
 use crate::history::{Gaze, Shared};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
@@ -10,6 +11,8 @@ use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 pub(super) const LOCK_NEWS_TIME: Nanos = 15_000_000_000;
 /// How long after a node is back a worker may still try a descriptor from before the crash.
 const OLD_DESCRIPTOR_TIME: Nanos = 2_000_000_000;
+/// How long a node may take to leave the list of a file's writers, if it must wait for a new manager.
+const LISTED_AFTER_DROP_TIME: Nanos = 5_000_000_000;
 /// A node that is away for longer loses the deleted files that it has open.
 const OPEN_FILES_KEPT: Nanos = 600_000_000_000;
 
@@ -26,6 +29,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
             }
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
             Some(Reply::Failed(fault)) if is_io_error(fault) && reports_killed_writers(history, event) => {}
+            Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
                     report.blame(Promise::NoErrors, "a call failed on a healthy node", &[event]);
@@ -95,6 +99,33 @@ fn reports_killed_writers(history: &History, failed: &Event) -> bool {
         };
         outages(OutageKind::Crash).filter(is_near).any(was_left_unsaved) && !saves.iter().any(has_settled_it)
     })
+}
+
+/// A blank scene is created in place, and dropped with no `close`. If its node goes just then, nobody knows whether it was
+/// written, so it cannot be moved: for good after a crash, and otherwise until that node is back.
+fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) -> bool {
+    let Call::Move { from, .. } = failed.call else { return false };
+    let is_refusal =
+        is_io_error(fault) || matches!(fault, Fault::Other(words) if words.contains("dropped writes"));
+    let is_blank = |event: &&Event| {
+        matches!(event.call, Call::Publish { to, mark: Mark::BLANK, .. } if to.pair == from.pair)
+            && event.began <= failed.ended
+            && !matches!(event.fault(), Some(Fault::Exists))
+    };
+    let was_left_open = |created: &Event| {
+        history.outages.iter().any(|outage| {
+            let still_counts = match outage.kind {
+                OutageKind::Crash => true,
+                OutageKind::Absence => failed.began <= outage.until.saturating_add(LOCK_NEWS_TIME),
+                _ => false,
+            };
+            outage.node == created.node
+                && created.began <= outage.until
+                && outage.from <= failed.ended.min(created.ended.saturating_add(LISTED_AFTER_DROP_TIME))
+                && still_counts
+        })
+    };
+    is_refusal && history.events.iter().filter(is_blank).any(was_left_open)
 }
 
 /// Reads and deletes. But a node must place its own appends before it can read past them.

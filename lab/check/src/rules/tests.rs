@@ -323,6 +323,16 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
 }
 
 #[test]
+fn a_move_may_refuse_only_a_blank_file_whose_creator_has_gone() {
+    let eio = Some(Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string())));
+    let is_excused = |creator, mark| {
+        let create = (creator, Call::Publish { to: LEFT, mark, replace: false }, DONE);
+        broken(&[create, (0, Call::Move { from: LEFT, replace: true }, eio.clone())]).is_empty()
+    };
+    assert!(is_excused(DOOMED, NONE) && !is_excused(DOOMED, A) && !is_excused(1, NONE));
+}
+
+#[test]
 fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
     let failure = |errno: rustix::io::Errno| Some(Reply::Failed(Fault::Other(errno.to_string())));
     let (eio, full) = (failure(rustix::io::Errno::IO), Some(Reply::Failed(Fault::NoSpace)));
