@@ -6,14 +6,22 @@
 `writes/killed_waiters.py` kills programs in three kinds of AIO call and two of io_uring, and behind an `fsync` or a page fault of another of their own threads. At `d214d2e` the three in AIO survive.
 That change was made to keep a long write in order, so this has no cost of its own, and no format changes.
 
-**The rest is open.** In each case the node could end the wait only by giving somebody a wrong answer or a needless error, and the promise is that a kill harms nothing.
+**Behind a live program.** `fuse_fsync` and `fuse_dio_lock` in `fs/fuse/file.c` take the inode's lock before they send their request, and `fuse_file_mmap` locks each page in order to drop it. No signal interrupts those waits.
+The killed program has sent nothing, so only an answer to the live one can free it. No error number makes the kernel ask again, and an error would fail a live program's save, or give it `SIGBUS`.
+
+So a request that has waited for a second looks for killed threads that stay blocked. If there is one, the guard catches the request's caller, the request is failed, and the guard has the call or the load made again
+(`fuse/calls/make_way.rs`, `fuse/guard/repetition.rs`). That covers `fsync`, a `write` that has not reached the buffer, page faults, and reads ahead. The first `fsync` runs on, and the second takes over its result, since a loss is told only once.
+`killed_waiters.py` with `behind_fsync`, `behind_write`, `behind_append` or `behind_load` fails without this. It also checks that the live program sees no error, and that its append lands once.
+
+**Cost** (reasoned). While any such request has waited for over a second, the node reads the status of each process once a second. Nothing shows whose lock a thread waits for. So a killed thread that is stuck
+on another file system makes this node's slow requests begin again, for a minute at most.
+
+**Left open.**
 
 - **In `exit`** (`writes/exit_cannot_be_killed.py`). `do_group_exit` in `kernel/exit.c` fixes the status, and marks the process as exiting, before its files are closed. From then on `prepare_signal` in `kernel/signal.c` throws every signal away,
   so none is pending, and no request is interrupted. The node could learn of the kill only by tracing all the machine's signals. It would still have no right answer, because `wait_task_zombie` reports the status that was fixed.
   If the node let the program go and dropped its writes, the parent would see status 0 for output that is lost ([L3](L3-exit-did-not-wait.md)). If it kept them, they would land later on the work of the job's next run
   ([L5](L5-killed-jobs-come-back.md)). A time limit has the same two outcomes. A program that closes its output before it exits can be killed in that `close`.
-- **Behind another program's `fsync` or write** (`killed_waiters.py behind_fsync`). `fuse_fsync` and `fuse_dio_lock` in `fs/fuse/file.c` take the inode's lock before they send their request, by `inode_lock`, which no signal interrupts.
-  The second program has sent nothing, so only an answer to the first can free it. Success would be a lie, and an error would fail the save of a live program for the sake of a dead one.
-  The node cannot have the call begun again either: `fuse_dev_do_write` in `fs/fuse/dev.c` rejects the kernel's codes for a restart.
-- **In `mmap`, behind another program's page fault** (`killed_waiters.py behind_load`). `fuse_file_mmap` drops the file's pages, and `invalidate_inode_pages2_range` in `mm/truncate.c` locks each without regard to signals.
-  A page stays locked until its fill is answered. If the node fails the fill, `filemap_fault` in `mm/filemap.c` asks again at once, and then gives the live program `SIGBUS`.
+- **Behind a call that cannot be made twice** (`killed_waiters.py behind_synchronous_write`). A write with `O_DSYNC`, a truncation or another change may have been committed already, and only the cluster can say.
+  The node could keep its outcome for the repeated call, as it does for `fsync`, but it would have to know that call from a new one. That has not been tried. A `writev`, a write of over 1 MiB or behind a full buffer,
+  and a fill for a system call are not repeated either. Nor are the calls of io_uring, of a 32-bit or traced program, or on a processor other than x86-64.

@@ -218,10 +218,19 @@ pub(crate) fn is_any_dying_in_call_on(ino: Ino) -> bool {
         let info = read(thread, &format!("fdinfo/{descriptor}"))?;
         Some(info.lines().find_map(|line| line.strip_prefix("ino:"))?.trim().parse() == Ok(ino.0))
     };
+    killed_threads().any(|thread| is_in_call(thread) == Some(true))
+}
+
+/// The killed threads of this machine that wait in the kernel, and not for the answer to a request of their own.
+pub(crate) fn killed_and_blocked() -> Vec<u32> {
+    let has_request = |thread| read(thread, "wchan").is_some_and(|name| name.starts_with("request_wait"));
+    killed_threads().filter(|&it| matches!(activity(it), Activity::Blocked) && !has_request(it)).collect()
+}
+
+fn killed_threads() -> impl Iterator<Item = u32> {
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     let processes = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    let mut dying = processes.filter(|&process| is_being_killed(process)).flat_map(siblings);
-    dying.any(|thread| is_in_call(thread) == Some(true))
+    processes.filter(|&process| is_being_killed(process)).flat_map(siblings)
 }
 
 pub(crate) fn read(thread: u32, file: &str) -> Option<String> {

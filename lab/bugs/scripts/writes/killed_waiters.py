@@ -1,16 +1,18 @@
 """Programs wait for a cluster that is out of reach, each in its own way and on its own file. Does `kill -9` end them?
 
-The arguments name the ways. Exits 1 if a program is still there ten seconds after it was killed.
+The arguments name the ways. Exits 1 if a program is still there 20 s after it was killed,
+or if a live one beside it notices anything but the wait.
 """
 import ctypes, mmap, os, signal, sys, time
 from pathlib import Path
 from common import judge, say
-from kernel_cases import MIB, PAGE, Map, in_background, in_child, save
+from kernel_cases import MIB, PAGE, Map, contents, in_background, in_child, libc, save
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
 import asynchronous
 
 AIO_READ, AIO_WRITE = 0, 1
+WENT_WELL = 7
 memory = mmap.mmap(-1, PAGE)
 BUFFER = ctypes.addressof(ctypes.c_char.from_buffer(memory))
 
@@ -19,12 +21,18 @@ def aio(command, flags=0):
     return lambda file: asynchronous.through_aio((flags, command, file, BUFFER, PAGE, 0))
 
 
+def sync(file):
+    # Python would try again after EINTR.
+    assert libc.fsync(file) == 0
+
+
 def write_and_sync(file):
-    os.write(file, b"x"), os.fsync(file)
+    assert libc.write(file, b"y", 1) == 1
+    sync(file)
 
 
 def load(file):
-    Map(file, MIB).load(0, 1)
+    assert Map(file, MIB).load(0, 1) == b"x"
 
 
 def beside(first, second):
@@ -40,7 +48,10 @@ WAYS = {
     "ring_write": (0, None, lambda file: asynchronous.ring_write(file, b"x", 0, os.RWF_DSYNC)),
     "behind_own_fsync": (0, None, beside(write_and_sync, write_and_sync)),
     "behind_own_load": (0, None, beside(load, load)),
-    "behind_fsync": (0, write_and_sync, write_and_sync),
+    "behind_fsync": (0, sync, write_and_sync),
+    "behind_write": (0, write_and_sync, sync),
+    "behind_append": (os.O_APPEND, write_and_sync, sync),
+    "behind_synchronous_write": (os.O_DSYNC, write_and_sync, sync),
     "behind_load": (0, load, load),
 }
 
@@ -50,7 +61,7 @@ def case(cluster):
         def run():
             os.close(go)
             file = os.open(f"{cluster.mounts[0]}/{name}", os.O_RDWR | WAYS[name][0])
-            os.write(opened, b"."), os.read(gate, 1), time.sleep(delay), work(file)
+            os.write(opened, b"."), os.read(gate, 1), time.sleep(delay), work(file), os._exit(WENT_WELL)
         child = in_child(run)
         os.read(has_opened, 1)
         return child
@@ -69,12 +80,15 @@ def case(cluster):
     others(signal.SIGSTOP), time.sleep(4), os.close(go), time.sleep(4)
     waiting = survivors()
     [os.kill(child, signal.SIGKILL) for child in victims.values()]
-    cluster.wait(lambda: not survivors(), 10)
+    cluster.wait(lambda: not survivors(), 20)
     left = survivors()
     others(signal.SIGCONT)
-    [os.waitpid(child, 0) for child in [*bystanders, *victims.values()]]
-    say(f"of {waiting}, these could not be killed: {left}")
-    return 2 if waiting != names else bool(left)
+    [os.waitpid(child, 0) for child in victims.values()]
+    harmed = [child for child in bystanders if os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) != WENT_WELL]
+    if "behind_append" in names and contents(f"{cluster.mounts[1]}/behind_append", 4 * MIB) != b"y":
+        harmed.append("the append")
+    say(f"of {waiting}, these could not be killed: {left}, and {len(harmed)} others were harmed")
+    return 2 if waiting != names else bool(left or harmed)
 
 
 judge(case, 3, "--capacity", "256MiB")

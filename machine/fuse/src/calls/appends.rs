@@ -47,9 +47,11 @@ impl Server {
 
     /// The kernel would give the descriptor a position near 2^63 if this write succeeded. So it waits for the true
     /// size, and is then failed and made again.
-    pub(super) async fn refuse_inflated_write(&self, caller: InHeader, may_append: bool) -> Errno {
+    pub(super) async fn refuse_inflated_write(&self, caller: InHeader, size: u32, may_append: bool) -> Errno {
         let ino = Ino(caller.nodeid);
-        self.lapses.await_true_size(ino).await;
+        if let Err(failure) = self.before_write(caller, size, self.lapses.await_true_size(ino)).await {
+            return failure.0;
+        }
         if !may_append || !self.copies.renew_if_cached(ino).await {
             return Errno::IO;
         }

@@ -50,7 +50,7 @@ impl Server {
         if self.lapses.is_inflated_end(offset) {
             let may_append =
                 has_append_flag || !matches!(call, SystemCall::Write(_) | SystemCall::WriteInPlace);
-            return Err(self.refuse_inflated_write(caller, may_append).await.into());
+            return Err(self.refuse_inflated_write(caller, write.size, may_append).await.into());
         }
         // If the file ends just there, an append and a write in place come to the same.
         let at_end_only = Caution::SaveIntoHole { size_min: offset, size_max: offset };

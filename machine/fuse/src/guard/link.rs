@@ -288,8 +288,9 @@ impl Guard {
     }
 
     /// If the thread's request is now failed with `EINTR`, its load or call is made again, if the guard can trace it.
-    pub async fn prepare_repetition(&self, thread: u32) {
-        self.see_done(|ticket| Order::Repeat { ticket, thread }).await;
+    /// Returns whether it can.
+    pub async fn prepare_repetition(&self, thread: u32) -> bool {
+        codec::decode(&self.see_done(|ticket| Order::Repeat { ticket, thread }).await).unwrap_or(false)
     }
 
     pub fn has_thread(&self, thread: u32) -> bool {

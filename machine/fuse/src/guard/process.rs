@@ -219,7 +219,7 @@ impl Shared {
                 }
                 Order::Repeat { ticket, thread } => {
                     let shared = self.clone();
-                    self.threads.spawn(move || repeat_after_failure(thread, || shared.answer(ticket, ())))
+                    self.threads.spawn(move || repeat_after_failure(thread, |it| shared.answer(ticket, it)))
                 }
                 Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
                     walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)

@@ -12,11 +12,12 @@ use libc::{c_int, c_uint, pid_t};
 /// More than a thread has queued for itself alone, as a rule.
 const SIGNALS_MAX: usize = 64;
 
-/// Calls `ready` once the request that `thread` waits for may be failed. Must run on a thread that then ends.
-pub(super) fn repeat_after_failure(thread: u32, ready: impl FnOnce()) {
+/// Calls `ready` once the request that `thread` waits for may be failed, with whether it has been caught.
+/// Must run on a thread that then ends.
+pub(super) fn repeat_after_failure(thread: u32, ready: impl FnOnce(bool)) {
     let thread = thread as pid_t;
     let is_caught = order(libc::PTRACE_SEIZE, thread, 0) && order(libc::PTRACE_INTERRUPT, thread, 0);
-    ready();
+    ready(is_caught);
     while is_caught && let Some(status) = await_stop(thread) {
         let is_delivery = status >> 16 == 0;
         if is_delivery {
@@ -77,7 +78,9 @@ fn restart_failed_call(thread: pid_t) {
     const ERESTARTNOINTR: i64 = 513;
     const CODE_SEGMENT_OF_64_BITS: u64 = 0x33;
     /// These have done nothing if they fail.
-    const CALLS: [c_long; 10] = [
+    const CALLS: [c_long; 12] = [
+        SYS_fsync,
+        SYS_fdatasync,
         SYS_write,
         SYS_writev,
         SYS_pwrite64,
