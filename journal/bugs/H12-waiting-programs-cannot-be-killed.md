@@ -11,7 +11,7 @@ The killed program has sent nothing, so only an answer to the live one can free 
 
 So a request that has waited for a second looks for killed threads that stay blocked. If there is one, the guard catches the request's caller, the request is failed, and the guard has the call or the load made again
 (`fuse/calls/make_way.rs`, `fuse/guard/repetition.rs`). That covers `fsync`, a `write` that has not reached the buffer, page faults, and reads ahead. The first `fsync` runs on, and the second takes over its result, since a loss is told only once.
-`killed_waiters.py` with `behind_fsync`, `behind_write`, `behind_append` or `behind_load` fails without this. It also checks that the live program sees no error, and that its append lands once.
+`killed_waiters.py` with `behind_fsync`, `behind_write` or `behind_load` fails without this. It also checks that the live program sees no error, and that its append lands once.
 
 **Cost** (reasoned). While any such request has waited for over a second, the node reads the status of each process once a second. Nothing shows whose lock a thread waits for. So a killed thread that is stuck
 on another file system makes this node's slow requests begin again, for a minute at most.

@@ -30,6 +30,7 @@ These cures were worked through, by reading the kernel. None was built.
   pins that a driver accounts for. The counters in `/proc/vmstat` are for the whole machine. And the reader may be waiting, with half of its buffer pinned, for the lock on its mappings that the `mmap` holds.
 - *Reporting the loss at `msync`, `fsync` and `close`.* All that the node sees is a dirty page that has not changed. Every store of an equal value makes one, so programs that clear a mapping would fail. A pinned page with an earlier store does not even look so.
 - *Keeping each page that is written back,* by splicing its request into a pipe, to compare it later. That would see the late bytes. But nothing says when a page may be let go, so it is either unbounded or a timer.
+  It would still make the loss far rarer, and is the one cure that is left to try.
 
 ## Review
 AIO and 32-bit programs are now covered (`fuse/mapped_buffers/calls.rs`). `so_do_reads_through_aio_and_those_of_32_bit_programs` in `stores.py` fails without that.

@@ -61,6 +61,8 @@ def case(cluster):
         def run():
             os.close(go)
             file = os.open(f"{cluster.mounts[0]}/{name}", os.O_RDWR | WAYS[name][0])
+            if name == "behind_fsync" and work == sync:
+                os.write(file, b"y")
             os.write(opened, b"."), os.read(gate, 1), time.sleep(delay), work(file), os._exit(WENT_WELL)
         child = in_child(run)
         os.read(has_opened, 1)
@@ -75,8 +77,8 @@ def case(cluster):
     names, (gate, go), (has_opened, opened) = sys.argv[1:], os.pipe(), os.pipe()
     for name in names:
         save(f"{cluster.mounts[1]}/{name}", b"x" * 4 * MIB)
-    bystanders = [start(name, WAYS[name][1], 0) for name in names if WAYS[name][1]]
     victims = {name: start(name, WAYS[name][2], 1) for name in names}
+    bystanders = [start(name, WAYS[name][1], 0) for name in names if WAYS[name][1]]
     others(signal.SIGSTOP), time.sleep(4), os.close(go), time.sleep(4)
     waiting = survivors()
     [os.kill(child, signal.SIGKILL) for child in victims.values()]
@@ -87,6 +89,8 @@ def case(cluster):
     harmed = [child for child in bystanders if os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) != WENT_WELL]
     if "behind_append" in names and contents(f"{cluster.mounts[1]}/behind_append", 4 * MIB) != b"y":
         harmed.append("the append")
+    if "behind_fsync" in names and contents(f"{cluster.mounts[1]}/behind_fsync", 0, 1) != b"y":
+        harmed.append("the fsync")
     say(f"of {waiting}, these could not be killed: {left}, and {len(harmed)} others were harmed")
     return 2 if waiting != names else bool(left or harmed)
 
