@@ -34,13 +34,15 @@ enum Lock {
     Page,
 }
 
+type Fsync = LocalBoxFuture<'static, Result<()>>;
+
 #[derive(Default)]
 pub(super) struct Ways {
     last_look: Cell<Option<Instant>>,
     /// The killed threads that were blocked at the last look, since when, and by what.
     blocked: RefCell<BTreeMap<u32, (Instant, Lock)>>,
     /// The calls of `fsync` that have made way, by handle and thread. Each may have been told of a loss, which is told once.
-    unheard: RefCell<BTreeMap<(Handle, u32), LocalBoxFuture<'static, Result<()>>>>,
+    unheard: RefCell<BTreeMap<(Handle, u32), Fsync>>,
 }
 
 impl Ways {
