@@ -67,7 +67,8 @@ Real nodes meter their own turns as `node_long_turn_seconds`, which includes any
   calls must wait out any outage. A failure counts only if the manager answered a ping, fell silent within a second of getting
   the request, and then lost its term. Four of those, with pauses of 4, 8 and 16 s, end the call with `EIO`. Pings begin after
   two nodes have fallen silent, so about six managers crash in all. A commit that is given up like this loses its writes, and
-  `close` reports that. A record that crashes whoever reads it is not covered.
+  `close` reports that. A record that crashes whoever reads it is not covered. A manager that panics now says so, which
+  ends the call after two ([H13](bugs/H13-umount-warm-and-poison.md)).
 
 ## On real processes
 Twelve nodes of the test build, on a host with a load of about 200, so the times are rough. Other users saved small files on every node.

@@ -57,6 +57,7 @@ pub fn run(options: NodeOptions) -> Result<()> {
     let (mut inbox, post) = Inbox::new(listener)?;
 
     let (source, network) = (disk.path().to_string_lossy().into_owned(), Arc::new(network));
+    larkfs_runtime::tell_caller_of_panic(network.clone());
     let disk = Arc::new(disk);
     disk_watch::start(disk.clone(), post.clone())?;
     let restarter = post.clone();

@@ -102,6 +102,11 @@ impl Datagrams {
         }
     }
 
+    pub(crate) fn send(&self, to: SocketAddr, payload: Bytes) {
+        let datagram = lock(&self.sessions).seal_message(to, payload.into());
+        let _may_be_lost = self.socket.send_to(&datagram, to);
+    }
+
     pub(crate) fn wake_if_needed(&self) {
         if !lock(&self.outbox).is_empty() && !self.is_awake.swap(true, Ordering::SeqCst) {
             self.wake();
@@ -126,10 +131,7 @@ impl Datagrams {
             last_turn = Instant::now();
             self.is_awake.store(has_more || is_streaming, Ordering::SeqCst);
             let queued = std::mem::take(&mut *lock(&self.outbox));
-            for (to, payload) in queued {
-                let datagram = lock(&self.sessions).seal_message(to, payload.into());
-                let _may_be_lost = self.socket.send_to(&datagram, to);
-            }
+            queued.into_iter().for_each(|(to, payload)| self.send(to, payload));
             match (has_more, is_streaming) {
                 (true, _) => {}
                 (false, true) => thread::sleep(GATHERING_TIME),

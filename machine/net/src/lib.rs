@@ -104,6 +104,14 @@ impl Network {
         self.0.datagrams.enqueue(to, head);
     }
 
+    /// For a process that is dying, whose own threads may be stuck. The calling thread sends `head` by both ways.
+    pub fn send_last_words(&self, to: SocketAddr, head: Bytes) {
+        self.0.datagrams.send(to, head.clone());
+        let message = Message { head, body: Default::default() };
+        let _flushed_anyway = self.send(Parcel { to, class: Class::Control, message, interest: None });
+        self.0.control.flush();
+    }
+
     /// How many datagrams the kernel has dropped because the socket's buffer was full.
     pub fn datagrams_dropped(&self) -> u64 {
         self.0.datagrams.dropped()

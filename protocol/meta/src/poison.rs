@@ -1,7 +1,10 @@
 //! Recognising a poison request: one that brings down each manager that gets it.
 //!
 //! A call is sent again for as long as the cluster is out of reach, so a bug that one request sets off would crash
-//! node after node. To the caller that looks like any other outage, and a healthy call must never be given up. So a
+//! node after node. A manager that panics says so to the caller whose request it had in hand, and two such crashes end
+//! the call: one may be that machine's own fault, and the cluster can do without two nodes.
+//!
+//! A death without a word looks like any other outage, and a healthy call must never be given up. So a
 //! request is blamed for a failure only if the manager answered a ping just before it, fell silent just after it, and
 //! then lost its shard. The caller pauses after each such failure, so that the node can restart and a bad spell can
 //! pass, and gives up after several in a row.
@@ -10,7 +13,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkfs_base::NodeId;
-use larkfs_host::rpc::CallError;
+use larkfs_host::rpc::{CallError, Refusal};
 
 use crate::Term;
 
@@ -18,6 +21,7 @@ use crate::Term;
 const SILENT_NODES_BEFORE_PINGS: usize = 2;
 /// A manager that outlives the request's arrival by this long was not brought down by it.
 const PROMPT_FAILURE_MAX: Duration = Duration::from_secs(1);
+const CRASHES_MAX: u32 = 2;
 const FAILURES_BLAMED_MAX: u32 = 4;
 /// It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_secs(4);
@@ -31,6 +35,8 @@ pub(crate) struct Evidence {
     /// The term of a manager that fell silent just after it got the request.
     suspected: Option<Term>,
     failures_blamed: u32,
+    /// Of managers that have put them down to the request.
+    crashes: u32,
 }
 
 /// What to do with a request, now that a manager has answered a ping.
@@ -43,6 +49,10 @@ pub(crate) enum Advice {
 impl Evidence {
     pub fn needs_ping(&self) -> bool {
         self.silent_nodes.len() >= SILENT_NODES_BEFORE_PINGS
+    }
+
+    pub fn is_conclusive(&self) -> bool {
+        self.crashes >= CRASHES_MAX
     }
 
     pub fn note_ping(&mut self, term: Term) -> Advice {
@@ -60,6 +70,7 @@ impl Evidence {
     /// The request went to `node`, and the call ended after `took`, with `error` or with a reply.
     pub fn note_attempt(&mut self, node: NodeId, took: Duration, error: Option<CallError>) {
         let pinged = self.pinged.take();
+        self.crashes += u32::from(error == Some(Refusal::Crashed.into()));
         if took > PROMPT_FAILURE_MAX {
             self.failures_blamed = 0;
         } else if let Some(CallError::Silent | CallError::Unreachable) = error {

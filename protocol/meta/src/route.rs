@@ -117,6 +117,10 @@ impl Search<'_> {
             Err(CallError::Refused(rpc::Refusal::TooLong)) => {
                 Err(self.give_up::<R>("it or its reply is too long"))
             }
+            Err(_) if self.evidence.is_conclusive() => {
+                self.distrust();
+                Err(self.give_up::<R>("it has crashed two managers"))
+            }
             reply => self.take_reply(target, reply),
         }
     }

@@ -58,7 +58,9 @@ impl Rpc {
             async move {
                 match rpc.call_encoded(Peer::Node(to), class, method, &request, body, RELAY_TIME_MAX).await {
                     Ok(reply) => (Some(Ok(reply.head)), reply.body),
-                    Err(CallError::Refused(Refusal::TooLong)) => (Some(Err(Refusal::TooLong)), Rope::new()),
+                    Err(CallError::Refused(refusal @ (Refusal::TooLong | Refusal::Crashed))) => {
+                        (Some(Err(refusal)), Rope::new())
+                    }
                     Err(_) => (None, Rope::new()),
                 }
             }

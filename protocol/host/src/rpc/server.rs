@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
@@ -80,10 +81,11 @@ impl Rpc {
         let handler =
             handler.filter(|_| self.0.server.stopped.get() != Some(method.0)).ok_or(Refusal::NotServing)?;
         let place = self.0.server.admit(method).ok_or(Refusal::Overloaded)?;
-        let reply = handler(caller, request, body)?;
+        let blame = self.blame(caller, if let ReplyTo::Call(call) = reply_to { Some(call) } else { None });
+        let mut reply = blame.during(|| handler(caller, request, body))?;
         let rpc = self.clone();
         self.0.host.spawn(async move {
-            let (reply, body) = reply.await;
+            let (reply, body) = poll_fn(move |context| blame.during(|| reply.as_mut().poll(context))).await;
             drop(place);
             let (ReplyTo::Call(call) | ReplyTo::Hail(call)) = reply_to else { return };
             let message = Message { head: rpc.seal(caller.node, Kind::Reply { call }, &reply), body };

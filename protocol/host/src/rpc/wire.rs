@@ -27,7 +27,7 @@ pub enum Service {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Method(pub Service, pub u8);
 
-/// Why a request gets no reply. Except after `TooLong`, the peer did not act on it.
+/// Why a request gets no reply. Except after `TooLong` and `Crashed`, the peer did not act on it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the peer belongs to another cluster")]
@@ -45,9 +45,11 @@ pub enum Refusal {
     TooLong,
     #[error("the cluster has gone on without the peer's metadata, or without this node's")]
     OtherLife,
+    #[error("the peer has crashed while it worked on the request")]
+    Crashed,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Envelope {
     /// These three are zero where not yet known.
     pub cluster: ClusterId,

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use larkfs_base::{Ino, KIB};
 use larkfs_client::{Error, Lookup, Refusal, XattrMode};
+use larkfs_host::rpc::last_words;
+use larkfs_meta::Submit;
 use larkfs_world::TURN_MAX;
 
 use crate::studio::{Studio, empty_file, seconds};
@@ -71,6 +73,39 @@ fn a_change_that_crashes_each_of_its_managers_is_given_up_and_never_made() {
         studio.finish(studio.computers[caller].spawn(async move { client.listxattr(Ino::ROOT).await }));
     assert_eq!(names, Ok(Vec::new()));
     studio.save(caller, "after", 10);
+}
+
+/// Stands in for a bug: the first `buggy` nodes to get a change panic over it, and say so as a real machine does.
+#[test]
+fn a_change_that_managers_panic_over_is_given_up_after_two_of_them() {
+    for buggy in [1, 5] {
+        let studio = Studio::up(1, 8);
+        let (keepers, caller) = keepers_and_outsider(&studio);
+        studio.save(caller, "before", 10);
+        studio.run_for(seconds(10.0));
+        for &index in &keepers[..buggy] {
+            let host = studio.computers[index].host();
+            studio.computers[index].rpc().serve(move |_, _: Submit| {
+                let (to, head) = last_words().unwrap();
+                host.machine().send_datagram(to, head);
+                let host = host.clone();
+                async move {
+                    host.sleep(seconds(0.001)).await;
+                    host.machine().halt("a panic");
+                    std::future::pending().await
+                }
+            });
+        }
+        let client = studio.node(caller).client();
+        let call = async move { client.setxattr(Ino::ROOT, b"user.poison", b"1", XattrMode::Either).await };
+        let outcome = studio.finish(studio.computers[caller].spawn(call));
+        studio.run_for(seconds(1.0));
+        let crashes = studio.computers.iter().filter(|computer| computer.halted().is_some()).count();
+        match buggy {
+            1 => assert_eq!((outcome, crashes), (Ok(()), 1)),
+            _ => assert_eq!((outcome, crashes), (Err(Error::Refused(Refusal::Unanswerable)), 2)),
+        }
+    }
 }
 
 #[test]
