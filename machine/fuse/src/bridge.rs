@@ -102,6 +102,10 @@ impl Kernel for Ends {
         self.if_mounted(async move |server| server.pages.drop_all(ino).await)
     }
 
+    fn hide_pages(&self, ino: Ino, gone: Forgetting) -> Forgetting {
+        self.if_mounted(async move |server| server.pages.hide(ino, gone).await)
+    }
+
     fn renew_owner(&self, ino: Ino) -> Forgetting {
         self.if_mounted(async move |server| server.copies.renew_owner(ino).await)
     }

@@ -34,7 +34,7 @@ use self::links::LinkCounts;
 use self::sizes::{FETCH_TIME_MAX, SizeChanges};
 use crate::delivery::{Deliveries, Delivery};
 use crate::guard::Guard;
-use crate::hurry::Hurry;
+use crate::hurry::{Hurry, STARVED_AFTER};
 use crate::pages::Pages;
 use crate::wire::abi::InHeader;
 use crate::wire::{Device, Reply};
@@ -43,8 +43,6 @@ use crate::wire::{Device, Reply};
 const HOLD_MAX: Duration = Duration::from_secs(1);
 /// A guard without privilege may have to wait for the top directory, whose holder may be waiting for our caller.
 const UNPRIVILEGED_HOLD_MAX: Duration = Duration::from_secs(5);
-/// A caller that has not taken in the answer to a change by then is [hurried](Hurry).
-const STARVED_AFTER: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
 
 /// What the kernel is about to go by.

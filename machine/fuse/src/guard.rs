@@ -124,6 +124,16 @@ enum Order {
         mount: OsString,
         ino: Ino,
     },
+    /// Done once the programs that use the file are held. The `readers` are looked at first.
+    HoldUsers {
+        ticket: u64,
+        number: u64,
+        ino: Ino,
+        readers: Vec<u32>,
+    },
+    LetUsersGo {
+        number: u64,
+    },
     /// Done once the request that the thread waits for may be failed.
     Repeat {
         ticket: u64,

@@ -3,8 +3,12 @@
 //! A user can keep his own thread from its core for as long as he likes. Giving up on it would leave a wrong size in
 //! the kernel, so the node makes it run. That takes `CAP_SYS_NICE`.
 
+use std::time::Duration;
+
 use zerocopy::{FromBytes, FromZeros};
 
+/// A thread that has been waited for so long is hurried.
+pub(crate) const STARVED_AFTER: Duration = Duration::from_millis(250);
 const NICE_MIN: i32 = -20;
 /// `SCHED_FLAG_RESET_ON_FORK`, so that no child inherits the loan.
 const RESET_ON_FORK: u64 = 1;

@@ -32,6 +32,11 @@ pub trait Kernel {
     /// [`write_back`](crate::Client::write_back), and for nothing else.
     fn drop_pages(&self, ino: Ino) -> Forgetting;
 
+    /// Ends once no program can use the file's pages or go by its size. That lasts until `gone` ends.
+    fn hide_pages(&self, _ino: Ino, _gone: Forgetting) -> Forgetting {
+        future::ready(()).boxed_local()
+    }
+
     /// Makes the kernel read an open file at least this far. It may wait as dropping pages does.
     fn grow(&self, _ino: Ino, _size: u64) -> Forgetting {
         future::ready(()).boxed_local()

@@ -105,7 +105,7 @@ impl Session {
         let state = Rc::new(State {
             view: view.clone(),
             files: files.clone(),
-            kernel,
+            kernel: kernel.clone(),
             router: Router::new(view),
             run: OnceCell::new(),
             shards: RefCell::default(),
@@ -114,7 +114,7 @@ impl Session {
             lease: Cell::new(None),
             kills_known_at: Cell::new(None),
             tokens: RefCell::default(),
-            invalidations: PendingInvalidations::new(view.host(), files),
+            invalidations: PendingInvalidations::new(view.host(), files, kernel.clone()),
             sweeping: Cell::new(false),
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),

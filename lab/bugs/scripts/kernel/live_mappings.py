@@ -5,7 +5,7 @@ whose fsync had returned before the load. SIGBUS is an honest answer. Exits 1 on
 """
 from kernel_cases import *
 
-import termios
+import random, termios
 SIZE = 64 * PAGE
 LAST = SIZE - 8
 
@@ -56,6 +56,38 @@ def amid_ftruncate(_, a, b, c):
     return watch(a, b, grow)
 
 
+def amid_ftruncate_on_both(_, a, b, c):
+    """As before, but the other node cuts its number off again. Once that has returned, no load may find the number."""
+    save(b, bytes(SIZE))
+    words = memoryview(mmap.mmap(-1, PAGE)).cast("Q")  # The last number that was cut off, loads, old ones, stop.
+
+    def load():
+        map = Map(os.open(a, os.O_RDONLY), SIZE, mmap.PROT_READ)
+        while not words[3]:
+            cut_off = words[0]
+            words[1], words[2] = words[1] + 1, words[2] + (0 < struct.unpack("Q", map.load(LAST, 8))[0] <= cut_off)
+
+    def resize(path, step):
+        fd = os.open(path, os.O_RDWR)
+        map = Map(fd, PAGE)
+        while not words[3]:
+            step(fd, map)
+
+    def grow(fd, map):
+        map.store(0, b"s"), os.ftruncate(fd, SIZE + random.randrange(100 * PAGE))
+
+    def save_and_cut(fd, map):
+        os.pwrite(fd, struct.pack("Q", words[0] + 1), LAST), os.fsync(fd), time.sleep(random.uniform(0, 0.01))
+        map.store(1, b"t"), os.ftruncate(fd, LAST)
+        words[0] += 1
+        time.sleep(0.02)
+    children = [in_child(it) for it in (load, lambda: resize(a, grow), lambda: resize(b, save_and_cut))]
+    time.sleep(15)
+    words[3] = 1
+    [os.waitpid(it, 0) for it in children]
+    return words[2], f"{words[2]} of {words[1]} loads were old, amid {words[0]} truncations"
+
+
 def fionread(_, a, b, c):
     """Not a mapping, but the kernel answers it from the same size."""
     save(a, b"x" * 1000)
@@ -75,4 +107,4 @@ def clean_stop(cluster, a, b, c):
     return outcome
 
 
-main([at_rest, amid_ftruncate, fionread, clean_stop])
+main([at_rest, amid_ftruncate, amid_ftruncate_on_both, fionread, clean_stop])

@@ -15,6 +15,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use futures::channel::oneshot;
+use futures::future;
 use larkfs_base::{Bytes, Ino, Instant, codec};
 use larkfs_client::Handle;
 use larkfs_host::{Budget, Host};
@@ -285,6 +286,24 @@ impl Guard {
     /// If the inode's lock is free, the guard has made a call under it by the time that this returns.
     pub async fn try_inode_lock(&self, ino: Ino) {
         self.see_done(|ticket| Order::TryInodeLock { ticket, mount: self.mount.clone().into(), ino }).await;
+    }
+
+    /// Holds the programs that use a file `until` then, and calls `when_held` once they are. Must be awaited to its end.
+    pub async fn hold_users(
+        &self,
+        ino: Ino,
+        readers: Vec<u32>,
+        when_held: impl FnOnce(),
+        until: impl Future<Output = ()>,
+    ) {
+        let number = self.next_ticket.replace(self.next_ticket.get() + 1);
+        let hold = async {
+            self.see_done(|ticket| Order::HoldUsers { ticket, number, ino, readers: readers.clone() }).await;
+            when_held();
+            future::pending::<()>().await
+        };
+        future::select(pin!(until), pin!(hold)).await;
+        self.insist(|process| process.line.send(&Order::LetUsersGo { number })).await;
     }
 
     /// If the thread's request is now failed with `EINTR`, its load or call is made again, if the guard can trace it.

@@ -28,9 +28,7 @@ use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register}
 use crate::wire::Device;
 
 const NICE: i32 = -10;
-/// How long a reader that gets no core may hold up another node's change.
-const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
-/// The same at a lapse, where the files must be inflated before the lease ends.
+/// How long a reader that gets no core is waited for at a lapse, where the files must be inflated before the lease ends.
 const LAPSE_DRAIN_TIME_MAX: Duration = Duration::from_millis(100);
 /// Most lapses are dealt with sooner, and disturb no program. The rest of the time before the lease ends is for finding
 /// the programs to hold.
@@ -144,6 +142,7 @@ impl Shared {
         // file, and counts on every order that it has sent in time. So the orders are read after the list, all of them.
         let (mut lapsing, mut deadline) = (None, Instant::default());
         let (mut appended, mut has_lapsed, mut total) = (BTreeSet::new(), false, None);
+        let mut of_one_file = BTreeMap::new();
         loop {
             let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
             let patience = lapsing.is_some().then(Timespec::default);
@@ -184,6 +183,19 @@ impl Shared {
                     self.carry_out(ticket, move |_| exposure.await_hold(HOLDING_TIME_MAX));
                 }
                 Order::LetAllGo => total = None,
+                Order::HoldUsers { ticket, number, ino, readers } => {
+                    let (file, due) = (|| Files::These([ino].into()), Instant::default());
+                    let exposed = Exposed { to_mappings: file(), to_copies: file(), readers, due };
+                    let exposure = Arc::new(self.holds.expose(exposed));
+                    of_one_file.insert(number, (ino, exposure.clone()));
+                    self.carry_out(ticket, move |_| exposure.await_hold(HOLDING_TIME_MAX));
+                }
+                Order::LetUsersGo { number } => {
+                    if let Some((ino, exposure)) = of_one_file.remove(&number) {
+                        exposure.safe_for_mappings(&[ino]);
+                        exposure.safe_for_copies(&[ino]);
+                    }
+                }
                 Order::Describe { ino, watch, has_appenders } => {
                     self.handles.get().inspect(|handles| match watch.is_some() || has_appenders {
                         true => handles.hold(&self.threads, ino),
@@ -200,7 +212,7 @@ impl Shared {
                 }
                 Order::DropPages { ticket, ino, ranges, readers } => self.carry_out(ticket, move |device| {
                     ranges.into_iter().for_each(|range| device.drop_pages(ino, range));
-                    await_readers(readers, DRAIN_TIME_MAX);
+                    await_readers(readers, Duration::MAX);
                 }),
                 Order::RaiseSize { ticket, ino, size } => {
                     let shared = self.clone();

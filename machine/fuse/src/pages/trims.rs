@@ -70,6 +70,13 @@ impl Trims {
         self.answers.borrow().values().any(|trim| trim.delivery.was_blocked())
     }
 
+    /// Of the callers that may still clear bytes below `size`, those that were last seen waiting only for a core.
+    pub fn runnable_below(&self, size: u64) -> Vec<u32> {
+        let is_runnable =
+            |trim: &&Trim| trim.size < size && trim.delivery.is_written() && !trim.delivery.was_blocked();
+        self.answers.borrow().values().filter(is_runnable).map(|trim| trim.delivery.thread()).collect()
+    }
+
     /// The first offset below `size` from which a caller may still clear the file's pages.
     pub fn first_below(&self, size: u64) -> Option<u64> {
         self.forget_finished(|trim| trim.size < size);

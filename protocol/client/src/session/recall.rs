@@ -9,6 +9,7 @@ use larkfs_host::Work;
 use larkfs_meta::{Answer, Recall, Serial, Term, Token};
 
 use super::Session;
+use super::invalidations::{LONG_PATIENCE, TRUNCATION_PATIENCE};
 use super::tokens::{Held, Ticket};
 
 /// A node may hold a hundred thousand tokens. Letting go of them all in one step would hold its lock for too long.
@@ -65,10 +66,11 @@ impl Session {
             [Token::Location(dir)] => self.0.kernel.relocate(dir, moved_to).await,
             _ => {}
         }
+        let patience = if is_truncation { TRUNCATION_PATIENCE } else { LONG_PATIENCE };
         let has_changed = |ino| tokens.contains(&Token::Pages(ino)) || tokens.contains(&Token::Size(ino));
         self.0
             .invalidations
-            .wait(shard, |term, pages| term < serial.term || pages.is_none_or(has_changed))
+            .wait(shard, patience, |term, pages| term < serial.term || pages.is_none_or(has_changed))
             .await;
         if let Some(ino) = resized.filter(|&ino| is_truncation && self.0.files.is_read(ino)) {
             self.0.kernel.shrink(ino, size).await;
