@@ -37,7 +37,7 @@ pub enum Difference {
     /// Stores are saved before another node's call depends on them, and before their mapping goes. The file gets the time
     /// at which they are written, which may be after a program has set its times.
     UnsavedStores,
-    /// A descriptor's position is not used between an append and the next seek.
+    /// On a node that has been paused, a descriptor's position is not used between an append and the next seek.
     AppendPosition,
     /// A directory's size is compared with the oracle's number of entries.
     DirectorySize,
@@ -74,7 +74,7 @@ impl Difference {
         (Difference::DirectoryLocks, "A lock on a directory holds only on its own machine"),
         (Difference::UnsavedWrites, "Other machines see a write once it is saved"),
         (Difference::UnsavedStores, "Until they are saved, stores are written when the kernel chooses"),
-        (Difference::AppendPosition, "The file position afterwards is this machine's guess."),
+        (Difference::AppendPosition, "or did while this node was away, the position afterwards is this machine's guess."),
         (Difference::DirectorySize, "A directory's size is its number of entries"),
         (Difference::DirectoryTimes, "A directory's times and size may lag by a second on other machines."),
         (
@@ -132,7 +132,8 @@ pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Differenc
     let descriptors = &state.programs[&program].descriptors;
     match call {
         Call::Read { fd, offset: None, .. } | Call::Seek { fd, to: SeekTo::Current(_) } => {
-            descriptors[fd].has_appended.then_some(Difference::AppendPosition)
+            let was_away = state.paused_at.contains_key(&state.programs[&program].node);
+            (descriptors[fd].has_appended && was_away).then_some(Difference::AppendPosition)
         }
         _ if call.only_looks() => None,
         Call::Lock { fd, .. } | Call::TestLock { fd, .. } => {
