@@ -10,3 +10,14 @@ A fill that found the end of the file was then answered all the same, in the hop
 **Tests.** `outside/zeroes_at_a_stop.py`: zeroes in the first stop before, and none in 33 stops after.
 
 **Cost** (reasoned). On a node that is not root, such a copy fails a moment before the stop would have failed it anyway. No format changes.
+
+## Other ways to zeroes
+Before a file grows, the node waits for the threads that may still hold its padded page, or may still clear its end ([sizes-and-pages.md](../sizes-and-pages.md)).
+
+**A thread that gets no core** was given up after a second. It is now lent the highest ordinary priority after 250 ms, and waited for (`guard/drain.rs`, `Pages::await_trims`).
+At a lapse it is lent that priority after 25 ms, and still given up after 100, because the files must be inflated before the lease ends.
+No test fails without this: the window is a few instructions wide, and no scenario has ever hit it. `security/starved_change.py` checks that the wait stays short.
+The cost is that a thread which a control group or a real-time program starves now delays other machines' appends to that file for as long as it starves.
+
+**A sender that is related to no known reader** is still not waited for. Linux tells the node nothing of a `sendfile` that finds its pages, so the only way to find that thread is to look at the whole machine before each append.
+Reading the state of 10,000 threads took 0.7 s, where the append takes 6 ms. Looking for the descriptor instead can deadlock: that look waits for an `exec`, whose closing of the file waits for the drop. Neither was built.

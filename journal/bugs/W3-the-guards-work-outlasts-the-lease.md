@@ -12,3 +12,15 @@ The same is done when the node has died. Clean files no longer wait for dirty on
 **Tests.** `kernel/paused_mappings.py`: `large`, `dirty_last_page` and `many_dirty_files`.
 
 **Cost** (reasoned). At a lapse that takes over 50 ms, programs that have the slow files mapped stand still until the pages are gone. Most would have waited for a page anyway. No format changes.
+
+## An appender's position near 2^63
+**How it showed.** On a paused node, an append left its descriptor at the inflated size. It took a descriptor that had got `O_APPEND` from `fcntl`, the flag `RWF_APPEND`, or more than about 256 open logs.
+
+**Cause.** The guard keeps appenders from an inflated size by holding the inode's lock. It can do that only for the files that it knows to have appenders, at one thread each. Other appends were put in the right place, and succeeded.
+
+**Fix.** No write at the inflated end succeeds any longer. It waits until the kernel has the true size, and is failed with `EINTR`. The guard catches the thread and has the kernel restart the call, as for [W10](W10-failed-fills.md).
+Locking every file that is open for reading and writing would have made `fsync` and `ftruncate` wait where they cannot be killed, and would still have needed a bound.
+
+**Tests.** `kernel/appends.py`: `position_after_fcntl` and `positions_of_many_logs`. `record/stale_on_absent_node.py pause_node append_position`. In `lapses.py`, `so_do_appends_that_the_node_could_not_foresee` makes raw calls, and so would see `EINTR`.
+
+**Cost** (reasoned). Such an append waits for a node that is cut off, where it used to be buffered. A thread that cannot be traced gets `EINTR`, with nothing written. Linux checks `ulimit -f` before it asks the node, so that limit still refuses such an append. No format changes.

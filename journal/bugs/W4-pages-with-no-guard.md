@@ -34,3 +34,7 @@ The same goes for a guard that is killed while its node is paused. `record/stale
 
 ## Cost
 Reasoned: one more idle process. Going to sleep takes one search longer (measured: 15 ms with a few processes, 0.3 s with 2,000). Open files lose their pages at each waking. There are two new commands, and no format changes.
+
+## `FIONREAD` on a node that is away: open
+`do_vfs_ioctl` answers it from `i_size` for every regular file, takes no lock and calls no file system. So nothing of ours can make it wait or fail, short of tracing every program that has a file open, at every lapse.
+That cannot outlast a dead node's guard either. Without the inflation it would give the last size that the node knew, but then every copy would stop short. `record/stale_on_absent_node.py pause_node kill_node fionread` shows it.

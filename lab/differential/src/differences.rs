@@ -74,7 +74,10 @@ impl Difference {
         (Difference::DirectoryLocks, "A lock on a directory holds only on its own machine"),
         (Difference::UnsavedWrites, "Other machines see a write once it is saved"),
         (Difference::UnsavedStores, "Until they are saved, stores are written when the kernel chooses"),
-        (Difference::AppendPosition, "or did while this node was away, the position afterwards is this machine's guess."),
+        (
+            Difference::AppendPosition,
+            "or did while this node was away, the position afterwards is this machine's guess.",
+        ),
         (Difference::DirectorySize, "A directory's size is its number of entries"),
         (Difference::DirectoryTimes, "A directory's times and size may lag by a second on other machines."),
         (
