@@ -23,7 +23,7 @@ A hold must do no harm of its own:
   In that run none of 71,000 signals was lost or doubled, though the guard was killed or stopped eleven times.
 - The kernel reports the stop to the node as an interrupt, so a read that had waited ten seconds would have failed. That now takes a real signal (`patience.rs`).
 
-**Tests.** The last three scenarios of `stores.py` in `lab/posix`, and the scripts under L14 in `lab/bugs/cases`. `kernel/held_copies.py` has the roads, and the harms.
+**Tests.** The last three scenarios of `stores.py` in `lab/posix`, and the scripts under L14 in `lab/bugs/cases`. `kernel/held_copies.py` has the roads, and the harms. `gdb` and `strace` were tried by hand.
 
 **Cost.** Up to about 1,200 more threads in the guard while its node is away. A program with over 4 MiB of unwritten stores stands still from a lapse until they are written.
 A traced program's system calls took 20 µs each, measured in a development build on a very busy host. No format changes.

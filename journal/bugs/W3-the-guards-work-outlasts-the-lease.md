@@ -9,7 +9,8 @@ With 1,000 such files, so did that of a clean file, for 9.5 s.
 If any is left after 50 ms, the programs that use it are held as for [L14](L14-dirty-pages-of-a-paused-node.md). So what must fit in the lease is the search for programs, and not the work on pages.
 The same is done when the node has died. Clean files no longer wait for dirty ones.
 
-**Tests.** `kernel/paused_mappings.py`: `large`, `dirty_last_page` and `many_dirty_files`.
+**Tests.** `kernel/paused_mappings.py`: `large`, `dirty_last_page` and `many_dirty_files`. The planted bug `programs-not-held` takes the hold out.
+By hand, a mapping of 10 GiB gave `SIGBUS`, and no old byte, after its node had been killed and restarted at once.
 
 **Cost** (reasoned). At a lapse that takes over 50 ms, programs that have the slow files mapped stand still until the pages are gone. Most would have waited for a page anyway. No format changes.
 
