@@ -62,11 +62,20 @@ Its disks are not set aside by themselves, since that would have its saves swept
 A run that had frozen some nodes and then failed left them frozen for two minutes. And a frozen seat still answered its own renewals, so the next run heard a council and did nothing.
 Now a frozen node restarts after 8 s without word from the run, and never counts as hearing a council. A run that is interrupted tries again by itself, up to five times.
 
+## Files that the cleaner moved during the backups
+A shard from after a move points to a new stripe, which the disks from before it lack. Those still had the old segment, but nothing pointed to it, so the sweep deleted it.
+
+- A segment that the cleaner has filled now records where each part came from. If it is found to be lost, its files are copied from there, wherever that can still be read.
+- Every start of the whole cluster has all segments verified, as a founding does. So a loss is reported also where backups or snapshots start by themselves.
+- Nothing from before that start is swept from a shard until it has been verified, nor while it has an unreadable file.
+
+In the simulator, ten rounds of running machines copied 3 s apart lost 22 of 1,200 small files without the records, and 5 with them. With half of twelve machines from before a packing, it was 63 of 120, and then 5.
+
 ## What stays open
 **A file that moves during the backups.** Say that ten disks are copied one by one, and that a stripe of 8+2 is rewritten after the fifth. Five copies have a fragment of the old stripe, and the other five one of the new.
 Neither can be decoded, so the bytes are in no backup. Keeping the old stripe for a time only helps rounds that are shorter than that time, and a node cannot see that it is being copied.
-So no cure exists for all rounds, short of never freeing room. The loss is always reported: a founding has every segment verified, status says `lost`, and the files are named.
-Nothing from before the founding is swept from a shard until it has been verified, nor while it has a lost file.
+So no cure exists for all rounds, short of never freeing room. Keeping every moved segment for some minutes would cure the quick ones, and has not been tried.
+Nor is a file found whose shard is from before its move while most other disks are from after it, since only the later shard knew the new address. Those bytes are kept for as long as the file is.
 
 **Snapshots of most seats, or of two replicas.** `machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer` starts three machines of five twice from the same images, with the other two off.
 The first time there has only been a power cut, and the cluster promises to answer with two machines down. The second time the other two have a later save. What runs has the same disks and hears the same silence,
@@ -76,6 +85,7 @@ and a later clock fits a long power cut. So any rule that answers the first time
 `protocol/node/tests/simulated/refounding.rs`, on 3, 4, 5 and 12 nodes: new images, backups of any ages, the same backups twice, all five seats gone, a council that was only
 cut off, and a power cut at any moment of the founding. Its random test has passed 120 seeds, and runs 16. `a_node_scrubs_its_metadata_within_minutes_of_its_start`.
 `restoring.rs` moves files at random during the backups, removes one of two names at once, and loses a shard and gets it back. `rivals.rs` has the dead switch, and four commands at once.
+Planted bugs: `orphans-go-while-names-are-doubted`, `placeholders-sweep`, `rivals-go-on`, `spoilt-foundings-are-left`, `origins-are-forgotten` and `restored-bytes-are-swept`.
 On real nodes: `known/council_gone.py`, and `operations/backups_and_new_images.py` on 3, 4 and 12.
 
 ## The cost (reasoned)
@@ -85,9 +95,10 @@ On real nodes: `known/council_gone.py`, and `operations/backups_and_new_images.p
 - After every cold start, all names and inodes are read twice, and the names again for any suspect, with one commit for each 512 records. The root's manager needs about 100 bytes of memory for each directory,
   and for each file outside its directory's shard, while that lasts. Deleted files keep their room until it ends, and so for as long as any shard is down after a power cut.
 - One more record for each directory, and for each file outside its directory's shard. One more byte in each inode.
+- After every cold start, status says `degraded` until all segments have been verified. The cleaner's records take about 25 bytes for each piece that it has moved, for as long as the new segment lives.
 - The fragments of a shard that was lost are never freed, unless it comes back.
 - Each chair sends a small message every 5 s to each address that was given up and is not in use, up to 1,024. A node that starts asks eight of them.
-- Formats: `names_version` in an inode; the shard key `N`; `name` in `Step::Move` and `Newborn`; `names_doubted_at`, `parted_from`, `Lineage.partings` and `Shard.placeholder` in the map, and the council's keys `n` and `p`;
+- Formats: `names_version` in an inode; the shard keys `N` and `m`; `name` in `Step::Move` and `Newborn`; `started_at`, `names_doubted_at`, `parted_from`, `Lineage.partings` and `Shard.placeholder` in the map, and the council's keys `n`, `p` and `S`;
   `Kinship::Rival`, `Greeting.has_lease`, `Held.placeholders`, `Charter.sources`, `Report.has_missing_shard` and `Acceptance.are_names_pending`; the petitions `ConfirmShards` and `NamesAgree`;
   `StayFrozen`, `Challenge` and the operator's methods 20 to 25, in place of `RemoveName`; `mended` in the command's JSON.
 

@@ -104,14 +104,20 @@ impl Cleaner {
         }
     }
 
-    pub(crate) async fn copy(
+    pub(crate) async fn copy(&self, copy: Copy) -> Result<Segment, CopyError> {
+        self.copy_from(&copy.spans.clone(), copy).await
+    }
+
+    /// Each of `sources` is read in place of the span at its index, and has the same bytes.
+    pub(crate) async fn copy_from(
         &self,
+        sources: &[Span],
         Copy { shard, spans, mut rewrite, class, .. }: Copy,
     ) -> Result<Segment, CopyError> {
         let bytes: usize = spans.iter().map(|span| span.len as usize).sum();
         let is_valid =
             |span: &Span| span.is_within_segment() && Fragment { segment: span.segment, index: 0 }.is_valid();
-        if !(1..=SEGMENT_BYTES_MAX).contains(&bytes) || !spans.iter().all(is_valid) {
+        if !(1..=SEGMENT_BYTES_MAX).contains(&bytes) || !spans.iter().chain(sources).all(is_valid) {
             return Err(CopyError::Failed);
         }
         if !self.0.log.can_place(bytes, &rewrite) {
@@ -119,10 +125,10 @@ impl Cleaner {
         }
         self.0.store.pay_for_upkeep(2 * bytes).await;
         // A victim that cannot be read, most likely because it has just died, does not hold up the others.
-        let runs = self.read_runs(&spans, class).await;
+        let runs = self.read_runs(sources, class).await;
         let (mut data, mut copied) = (Rope::new(), Vec::new());
-        for span in spans {
-            if let Some(bytes) = bytes_of(span, &runs) {
+        for (span, &source) in spans.into_iter().zip(sources) {
+            if let Some(bytes) = bytes_of(source, &runs) {
                 copied.push((span, data.len() as u32));
                 data.append(bytes);
             } else {

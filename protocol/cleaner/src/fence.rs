@@ -44,17 +44,17 @@ impl Cleaner {
     }
 
     /// Backups of different ages may hold a file's bytes where its shard no longer has them, or does not yet. So nothing from
-    /// before the council was founded anew is swept until the shard is known to have no unreadable file.
+    /// before the cluster last started is swept until the shard is known to have no unreadable file.
     async fn fates_for_sweep(
         self,
         manager: Rc<Manager>,
         segments: Vec<SegmentId>,
     ) -> Result<Vec<Fate>, Redirect> {
-        let era = self.0.view.map().lineage.era();
+        let started_at = self.0.view.map().started_at;
         let summary = manager.applied(|state| state.loss_summary()).await;
         let mut fates = self.fates(manager, segments.clone()).await?;
-        for (_, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < era) {
-            if summary.verified_through < era {
+        for (_, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < started_at) {
+            if summary.verified_through < started_at {
                 *fate = Fate::Open;
             } else if summary.has_records() {
                 *fate = Fate::Live;

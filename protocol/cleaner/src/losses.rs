@@ -64,8 +64,10 @@ impl Cleaner {
             let through = summary(manager).await.verified_through;
             view.map_changed().wait_until(|| view.map().last_suspicion() > through).await;
             let latest = view.map().last_suspicion();
-            let is_suspected =
-                |it: Segment| view.map().group(it.group).is_some_and(|group| group.suspected_at > through);
+            let is_suspected = |it: Segment| {
+                let map = view.map();
+                map.group(it.group).is_some_and(|group| group.suspected_at.max(map.started_at) > through)
+            };
             if self.verify_all(manager, is_suspected).await? {
                 manager.record(|draft| draft.set_verified_through(latest)).await?;
                 pause = RETRY_PAUSE_MIN;

@@ -3,18 +3,19 @@
 //! The manager asks the stores, and records in its shard each segment that they have too little of. It removes the
 //! record once the segment can be read again. Whatever is still readable in a lost segment is copied to a new one,
 //! so that only files that have really lost bytes point to the lost segment, and the others have parity again.
+//! After a restore, so is whatever the backups still have in the segments from which the cleaner had moved it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Segment, SegmentId};
+use larkfs_base::{Segment, SegmentId, Span};
 use larkfs_host::Class;
 use larkfs_log::Rewrite;
 use larkfs_manager::Manager;
 use larkfs_map::{ClusterMap, Readability, Slot};
 use larkfs_meta::{Redirect, SegmentState, Verify};
-use larkfs_shard::{Fate, Loss, LossKind, LossSummary, State};
+use larkfs_shard::{Fate, Loss, LossKind, LossSummary, Move, State};
 use larkfs_store::{Census, Depth, Doubt, ask_holders, census, slot_of};
 use larkfs_stripe::Fragment;
 
@@ -181,17 +182,40 @@ impl Cleaner {
         let view = &self.0.view;
         let census = census(view, segments, Depth::Index).await;
         for &segment in segments.iter().filter(|&&segment| census.shows_lost(segment)) {
-            let mut spans = live_spans(manager, [segment]).await;
-            spans.retain(|&span| census.shows_span_readable(span));
+            let live = live_spans(manager, [segment]).await.into_iter();
+            let (mut spans, lost): (Vec<Span>, _) = live.partition(|&span| census.shows_span_readable(span));
+            let mut sources = spans.clone();
+            for Move { from, to } in self.readable_origins(manager, segment, lost).await {
+                sources.push(from);
+                spans.push(to);
+            }
             if !spans.is_empty() {
                 // The lost segment stays, so its room is not promised back.
                 let rewrite = Rewrite { victims: Vec::new(), disk_bytes_max: u64::MAX, avoid: None };
                 let (shard, class, busiest) = (segment.shard, Class::Background, Activity::Saving);
                 let _place = self.0.copying.take(1).await;
-                let copy = self.copy(Copy { shard, spans, rewrite, class, busiest });
+                let copy = self.copy_from(&sources, Copy { shard, spans, rewrite, class, busiest });
                 let _or_at_the_next_review = view.host().timeout(COPY_TIME_MAX, copy).await;
             }
         }
+    }
+
+    /// For each of the `spans` of `segment` whose bytes can still be read where the cleaner had them from, that move.
+    async fn readable_origins(&self, manager: &Manager, segment: Segment, spans: Vec<Span>) -> Vec<Move> {
+        let moves = manager.applied(|state| state.moves_into(segment)).await;
+        let origin = |span: Span| {
+            let Move { from, to } =
+                *moves[..moves.partition_point(|it| it.to.offset <= span.offset)].last()?;
+            let skip = span.offset - to.offset;
+            (skip + span.len <= from.len).then(|| Move { from: from.slice(skip, span.len), to: span })
+        };
+        let mut origins = Vec::from_iter(spans.into_iter().filter_map(origin));
+        let segments = Vec::from_iter(BTreeSet::from_iter(origins.iter().map(|it| it.from.segment)));
+        for some in segments.chunks(Verify::SEGMENTS_MAX) {
+            let census = census(&self.0.view, some, Depth::Index).await;
+            origins.retain(|it| !some.contains(&it.from.segment) || census.shows_span_readable(it.from));
+        }
+        origins
     }
 }
 

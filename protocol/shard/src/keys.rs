@@ -4,7 +4,7 @@
 
 use std::marker::PhantomData;
 
-use larkfs_base::{Ino, NodeId, Segment, SegmentId};
+use larkfs_base::{Ino, NodeId, Segment, SegmentId, Span};
 use larkfs_meta::{Attr, ChangeId, Entry, Extent, Name, Serial, Writers, Xattrs};
 
 use crate::locks::HeldLock;
@@ -137,6 +137,11 @@ pub(crate) fn usage(segment: SegmentId) -> Key<Usage> {
 /// The way back from a segment's bytes to the extent that points to them, keyed by their end.
 pub(crate) fn piece(segment: SegmentId, end: u32) -> Key<Piece> {
     Key::new(b'p').segment(segment).family().bytes(&end.to_be_bytes())
+}
+
+/// Where the cleaner had a segment's bytes from, each part with its offset in the segment.
+pub(crate) fn origins(segment: SegmentId) -> Key<Vec<(u32, Span)>> {
+    Key::new(b'm').segment(segment)
 }
 
 pub(crate) fn dead(segment: SegmentId) -> Key<Segment> {

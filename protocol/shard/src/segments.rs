@@ -90,6 +90,12 @@ impl State<'_> {
         found
     }
 
+    /// The moves that filled a live segment, in its order. What they came from has been deleted, except in backups.
+    pub fn moves_into(self, segment: Segment) -> Vec<Move> {
+        let origins = self.get(keys::origins(segment.id)).unwrap_or_default().into_iter();
+        origins.map(|(offset, from)| Move { from, to: Span { segment, offset, len: from.len } }).collect()
+    }
+
     /// The dead list, from `from` on.
     pub fn dead_segments(self, from: SegmentId, limit: usize) -> Vec<Segment> {
         self.scan(keys::dead(from), limit)
@@ -141,6 +147,11 @@ impl Draft<'_> {
                 return Err(Refusal::Invalid);
             }
             self.admit(*to)?;
+        }
+        let sorted: Vec<&Move> = moves.iter().sorted_by_key(|each| each.to).collect();
+        for into_one in sorted.chunk_by(|a, b| a.to.segment == b.to.segment) {
+            let origins = into_one.iter().map(|each| (each.to.offset, each.from)).collect();
+            self.put(keys::origins(into_one[0].to.segment.id), &origins);
         }
         for (each, piece) in self.state().pieces_to_move(moves) {
             self.move_piece(each, piece);
@@ -231,6 +242,7 @@ impl Draft<'_> {
                 self.put(keys::usage(id), &usage);
             } else {
                 self.delete(keys::usage(id));
+                self.delete(keys::origins(id));
                 self.put(keys::dead(id), &usage.segment);
             }
         }

@@ -107,8 +107,17 @@ pub fn write_off(draft: &mut Draft, mut nodes: Vec<NodeId>) -> Result<(), String
     Ok(())
 }
 
+/// For disks that may be of any ages. A segment may then have vanished, although no store is behind its last report.
+pub fn doubt_everything(draft: &mut Draft) {
+    if !draft.map().groups.is_empty() {
+        draft.edit(Edit::Started(draft.next_version()));
+        draft.edit(Edit::Readability(draft.map().readability.max(Readability::Unverified)));
+    }
+    doubt_names(draft);
+}
+
 /// Has all names compared with their inodes.
-pub fn doubt_names(draft: &mut Draft) {
+fn doubt_names(draft: &mut Draft) {
     if !draft.map().shards.is_empty() {
         draft.edit(Edit::NamesDoubted(Some(draft.next_version())));
     }

@@ -91,7 +91,7 @@ impl Chair {
         draft.edit(Edit::Reign(Reign { from, began: host.wall_clock(), tag }));
         // The council has been down. Nothing tells a power cut from snapshots of different ages that were put back.
         if local.restarted_at.is_some() && local.view.lease().is_none() {
-            losses::doubt_names(&mut draft);
+            losses::doubt_everything(&mut draft);
         }
         let chair = Rc::new(Chair {
             local: local.clone(),

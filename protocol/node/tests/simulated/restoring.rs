@@ -303,18 +303,20 @@ fn what_lay_below_a_lost_shard_stays_within_reach_and_the_rest_returns_with_its_
     }
 }
 
-/// Small files are packed together while running machines are copied in turn, so that no backup has their stripe whole.
+/// Small files are packed together, and half of the machines come back from before that. So the new stripe is whole in no
+/// backup, and about one file in eleven has had all its first copies on the other half.
 #[test]
-fn files_that_moved_during_the_backups_are_reported_and_nothing_of_their_shard_is_swept() {
-    let project = Project::save(2, 12, &[]);
-    let studio = &project.studio;
+fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported() {
+    let studio = &Studio::up(2, 12);
     (0..120).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 30 * KIB));
-    let copy = |index: usize| {
-        studio.run_for(seconds(3.5));
-        back_up_at_once(studio).swap_remove(index)
-    };
-    restore(studio, &Vec::from_iter((0..12).map(copy)), &Vec::from_iter(0..12));
-    ask(studio, 0, &[], true).unwrap().unwrap();
+    studio.run_for(seconds(3.0));
+    let earlier = back_up_at_once(studio);
+    assert!(studio.run_until(seconds(60.0), || studio.count("cleaner_segments_deleted") >= 120));
+    studio.run_for(seconds(3.0));
+    let (mut backups, kept) = (back_up_at_once(studio), machines_of(studio, Ino::ROOT.shard()));
+    (0..12).filter(|it| !kept.contains(it)).take(6).for_each(|index| backups[index] = earlier[index].clone());
+    restore(studio, &backups, &Vec::from_iter(0..12));
+    ask(studio, 0, &[], true).unwrap();
     supervise(studio, 60.0);
     assert_eq!(studio.status(0).health, Verdict::Lost);
     assert_eq!(studio.count("cleaner_fragments_swept"), 0);
@@ -324,7 +326,7 @@ fn files_that_moved_during_the_backups_are_reported_and_nothing_of_their_shard_i
         on_first(studio, async move |_| operator.check(Place { dir: Ino::ROOT, after: None }).await).unwrap();
     let lost = checked.findings.iter().filter(|it| it.condition == Condition::Lost);
     let lost = BTreeSet::from_iter(lost.map(|it| it.name.as_bytes()));
-    assert!(!lost.is_empty());
+    assert!((1..30).contains(&lost.len()), "{} files are lost", lost.len());
     for name in (0..120).map(|number| format!("frame {number}")).filter(|it| !lost.contains(it.as_bytes())) {
         studio.assert_holds(0, &name, 30 * KIB);
     }
