@@ -86,7 +86,7 @@ and a later clock fits a long power cut. So any rule that answers the first time
 cut off, and a power cut at any moment of the founding. Its random test has passed 120 seeds, and runs 16. `a_node_scrubs_its_metadata_within_minutes_of_its_start`.
 `restoring.rs` moves files at random during the backups, removes one of two names at once, and loses a shard and gets it back. `rivals.rs` has the dead switch, and four commands at once.
 Planted bugs: `orphans-go-while-names-are-doubted`, `placeholders-sweep`, `rivals-go-on`, `spoilt-foundings-are-left`, `origins-are-forgotten` and `restored-bytes-are-swept`.
-On real nodes: `known/council_gone.py`, and `operations/backups_and_new_images.py` on 3, 4 and 12.
+On real nodes: `known/council_gone.py`, `operations/lost_shards.py`, and `operations/backups_and_new_images.py` on 3, 4 and 12.
 
 ## The cost (reasoned)
 - The founding restarts every node, so open files fail and unsaved writes are lost, as in a crash. Each node needs room for a second copy of the shards that it brings.
