@@ -72,6 +72,8 @@ That was only the smaller cause. The test for it also passed without the change,
 and redb reuses no page that is freed while one is open. Giving up such a snapshot could starve the receiver. Instead, a leader with less than 64 MiB of room takes a new picture for each chunk and drops it before sending.
 
 ## What is left
+The council has since learned to [replace a replica that stays behind](bugs/B4-repair-never-ended.md), and to [spare small nodes](bugs/B3-enospc-beside-free-room.md).
+
 - The copy needs room. A shard that has filled its nodes gives its room back to large files only when nearly all of it is deleted. Small files can use the freed pages at once.
 - A replica whose snapshot would not fit even on a disk without fragments stays behind until the shard is smaller, and status says so. The council does not choose another node.
   The same holds for a newcomer, and status then says that manager duties are moving. Fragments do make way: see [overfull-disks.md](overfull-disks.md).

@@ -656,3 +656,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - H7: `known/one_bad_path.py` takes two more shapes as arguments, and is unchanged without one but for a line that it prints. Two tests in `machine/net/tests/loopback.rs` name the size of their packets, which is the full one as before.
 - B6: `make test` runs `tiles_cost_of_a_node.py` with `--cold`, which is the case that is still open. Its hot case has a limit of time, so it has moved unchanged to `make test-stalls`, and the simulator runs the same load under the same limit.
 - T2: the simulator's last stage asks `fsck` again where messages are held up for 2 s or more, and waits for the scrub before it empties three disks. Its five seeds have lost their mark, and moved to `seeds.rs`.
+- B2, B3: three tests have lost their marks, and are otherwise unchanged. `taking_at_most` in `saves.rs` takes a new field's default, and `lose_for_good` in `room.rs` is split in two.
+- B4: two seeds have lost their mark and moved to `seeds.rs`. The two tests of heavy seeds in `open_bugs.rs` are now one, with three more seeds.

@@ -103,7 +103,8 @@ read, 3.9 and 3.7 s. Status was "ok" 10 and 8 s after the peak's end. With cache
 A group of three can leave nobody out. So when something else filled one disk, the other two got `ENOSPC`, though they would have saved had that node been dead.
 
 The stripe is now saved as if the node were down. Its fragment counts as missing, so status is not "ok", and is rebuilt once there is room. We were wary of this, because a
-save confirmed past a full disk had once left a cluster degraded for ever. So it is allowed only where the disk is *smaller than configured*, and the other two are not.
+save confirmed past a full disk had once left a cluster degraded for ever. So it is allowed only where the disk is *smaller than configured*, and the other two are not
+(or, [since B2](bugs/B2-three-nodes-ran-out-of-room.md), are much larger).
 A disk that is full of our own data, or a second that others fill, still means `ENOSPC`.
 
 That state can last for days, and a store remembers only 16,384 missing fragments. It would have said "ok" with the rest missing, until its next routine audit. Now an overflow starts one.

@@ -25,33 +25,14 @@ fn hold_every_promise(known: &[&str], scenarios: impl IntoIterator<Item = Scenar
 const NEVER_HEALTHY: &[&str] = &["after healing, the cluster never became healthy"];
 const STALLED: &[&str] = &["one fault stalled another node for over 5s"];
 
-/// Metadata fills five disks of nine, and the others are two thirds empty. A fragment must still be rebuilt.
-#[larkfs_bugs::race(B4, "never became healthy")]
-#[test]
-fn a_repair_ends_while_four_disks_of_nine_have_room() {
-    let heavy = |seed| Scenario { heavy: true, ..Scenario::draw(seed) };
-    hold_every_promise(NEVER_HEALTHY, [6090275, 6091521, 8600107].map(heavy));
-}
-
-/// Shards run out of room for metadata while fragments wait to be rebuilt. These two have not been traced.
+/// Metadata fills all disks but two, or all of them, so that no stripe fits anywhere. About one such seed in a hundred shows
+/// it. The first five showed causes that are cured, and `capacity.rs` in `protocol/node` has a test for each.
 #[larkfs_bugs::race(B4, "never became healthy")]
 #[test]
 fn a_repair_ends_while_shards_have_no_room() {
     let heavy = |seed| Scenario { heavy: true, ..Scenario::draw(seed) };
-    hold_every_promise(NEVER_HEALTHY, [9160107, 9160154].map(heavy));
-}
-
-/// One rewrite was refused in every round, and the news of that refusal ruled out all the others.
-#[larkfs_bugs::race(B4, "never became healthy")]
-#[test]
-fn a_repair_ends_though_its_first_rewrite_is_always_refused() {
-    hold_every_promise(NEVER_HEALTHY, [Scenario::draw(6010265)]);
-}
-
-#[larkfs_bugs::race(B4, "never became healthy")]
-#[test]
-fn a_repair_ends_among_four_nearly_full_disks() {
-    hold_every_promise(NEVER_HEALTHY, [Scenario::draw(8350009).with_nodes(4)]);
+    let seeds = [6090275, 6091521, 8600107, 9160107, 9160154, 9160022, 9160234, 9160585];
+    hold_every_promise(NEVER_HEALTHY, seeds.map(heavy));
 }
 
 #[larkfs_bugs::race(B5, "stalled another node")]

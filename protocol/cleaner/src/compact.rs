@@ -27,6 +27,9 @@ const SURVEY_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 /// Victims whose copy fits nowhere stand back for this long, or the best would bar the way for all the rest.
 const REST_WITHOUT_ROOM: Duration = Duration::from_secs(2);
+/// Jobs shrink when one finds no room, since only a lone victim is sure to be lent room by its own disks. Each that
+/// succeeds lets the next be this much larger.
+const JOB_GROWTH_BYTES: usize = SEGMENT_BYTES_MAX / 32;
 /// A node is stopped to be backed up, and the others may follow one by one. Data that moves during such a round has its old
 /// stripe in some of the backups and its new one in the rest, and may be whole in neither. So nothing is moved for this
 /// long after a stop.
@@ -45,7 +48,7 @@ impl Cleaner {
         let mut jobs = FuturesUnordered::new();
         let mut busy: BTreeSet<SegmentId> = BTreeSet::new();
         let mut resting: VecDeque<(Instant, Vec<SegmentId>)> = VecDeque::new();
-        let (mut quota, mut running) = (Quota::new(view), 0);
+        let (mut quota, mut running, mut job_bytes_max) = (Quota::new(view), 0, SEGMENT_BYTES_MAX);
         loop {
             let pressure = Pressure::now(view);
             let poll = if pressure.is_easy() { EASY_POLL } else { PRESSED_POLL };
@@ -64,11 +67,12 @@ impl Cleaner {
 
             // Copies take room before they free any, so those under way must fit in what there is.
             let room = copying_room_bytes(view);
-            survey.job_bytes = (room / 4).min(SEGMENT_BYTES_MAX);
+            let share_bytes = (room / 4).min(SEGMENT_BYTES_MAX);
+            survey.job_bytes = share_bytes.min(job_bytes_max);
             let bar = quota.bar(pressure);
             let is_contending = running > 0 || self.next_job(&survey, &busy, pressure, bar).is_some();
             let allowed = quota.jobs(pressure, running, is_contending);
-            while jobs.len() < allowed.min((room / survey.job_bytes.max(1)).max(1))
+            while jobs.len() < allowed.min((room / share_bytes.max(1)).max(1))
                 && let Some(job) = self.next_job(&survey, &busy, pressure, bar)
             {
                 busy.extend(job.iter().map(|victim| victim.usage.segment.id));
@@ -91,6 +95,10 @@ impl Cleaner {
                         true => resting.push_back((host.now() + REST_WITHOUT_ROOM, done.clone())),
                         false => busy.retain(|id| !done.contains(id)),
                     }
+                    job_bytes_max = match lacks_room {
+                        true => survey.job_bytes / 4,
+                        false => (job_bytes_max + JOB_GROWTH_BYTES).min(SEGMENT_BYTES_MAX),
+                    };
                     survey.forget(&done);
                     is_stale = true;
                 }
@@ -113,7 +121,7 @@ impl Cleaner {
         if pressure.is_easy() {
             let space = view.cluster_space();
             let rests = view.last_stop().is_some_and(|at| view.host().now() - at < REST_AFTER_STOP)
-                && space.used_bytes <= space.usable_bytes / 100 * REST_USED_PERCENT_MAX;
+                && space.used_bytes <= space.fillable_bytes() / 100 * REST_USED_PERCENT_MAX;
             return if rests { None } else { survey.easy_job(busy, now) };
         }
         // A good victim that cannot pay alone, such as a scrap, takes worse ones along.
@@ -133,7 +141,12 @@ impl Cleaner {
         // The spans may have left some out.
         let victims: BTreeSet<Segment> = spans.iter().map(|span| span.segment).collect();
         let disk_bytes_max = job.iter().map(|victim| disk_bytes(victim.usage.segment)).sum::<u64>() - 1;
-        let rewrite = Rewrite { victims: victims.into_iter().collect(), disk_bytes_max, avoid: None };
+        let rewrite = Rewrite {
+            victims: victims.into_iter().collect(),
+            disk_bytes_max,
+            avoid: None,
+            is_urgent: Pressure::of_room(view).is_dire(),
+        };
         let mut copy =
             Copy { shard: manager.shard(), spans, rewrite, class: pressure.class(), busiest: Activity::Idle };
         let mut outcome = Err(CopyError::Busy);

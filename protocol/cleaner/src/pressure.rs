@@ -24,13 +24,17 @@ impl Pressure {
     pub fn now(view: &View) -> Pressure {
         let space = view.cluster_space();
         // A stripe can leave out a sixth of its group, so writers may be stuck though the mean has room.
-        if space.crowded_bytes > space.capacity_bytes / 6 {
-            return Pressure(1.0);
-        }
-        let room = space.usable_bytes.saturating_sub(space.used_bytes);
-        let slack = SEGMENTS_OF_SLACK_BYTES.min(space.capacity_bytes / 8);
+        if space.crowded_bytes > space.capacity_bytes / 6 { Pressure(1.0) } else { Pressure::of_room(view) }
+    }
+
+    /// By the room that is left in all, wherever it is.
+    pub fn of_room(view: &View) -> Pressure {
+        let space = view.cluster_space();
+        let room = space.fillable_bytes().saturating_sub(space.used_bytes);
+        let capacity_bytes = space.capacity_bytes.saturating_sub(space.stranded_bytes);
+        let slack = SEGMENTS_OF_SLACK_BYTES.min(capacity_bytes / 8);
         let [begins, whole] =
-            [BEGINS_AT_PERMILLE, WHOLE_AT_PERMILLE].map(|it| space.capacity_bytes / 1000 * it + slack);
+            [BEGINS_AT_PERMILLE, WHOLE_AT_PERMILLE].map(|it| capacity_bytes / 1000 * it + slack);
         Pressure((begins.saturating_sub(room) as f64 / (begins - whole).max(1) as f64).min(1.0))
     }
 
@@ -56,5 +60,8 @@ impl Pressure {
 
 /// The data that one shard's jobs may have under way: a part of all that is free, reserve included.
 pub fn copying_room_bytes(view: &View) -> usize {
-    (room_for_upkeep(view.cluster_space()) / 4) as usize
+    let space = view.cluster_space();
+    let with_its_reserve =
+        space.stranded_bytes as f64 * space.capacity_bytes as f64 / space.usable_bytes.max(1) as f64;
+    (room_for_upkeep(space).saturating_sub(with_its_reserve as u64) / 4) as usize
 }

@@ -3,13 +3,20 @@
 //! A segment stays on the replicated dead list until every holder that is up has deleted its part, so a new
 //! manager just carries on. A holder that is down finds out by its own sweep when it returns.
 //! The segment also stays until its writer's fence has passed it, so that it is never admitted again.
+//!
+//! Rounds overlap, so that one holder with a slow or hung disk keeps no room from coming free on the others.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::channel::mpsc;
+use futures::future::{join, join_all, select};
+use futures::{StreamExt, TryStreamExt};
 use larkfs_base::{NodeId, Segment, SegmentId};
+use larkfs_host::Signal;
 use larkfs_manager::Manager;
 use larkfs_meta::Redirect;
 use larkfs_store::{Delete, slot_of};
@@ -18,50 +25,80 @@ use larkfs_stripe::Fragment;
 use crate::Cleaner;
 
 const SEGMENTS_PER_ROUND_MAX: usize = 1024;
+/// No further round starts while so many are under way.
+const SEGMENTS_AT_ONCE_MAX: usize = 2 * SEGMENTS_PER_ROUND_MAX;
 /// Lets deaths gather into one round, and reads that are under way finish.
 const GATHERING_TIME: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const DELETE_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// The segments of the rounds that are under way.
+#[derive(Default)]
+struct Busy {
+    ids: RefCell<BTreeSet<SegmentId>>,
+    shrank: Signal,
+}
+
 impl Cleaner {
     pub(crate) async fn reap(self, manager: Rc<Manager>) -> Result<(), Redirect> {
-        let host = self.0.view.host();
-        let mut from = SegmentId::default();
-        loop {
-            let changed = manager.segments_changed().notified();
-            let dead = manager.applied(|state| state.dead_segments(from, SEGMENTS_PER_ROUND_MAX)).await;
-            if dead.is_empty() && from == SegmentId::default() {
-                changed.await;
-                host.sleep(GATHERING_TIME).await;
-                continue;
+        let (host, busy) = (self.0.view.host(), Busy::default());
+        let (rounds, started) = mpsc::unbounded();
+        let starting = async {
+            let mut from = SegmentId::default();
+            loop {
+                busy.shrank.wait_until(|| busy.ids.borrow().len() < SEGMENTS_AT_ONCE_MAX).await;
+                let changed = select(manager.segments_changed().notified(), busy.shrank.notified());
+                let mut dead =
+                    manager.applied(|state| state.dead_segments(from, SEGMENTS_PER_ROUND_MAX)).await;
+                let next = dead.get(SEGMENTS_PER_ROUND_MAX - 1).map(|last| last.id);
+                let is_whole_list =
+                    std::mem::replace(&mut from, next.unwrap_or_default()) == SegmentId::default();
+                dead.retain(|segment| busy.ids.borrow_mut().insert(segment.id));
+                let is_idle = dead.is_empty();
+                if !is_idle {
+                    let _the_receiver_lives_as_long = rounds.unbounded_send(dead);
+                }
+                if next.is_none() && is_whole_list {
+                    changed.await;
+                }
+                if next.is_none() || is_idle {
+                    host.sleep(GATHERING_TIME).await;
+                }
             }
-            from = dead.get(SEGMENTS_PER_ROUND_MAX - 1).map_or(SegmentId::default(), |last| last.id);
+        };
+        let finishing = started.map(Ok).try_for_each_concurrent(None, async |dead: Vec<Segment>| {
+            // A holder or writer that has just died keeps some on the list.
+            if !self.delete_and_forget(&manager, &dead).await? {
+                host.sleep(RETRY_PAUSE).await;
+            }
+            dead.iter().for_each(|segment| _ = busy.ids.borrow_mut().remove(&segment.id));
+            busy.shrank.notify();
+            Ok(())
+        });
+        select(pin!(starting), pin!(finishing)).await.factor_first().0
+    }
 
-            let ids = || dead.iter().map(|it| it.id);
-            let unfenced: BTreeSet<SegmentId> =
-                manager.applied(|state| ids().filter(|&id| !state.is_fenced(id)).collect()).await;
-            let fencing = self.fences_past(manager.shard(), unfenced.iter().copied());
-            let (undeleted, fences) = join(self.delete_everywhere(&dead), fencing).await;
-            let fence_of: BTreeMap<NodeId, SegmentId> =
-                fences.iter().map(|&it| (it.writer.node, it)).collect();
-            let is_passed = |id: &SegmentId| fence_of.get(&id.writer.node).is_some_and(|fence| id < fence);
-            let is_done =
-                |id: &SegmentId| !undeleted.contains(id) && (!unfenced.contains(id) || is_passed(id));
-            let deleted: Vec<_> = ids().filter(is_done).collect();
-            if deleted.is_empty() {
-                // A holder or writer that has just died keeps these on the list, and must not hold up the next to die.
-                let _or_retry = host.timeout(RETRY_PAUSE, changed).await;
-                host.sleep(GATHERING_TIME).await;
-                continue;
-            }
+    /// Returns whether all of `dead` are off the list.
+    async fn delete_and_forget(&self, manager: &Manager, dead: &[Segment]) -> Result<bool, Redirect> {
+        let ids = || dead.iter().map(|it| it.id);
+        let unfenced: BTreeSet<SegmentId> =
+            manager.applied(|state| ids().filter(|&id| !state.is_fenced(id)).collect()).await;
+        let fencing = self.fences_past(manager.shard(), unfenced.iter().copied());
+        let (undeleted, fences) = join(self.delete_everywhere(dead), fencing).await;
+        let fence_of: BTreeMap<NodeId, SegmentId> = fences.iter().map(|&it| (it.writer.node, it)).collect();
+        let is_passed = |id: &SegmentId| fence_of.get(&id.writer.node).is_some_and(|fence| id < fence);
+        let is_done = |id: &SegmentId| !undeleted.contains(id) && (!unfenced.contains(id) || is_passed(id));
+        let deleted: Vec<_> = ids().filter(is_done).collect();
+        if !deleted.is_empty() {
             manager
                 .record(|draft| {
                     fences.iter().for_each(|&fence| draft.raise_fence(fence));
                     deleted.iter().for_each(|&id| draft.forget_dead(id));
                 })
                 .await?;
-            host.meters().add("cleaner_segments_deleted", deleted.len() as u64);
+            self.0.view.host().meters().add("cleaner_segments_deleted", deleted.len() as u64);
         }
+        Ok(deleted.len() == dead.len())
     }
 
     /// Returns the segments that a holder who is up may still have.

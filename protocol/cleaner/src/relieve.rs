@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use larkfs_base::{Segment, Span};
+use larkfs_base::{NodeId, Segment, Span};
 use larkfs_host::Class;
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_log::Rewrite;
@@ -73,34 +73,40 @@ impl Cleaner {
 
     /// Rewrites a few segments on other nodes, each at most `growth_bytes` larger. Returns whether any has moved.
     async fn move_segments_away(&self, growth_bytes: u64) -> bool {
-        let (mut has_moved, avoid) = (false, Some(self.0.view.me()));
+        let mut has_moved = false;
         for segment in self.draw_candidates() {
-            let disk_bytes_max = disk_bytes(segment) + growth_bytes;
-            has_moved |= self.0.store.is_in_the_way_of_metadata()
-                && self.rewrite(Rewrite { victims: vec![segment], disk_bytes_max, avoid }).await;
+            has_moved |=
+                self.0.store.is_in_the_way_of_metadata() && self.move_away(segment, growth_bytes).await;
         }
         has_moved
     }
 
     async fn make_room_for(&self, wanted: Fragment) -> bool {
         let (view, store) = (&self.0.view, &self.0.store);
-        let avoid = store.owns(wanted).then_some(view.me());
-        let rewrite = |segment, growth_bytes: u64| Rewrite {
-            victims: vec![segment],
-            disk_bytes_max: disk_bytes(segment) + growth_bytes,
-            avoid,
-        };
-        if avoid.is_some() {
-            if store.has_room_to_restore(wanted) {
+        let spare_bytes = room_for_users(view, view.cluster_space(), 1.0);
+        if !store.owns(wanted) {
+            return self.rewrite(terms(wanted.segment, spare_bytes, None)).await;
+        }
+        if store.has_room_to_restore(wanted) {
+            return true;
+        }
+        for growth_bytes in [0, spare_bytes] {
+            if self.rewrite(terms(wanted.segment, growth_bytes, Some(view.me()))).await {
                 return true;
             }
-            for segment in [wanted.segment].into_iter().chain(self.draw_candidates()) {
-                if self.rewrite(rewrite(segment, 0)).await {
+            for segment in self.draw_candidates() {
+                if self.move_away(segment, growth_bytes).await {
                     return true;
                 }
             }
         }
-        self.rewrite(rewrite(wanted.segment, room_for_users(view, view.cluster_space(), 1.0))).await
+        false
+    }
+
+    /// There are many candidates, so their managers are asked only about those that would fit if all of them were live.
+    async fn move_away(&self, segment: Segment, growth_bytes: u64) -> bool {
+        let rewrite = terms(segment, growth_bytes, Some(self.0.view.me()));
+        self.0.log.can_place(segment.len as usize, &rewrite) && self.rewrite(rewrite).await
     }
 
     fn draw_candidates(&self) -> Vec<Segment> {
@@ -119,14 +125,19 @@ impl Cleaner {
             let ask = |complaint| AskLiveSpans { segment, complaint };
             let spans = self.0.managers.router().call(segment.shard, ask).await.ok()?;
             let _place = self.0.copying.take(1).await;
-            let (shard, rewrite) = (segment.shard, rewrite.clone());
+            let shard = segment.shard;
             self.copy(Copy { shard, spans, rewrite, class: Class::Background, busiest: Activity::Saving })
                 .await
                 .ok()
         };
-        let is_rewritten = self.0.log.can_place(segment.len as usize, &rewrite)
-            && matches!(host.timeout(COPY_TIME_MAX, rewriting).await, Ok(Some(_)));
+        let is_rewritten = matches!(host.timeout(COPY_TIME_MAX, rewriting).await, Ok(Some(_)));
         host.meters().add("cleaner_segments_rewritten", is_rewritten.into());
         is_rewritten
     }
+}
+
+/// The terms for a copy of `segment` that takes at most `growth_bytes` more than it does.
+fn terms(segment: Segment, growth_bytes: u64, avoid: Option<NodeId>) -> Rewrite {
+    let disk_bytes_max = disk_bytes(segment).saturating_add(growth_bytes);
+    Rewrite { victims: vec![segment], disk_bytes_max, avoid, is_urgent: false }
 }

@@ -191,7 +191,7 @@ impl Cleaner {
             }
             if !spans.is_empty() {
                 // The lost segment stays, so its room is not promised back.
-                let rewrite = Rewrite { victims: Vec::new(), disk_bytes_max: u64::MAX, avoid: None };
+                let rewrite = Rewrite { disk_bytes_max: u64::MAX, ..Rewrite::default() };
                 let (shard, class, busiest) = (segment.shard, Class::Background, Activity::Saving);
                 let _place = self.0.copying.take(1).await;
                 let copy = self.copy_from(&sources, Copy { shard, spans, rewrite, class, busiest });

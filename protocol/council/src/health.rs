@@ -118,7 +118,7 @@ impl Progress {
                 progress.nodes_opening.push(*node);
             }
             progress.nodes_with_missing_shards.extend(report.has_missing_shard.then_some(node));
-            progress.nodes_lagging.extend(report.lagging_replica);
+            progress.nodes_lagging.extend(report.lagging_replica.map(|(_, node)| node));
             let far_end = report.bad_path.filter(|&peer| map.is_up(peer));
             progress.bad_paths.extend(far_end.map(|peer| (peer.min(*node), peer.max(*node))));
             progress.nodes_without_room.extend(report.repair_lacks_room.then_some(node));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use larkfs_base::{Instant, LeaseId, NodeId, ReplicaId};
 use larkfs_host::Signal;
 use larkfs_host::rpc::Peer;
-use larkfs_map::{Ailment, ClusterMap, Garbage, Space, Standing};
+use larkfs_map::{Ailment, ClusterMap, Garbage, Space, Standing, stranded_bytes};
 
 use crate::calls::{Filed, Renew, Renewed, Testify, Testimony};
 use crate::contacts::AddressBook;
@@ -83,7 +83,9 @@ impl Seat {
             // Nobody can use the room of a node that is down, and its last report still counts what has been deleted
             // since. Its shards are reported by their new managers.
             let of_those_up = reports.iter().filter(|&(&node, _)| map.is_up(node));
-            self.space.set((now, of_those_up.clone().map(|(_, filed)| filed.report.space).sum()));
+            let sum = of_those_up.clone().map(|(_, filed)| filed.report.space).sum();
+            let space_of = |node| Some(reports.get(&node)?.report.space).filter(|it| it.configured_bytes > 0);
+            self.space.set((now, Space { stranded_bytes: stranded_bytes(map, space_of), ..sum }));
             let mut garbage: Garbage = of_those_up.map(|(_, filed)| filed.report.garbage).sum();
             // Until they have, writers must not take the cluster for full.
             if (garbage.shards as usize) < map.shards.len() {

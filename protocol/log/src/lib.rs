@@ -26,15 +26,18 @@ use std::time::Duration;
 use larkfs_base::{Instant, KIB, MIB, NodeId, Rope, SEGMENT_BYTES_MAX, ShardId};
 use larkfs_host::{Budget, Class};
 use larkfs_map::View;
+pub use larkfs_map::full_width;
 use larkfs_store::Reminders;
 
 use crate::ids::Ids;
 pub use crate::ids::{LowestPending, Saved};
 use crate::peers::Peers;
+pub use crate::place::disk_bytes_for;
 use crate::place::{OwnGroups, Unplaced};
-pub use crate::place::{disk_bytes_for, full_width};
 pub use crate::rewrite::Rewrite;
 pub use crate::space::UserSpace;
+use crate::space::Wait;
+use crate::spread::Abandoned;
 
 /// Data on its way out. Saves are let in by arrival, so that a file's first segments finish first.
 const LONG_BYTES_IN_FLIGHT_MAX: usize = 32 * MIB;
@@ -99,8 +102,8 @@ impl Log {
         self.save_for(None, shard, data, class).await
     }
 
-    /// The same for the cleaner, but it returns only once *all* fragments are on disk. It may use the
-    /// disks' reserve, and does not wait for room.
+    /// The same for the cleaner, but it returns only once *all* fragments are on disk, unless it [is urgent](Rewrite::is_urgent).
+    /// It may use the disks' reserve, and does not wait for room.
     pub async fn save_copy(
         &self,
         shard: ShardId,
@@ -113,7 +116,7 @@ impl Log {
 
     /// Whether a copy of so many bytes seems to fit anywhere, which is worth knowing before they are read.
     pub fn can_place(&self, bytes: usize, rewrite: &Rewrite) -> bool {
-        self.place(bytes, Some(rewrite), None).is_ok()
+        self.place(bytes, Some(rewrite), None, &[]).is_ok()
     }
 
     /// Whether this node's user is saving, or has just been.
@@ -142,22 +145,27 @@ impl Log {
             None => &self.0.long,
         };
         let _turn = line.take(data.len()).await;
-        let (mut failures, mut wait) = (0, None);
+        let (mut failures, mut wait, mut refusers) = (0, None::<Wait>, Vec::new());
         loop {
             let lease = view.lease_changed().wait_for(|| view.lease()).await.id;
-            match self.place(data.len(), rewrite, wait) {
+            match self.place(data.len(), rewrite, wait, &refusers) {
                 Ok(placement) => {
                     let saved = self.0.ids.issue(lease, shard, &placement, data.len());
-                    if self.spread(saved.segment(), placement, &data, class, failures).await {
+                    let spreading = self.spread(saved.segment(), placement, &data, class, failures);
+                    let Err(Abandoned { refuser }) = spreading.await else {
                         self.note_saved(rewrite, data.len(), host.now() - began);
                         return Ok(saved);
-                    }
+                    };
+                    refusers.extend(refuser.filter(|_| rewrite.is_some()));
                     host.meters().add("log_abandoned_stripes", 1);
                 }
                 Err(Unplaced::NoGroups) if view.map().members.len() < 3 => {
                     return Err(SaveError::TooFewNodes);
                 }
-                Err(Unplaced::NoGroups | Unplaced::TooManyDown) => view.map_wanted().notify(),
+                Err(Unplaced::NoGroups | Unplaced::TooManyDown) => {
+                    view.map_wanted().notify();
+                    wait = wait.map(|it| it.with_new_patience(host.now()));
+                }
                 Err(Unplaced::Full) if rewrite.is_some() => return Err(SaveError::NoSpace),
                 Err(Unplaced::Full) => wait = Some(self.wait_for_room(data.len(), wait)?),
             }

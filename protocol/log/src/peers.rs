@@ -53,12 +53,8 @@ impl Peer {
         self.space.filter(|&(heard, _)| now - heard < FILL_MEMORY).map(|(_, space)| fill(space))
     }
 
-    pub fn has_room(&self, fits: impl Fn(Space) -> bool) -> bool {
-        !self.has_refused && self.space.is_none_or(|(_, space)| fits(space))
-    }
-
-    pub fn has_less_than(&self, capacity_bytes: u64) -> bool {
-        self.space.is_some_and(|(_, space)| space.capacity_bytes < capacity_bytes)
+    pub fn space(&self) -> Option<Space> {
+        self.space.map(|(_, space)| space)
     }
 
     /// Whether to ask for its fill now, given that news of `age` would do. If so, it counts as asked.
@@ -92,6 +88,13 @@ impl Peer {
     pub fn note_sent(&mut self, bytes: usize) {
         if let Some((_, space)) = &mut self.space {
             space.used_bytes = space.used_bytes.saturating_add(bytes as u64);
+        }
+    }
+
+    /// Takes back a put of a stripe that was abandoned, or it would rule out the next stripe that needs the same room.
+    pub fn note_withdrawn(&mut self, bytes: usize) {
+        if let Some((_, space)) = &mut self.space {
+            space.used_bytes = space.used_bytes.saturating_sub(bytes as u64);
         }
     }
 

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{GroupId, Instant, KIB, Layout, NodeId, PARITY_FRAGMENTS};
-use larkfs_map::{ClusterMap, Group, Standing, View};
+use larkfs_map::{ClusterMap, Group, Standing, View, full_width};
 use larkfs_store::{Measure, Purpose, admits_upkeep, footprint, room_for_users};
 use larkfs_stripe::BLOCK_BYTES;
 use rand::Rng;
@@ -52,8 +52,8 @@ pub struct Placement {
     pub purpose: Purpose,
     /// The node of each fragment.
     pub nodes: Vec<NodeId>,
-    /// One of them that is expected to refuse its fragment, and will have to rebuild it.
-    pub squeezed_out: Option<NodeId>,
+    /// One of a group of three that is not expected to take its fragment, and will have to rebuild it.
+    pub left_behind: Option<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,23 +96,21 @@ struct Chooser<'a> {
     bytes: usize,
     rewrite: Option<&'a Rewrite>,
     refunds: BTreeMap<NodeId, u64>,
+    /// Those that have refused this very copy. They may still take another, for which they get more back.
+    refusers: &'a [NodeId],
     fragments_wanted: usize,
     /// Any narrower, and it would take more of the disks than it may.
     fragments_min: usize,
     fragment_bytes: u64,
     mean_fill: f64,
     may_narrow: bool,
+    /// Whether to go as narrow as it takes, rather than find no room.
+    may_mirror: bool,
     /// Whether a stripe of any width may include one member that is down, and so borrow the room on its disk.
     may_count_on_absent: bool,
     urgency: f64,
     /// The members that were passed over for want of room.
     full: RefCell<Vec<NodeId>>,
-}
-
-/// Data fragments in the widest stripe that the cluster's groups allow.
-pub fn full_width(map: &ClusterMap) -> usize {
-    let slots = map.groups.first().map_or(0, |group| group.nodes().count());
-    slots.saturating_sub(PARITY_FRAGMENTS).min(usize::from(map.data_fragments_max)).max(1)
 }
 
 /// The data fragments of a segment of `bytes` when nothing hinders it, and what each takes of its store.
@@ -133,6 +131,7 @@ impl Log {
         bytes: usize,
         rewrite: Option<&Rewrite>,
         wait: Option<Wait>,
+        refusers: &[NodeId],
     ) -> Result<Placement, Unplaced> {
         let disk_bytes_max = rewrite.map_or(u64::MAX, |it| it.disk_bytes_max);
         let (view, map) = (&self.0.view, self.0.view.map());
@@ -159,11 +158,13 @@ impl Log {
                 bytes,
                 rewrite,
                 refunds: rewrite.map(|it| it.refunds(&map)).unwrap_or_default(),
+                refusers,
                 fragments_wanted,
                 fragments_min: width_min + PARITY_FRAGMENTS,
                 fragment_bytes,
                 mean_fill,
                 may_narrow,
+                may_mirror: rewrite.is_some() || wait.is_some_and(|it| it.may_mirror),
                 may_count_on_absent: rewrite.is_none() && self.is_nearly_full(),
                 urgency: wait.map_or(0.0, Wait::urgency),
                 full,
@@ -244,7 +245,7 @@ impl Chooser<'_> {
     fn choose(&self) -> Result<Placement, Unplaced> {
         let (mut best, mut why_not, mut whole_offers) = (None::<Offer>, Unplaced::NoGroups, 0);
         for (id, group) in self.draw_groups() {
-            match self.offer(id, group) {
+            match self.offer(id, group, self.fragment_bytes) {
                 Ok(offer) => {
                     let is_whole = offer.placement.nodes.len() == self.fragments_wanted;
                     whole_offers += usize::from(is_whole && offer.fitness == Fitness::Good);
@@ -259,14 +260,15 @@ impl Chooser<'_> {
         best.map(|offer| offer.placement).ok_or(why_not)
     }
 
-    fn offer(&self, id: GroupId, group: &Group) -> Result<Offer, Unplaced> {
+    /// Only members with room for `fragment_bytes` are considered.
+    fn offer(&self, id: GroupId, group: &Group, fragment_bytes: u64) -> Result<Offer, Unplaced> {
         let mut ranked: Vec<(Fitness, f64, usize)> = (group.slots.iter().enumerate().take(Layout::SLOTS_MAX))
             .filter(|(_, member)| !member.is_vacant())
-            .map(|(slot, member)| (self.fitness(member.node), self.cost(member.node), slot))
+            .map(|(slot, member)| (self.fitness(member.node, fragment_bytes), self.cost(member.node), slot))
             .collect();
         ranked.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        let squeezed_out = self.squeezed_out(group, &ranked);
-        if squeezed_out.is_some() {
+        let left_behind = self.left_behind(group, &ranked);
+        if left_behind.is_some() {
             ranked[NARROWEST - 1].0 = Fitness::Down;
         }
         let count = |worst: Fitness| ranked.iter().filter(|member| member.0 <= worst).count();
@@ -277,23 +279,30 @@ impl Chooser<'_> {
         let least = if self.may_narrow { unhindered * 3 / 4 } else { unhindered };
         let least = least.max(self.fragments_min);
         let is_any_full = count(Fitness::Down) < ranked.len();
-        if takers < least && (is_any_full || self.fragments_min > NARROWEST) {
+        let needed = if self.may_mirror { self.fragments_min } else { least };
+        if takers < needed && (is_any_full || self.fragments_min > NARROWEST) {
             return Err(Unplaced::Full);
         }
         // A user's narrowest stripe may always include a member that is down: it is saved without it.
-        if count(Fitness::Slow) < NARROWEST - usize::from(self.rewrite.is_none()) || ranked.len() < NARROWEST
-        {
+        let may_lack = usize::from(self.rewrite.is_none() || left_behind.is_some());
+        if count(Fitness::Slow) < NARROWEST - may_lack || ranked.len() < NARROWEST {
             return Err(Unplaced::TooManyDown);
         }
         let fewest = if absent > 0 { takers } else { takers.min(least) }.max(NARROWEST);
-        ranked.truncate(count(Fitness::Good).max(fewest).min(self.fragments_wanted));
-        let fragment_bytes = cut(self.bytes, ranked.len() - PARITY_FRAGMENTS).1;
-        let lacks_room = |&(fitness, _, slot): &(Fitness, f64, usize)| {
-            fitness != Fitness::Down && !self.has_room(group.slots[slot].node, fragment_bytes)
+        let [without_slow, with_slow] =
+            [count(Fitness::Good), takers].map(|count| count.max(fewest).min(self.fragments_wanted));
+        let bytes_among = |count: usize| cut(self.bytes, count - PARITY_FRAGMENTS).1;
+        let fits = |&count: &usize| {
+            let has_room = |&(fitness, _, slot): &(Fitness, f64, usize)| {
+                fitness == Fitness::Down || self.has_room(group.slots[slot].node, bytes_among(count))
+            };
+            bytes_among(count) <= fragment_bytes || ranked[..count].iter().all(has_room)
         };
-        if fragment_bytes > self.fragment_bytes && ranked.iter().any(lacks_room) {
-            return Err(Unplaced::Full);
-        }
+        let Some(count) = [without_slow, with_slow].into_iter().find(fits) else {
+            // Fewer fragments are longer, and so rule out more members.
+            return self.offer(id, group, bytes_among(with_slow));
+        };
+        ranked.truncate(count);
 
         let slots = ranked.iter().fold(0, |slots, &(_, _, slot)| slots | 1 << slot);
         // The ring ends with parity, which reads seldom need. That goes to a member that is unfit, or else to
@@ -308,7 +317,7 @@ impl Chooser<'_> {
         let nodes = layout.slots().map(|slot| group.slots[slot].node).collect();
         let purpose = self.rewrite.map_or(Purpose::User, |it| Purpose::Replacing(it.victims.clone()));
         let placement =
-            Placement { group: id, group_version: group.version, layout, purpose, nodes, squeezed_out };
+            Placement { group: id, group_version: group.version, layout, purpose, nodes, left_behind };
         let all_remote = own_slot.is_none() || !self.prefers_own_disk();
         let discount = if self.stay == Some(id) { STAY_DISCOUNT } else { 0.0 };
         Ok(Offer {
@@ -321,28 +330,28 @@ impl Chooser<'_> {
 
     /// A group of three can leave nobody out. If something else has filled the disk of one, saves go on as if it
     /// were down. A disk that is full of our own data, or a second that others fill, means that the cluster is full.
-    fn squeezed_out(&self, group: &Group, ranked: &[(Fitness, f64, usize)]) -> Option<NodeId> {
-        let &[(_, _, first), (Fitness::Good | Fitness::Slow, _, second), (Fitness::Full, _, third)] = ranked
-        else {
+    /// Those saves make garbage, so the cleaner must be able to do without the same member.
+    fn left_behind(&self, group: &Group, ranked: &[(Fitness, f64, usize)]) -> Option<NodeId> {
+        let &[(_, _, first), (Fitness::Good | Fitness::Slow, _, second), (fitness, _, third)] = ranked else {
             return None;
         };
-        let is_squeezed = |slot: usize| {
-            let node = group.slots[slot].node;
-            self.map
-                .members
-                .get(&node)
-                .is_some_and(|it| self.peers.get(node).has_less_than(it.capacity_bytes))
+        let space = |slot: usize| self.peers.get(group.slots[slot].node).space().unwrap_or_default();
+        let node = group.slots[third].node;
+        let is_out = match fitness {
+            Fitness::Full => space(third).is_squeezed_beside([first, second].map(space)),
+            // The council's word is needed, since only this node may be unable to reach it.
+            Fitness::Down => self.rewrite.is_some() && !self.map.is_up(node),
+            Fitness::Good | Fitness::Slow => false,
         };
-        (self.rewrite.is_none() && [first, second, third].map(is_squeezed) == [false, false, true])
-            .then_some(group.slots[third].node)
+        (is_out && self.rewrite.is_none_or(|it| it.may_do_without(node, self.map))).then_some(node)
     }
 
-    fn fitness(&self, node: NodeId) -> Fitness {
+    fn fitness(&self, node: NodeId, fragment_bytes: u64) -> Fitness {
         let peer = self.peers.get(node);
         let is_serving = self.map.members.get(&node).is_some_and(|it| it.standing == Standing::Serving);
         if !self.view.is_responsive(node) {
             Fitness::Down
-        } else if !self.has_room(node, self.fragment_bytes) {
+        } else if !self.has_room(node, fragment_bytes) {
             Fitness::Full
         } else if !is_serving
             || peer.is_shunned(self.now)
@@ -356,10 +365,20 @@ impl Chooser<'_> {
     }
 
     fn has_room(&self, node: NodeId, bytes: u64) -> bool {
-        let has_room = self.peers.get(node).has_room(|space| match self.rewrite {
-            Some(_) => admits_upkeep(space, bytes, self.refunds.get(&node).copied().unwrap_or_default()),
-            None => bytes <= room_for_users(self.view, space, self.urgency),
-        });
+        let peer = self.peers.get(node);
+        let has_room = match self.rewrite {
+            Some(_) => {
+                let refund_bytes = self.refunds.get(&node).copied().unwrap_or_default();
+                !self.refusers.contains(&node)
+                    && peer.space().is_none_or(|space| admits_upkeep(space, bytes, refund_bytes))
+            }
+            None => {
+                !peer.has_refused
+                    && peer
+                        .space()
+                        .is_none_or(|space| bytes <= room_for_users(self.view, space, self.urgency))
+            }
+        };
         self.full.borrow_mut().extend((!has_room).then_some(node));
         has_room && self.rewrite.is_none_or(|it| it.avoid != Some(node))
     }

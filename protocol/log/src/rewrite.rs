@@ -8,7 +8,7 @@ use larkfs_store::{footprint, slot_of};
 use larkfs_stripe::Fragment;
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rewrite {
     /// The segments that die once it is committed. Their disks will lend it room.
     pub victims: Vec<Segment>,
@@ -16,9 +16,19 @@ pub struct Rewrite {
     pub disk_bytes_max: u64,
     /// The node that it is meant to relieve.
     pub avoid: Option<NodeId>,
+    /// Set if saves are about to fail without it. Only then may it be saved as they are in a group of three: without a
+    /// member that is down, or whose disk others have filled.
+    pub is_urgent: bool,
 }
 
 impl Rewrite {
+    /// Whether the copy may be saved without the fragment of `node`. Each victim must depend on that node too, so that no
+    /// data ends up with fewer copies on the other nodes than it had.
+    pub(crate) fn may_do_without(&self, node: NodeId, map: &ClusterMap) -> bool {
+        let is_its = |fragment| slot_of(map, fragment).is_some_and(|slot| slot.node == node);
+        self.is_urgent && self.victims.iter().all(|&victim| Fragment::all_of(victim).any(is_its))
+    }
+
     /// The bytes that each node gets back. It is a hopeful guess, since only the stores know what they have.
     pub(crate) fn refunds(&self, map: &ClusterMap) -> BTreeMap<NodeId, u64> {
         let mut refunds: BTreeMap<NodeId, u64> = BTreeMap::new();

@@ -13,6 +13,8 @@ use crate::{Log, SaveError, disk_bytes_for, full_width};
 /// How often a save that waits for room looks again, at least.
 pub(crate) const ROOM_POLL: Duration = Duration::from_millis(100);
 const PATIENCE_FOR_WIDTH: Duration = Duration::from_millis(400);
+/// A stripe of any width is better than a failure, but mirrors take three times the room of their data.
+const PATIENCE_FOR_PARITY: Duration = Duration::from_millis(1500);
 /// Within this time, files that have just been deleted are free.
 const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
 /// The same, if the deletes have to wait for the lease of a dead node to end.
@@ -46,6 +48,8 @@ pub struct UserSpace {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Wait {
     began: Instant,
+    /// Since when this node has been able to tell whether there is room. Its patience runs from then.
+    in_touch_since: Instant,
     last: Instant,
     /// The part of it in which the cluster did not seem able to make room.
     hopeless: Duration,
@@ -53,9 +57,16 @@ pub(crate) struct Wait {
     seniority: Duration,
     /// Whether to do without the members that are full, at the price of a narrower stripe.
     pub may_narrow: bool,
+    /// Whether to do without any number of them.
+    pub may_mirror: bool,
 }
 
 impl Wait {
+    /// For a save that has been waiting for nodes, and not for room.
+    pub fn with_new_patience(self, now: Instant) -> Wait {
+        Wait { in_touch_since: now, last: now, hopeless: Duration::ZERO, ..self }
+    }
+
     /// Long enough to settle for a worse stripe.
     pub fn is_long(self) -> bool {
         self.last - self.began > PATIENCE_FOR_WIDTH
@@ -72,11 +83,10 @@ impl Log {
     /// After a cold start, some disks or all have yet to report. They are taken to be like the rest, or else empty.
     pub fn space(&self) -> UserSpace {
         let (map, heard) = (self.0.view.map(), self.0.view.cluster_space());
-        let members = map.members.values().filter(|member| member.standing != Standing::Lost);
-        let configured_bytes: f64 = members.map(|member| member.capacity_bytes as f64).sum();
+        let configured_bytes = self.configured_bytes();
         let [total, free] = match heard.configured_bytes {
             0 => [configured_bytes; 2],
-            part => [heard.usable_bytes, self.free_disk_bytes()]
+            part => [heard.fillable_bytes(), self.free_disk_bytes()]
                 .map(|bytes| bytes as f64 * (configured_bytes / part as f64).max(1.0)),
         };
         let data_share =
@@ -99,17 +109,31 @@ impl Log {
     /// Whether live data leaves so little room on the nodes that are up that they should not take over the share
     /// of a node that is down.
     pub(crate) fn is_nearly_full(&self) -> bool {
-        self.free_disk_bytes() < self.0.view.cluster_space().usable_bytes / 100 * NEARLY_FULL_FREE_PERCENT
+        self.free_disk_bytes() < self.0.view.cluster_space().fillable_bytes() / 100 * NEARLY_FULL_FREE_PERCENT
     }
 
     fn free_disk_bytes(&self) -> u64 {
-        self.0.view.cluster_space().usable_bytes.saturating_sub(self.0.view.cluster_live_bytes())
+        let (disks, garbage_bytes) = (self.0.view.cluster_space(), self.0.view.cluster_garbage().bytes);
+        // Managers count the garbage on all disks, but only the disks that are up count as used.
+        let share_up = (disks.configured_bytes as f64 / self.configured_bytes()).min(1.0);
+        let live_bytes = disks.used_bytes.saturating_sub((garbage_bytes as f64 * share_up) as u64);
+        disks.fillable_bytes().saturating_sub(live_bytes)
+    }
+
+    fn configured_bytes(&self) -> f64 {
+        let map = self.0.view.map();
+        let members = map.members.values().filter(|member| member.standing != Standing::Lost);
+        members.map(|member| member.capacity_bytes as f64).sum()
     }
 
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
     pub(crate) fn wait_for_room(&self, bytes: usize, so_far: Option<Wait>) -> Result<Wait, SaveError> {
         let (host, now) = (self.0.view.host(), self.0.view.host().now());
-        let mut wait = so_far.unwrap_or(Wait { began: now, last: now, ..Wait::default() });
+        let mut wait = so_far.unwrap_or(Wait { began: now, ..Wait::default() }.with_new_patience(now));
+        let is_cut_off = self.is_cut_off();
+        if is_cut_off {
+            wait = wait.with_new_patience(now);
+        }
         let (pause, may_get_room) = (now - wait.last, self.may_get_room(bytes));
         if !may_get_room {
             wait.hopeless += pause;
@@ -120,8 +144,10 @@ impl Log {
         }
         host.meters().add("log_waits_for_space", 1);
         let patience = if is_churning { PATIENCE_WITH_CHURN } else { PATIENCE_WITH_DELETES };
-        let has_waited_enough = now - wait.began >= patience && wait.hopeless >= HOPELESS_TIME_MIN;
-        if !may_get_room && (has_waited_enough || self.is_full()) || now - wait.began >= PATIENCE_WITH_CLEANER
+        let waited = now - wait.in_touch_since;
+        let has_waited_enough = waited >= patience && wait.hopeless >= HOPELESS_TIME_MIN;
+        if !may_get_room && (has_waited_enough || self.is_full() && !is_cut_off)
+            || waited >= PATIENCE_WITH_CLEANER
         {
             tracing::debug!(waited = ?(now - wait.began), space = ?self.0.view.cluster_space(),
                 garbage_bytes = self.0.view.cluster_garbage().bytes, "a save has found no room");
@@ -129,7 +155,19 @@ impl Log {
             return Err(SaveError::NoSpace);
         }
         wait.last = now;
-        Ok(Wait { may_narrow: wait.is_long() && self.has_room_elsewhere(), ..wait })
+        let disks = self.0.view.cluster_space();
+        let may_narrow = wait.is_long() && self.has_room_within(disks.usable_bytes);
+        // Unequal disks are filled by nothing but narrow stripes.
+        let may_mirror = may_narrow && (disks.stranded_bytes > 0 || now - wait.began >= PATIENCE_FOR_PARITY);
+        Ok(Wait { may_narrow, may_mirror, ..wait })
+    }
+
+    /// Whether this node's figures are old, or the room that they show may be on nodes that only it cannot reach.
+    fn is_cut_off(&self) -> bool {
+        let (view, map) = (&self.0.view, self.0.view.map());
+        view.valid_lease().is_none()
+            || self.has_room_within(view.cluster_space().fillable_bytes())
+                && map.members.keys().any(|&node| map.is_up(node) && !view.is_responsive(node))
     }
 
     /// Whether there is garbage to collect, or room that may come within reach as slots move or nodes return.
@@ -140,10 +178,11 @@ impl Log {
         // What has been borrowed from the reserve is paid back first.
         let needed_bytes = disks.stored_bytes().saturating_add(disk_bytes_for(bytes, full_width(&map)));
         garbage_bytes
-            > needed_bytes
-                .saturating_sub(disks.usable_bytes)
-                .max(disks.capacity_bytes / 1000 * GARBAGE_WORTH_A_WAIT_PERMILLE)
-            || self.has_room_elsewhere()
+            > needed_bytes.saturating_sub(disks.fillable_bytes()).max(
+                disks.capacity_bytes.saturating_sub(disks.stranded_bytes) / 1000
+                    * GARBAGE_WORTH_A_WAIT_PERMILLE,
+            )
+            || self.has_room_within(disks.fillable_bytes())
                 && slots.any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node))
     }
 
@@ -151,11 +190,13 @@ impl Log {
     /// second or two to come free, and until then saves may borrow it from the reserve.
     fn is_churning(&self) -> bool {
         let disks = self.0.view.cluster_space();
-        disks.freed_bytes > self.0.view.cluster_live_bytes().saturating_sub(disks.usable_bytes)
+        disks.freed_bytes > self.0.view.cluster_live_bytes().saturating_sub(disks.fillable_bytes())
     }
 
-    fn has_room_elsewhere(&self) -> bool {
+    /// Whether the disks have a fair part of `limit_bytes` free, wherever that may be.
+    fn has_room_within(&self, limit_bytes: u64) -> bool {
         let disks = self.0.view.cluster_space();
-        disks.usable_bytes.saturating_sub(disks.used_bytes) > disks.capacity_bytes / 25
+        limit_bytes.saturating_sub(disks.used_bytes)
+            > disks.capacity_bytes.saturating_sub(disks.stranded_bytes) / 25
     }
 }

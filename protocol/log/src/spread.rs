@@ -31,8 +31,21 @@ const PATIENCE_FACTOR: u32 = 4;
 const STRAGGLER_OVERDUE_AFTER: Duration = Duration::from_secs(2);
 const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(20);
 
-/// Each gives its fragment's index, and whether it was stored.
-type Puts = FuturesUnordered<LocalBoxFuture<'static, (usize, bool)>>;
+/// Each gives its fragment's index, and how it ended.
+type Puts = FuturesUnordered<LocalBoxFuture<'static, (usize, Outcome)>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Stored,
+    Full,
+    Failed,
+}
+
+/// A stripe that was given up.
+pub struct Abandoned {
+    /// The node that had no room for it, if that was why.
+    pub refuser: Option<NodeId>,
+}
 
 /// A stripe on its way to its stores. Fragments go by their indexes.
 struct Attempt {
@@ -45,7 +58,7 @@ struct Attempt {
 }
 
 impl Log {
-    /// Returns whether the segment is saved. `failures` counts earlier attempts, and adds patience.
+    /// Succeeds if the segment is saved. `failures` counts earlier attempts, and adds patience.
     pub(crate) async fn spread(
         &self,
         segment: Segment,
@@ -53,7 +66,7 @@ impl Log {
         data: &Rope,
         class: Class,
         failures: u32,
-    ) -> bool {
+    ) -> Result<(), Abandoned> {
         let host = self.0.view.host();
         for &node in &placement.nodes {
             self.0.peers.borrow_mut().of(node).note_sent(Fragment { segment, index: 0 }.bytes());
@@ -68,12 +81,15 @@ impl Log {
             began: host.now(),
             typical: None,
         };
-        if !self.wait_for_enough(&mut attempt, &placement, failures).await {
+        if let Err(abandoned) = self.wait_for_enough(&mut attempt, &placement, failures).await {
             // Nobody was told of this segment, so its writer may clear it up. The sweep gets what this misses.
             for (fragment, &node) in Fragment::all_of(segment).zip(&placement.nodes) {
                 self.0.view.rpc().cast(node, &Delete(vec![fragment]));
+                if abandoned.refuser != Some(node) {
+                    self.0.peers.borrow_mut().of(node).note_withdrawn(fragment.bytes());
+                }
             }
-            return false;
+            return Err(abandoned);
         }
         let Attempt { puts, unstored, began, typical, .. } = attempt;
         if let Some(&last) = unstored.first() {
@@ -81,30 +97,40 @@ impl Log {
             let timing = (Some(last) != spare).then(|| (began, typical.unwrap_or(host.now() - began)));
             host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, timing));
         }
-        true
+        Ok(())
     }
 
-    /// Returns false once the stripe is not worth waiting for.
-    async fn wait_for_enough(&self, attempt: &mut Attempt, placement: &Placement, failures: u32) -> bool {
+    /// Fails once the stripe is not worth waiting for.
+    async fn wait_for_enough(
+        &self,
+        attempt: &mut Attempt,
+        placement: &Placement,
+        failures: u32,
+    ) -> Result<(), Abandoned> {
         let (host, nodes) = (self.0.view.host(), &placement.nodes);
         let Attempt { ref mut puts, ref mut unstored, ref mut typical, spare, began } = *attempt;
         // A copy replaces a segment that has all its parity, so it must have all of its own.
-        let may_lack = usize::from(placement.purpose == Purpose::User);
-        let (mut failed, mut deadline) = (0, began + PUT_TIME_MAX);
-        while unstored.len() > may_lack && failed <= may_lack {
-            let Ok(Some((index, is_stored))) = host.until(deadline, puts.next()).await else {
+        let is_left_behind = |index: usize| placement.left_behind == Some(nodes[index]);
+        let may_lack = |indexes: &[usize]| match *indexes {
+            [] => true,
+            [index] => placement.purpose == Purpose::User || is_left_behind(index),
+            _ => false,
+        };
+        let (mut failed, mut deadline) = (Vec::new(), began + PUT_TIME_MAX);
+        while !may_lack(unstored) {
+            let Ok(Some((index, outcome))) = host.until(deadline, puts.next()).await else {
                 host.meters().add("log_stripes_timed_out", 1);
                 let mut peers = self.0.peers.borrow_mut();
                 unstored.iter().for_each(|&index| peers.of(nodes[index]).shun(host.now()));
-                return false;
+                return Err(Abandoned { refuser: None });
             };
-            if !is_stored {
+            if outcome != Outcome::Stored {
                 // A disk that is full could not rebuild the fragment either, so the stripe would stay short of it.
-                let has_refused = self.0.peers.borrow().get(nodes[index]).has_refused;
-                if has_refused && placement.squeezed_out != Some(nodes[index]) {
-                    return false;
+                let refuser = (outcome == Outcome::Full && !is_left_behind(index)).then_some(nodes[index]);
+                failed.push(index);
+                if refuser.is_some() || !may_lack(&failed) {
+                    return Err(Abandoned { refuser });
                 }
-                failed += 1;
                 continue;
             }
             unstored.retain(|&other| other != index);
@@ -119,7 +145,7 @@ impl Log {
                 self.note_time(nodes[index], began, typical.unwrap_or(took));
             }
         }
-        unstored.len() <= may_lack
+        Ok(())
     }
 
     /// The fragment to send last, if any: the last parity that has to cross the wire.
@@ -127,7 +153,7 @@ impl Log {
         let (view, bytes) = (&self.0.view, Fragment { segment, index: 0 }.bytes());
         let backlog = view.host().machine().backlog_bytes(Class::Spare);
         let is_worthwhile = class == Class::Save
-            && placement.squeezed_out.is_none()
+            && placement.left_behind.is_none()
             && bytes >= SPARE_BYTES_MIN
             && backlog + bytes <= SPARE_BACKLOG_BYTES_MAX;
         placement.nodes.iter().rposition(|&node| node != view.me()).filter(|_| is_worthwhile)
@@ -145,7 +171,7 @@ impl Log {
         placement: &Placement,
         blocks: Blocks,
         class: Class,
-    ) -> LocalBoxFuture<'static, (usize, bool)> {
+    ) -> LocalBoxFuture<'static, (usize, Outcome)> {
         let (group_version, purpose) = (placement.group_version, placement.purpose.clone());
         let put =
             Put { fragment: blocks.fragment(), group_version, holders: placement.nodes.clone(), purpose };
@@ -158,20 +184,21 @@ impl Log {
             let peer = peers.of(node);
             let Ok((reply, _)) = reply else {
                 peer.shun(now);
-                return (index, false);
+                return (index, Outcome::Failed);
             };
             peer.note_space(now, reply.space);
             peer.loading_at = reply.is_loading.then_some(now);
             match reply.outcome {
-                Ok(()) => {}
+                Ok(()) => return (index, Outcome::Stored),
                 Err(PutError::Stale(_)) => view.map_wanted().notify(),
                 Err(PutError::Full) => {
                     view.host().meters().add("log_puts_refused_as_full", 1);
                     peer.has_refused = true;
+                    return (index, Outcome::Full);
                 }
                 Err(PutError::Disk | PutError::Invalid) => peer.shun(now),
             }
-            (index, reply.outcome.is_ok())
+            (index, Outcome::Failed)
         })
     }
 
@@ -195,7 +222,7 @@ impl Log {
             }
             self.0.peers.borrow_mut().of(node).stragglers -= 1;
             match outcome {
-                Ok(Some((_, true))) => return note_time(),
+                Ok(Some((_, Outcome::Stored))) => return note_time(),
                 Ok(_) => {}
                 Err(_) => note_time(),
             }

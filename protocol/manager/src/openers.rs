@@ -212,7 +212,7 @@ impl Manager {
     /// The disk space that may be kept for one dead node, or `None` while there is room for all of it.
     pub(crate) fn dead_node_budget_bytes(&self) -> Option<u64> {
         let (usable_bytes, live_bytes) =
-            (self.view.cluster_space().usable_bytes, self.view.cluster_live_bytes());
+            (self.view.cluster_space().fillable_bytes(), self.view.cluster_live_bytes());
         (live_bytes > usable_bytes / 100 * CROWDED_FROM_PERCENT)
             .then(|| usable_bytes.saturating_sub(live_bytes) / FREE_SPACE_DIVISOR)
     }

@@ -8,6 +8,7 @@ mod lineage;
 mod missing;
 mod petition;
 mod space;
+mod stranded;
 mod view;
 
 pub use cluster::{ClusterMap, Council, Edit, Group, LeaseState, Member, Readability, Shard, Slot, Standing};
@@ -16,4 +17,5 @@ pub use lineage::{Kinship, Lineage, Mark, Parting, Reign};
 pub use missing::Missing;
 pub use petition::{Petition, PetitionError, Ruling};
 pub use space::{Garbage, Report, Space, StoreHistory, Verification};
+pub use stranded::{full_width, stranded_bytes};
 pub use view::{HeldLease, View};

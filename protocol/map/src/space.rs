@@ -1,6 +1,6 @@
 //! Soft state that rides on lease renewals. It is always a little old.
 
-use larkfs_base::NodeId;
+use larkfs_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Readability;
@@ -24,8 +24,8 @@ pub struct Report {
     pub shards_managed: u32,
     /// Those of them whose voters are not yet the ones that the map names.
     pub shards_moving: u32,
-    /// A node that is up, but whose replica of one of them has not caught up.
-    pub lagging_replica: Option<NodeId>,
+    /// One of them, and a node that is up but whose replica of it has not caught up.
+    pub lagging_replica: Option<(ShardId, NodeId)>,
     /// Shards that it is meant to manage, and has left to others for a while because it was slow.
     pub shards_declined: u32,
     /// Shards that it manages, and that refuse new files because a replica has no room for their metadata.
@@ -66,18 +66,37 @@ pub struct Space {
     pub used_bytes: u64,
     /// The part of `used_bytes` that is metadata, beyond the little that is set aside for it.
     pub metadata_bytes: u64,
+    /// The part of `metadata_bytes` that is still empty, and is kept so that cleaning and repair can go on.
+    pub margin_bytes: u64,
+    /// What is set aside for metadata, is not needed for it now, and may be lent to the cleaner.
+    pub idle_bytes: u64,
     /// The part of `used_bytes` that is still empty, and kept for fragments that are yet to be restored.
     pub owed_bytes: u64,
     /// What has been deleted in the last few seconds. Under steady churn, about as much is still on its way out.
     pub freed_bytes: u64,
     /// The capacity of those nodes that have next to no room left for users.
     pub crowded_bytes: u64,
+    /// Only in the sum for a cluster: the part of `usable_bytes` that cannot be filled, because the disks are unequal.
+    pub stranded_bytes: u64,
 }
 
 impl Space {
-    /// What is really taken.
+    /// What is taken, without what is owed.
     pub fn stored_bytes(self) -> u64 {
         self.used_bytes.saturating_sub(self.owed_bytes)
+    }
+
+    /// What users' files may take, if they are counted as stripes of full width.
+    pub fn fillable_bytes(self) -> u64 {
+        self.usable_bytes.saturating_sub(self.stranded_bytes)
+    }
+
+    /// Whether something else has taken room on this disk, and the `others` are not in much the same state.
+    pub fn is_squeezed_beside(self, others: [Space; 2]) -> bool {
+        let is_squeezed = |space: Space| space.capacity_bytes < space.configured_bytes;
+        let is_alike =
+            |other: Space| is_squeezed(other) && other.capacity_bytes / 16 * 15 <= self.capacity_bytes;
+        is_squeezed(self) && !others.into_iter().any(is_alike)
     }
 }
 
@@ -89,9 +108,12 @@ impl std::iter::Sum for Space {
             usable_bytes: all.usable_bytes.saturating_add(part.usable_bytes),
             used_bytes: all.used_bytes.saturating_add(part.used_bytes),
             metadata_bytes: all.metadata_bytes.saturating_add(part.metadata_bytes),
+            margin_bytes: all.margin_bytes.saturating_add(part.margin_bytes),
+            idle_bytes: all.idle_bytes.saturating_add(part.idle_bytes),
             owed_bytes: all.owed_bytes.saturating_add(part.owed_bytes),
             freed_bytes: all.freed_bytes.saturating_add(part.freed_bytes),
             crowded_bytes: all.crowded_bytes.saturating_add(part.crowded_bytes),
+            stranded_bytes: all.stranded_bytes.saturating_add(part.stranded_bytes),
         })
     }
 }

@@ -119,7 +119,12 @@ impl Node {
         let space = self.0.log.space();
         let has_no_room = space.free_bytes < space.total_bytes / 100;
         if health.verdict < Verdict::Forming && (has_no_room || self.0.log.is_full()) {
-            health.raise(Verdict::Full, "the cluster is full: delete files or add nodes");
+            let disks = self.0.view.cluster_space();
+            let advice = match disks.usable_bytes.saturating_sub(disks.used_bytes) > disks.usable_bytes / 10 {
+                true => ", or raise the capacity of the smallest. Too few disks have room for a stripe",
+                false => "",
+            };
+            health.raise(Verdict::Full, format!("the cluster is full: delete files or add nodes{advice}"));
         }
         Status::new(&self.0.view, health, self.0.membership.chair())
     }

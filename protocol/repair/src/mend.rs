@@ -53,7 +53,9 @@ impl Repair {
                 if !store.owns(fragment) || store.is_sound(fragment).await {
                     return true;
                 }
-                if store.has_room_to_restore(fragment) {
+                if store.has_room_to_restore(fragment)
+                    || self.0.shortage.has_lasted(host.now()) && store.has_room_in_margin(fragment)
+                {
                     break memory;
                 }
             }

@@ -7,6 +7,7 @@ use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
+use larkfs_base::Instant;
 use larkfs_host::{Class, Task};
 use larkfs_stripe::Fragment;
 
@@ -16,6 +17,8 @@ use crate::{FetchError, Repair, fetch};
 const REAPING_TIME: Duration = Duration::from_millis(300);
 /// Longer than any pause between retries.
 const SHORTAGE_MEMORY: Duration = Duration::from_secs(5);
+/// By then the cleaner has had its chance.
+const LASTING_SHORTAGE_TIME: Duration = Duration::from_secs(10);
 
 /// Asks for room for a fragment, or that it be made needless. The answer is whether to look again.
 pub struct Plea {
@@ -29,6 +32,13 @@ pub struct Shortage {
     pleas: OnceCell<mpsc::UnboundedSender<Plea>>,
     /// Ends the shortage, unless it is replaced first.
     expiry: Cell<Option<Task>>,
+    since: Cell<Option<Instant>>,
+}
+
+impl Shortage {
+    pub(crate) fn has_lasted(&self, now: Instant) -> bool {
+        self.since.get().is_some_and(|since| now - since >= LASTING_SHORTAGE_TIME)
+    }
 }
 
 pub(crate) enum Answer {
@@ -63,12 +73,14 @@ impl Repair {
     }
 
     fn report_lack_of_room(&self, fragment: Fragment) {
-        let view = self.0.view.clone();
+        let (repair, view) = (self.clone(), self.0.view.clone());
+        self.0.shortage.since.update(|since| since.or(Some(view.host().now())));
         tracing::debug!(segment = %fragment.segment.id, space = ?self.0.store.space(), "no room to restore");
         view.update_report(|report| report.repair_lacks_room = true);
         self.0.shortage.expiry.set(Some(self.0.view.host().spawn_scoped(async move {
             view.host().sleep(SHORTAGE_MEMORY).await;
             view.update_report(|report| report.repair_lacks_room = false);
+            repair.0.shortage.since.set(None);
         })));
     }
 }

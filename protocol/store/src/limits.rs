@@ -9,6 +9,10 @@
 //! **Nothing stays above the settled limit.** The room there is lent to a fragment that replaces at least as
 //! much on the same disk, and so it always comes back. Hence a segment can always be rewritten on its own
 //! disks, however full they are, and on any other that has room. All that makes room is such a rewrite.
+//!
+//! Metadata that has outgrown its allowance may go further than users' fragments, cannot be moved, and overshoots its
+//! limit. So it keeps a *margin* free, which counts as used. It is lent like the rest, and is given only to a
+//! repair that has found no other room.
 
 use larkfs_base::MIB;
 use larkfs_map::{Space, View};
@@ -21,6 +25,10 @@ const WHOLE_CAPACITY_BYTES_MIN: u64 = 32 * MIB as u64;
 const RESERVE_PERMILLE: u64 = 25;
 /// What is lent must hold a fragment. A tiny disk keeps less, and can then count on it only for short segments.
 pub(crate) const RESERVE_BYTES_MIN: u64 = 12 * MIB as u64;
+/// More than metadata has been seen to overshoot its limit by.
+const MARGIN_BYTES_MIN: u64 = 3 * MIB as u64 / 2;
+/// A fragment of a full stripe. The rest of the allowance is for the changes that are made meanwhile.
+const IDLE_BYTES_MAX: u64 = MIB as u64;
 
 /// What metadata may take without counting as used.
 pub(crate) fn metadata_allowance_bytes(capacity_bytes: u64) -> u64 {
@@ -38,7 +46,29 @@ pub(crate) fn hard_limit_bytes(capacity_bytes: u64) -> u64 {
 /// that a disk which is full of those still takes the changes that go with a save. It leaves some to be lent.
 pub(crate) fn metadata_limit_bytes(capacity_bytes: u64, fragment_bytes: u64) -> u64 {
     let shared_bytes = hard_limit_bytes(capacity_bytes) - reserve_bytes(capacity_bytes) / 8;
-    shared_bytes.saturating_sub(fragment_bytes) + metadata_allowance_bytes(capacity_bytes)
+    let room_bytes = shared_bytes.saturating_sub(fragment_bytes);
+    let lent_bytes = fragment_bytes.saturating_sub(hard_limit_bytes(capacity_bytes)).min(IDLE_BYTES_MAX);
+    room_bytes - (room_bytes / 3).min(margin_bytes_max(capacity_bytes))
+        + (metadata_allowance_bytes(capacity_bytes) - lent_bytes)
+}
+
+/// What may be lent of the allowance beside `metadata_bytes`. On a small disk, the reserve alone lends less than a fragment.
+pub(crate) fn idle_bytes(capacity_bytes: u64, metadata_bytes: u64) -> u64 {
+    (metadata_allowance_bytes(capacity_bytes).saturating_sub(metadata_bytes) / 3 * 2).min(IDLE_BYTES_MAX)
+}
+
+/// What is kept free beside `excess_bytes` of metadata beyond its allowance.
+pub(crate) fn margin_bytes(capacity_bytes: u64, excess_bytes: u64) -> u64 {
+    (excess_bytes / 2).min(margin_bytes_max(capacity_bytes))
+}
+
+fn margin_bytes_max(capacity_bytes: u64) -> u64 {
+    (reserve_bytes(capacity_bytes) / 4).max(MARGIN_BYTES_MIN)
+}
+
+/// What is really taken.
+pub(crate) fn occupied_bytes(space: Space) -> u64 {
+    space.stored_bytes().saturating_sub(space.margin_bytes)
 }
 
 pub(crate) fn reserve_bytes(capacity_bytes: u64) -> u64 {
@@ -68,7 +98,8 @@ pub fn room_for_upkeep(space: Space) -> u64 {
 
 /// Whether a disk takes `bytes` of a copy or a restored fragment, which will free `refund_bytes` on it.
 pub fn admits_upkeep(space: Space, bytes: u64, refund_bytes: u64) -> bool {
-    space.stored_bytes().saturating_add(bytes) <= hard_limit_bytes(space.capacity_bytes)
+    occupied_bytes(space).saturating_add(bytes)
+        <= hard_limit_bytes(space.capacity_bytes).saturating_add(space.idle_bytes)
         && bytes.saturating_sub(refund_bytes) <= room_for_upkeep(space)
 }
 

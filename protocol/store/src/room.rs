@@ -17,7 +17,8 @@ use larkfs_map::Space;
 use crate::Store;
 use crate::index::Index;
 use crate::limits::{
-    RESERVE_BYTES_MIN, hard_limit_bytes, metadata_allowance_bytes, metadata_limit_bytes, reserve_bytes,
+    RESERVE_BYTES_MIN, hard_limit_bytes, idle_bytes, margin_bytes, metadata_allowance_bytes,
+    metadata_limit_bytes, occupied_bytes, reserve_bytes,
 };
 
 /// Metadata counts for this much more than it takes, because a delete or a checkpoint takes room before it frees any.
@@ -110,8 +111,14 @@ impl Room {
         let capacity_bytes = self.configured_bytes.min(self.disk_allows_bytes.get());
         let reserve = reserve_bytes(capacity_bytes);
         let usable_bytes = hard_limit_bytes(capacity_bytes) - reserve;
-        let metadata_bytes =
+        let excess_bytes =
             self.expected_metadata_bytes().saturating_sub(metadata_allowance_bytes(capacity_bytes));
+        let margin_bytes = margin_bytes(capacity_bytes, excess_bytes);
+        let metadata_bytes = excess_bytes + margin_bytes;
+        // On a disk that others have filled, the allowance may not be there.
+        let is_whole = capacity_bytes == self.configured_bytes;
+        let idle_bytes =
+            if is_whole { idle_bytes(capacity_bytes, self.expected_metadata_bytes()) } else { 0 };
         let owed_bytes = self.owed_bytes.get();
         let used_bytes = index.used_bytes() + owed_bytes + metadata_bytes;
         let is_crowded = used_bytes + reserve.min(RESERVE_BYTES_MIN) / 4 > usable_bytes;
@@ -121,16 +128,19 @@ impl Room {
             usable_bytes,
             used_bytes,
             metadata_bytes,
+            margin_bytes,
+            idle_bytes,
             owed_bytes,
             freed_bytes: self.freed_bytes.get().iter().sum(),
             crowded_bytes: if is_crowded { capacity_bytes } else { 0 },
+            stranded_bytes: 0,
         }
     }
 
     /// Freed space beyond this goes back to the workstation.
     pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
         let space = self.space(index);
-        let unused = hard_limit_bytes(space.capacity_bytes).saturating_sub(space.stored_bytes());
+        let unused = hard_limit_bytes(space.capacity_bytes).saturating_sub(occupied_bytes(space));
         unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
     }
 
@@ -139,8 +149,9 @@ impl Room {
     }
 
     pub fn note_disk(&self, disk: DiskSpace, index: &Index) {
+        let Space { metadata_bytes, margin_bytes, .. } = self.space(index);
         let metadata_bytes =
-            self.space(index).metadata_bytes.saturating_sub(self.reserved_metadata_bytes.get());
+            (metadata_bytes - margin_bytes).saturating_sub(self.reserved_metadata_bytes.get());
         let ours = index.used_bytes() + index.warm_bytes() + metadata_bytes;
         let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
         self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));

@@ -6,6 +6,7 @@
 mod admission;
 mod endings;
 mod forgetting;
+mod laggards;
 mod losses;
 mod petitions;
 mod planning;

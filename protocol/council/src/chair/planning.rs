@@ -11,6 +11,7 @@ use larkfs_base::{Instant, NodeId, lease_times};
 use larkfs_map::{Ailment, ClusterMap, Council, Edit, LeaseState, Readability, Report, Space, Standing};
 
 use super::Chair;
+use super::laggards::Laggards;
 use super::losses::{ReadabilityWatch, reported_verification, stop_waiting_for, suspect_groups};
 use super::stand_ins::{StandIns, displaced};
 use crate::calls::Filed;
@@ -55,6 +56,7 @@ pub struct Plans {
     settled: Option<Case>,
     readability: ReadabilityWatch,
     stand_ins: StandIns,
+    laggards: Laggards,
 }
 
 /// All that placement goes by.
@@ -79,6 +81,7 @@ impl Plans {
             settled: None,
             readability: ReadabilityWatch::default(),
             stand_ins: StandIns::default(),
+            laggards: Laggards::default(),
         }
     }
 
@@ -157,7 +160,7 @@ impl Chair {
     /// Reports change without a commit.
     fn has_troubling_reports(&self) -> bool {
         let (map, reports) = (self.local.view.map(), self.local.seat.reports());
-        reports.values().any(|filed| filed.report.repair_lacks_room)
+        reports.values().any(|filed| filed.report.repair_lacks_room || filed.report.lagging_replica.is_some())
             || !self.local.seat.stores_behind.borrow().is_empty()
             || shards_unmanaged(&map, &reports) > 0
             || reported_verification(&map, &reports).readability(map.last_suspicion()) > map.readability
@@ -181,7 +184,17 @@ impl Chair {
         // Just after a power cut, a node that is away is most likely still booting.
         let is_cold = self.local.restarted_at.is_some_and(|started| now - started < lost_after);
         let (full, overfull) = short_of_room(draft.map(), &self.local.seat.reports());
+        let laggards = {
+            let reports = self.local.seat.reports();
+            let of_those_up = reports.iter().filter(|&(&node, _)| draft.map().is_up(node));
+            plans.laggards.review(
+                of_those_up.filter_map(|(_, filed)| filed.report.lagging_replica),
+                lost_after,
+                now,
+            )
+        };
         let absences = Absences {
+            laggards,
             full,
             overfull,
             noticed: if is_cold { BTreeSet::new() } else { plans.away_for(URGENT_AFTER, now) },

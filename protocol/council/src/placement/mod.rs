@@ -13,7 +13,7 @@ mod zones;
 
 use std::collections::BTreeSet;
 
-use larkfs_base::{NodeId, PARITY_FRAGMENTS, ReplicaId};
+use larkfs_base::{NodeId, PARITY_FRAGMENTS, ReplicaId, ShardId};
 use larkfs_map::{ClusterMap, Standing};
 
 pub(crate) use self::zones::Zones;
@@ -34,6 +34,8 @@ pub struct Absences {
     pub full: Vec<NodeId>,
     /// Those of them that cannot even fill the slots that they have, nor move anything off their disks.
     pub overfull: BTreeSet<NodeId>,
+    /// Replicas that are up, but have stayed behind for too long.
+    pub laggards: BTreeSet<(ShardId, NodeId)>,
 }
 
 /// How much a plan may do. Each includes those before it.

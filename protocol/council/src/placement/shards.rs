@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use larkfs_base::{NodeId, ShardId};
-use larkfs_map::{ClusterMap, Edit, Shard, Standing};
+use larkfs_map::{ClusterMap, Edit, Member, Shard, Standing};
 
 use super::spread::Spread;
 use super::{Absences, NODES_MIN, Scope, replica_of, standing, voter_count, working_count};
@@ -19,9 +19,25 @@ const SHARDS_MAX: usize = u16::MAX as usize;
 const EDITS_MAX: usize = 1024;
 /// A replica costs its node little, and moving one costs a snapshot.
 const SLACK_PERCENT: u64 = 20;
+/// Beside 1 for a small node.
+const USUAL_WEIGHT: u64 = 1024;
 
 pub fn involves(shard: &Shard, node: NodeId) -> bool {
     shard.replicas.iter().any(|replica| replica.node == node)
+}
+
+/// A shard can grow only as far as its smallest replica has room. So a node with less than half the usual capacity has
+/// replicas only where no other node can. The usual is the median of its zone, so that no zone is left with too few.
+fn weights(map: &ClusterMap) -> impl Fn(&Member) -> u64 {
+    let mut capacities: BTreeMap<Option<String>, Vec<u64>> = BTreeMap::new();
+    for member in map.members.values().filter(|member| member.standing == Standing::Serving) {
+        capacities.entry(member.zone.clone()).or_default().push(member.capacity_bytes);
+    }
+    capacities.values_mut().for_each(|all| all.sort_unstable());
+    move |member| {
+        let usual_bytes = capacities.get(&member.zone).map_or(0, |all| all[all.len() / 2]);
+        if member.capacity_bytes < usual_bytes / 2 { 1 } else { USUAL_WEIGHT }
+    }
 }
 
 /// Mends what is broken; then, as far as `scope` allows, adds and widens shards, and evens out the load.
@@ -31,11 +47,19 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
     let width = voter_count(nodes).max(NODES_MIN);
     let mut sets: Vec<Vec<NodeId>> =
         map.shards.iter().map(|shard| shard.replicas.iter().map(|replica| replica.node).collect()).collect();
-    let mut spread = Spread::new(map, |_| 1, count * width, sets.iter().flatten().copied());
+    let mut spread = Spread::new(map, weights(map), count * width, sets.iter().flatten().copied());
     let mut order = Succession::of(&sets);
 
     for set in &mut sets {
         order.rearrange(set, |_, set| mend(map, absences, &mut spread, set));
+    }
+    for &(shard, node) in &absences.laggards {
+        if let Some(set) = sets.get_mut(usize::from(shard.0))
+            && set.contains(&node)
+            && map.shards[usize::from(shard.0)].replicas.iter().all(|&replica| map.is_replica_up(replica))
+        {
+            order.rearrange(set, |_, set| replace(&mut spread, set, node, false));
+        }
     }
     let mut allowance = EDITS_MAX;
     if scope >= Scope::Grow && spread.open_count() >= NODES_MIN {

@@ -35,7 +35,7 @@ impl Spread {
     /// For `places` in all, of which those `taken` have a node already.
     pub fn new(
         map: &ClusterMap,
-        weight: fn(&Member) -> u64,
+        weight: impl Fn(&Member) -> u64,
         places: usize,
         taken: impl Iterator<Item = NodeId>,
     ) -> Spread {

@@ -122,7 +122,7 @@ fn a_writer_holds_the_fence_back_only_for_segments_that_it_may_still_commit() {
 }
 
 fn taking_at_most(disk_bytes: usize) -> Rewrite {
-    Rewrite { victims: Vec::new(), disk_bytes_max: disk_bytes as u64, avoid: None }
+    Rewrite { disk_bytes_max: disk_bytes as u64, ..Rewrite::default() }
 }
 
 #[test]
@@ -311,4 +311,99 @@ fn a_save_that_finds_no_room_on_the_nodes_that_are_up_leaves_a_fragment_to_one_t
     rig.switch_on(4);
     rig.run_for(seconds(5));
     rig.assert_whole(&[segment]);
+}
+
+fn try_copy(rig: &Rig, len: usize, rewrite: Rewrite) -> Option<Segment> {
+    let log = rig.nodes[0].log.clone();
+    let copy = async move { log.save_copy(ShardId(0), contents(len).into(), &rewrite, Class::Read).await };
+    Some(rig.nodes[0].computer.run_within(seconds(5), copy)?.ok()?.segment())
+}
+
+/// Found by the simulator: the same copy came first in every round of a repair, so no other was ever tried.
+#[test]
+fn a_copy_that_is_refused_does_not_rule_out_the_next() {
+    let rig = Rig::new(4, 0, |_| 8 * MIB);
+    let victim = rig.save(400 * KIB);
+    (1..=4).for_each(|index| fill_behind_the_writers_back(&rig, index));
+    let stranger = Segment { id: SegmentId { counter: 99, ..victim.id }, ..victim };
+    let copy = |it| try_copy(&rig, 300 * KIB, Rewrite { victims: vec![it], ..taking_at_most(usize::MAX) });
+    assert_eq!([stranger, victim].map(|it| copy(it).is_some()), [false, true]);
+}
+
+/// Found by the simulator: a repair waited for ever beside four disks that were two thirds empty.
+#[test]
+fn a_copy_is_as_narrow_as_it_must_be_to_fit() {
+    let rig = Rig::new(8, 0, |index| if index == 5 { 400 * KIB } else { 8 * MIB });
+    (1..=4).for_each(|index| fill_behind_the_writers_back(&rig, index));
+    let copy = try_copy(&rig, MIB, taking_at_most(usize::MAX)).unwrap();
+    assert_eq!(copy.layout.fragments(), 3);
+    rig.assert_whole(&[copy]);
+}
+
+#[test]
+fn three_nodes_save_without_a_full_disk_though_others_have_taken_some_of_a_second() {
+    let rig = Rig::roomy(3, 0);
+    squeeze(&rig, 2);
+    rig.nodes[3].computer.disk().set_capacity(500 * MIB as u64);
+    rig.world.run_for(seconds(10));
+    assert!([MIB, MIB, 9].map(|len| rig.sound_fragments(rig.save(len))) == [2; 3]);
+}
+
+#[test]
+fn but_not_without_the_first_to_fill_of_three_disks_that_others_have_made_equally_small() {
+    let rig = Rig::roomy(3, 0);
+    for (index, kibibytes) in [(1, 20_000), (2, 19_600), (3, 20_000)] {
+        rig.nodes[index].computer.disk().set_capacity(kibibytes * KIB as u64);
+    }
+    rig.world.run_for(seconds(10));
+    let saved: Vec<Segment> = std::iter::from_fn(|| rig.try_save(128 * KIB).ok()).collect();
+    rig.world.run_for(seconds(1));
+    rig.assert_whole(&saved);
+}
+
+#[test]
+fn a_copy_does_without_one_of_three_only_if_it_is_urgent_and_the_council_has_found_that_node_down() {
+    let mut rig = Rig::roomy(3, 0);
+    let victims = vec![rig.save(MIB)];
+    let terms = |is_urgent| Rewrite { victims: victims.clone(), is_urgent, ..taking_at_most(usize::MAX) };
+    rig.world.cut(&rig.nodes[0].computer, &rig.nodes[2].computer);
+    assert_eq!(try_copy(&rig, MIB, terms(true)), None);
+    rig.world.heal();
+    rig.switch_off(2);
+    assert_eq!(try_copy(&rig, MIB, terms(false)), None);
+
+    rig.nodes[3].computer.disk().set_faults(DiskFaults { sync_errors: 1.0, ..DiskFaults::default() });
+    assert_eq!(try_copy(&rig, MIB, terms(true)), None, "it was saved on one disk");
+    rig.nodes[3].computer.disk().set_faults(DiskFaults::default());
+    let copy = try_copy(&rig, MIB, terms(true)).unwrap();
+    assert_eq!(rig.sound_fragments(copy), 2);
+    rig.switch_on(2);
+    rig.run_for(seconds(5));
+    rig.assert_whole(&[copy]);
+}
+
+#[test]
+fn a_writer_that_reaches_only_a_full_disk_waits_for_as_long_as_the_others_are_out_of_its_reach() {
+    let rig = Rig::new(5, 0, |_| 8 * MIB);
+    fill_behind_the_writers_back(&rig, 1);
+    rig.save(MIB);
+    for near in 0..2 {
+        (2..=5).for_each(|far| rig.world.cut(&rig.nodes[near].computer, &rig.nodes[far].computer));
+    }
+    let log = rig.nodes[0].log.clone();
+    let save = async move { log.save(ShardId(0), contents(MIB).into(), Class::Save).await.map(drop) };
+    let save = rig.nodes[0].computer.spawn(save);
+    rig.world.run_for(seconds(60));
+    rig.world.heal();
+    rig.world.run_for(seconds(10));
+    assert_eq!(save.take(), Some(Ok(())));
+}
+
+/// Found by the simulator: among four small disks, no segment that was left could be moved to the one that had room.
+#[test]
+fn small_disks_lend_enough_for_a_whole_fragment() {
+    let rig = Rig::new(3, 0, |_| 8 * MIB);
+    let victims = vec![rig.save(MIB)];
+    (1..=3).for_each(|index| fill_behind_the_writers_back(&rig, index));
+    assert!(try_copy(&rig, MIB, Rewrite { victims, ..taking_at_most(usize::MAX) }).is_some());
 }

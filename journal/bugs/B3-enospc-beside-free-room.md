@@ -1,0 +1,25 @@
+# B3: `ENOSPC` while `df` showed room
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A machine whose own disk was full got `ENOSPC` from a cut of three seconds. | One full member made a group count as full, though the others were only silent. | A save's patience runs only while its node has a valid lease, and not while the figures show room and a node that is up is out of its reach (`log/space.rs`). | `a_save_waits_out_a_cut_though_others_have_filled_its_writers_disk`, `a_writer_that_reaches_only_a_full_disk_waits_for_as_long_as_the_others_are_out_of_its_reach` |
+| With a few large disks, saves failed while `df` showed 45% free, and status said `ok`. | `df` summed all disks, but a node takes one fragment of a stripe. And no stripe was narrower than three quarters of its group's. | The council works out how much is *stranded* (`map/stranded.rs`). `df`, status and the cleaner's pressure leave that out. A save that would otherwise fail takes a stripe of any width. | `df_and_status_show_that_a_cluster_of_unequal_disks_is_full`, `all_that_df_offers_of_unequal_disks_can_be_filled` |
+| So they did when metadata had filled five disks of nine. | The same. | The same: a disk counts without its metadata. | `large_files_are_saved_while_metadata_fills_five_disks_of_nine` |
+| Beside one huge disk, overwrites failed with a third of the rest garbage. | Jobs were sized by the room on the huge disk, and mixed victims from different disks, which then would not lend enough. | Stranded room does not count, and jobs shrink when one finds no room, down to a lone victim (`cleaner/compact.rs`). | `overwrites_go_on_beside_a_disk_that_is_far_larger_than_the_rest` |
+| One slow disk kept deleted files' room from coming free anywhere. | Each round of deletes waited for its slowest holder. | Rounds overlap (`cleaner/reap.rs`). | `a_slow_disk_keeps_no_room_from_coming_free_on_the_others` |
+| One small disk limited every directory whose shard it had a replica of. | Replicas were placed by number. | A node with less than half the median capacity of its zone has replicas only where no other can (`placement/shards.rs`). | `one_small_disk_does_not_limit_the_directories_of_a_roomy_cluster` |
+
+Each test was seen to fail without the fix. Files of 1 MiB were saved until one was refused:
+
+| Capacities, MiB | `df` offered, before | Saved | `df` offers now | Saved |
+|---|---|---|---|---|
+| 2 of 32, 1 of 256 | 95 | 26 | 23 | 25 |
+| 8 of 32, 4 of 128 | 510 | 272 | 382 | 408 |
+| 20 of 32, 4 of 256 | 1,147 | 680 | 956 | 939 |
+
+`df` goes by the best single width. It does not know which nodes share groups, and so can be 2% too hopeful.
+
+**Not changed.** A dead node keeps the deleted files that it may have had open, for ten minutes. The promise counts those as live, and `df` does not show them as free.
+
+**Cost,** by reasoning. Once the small disks are full, each segment waits 0.4 s before it settles for a narrow stripe, and the cleaner collects all garbage at once. Small nodes manage no shards.
+`Space`, which rides on renewals and replies to puts, has the new field `stranded_bytes`.

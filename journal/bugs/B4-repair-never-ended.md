@@ -1,0 +1,23 @@
+# B4: a repair never ended, and a replica stayed behind
+
+**How it showed.** After all faults had healed, a few fragments stayed missing for ever, on disks that were 60% full or more. Of the 200 seeds of `sim --cramped --heavy --seed 9160000`, 13 failed at `93debf7`.
+
+We traced 9160107 and 9160154, which had been new at that commit. In the first, metadata filled four disks of eight, and three were 60% empty. In the second it filled five of six. In both it had overshot its limit,
+so that those disks lent nothing, and garbage could not be collected either. Those are the first two causes below, which are older than that commit.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A copy could not be narrower than three quarters of a stripe. And if a narrower stripe's longer fragments did not fit on one member, the whole group was given up. | A copy is as narrow as its bound on growth allows, and the members are chosen again for the longer fragments (`log/place.rs`). | `a_copy_is_as_narrow_as_it_must_be_to_fit`, `a_repair_ends_in_narrow_stripes_while_metadata_fills_five_disks_of_ten` |
+| Metadata may go above the limit for repairs, and overshoots its own. So it took the room that should only be lent. | Metadata beyond its allowance keeps a *margin* free (`store/limits.rs`). That is lent to copies, and given to a repair that has found no other room for 10 s. | `and_in_the_margin_that_metadata_leaves_if_no_stripe_can_do_without_those_disks` |
+| A refused copy left its refusers marked as full, and its bytes counted, so the next candidates were ruled out in the same instant. The next round did the same. | A refusal counts only against the same copy, and an abandoned stripe's bytes are taken back (`log/spread.rs`). | `a_copy_that_is_refused_does_not_rule_out_the_next`, seed 6010265 |
+| On a small disk, the lent room was less than a fragment. Of 800 seeds of `sim --cramped --nodes 4`, 6 failed. | Up to 1 MiB is also lent of what is set aside for metadata and not in use. None of 600 such seeds fails now. | `small_disks_lend_enough_for_a_whole_fragment` |
+| A replica whose snapshot could never fit stayed behind for ever. | The council replaces a replica that has been behind for as long as it waits for an absent node. Each heir gets twice the time of the last, since a snapshot may simply be long (`chair/laggards.rs`). | `a_replica_that_can_never_catch_up_is_replaced` |
+
+Each of the named tests but `small_disks_lend_enough_for_a_whole_fragment` was seen to fail without the fixes. A node that needs room now also moves other segments to narrower stripes, and judges the damaged segment by its live bytes alone.
+
+**A wrong guess.** At first every copy could fill the margin, and none of the 200 seeds failed. But the cleaner then widened narrow stripes into it, and every shard with a replica on such a disk refused new files.
+
+**What is left.** Three of the 200 seeds still fail: 9160022, 9160234 and 9160585. In each, at most two disks have any room, because metadata has filled the rest, and a stripe needs three. Status says `full`,
+and deleting files heals it. `a_repair_ends_while_shards_have_no_room` keeps them.
+
+**Cost.** A disk with much metadata holds 0.6% less, and 1.5 MiB at least. `Space` has the new fields `margin_bytes` and `idle_bytes`, and a report names a lagging replica's shard as well as its node.

@@ -1,0 +1,107 @@
+//! How much of unequal disks can be filled.
+//!
+//! A node takes at most one fragment of a stripe. So a disk that is much larger than the rest fills only up to a level,
+//! and its room above that is *stranded*. Narrower stripes reach a higher level, but have more parity. The figure here is
+//! that of the best single width. Writers narrow step by step as disks fill, and so reach at least as much.
+
+use larkfs_base::{NodeId, PARITY_FRAGMENTS};
+
+use crate::{ClusterMap, Space, Standing};
+
+/// Data fragments in the widest stripe that the cluster's groups allow.
+pub fn full_width(map: &ClusterMap) -> usize {
+    let slots = map.groups.first().map_or(0, |group| group.nodes().count());
+    slots.saturating_sub(PARITY_FRAGMENTS).min(usize::from(map.data_fragments_max)).max(1)
+}
+
+/// [`Space::stranded_bytes`] of the nodes that are up. `space_of` gives what a node has last reported.
+pub fn stranded_bytes(map: &ClusterMap, space_of: impl Fn(NodeId) -> Option<Space>) -> u64 {
+    let members = || map.members.iter().filter(|(_, member)| member.standing != Standing::Lost);
+    let heard: Space = members().filter_map(|(&node, _)| space_of(node)).sum();
+    let usable_share = heard.usable_bytes as f64 / heard.configured_bytes.max(1) as f64;
+    // A node that is down still has its share of every stripe. One that has not reported is taken to be like the rest.
+    let disk = |(&node, member): (&NodeId, &crate::Member)| {
+        let (configured_bytes, space) = (member.capacity_bytes, space_of(node));
+        let usable_bytes = (configured_bytes as f64 * usable_share) as u64;
+        let guess =
+            Space { configured_bytes, capacity_bytes: configured_bytes, usable_bytes, ..Space::default() };
+        (space.unwrap_or(guess), space.is_some() && map.is_up(node))
+    };
+    stranded_among(members().map(disk).collect(), full_width(map))
+}
+
+/// Each disk comes with whether it counts towards the sum.
+fn stranded_among(mut disks: Vec<(Space, bool)>, full_width: usize) -> u64 {
+    let room = |space: Space| space.usable_bytes.saturating_sub(space.metadata_bytes);
+    disks.sort_by_key(|&(space, _)| std::cmp::Reverse(room(space)));
+    // Groups of three go on without a disk that others have filled.
+    if let [(first, _), (second, _), .., (last, _)] = &mut disks[..]
+        && full_width == 1
+        && last.is_squeezed_beside([*first, *second])
+    {
+        (last.usable_bytes, last.metadata_bytes) = (room(*second), 0);
+        disks.sort_by_key(|&(space, _)| std::cmp::Reverse(room(space)));
+    }
+    let rooms: Vec<f64> = disks.iter().map(|&(space, _)| room(space) as f64).collect();
+    let data_and_level = |width: usize| {
+        let level = level(&rooms, width + PARITY_FRAGMENTS);
+        (width as f64 * level, level)
+    };
+    let (data, level) =
+        (1..=full_width).map(data_and_level).max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+
+    let counted = || rooms.iter().zip(&disks).filter(|(_, (_, counts))| *counts).map(|(&room, _)| room);
+    let filled_in_all: f64 = rooms.iter().map(|room| room.min(level)).sum();
+    let counted_share = counted().map(|room| room.min(level)).sum::<f64>() / filled_in_all.max(1.0);
+    let at_full_width = data * (full_width + PARITY_FRAGMENTS) as f64 / full_width as f64;
+    (counted().sum::<f64>() - at_full_width * counted_share) as u64
+}
+
+/// How many bytes of each of a stripe's `fragments` fit on disks with these `rooms`, of which the largest comes first.
+fn level(rooms: &[f64], fragments: usize) -> f64 {
+    let mut rest: f64 = rooms.iter().sum();
+    // A disk above the level has a fragment of every stripe, and the rest share the other fragments.
+    for (shared, &room) in (1..=fragments).rev().zip(rooms) {
+        if room <= rest / shared as f64 {
+            return rest / shared as f64;
+        }
+        rest -= room;
+    }
+    0.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn disk(configured_bytes: u64, capacity_bytes: u64) -> (Space, bool) {
+        (Space { configured_bytes, capacity_bytes, usable_bytes: capacity_bytes, ..Space::default() }, true)
+    }
+
+    fn stranded(counts_and_sizes: &[(usize, u64)], full_width: usize) -> u64 {
+        let disks = counts_and_sizes.iter().flat_map(|&(count, size)| vec![disk(size, size); count]);
+        stranded_among(disks.collect(), full_width)
+    }
+
+    #[test]
+    fn nothing_is_stranded_while_no_disk_has_more_than_one_fragment_of_every_stripe() {
+        assert_eq!(stranded(&[(3, 32)], 1), 0);
+        assert_eq!(stranded(&[(600, 3 << 40)], 8), 0);
+        assert_eq!(stranded(&[(30, 32), (10, 128)], 8), 0);
+    }
+
+    #[test]
+    fn large_disks_count_as_far_as_the_best_width_fills_them() {
+        assert_eq!(stranded(&[(2, 32), (1, 256)], 1), 256 - 32);
+        // Stripes of 4+2 hold 400 bytes of data, which would take 500 at full width.
+        assert_eq!(stranded(&[(8, 25), (4, 100)], 8), 600 - 500);
+        assert_eq!(stranded(&[(5, 0), (2, 100)], 4), 200);
+    }
+
+    #[test]
+    fn a_disk_that_is_down_strands_nothing_and_nor_does_one_of_three_that_others_have_filled() {
+        let down = |size| (disk(size, size).0, false);
+        assert_eq!(stranded_among(vec![disk(32, 32), disk(32, 32), down(256)], 1), 0);
+        assert_eq!(stranded_among(vec![disk(32, 32), disk(32, 32), disk(32, 1)], 1), 0);
+    }
+}
