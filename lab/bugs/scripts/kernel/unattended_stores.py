@@ -5,7 +5,7 @@ or if exits hang.
 """
 from kernel_cases import *
 
-import socket
+import random, socket
 
 
 def only_mapped(path, size, offset=0):
@@ -79,6 +79,24 @@ def exits_as_its_lease_lapses(cluster, a, b, c, others=(1, 2)):
 def exits_while_saves_stand_still(cluster, a, b, c):
     """Its node keeps its lease, and the file's manager may be the one that is stopped."""
     return exits_as_its_lease_lapses(cluster, a, b, c, others=(1,))
+
+
+def saves_beside_endless_stores(cluster, a, b, c):
+    """Programs on two machines never stop storing to a file. A third machine's saves to it must still end."""
+    def store(path, first):
+        map = only_mapped(path, size)
+        while True:
+            map.store(random.randrange(size // 8) * 8 + first, os.urandom(2))
+    size, times = 32 * MIB, []
+    save(b, b"\0", size)
+    for _ in range(5):
+        children = [in_child(lambda: store(path, first)) for path, first in ((a, 0), (c, 2))]
+        time.sleep(1)
+        began = time.time()
+        save(b, b"x", 7), times.append(round(time.time() - began, 1))
+        [(os.kill(child, signal.SIGKILL), os.waitpid(child, 0)) for child in children]
+    # A drop that never ends is cut short only with its node's lease, after half a minute.
+    return max(times) > 28, f"the saves took {times} s"
 
 
 def crossed_files(_, a, b, c):
@@ -259,7 +277,7 @@ def counter_of_short_jobs(_, a, b, c):
     return count != 100, f"100 jobs counted to {count}"
 
 
-main([exits_side_by_side, exits_just_after_a_drop, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
+main([exits_side_by_side, exits_just_after_a_drop, saves_beside_endless_stores, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
       exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
       counter_of_short_jobs])

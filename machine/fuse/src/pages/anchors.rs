@@ -14,7 +14,7 @@ use super::Pages;
 use crate::guard::WHOLE_FILE;
 
 /// A program that never stops storing would give a drop a new anchor after each save, and keep it from ending.
-const ANCHORS_PER_DROP_MAX: u32 = 8;
+const ANCHORS_PER_DROP_MAX: u32 = 2;
 /// A `close`, an `fsync` or a truncation stops the kernel from writing further pages until the anchor has been answered.
 const QUIET_TIME_MAX: Duration = Duration::from_millis(250);
 
@@ -24,7 +24,7 @@ pub(super) struct Anchors {
     gathering: Cell<Option<u64>>,
     /// How many write-backs it has stood for.
     gathered: Cell<u64>,
-    /// Since a drop of the file last ended.
+    /// Since the file last had no drop under way.
     pub count: Cell<u32>,
 }
 
