@@ -41,7 +41,7 @@ Four programs on one machine filled 8 MiB each of one file, with their descripto
    A write-back is now held until its stores are durable, drop or no drop, and then 200 ms more for other nodes' pages.
 2. The first page that a drop writes is held as an *anchor*, while a second drop takes the pages behind it (`fuse/pages/anchors.rs`). So an exit finds a page being written until all of them are saved.
 
-**Tests.** `exits_side_by_side`, and `exits_just_after_a_drop`, which kills the node straight after the exit. `exits_as_its_lease_lapses` shows that a node with no lease holds on.
+**Tests.** `exits_side_by_side`, and `exits_just_after_a_drop`, which kills the node straight after the exit.
 
 **A new bug, and its cure.** With endless stores on two machines, a third one's save took 30 s and more, and a healthy node lost its lease (`saves_beside_endless_stores`). Each commit began a recall of its own, a hundred drops were
 under way at once, and each that ended allowed new anchors, which starved the oldest. The manager now runs one such recall at a time for each writer, and anchors are allowed again only once no drop is under way.
@@ -49,4 +49,4 @@ under way at once, and each that ended allowed new anchors, which starved the ol
 **Cost.** On a busy host, a small save beside one such program took about 0.4 s and not 0.1 s, and beside two about 0.8 s and not 0.2 s. The rest is reasoned. Another machine's save now waits while this machine saves its unattended stores to that file. An `msync` of such a file takes one more commit. On the wire, `Commit` has a new flag and there is `Change::AwaitDrops`.
 
 **What remains.** A hold must end, because a drop that does not costs the node its lease, and a new manager commits nothing until the drops of the old term are over. So it ends when no commit has been answered for 2 s,
-or after 10 s (`exits_while_saves_stand_still`). A drop gets two anchors, or a program that never stops storing would keep it from ending (reasoned). And another machine's mapping can show the old bytes for a moment after the exit (reasoned).
+or after 10 s (`exits_while_saves_stand_still`). A node with no lease holds on, but the manager may have changed by its return: `exits_as_its_lease_lapses` showed that in seven runs of eight. A drop gets two anchors, or a program that never stops storing would keep it from ending (reasoned). And another machine's mapping can show the old bytes for a moment after the exit (reasoned).
