@@ -653,7 +653,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** the first is sound, since such a job has descriptors of the old mount. The second was weaker: it would hide a wrong read, and the one case behind it was not traced. It has been taken back.
 - W6: `lab/bugs/scripts/ring.py` can also open a file. Its `rename` submits the same entry as before.
   **Verdict:** as strict. The same values reach the same format in the same order, both buffers live until the call returns, and only a result of 0 counts as success.
-- W2, W10: in `resizes.py`, `race` takes the resizer's flags and the readers as arguments, with the old ones as defaults, and opens its file with `os.open`.
+- W2, W10: in `resizes.py`, `race` takes the resizer's flags, the readers and the sizes to cut to as arguments, with the old ones as defaults, and opens its file with `os.open`.
   The differential test now leaves out the use of an appender's position only on a node that has been paused, where it used to do so everywhere. `kernel/detached_mount.py` and `kernel/live_mappings.py` have new cases.
 - H7: `known/one_bad_path.py` takes two more shapes as arguments, and is unchanged without one but for a line that it prints. Two tests in `machine/net/tests/loopback.rs` name the size of their packets, which is the full one as before.
 - B6: `make test` runs `tiles_cost_of_a_node.py` with `--cold`, which is the case that is still open. Its hot case has a limit of time, so it has moved unchanged to `make test-stalls`, and the simulator runs the same load under the same limit.

@@ -12,7 +12,7 @@ But the program need not see the failure.
 1. A truncation now lowers the size in other machines' kernels before it returns ([W2](W2-old-pages-and-sizes-on-a-healthy-node.md)). So only a true race is left.
 2. Before it fails a fill that a program waits for, the node has the guard catch that thread with `ptrace`. The guard discards the `SIGBUS`, or has the kernel restart the call (`guard/repetition.rs`). The writer gets the page meanwhile.
 
-**Tests.** `record/append_races_truncation.py`, and three scenarios of `resizes.py`. Of those, `and_amid_zeroed_ranges` failed with only the first part of the fix. The others show the race only now and then.
+**Tests.** `record/append_races_truncation.py`, and three scenarios of `resizes.py`. Of those, `and_amid_zeroed_ranges` failed in four runs of four before, and also with only the first part of the fix. The others show the race only now and then.
 
 **What is left.** A thread that is traced already gets the error. So do calls through io_uring, in 32-bit programs and on processors other than x86-64. A `sendfile` that has sent some bytes returns their number, as its manual allows.
 

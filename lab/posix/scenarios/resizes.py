@@ -46,7 +46,7 @@ def any_size():
     return random.randrange(BYTES_MIN, random.choice([4000, BYTES_MAX]))
 
 
-def race(here, there, *resizers, flags=os.O_RDWR, readers=(sender, sender, loader)):
+def race(here, there, *resizers, flags=os.O_RDWR, readers=(sender, sender, loader), shorter=any_size):
     """Programs `here` read the file's pages and call the `resizers`, while it is truncated `there`."""
     done = multiprocessing.RawValue("i", 0)
 
@@ -63,7 +63,7 @@ def race(here, there, *resizers, flags=os.O_RDWR, readers=(sender, sender, loade
 
     def shorten():
         while not done.value:
-            os.truncate(there / "f", any_size())
+            os.truncate(there / "f", shorter())
 
     (here / "f").write_bytes(b"x" * BYTES_MAX)
     programs = [start(read_pages, reader) for reader in readers] + [start(resize), start(shorten)]
@@ -95,7 +95,8 @@ def and_amid_allocations_copies_and_buffered_writes(a, b, *_):
 
 def race_in_the_kernel(here, there, resizer, flags):
     """The kernel goes by its size from before the call, so some fills have to fail. Only root can hide that from a program."""
-    race(here, there, resizer, flags=os.O_WRONLY | flags, readers=(sender, loader, toucher))
+    in_first_page = lambda: random.randrange(BYTES_MIN, 4000)
+    race(here, there, resizer, flags=os.O_WRONLY | flags, readers=(sender, loader, toucher) * 2, shorter=in_first_page)
 
 
 @root_scenario
@@ -105,7 +106,7 @@ def and_amid_appends(a, b, *_):
 
 @root_scenario
 def and_amid_zeroed_ranges(a, b, *_):
-    race_in_the_kernel(b, a, lambda it: libc.fallocate(it, ZERO_RANGE, any_size(), random.randrange(1, 9000)), 0)
+    race_in_the_kernel(b, a, lambda it: libc.fallocate(it, ZERO_RANGE, BYTES_MIN, random.randrange(1, 3000)), 0)
 
 
 @root_scenario
