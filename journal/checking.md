@@ -495,6 +495,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - W12: the differential's `RemovedParent` is gone, and `RemovedInode` no longer covers directories, so it quotes a new sentence. No run can diverge any longer, and the code for that is gone. `a_working_directory_that_is_removed_elsewhere_is_empty` no longer accepts `ESTALE`,
   and also lists the directory. `known/long_read.py` can also use `preadv`, and now requires that no read is short.
+- W4: the case `stale_on_absent_node.py pause_node kill_node getcwd` is now two, of which the first is fixed. The differential keeps `WorkingDirectoryAfterPause`, since a guard on a busy host may be late.
 - W11: the lab's clusters give `--risk-wrong-answers` when they lack root's privileges, as in `a_node_without_privilege_keeps_its_files_right`. `known/unseen_callers.py` is unchanged, and now ends at the node's refusal.
 
 - L11: the differential's `UnsavedStores` quotes a new sentence of docs/semantics.md, since pages are no longer written whole. What it allows is unchanged.

@@ -74,6 +74,7 @@ Renames of files, and so saves, send nothing new. A move or removal of a directo
 of them has just died. If that shows at 600 nodes, the manager could leave out the nodes that it has never told of the directory.
 
 ## What is left
+[W13](bugs/W13-old-paths.md) has since made `getcwd` wait wherever this page says that it is old, and repairs the tree after a killed `rename`.
 - A node that is stopped or cut off cannot be told, and `getcwd` asks nobody. It gives the old path until a moment after the node is back.
 - A lookup of the old name, between the move and its repair, makes the kernel unhash the dentry. `getcwd` then gives `ENOENT` until the repair ends (3 of 783 calls in that
   shuffle). Every true answer to such a lookup unhashes it, and the two errors that do not (`EINTR`, `ENOMEM`) reach the program.

@@ -113,6 +113,11 @@ pub(crate) async fn phase(host: &Host, thread: u32) -> Phase {
     }
 }
 
+/// For a thread whose [`phase`] is known.
+pub(crate) fn is_changing_directory(thread: u32) -> bool {
+    read(thread, "stack").is_some_and(|stack| stack.contains("chdir"))
+}
+
 /// For a thread that is blocked. False only if the kernel names the function that waits, and that is about something else.
 pub(crate) fn may_wait_for_pages(thread: u32) -> bool {
     let waiter = read(thread, "wchan").filter(|name| name.len() > 1);

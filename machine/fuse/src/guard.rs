@@ -23,6 +23,7 @@ mod reserve;
 mod survey;
 mod threads;
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -81,6 +82,19 @@ enum Order {
         ticket: u64,
     },
     LetAllGo,
+    /// Done once the programs that work in `dirs`, or else anywhere in the mount, would wait in `getcwd`.
+    HoldPaths {
+        ticket: u64,
+        number: u64,
+        dirs: Option<BTreeSet<Ino>>,
+    },
+    LetPathsGo {
+        number: u64,
+    },
+    /// `getcwd` need no longer wait for a lapse that began before this time.
+    TrustPaths {
+        since: Instant,
+    },
     /// Replaces what the guard knows of a file.
     Describe {
         ino: Ino,

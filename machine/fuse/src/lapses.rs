@@ -58,6 +58,9 @@ pub(crate) struct Lapses {
     renewals: Budget,
     /// Tells the guard of each renewal of the lease, while any file is open for reading.
     herald: RefCell<Option<Task>>,
+    /// It also does so for good once the kernel has had a directory, in which a program may be working.
+    is_always_heralded: Cell<bool>,
+    deadline_moved: Signal,
 }
 
 impl Lapses {
@@ -79,6 +82,8 @@ impl Lapses {
             deflated: Signal::default(),
             renewals: Budget::new(RENEWALS_AT_ONCE_MAX),
             herald: RefCell::default(),
+            is_always_heralded: Cell::new(false),
+            deadline_moved: Signal::default(),
         })
     }
 
@@ -90,6 +95,19 @@ impl Lapses {
         if !is_told && self.look_at_clock() {
             self.note_inflated(ino);
         }
+        self.start_herald();
+    }
+
+    /// Waits until a deadline has been missed, unless `known` is already out of date, and the guard has a new one.
+    /// Returns the value to give as `known` next. The deadline is kept up from the first call on.
+    pub async fn await_return(self: &Rc<Self>, known: u64) -> u64 {
+        self.is_always_heralded.set(true);
+        self.start_herald();
+        self.deadline_moved.wait_until(|| !self.look_at_clock() && self.missed.get() != known).await;
+        self.missed.get()
+    }
+
+    fn start_herald(self: &Rc<Self>) {
         self.herald.borrow_mut().get_or_insert_with(|| {
             let lapses = self.clone();
             self.host.spawn_scoped(async move {
@@ -107,7 +125,7 @@ impl Lapses {
         if self.guard.closed(ino) && self.look_at_clock() {
             self.note_inflated(ino);
         }
-        if !self.guard.has_readers() {
+        if !self.guard.has_readers() && !self.is_always_heralded.get() {
             self.herald.take();
         }
     }
@@ -212,6 +230,7 @@ impl Lapses {
         self.look_at_clock();
         if self.deadline.replace(sent) != sent {
             self.is_missed.set(false);
+            self.deadline_moved.notify();
         }
     }
 

@@ -11,6 +11,8 @@
 //! - A manager announces the move. It does so before the `rename` returns, which is what keeps `getcwd` right.
 //! - An answer to the kernel disagrees with the table. That covers announcements that the node has missed.
 //! - A name that is in use has not been confirmed lately. Confirming it keeps the announcements coming (`confirm`).
+//!
+//! Where a repair cannot come in time, the guard makes `getcwd` wait for it.
 
 mod confirm;
 mod own_changes;
@@ -21,13 +23,16 @@ mod walks;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
+use futures::future::select;
 use larkfs_base::{Ino, Instant};
 use larkfs_client::{Attr, Client};
-use larkfs_host::{Budget, Host, Signal};
+use larkfs_host::{Budget, Host, Signal, Work};
 use larkfs_map::View;
 
 use self::repair::Repair;
@@ -35,10 +40,11 @@ pub(crate) use self::table::{Asked, Location};
 use self::table::{State, Table};
 use crate::delivery::Delivery;
 use crate::guard::Guard;
+use crate::lapses::Lapses;
 use crate::recent::Recent;
 use crate::wire::Device;
 
-/// How long another node's `rename` is kept waiting for a repair. The repair goes on afterwards.
+/// How long another node's `rename` waits for a repair. The repair goes on afterwards, and `getcwd` waits instead.
 const ANNOUNCEMENT_HOLD_MAX: Duration = Duration::from_secs(2);
 /// The same, while this node is moving a directory itself.
 const MUTUAL_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -51,6 +57,7 @@ pub(crate) struct Tree {
     client: Client,
     device: Arc<Device>,
     guard: Rc<Guard>,
+    lapses: Rc<Lapses>,
     /// Whether the guard can open a directory by its number, which takes a privilege.
     can_start_anywhere: bool,
     table: RefCell<Table>,
@@ -66,6 +73,7 @@ pub(crate) struct Tree {
     /// The users whose surveys are under way, with the working directories that have been found since those began.
     surveys: RefCell<BTreeMap<u32, Option<BTreeSet<Ino>>>>,
     survey_turns: Budget,
+    survey_ended: Signal,
 }
 
 /// A question about a name, as things stood when the kernel asked it.
@@ -81,6 +89,7 @@ impl Tree {
         client: &Client,
         device: Arc<Device>,
         guard: Rc<Guard>,
+        lapses: Rc<Lapses>,
         can_start_anywhere: bool,
     ) -> Rc<Tree> {
         Rc::new(Tree {
@@ -89,6 +98,7 @@ impl Tree {
             client: client.clone(),
             device,
             guard,
+            lapses,
             can_start_anywhere,
             table: RefCell::default(),
             repairs: RefCell::default(),
@@ -98,6 +108,7 @@ impl Tree {
             own_changes: Cell::new(0),
             is_surveying: Cell::new(false),
             surveys: RefCell::default(),
+            survey_ended: Signal::default(),
             survey_turns: Budget::new(confirm::BATCHES_AT_ONCE_MAX),
         })
     }
@@ -193,26 +204,41 @@ impl Tree {
         self.announced.borrow_mut().insert(ino, self.host.now());
         self.suspect(ino, moved_to);
         let Some(began) = self.repairs.borrow().get(&ino).map(|repair| repair.began) else { return };
-        let needed_repair = async {
-            // A move by this node holds locks that the repair needs, and may itself be waiting for the other node's
-            // repair. One of the two must then give way. Only `getcwd` is worth a short wait to see whether it is so.
-            while self.host.timeout(ANNOUNCEMENT_LOOK_INTERVAL, self.until_repaired(ino)).await.is_err() {
-                if self.own_changes.get() > 0 {
-                    if self.has_working_directory_in(ino).await {
-                        let _or_give_way = self.host.timeout(MUTUAL_WAIT_MAX, self.until_repaired(ino)).await;
-                    }
-                    return;
-                }
+        // A move by this node holds locks that the repair needs, and may itself be waiting for the other node's repair.
+        // One of the two must then give way.
+        while self.own_changes.get() == 0 && self.host.now() < began + ANNOUNCEMENT_HOLD_MAX {
+            if self.host.timeout(ANNOUNCEMENT_LOOK_INTERVAL, self.until_repaired(ino)).await.is_ok() {
+                return;
             }
-        };
-        if self.host.until(began + ANNOUNCEMENT_HOLD_MAX, needed_repair).await.is_err() {
-            self.host.meters().add("mount_moves_late", 1);
         }
+        if self.host.timeout(ANNOUNCEMENT_LOOK_INTERVAL, self.until_repaired(ino)).await.is_ok() {
+            return;
+        }
+        // Only `getcwd` could be wrong, and a short wait may spare its callers the hold.
+        let working = self.working_directories_in(ino).await;
+        if working.is_empty() || self.host.timeout(MUTUAL_WAIT_MAX, self.until_repaired(ino)).await.is_ok() {
+            return;
+        }
+        self.host.meters().add("mount_moves_late", 1);
+        let (tree, (tell, held)) = (self.clone(), oneshot::channel());
+        self.host.spawn(async move {
+            let let_go = tree.guard.hold_paths(working).await;
+            let _mover_may_be_gone = tell.send(());
+            tree.until_repaired(ino).await;
+            let_go.await;
+        });
+        let _either = select(held, pin!(self.until_repaired(ino))).await;
     }
 
-    async fn has_working_directory_in(&self, ino: Ino) -> bool {
-        let working = self.guard.working_directories().await.into_values().flatten();
-        self.with_ancestors(working.collect()).await.contains(&ino)
+    async fn working_directories_in(&self, ino: Ino) -> BTreeSet<Ino> {
+        let mut within = BTreeSet::new();
+        for dir in self.guard.working_directories().await.into_values().flatten() {
+            self.host.give_way().await;
+            let table = self.table.borrow();
+            let mut lineage = table.lineage(dir).inspect(|_| self.host.charge(Work::Items(1)));
+            within.extend(lineage.any(|(above, _)| above == ino).then_some(dir));
+        }
+        within
     }
 
     fn is_announced_since(&self, ino: Ino, asked: Asked) -> bool {

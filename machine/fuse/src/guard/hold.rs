@@ -8,6 +8,7 @@ mod copies;
 mod debugged;
 mod search;
 mod tracer;
+mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -32,6 +33,8 @@ pub(super) enum Files {
 }
 
 impl Files {
+    pub const NONE: Files = Files::These(BTreeSet::new());
+
     fn meet(&self, others: &BTreeSet<Ino>) -> bool {
         match self {
             Files::These(files) => !files.is_disjoint(others),
@@ -56,6 +59,8 @@ pub(super) struct Exposed {
     pub to_mappings: Files,
     /// A program that has one of these open runs on, but waits in `sendfile` and the like.
     pub to_copies: Files,
+    /// A program that works in one of these runs on, but waits in `getcwd`.
+    pub to_paths: Files,
     /// The processes of these threads, and their descendants, are looked at first.
     pub readers: Vec<u32>,
     pub due: larkfs_base::Instant,
@@ -113,8 +118,13 @@ impl State {
     }
 
     fn must_hold(&self, uses: &Uses) -> bool {
+        let has_old_path = |it: &Exposed| it.to_paths.meet(&uses.working);
+        self.must_stop(uses) || self.may_copy(uses) || self.exposures.values().any(has_old_path)
+    }
+
+    fn may_copy(&self, uses: &Uses) -> bool {
         let may_copy = |files: &Files| files.meet(&uses.open) || uses.may_receive && !files.is_empty();
-        self.must_stop(uses) || self.exposures.values().any(|it| may_copy(&it.to_copies))
+        self.exposures.values().any(|it| may_copy(&it.to_copies))
     }
 }
 
@@ -244,7 +254,7 @@ impl Exposure {
         let mut state = self.holds.state();
         let Some(exposed) = state.exposures.get_mut(&self.number) else { return };
         change(exposed);
-        if exposed.to_mappings.is_empty() && exposed.to_copies.is_empty() {
+        if exposed.to_mappings.is_empty() && exposed.to_copies.is_empty() && exposed.to_paths.is_empty() {
             state.exposures.remove(&self.number);
             self.holds.changed.notify_all();
         }
@@ -254,8 +264,9 @@ impl Exposure {
 
 impl Drop for Exposure {
     fn drop(&mut self) {
-        let none = || Files::These(BTreeSet::new());
-        self.change(|exposed| (exposed.to_mappings, exposed.to_copies) = (none(), none()));
+        self.change(|it| {
+            (it.to_mappings, it.to_copies, it.to_paths) = (Files::NONE, Files::NONE, Files::NONE)
+        });
     }
 }
 
@@ -290,5 +301,16 @@ impl Orders for Commission {
     fn is_exposed(&self, (device, ino): (DeviceNumber, Ino)) -> bool {
         self.holds.device.get() == Some(&device)
             && self.holds.state().exposures.values().any(|it| it.to_copies.meet(&[ino].into()))
+    }
+
+    fn has_exposed_file(&self) -> bool {
+        let state = self.holds.state();
+        state.tracers.get(&self.number).is_some_and(|it| state.may_copy(&it.uses))
+    }
+
+    fn may_have_old_path(&self, (device, _): (DeviceNumber, Ino)) -> bool {
+        // The program may have gone further down since it was found.
+        self.holds.device.get() == Some(&device)
+            && self.holds.state().exposures.values().any(|it| !it.to_paths.is_empty())
     }
 }

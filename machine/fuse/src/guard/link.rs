@@ -252,6 +252,19 @@ impl Guard {
         self.insist(|process| if is_wanted() { process.line.send(&Order::LetAllGo) } else { Ok(()) }).await
     }
 
+    /// Makes the programs that work in `dirs` wait in `getcwd`. Returns a future that lets them go.
+    pub async fn hold_paths(&self, dirs: BTreeSet<Ino>) -> impl Future<Output = ()> + use<'_> {
+        let number = self.next_ticket.replace(self.next_ticket.get() + 1);
+        let dirs = Some(dirs).filter(|dirs| codec::encode(dirs).len() < ORDER_BYTES_MAX / 2);
+        self.see_done(|ticket| Order::HoldPaths { ticket, number, dirs: dirs.clone() }).await;
+        self.insist(move |process| process.line.send(&Order::LetPathsGo { number }))
+    }
+
+    /// The names above all working directories have been confirmed, beginning at the time `since`.
+    pub async fn trust_paths(&self, since: Instant) {
+        self.insist(|process| process.line.send(&Order::TrustPaths { since })).await
+    }
+
     /// Whether the guard has acted on the last deadline that it was given.
     pub async fn has_lapsed(&self) -> bool {
         codec::decode(&self.see_done(|ticket| Order::HasLapsed { ticket }).await).unwrap_or(false)

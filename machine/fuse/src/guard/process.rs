@@ -1,6 +1,7 @@
 //! The guard's own end. Its standard input is the mount, and its standard output the node's socket.
 
 mod inflation;
+mod paths;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -43,6 +44,7 @@ struct Shared {
     /// Those that keep programs from dirty pages. They have a bound of their own.
     page_keepers: Threads,
     holds: Arc<Holds>,
+    old_paths: paths::OldPaths,
     handles: OnceLock<Arc<Handles>>,
     /// How many lapses the node has declared over. It is held while files are being inflated.
     lapses_ended: RwLock<u64>,
@@ -99,6 +101,7 @@ impl Shared {
             threads: Threads::default(),
             page_keepers: Threads::default(),
             holds: Arc::default(),
+            old_paths: Default::default(),
             handles: OnceLock::new(),
             lapses_ended: RwLock::default(),
         })
@@ -141,14 +144,18 @@ impl Shared {
         // The files that were open for reading when the deadline passed. The node moves the deadline before it adds a
         // file, and counts on every order that it has sent in time. So the orders are read after the list, all of them.
         let (mut lapsing, mut deadline) = (None, Instant::default());
+        let mut mount_point = None;
         let (mut appended, mut has_lapsed, mut total) = (BTreeSet::new(), false, None);
         let mut of_one_file = BTreeMap::new();
         loop {
             let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
+            // No order that the node had sent by this time is still unread if a lapse begins.
+            let polled_at = larkfs_runtime::now();
             let patience = lapsing.is_some().then(Timespec::default);
             if rustix::io::retry_on_intr(|| event::poll(&mut ready, patience.as_ref()))? == 0 {
                 self.lapse(watched.clone(), appended.clone(), lapsing.take().unwrap_or_default(), deadline);
                 has_lapsed = true;
+                mount_point.iter().cloned().for_each(|mount| self.doubt_paths(mount, polled_at));
                 continue;
             }
             if rustix::io::read(&timer, &mut [0; 8]).is_ok() {
@@ -161,7 +168,7 @@ impl Shared {
             match codec::decode(&packet[..len]).map_err(io::Error::other)? {
                 Order::Register { descriptor, mount, device } => {
                     device.map(|device| self.holds.device.set(device));
-                    register = Some(descriptor);
+                    (register, mount_point) = (Some(descriptor), Some(mount.clone().into()));
                     self.handles.get_or_init(|| Handles::new(mount.clone().into()));
                     self.threads.spawn(move || prepare(mount.as_ref()));
                 }
@@ -177,15 +184,35 @@ impl Shared {
                 Order::HasLapsed { ticket } => self.answer(ticket, has_lapsed),
                 Order::HoldAll { ticket } => {
                     let (to_mappings, to_copies, due) = (Files::All, Files::All, Instant::default());
-                    let exposure =
-                        self.holds.expose(Exposed { to_mappings, to_copies, readers: Vec::new(), due });
+                    let exposure = self.holds.expose(Exposed {
+                        to_mappings,
+                        to_copies,
+                        to_paths: Files::All,
+                        readers: Vec::new(),
+                        due,
+                    });
                     let exposure = total.insert(Arc::new(exposure)).clone();
-                    self.carry_out(ticket, move |_| exposure.await_hold(HOLDING_TIME_MAX));
+                    self.carry_out(ticket, move |_| {
+                        exposure.await_hold(HOLDING_TIME_MAX);
+                        exposure.hold_workers(HOLDING_TIME_MAX);
+                    });
                 }
+                Order::HoldPaths { ticket, number, dirs } => {
+                    let exposure = self.hold_paths(number, dirs);
+                    self.carry_out(ticket, move |_| exposure.hold_workers(HOLDING_TIME_MAX));
+                }
+                Order::LetPathsGo { number } => self.let_paths_go(number),
+                Order::TrustPaths { since } => self.trust_paths(since),
                 Order::LetAllGo => total = None,
                 Order::HoldUsers { ticket, number, ino, readers } => {
                     let (file, due) = (|| Files::These([ino].into()), Instant::default());
-                    let exposed = Exposed { to_mappings: file(), to_copies: file(), readers, due };
+                    let exposed = Exposed {
+                        to_mappings: file(),
+                        to_copies: file(),
+                        to_paths: Files::NONE,
+                        readers,
+                        due,
+                    };
                     let exposure = Arc::new(self.holds.expose(exposed));
                     of_one_file.insert(number, (ino, exposure.clone()));
                     self.carry_out(ticket, move |_| exposure.await_hold(HOLDING_TIME_MAX));
@@ -251,6 +278,7 @@ impl Shared {
         self.holds.expose(Exposed {
             to_mappings: Files::These(watched.keys().copied().collect()),
             to_copies: Files::These(watched.keys().chain(being_read).copied().collect()),
+            to_paths: Files::NONE,
             readers: watched.values().flat_map(|watch| watch.readers.clone()).collect(),
             due: since + HOLD_AFTER,
         })

@@ -24,8 +24,10 @@ const _: () =
 const NAMES_AT_ONCE: usize = 64;
 /// For all surveys together.
 pub(super) const BATCHES_AT_ONCE_MAX: usize = 8;
-/// A survey does not wait longer for a name, whose shard may be down.
+/// A name that takes longer is tried again after the others, since its shard may be down.
 const BATCH_TIME_MAX: Duration = Duration::from_secs(1);
+/// One shard that is down, or one user's huge tree, must not keep every `getcwd` waiting for longer.
+const CATCHING_UP_TIME_MAX: Duration = Duration::from_secs(10);
 
 impl Tree {
     /// Whether a move of the directory would have been announced to this node, and will be for a while.
@@ -48,28 +50,33 @@ impl Tree {
         )
     }
 
+    /// A name that gets no answer in time is left to a repair, so that later calls do not wait for it too.
     pub(super) async fn confirm_until(self: &Rc<Self>, dirs: &[Ino], limit: Instant) {
         for batch in dirs.chunks(NAMES_AT_ONCE).take_while(|_| self.host.now() < limit) {
-            self.confirm(batch, limit).await;
+            let slow = self.confirm(batch, limit).await.into_iter();
+            slow.take_while(|_| self.has_room_for_repair()).for_each(|ino| self.start_repair(ino, |_| ()));
         }
     }
 
-    async fn confirm(self: &Rc<Self>, dirs: &[Ino], limit: Instant) {
+    /// Returns the directories whose names have had no answer in time.
+    async fn confirm(self: &Rc<Self>, dirs: &[Ino], limit: Instant) -> Vec<Ino> {
         self.host.give_way().await;
         let due = self.due_among(dirs.iter().copied());
         self.host.charge(Work::Operations(due.len()));
-        join_all(due.into_iter().map(|ino| self.confirm_name(ino, limit))).await;
+        let slow = async |ino| self.host.until(limit, self.confirm_name(ino)).await.is_err().then_some(ino);
+        join_all(due.into_iter().map(slow)).await.into_iter().flatten().collect()
     }
 
-    async fn confirm_name(self: &Rc<Self>, ino: Ino, limit: Instant) {
+    async fn confirm_name(self: &Rc<Self>, ino: Ino) {
         let Some(location) = self.table.borrow().get(ino).map(|it| it.location.clone()) else { return };
         let asked = self.asking_now();
-        match self.host.until(limit, self.leads_to(&location, ino)).await {
-            Ok(true) if !self.is_elsewhere(ino, &location) && !self.is_announced_since(ino, asked) => {
-                self.table.borrow_mut().get_mut(ino).into_iter().for_each(|it| it.confirmed = Some(asked));
-            }
-            Err(_) if !self.has_room_for_repair() => {}
-            _ => self.start_repair(ino, |_| ()),
+        if self.leads_to(&location, ino).await
+            && !self.is_elsewhere(ino, &location)
+            && !self.is_announced_since(ino, asked)
+        {
+            self.table.borrow_mut().get_mut(ino).into_iter().for_each(|it| it.confirmed = Some(asked));
+        } else {
+            self.start_repair(ino, |_| ());
         }
     }
 
@@ -78,37 +85,71 @@ impl Tree {
         if self.is_surveying.replace(true) {
             return;
         }
+        self.host.spawn(self.clone().catch_up_after_each_lapse());
         let tree = self.clone();
         self.host.spawn(async move {
             let mut lease = tree.asking_now().lease;
-            while !tree.table.borrow().is_empty() {
+            loop {
                 let renewed = tree.view.lease_changed().wait_until(|| tree.asking_now().lease != lease);
                 let _either = tree.host.timeout(SURVEY_PERIOD, renewed).await;
                 lease = tree.asking_now().lease;
-                for (user, dirs) in tree.guard.working_directories().await {
-                    // One that is under way takes these next.
-                    if tree.surveys.borrow_mut().insert(user, Some(dirs)).is_none() {
-                        tree.host.spawn(tree.clone().survey(user));
-                    }
-                }
+                tree.begin_surveys().await;
             }
-            tree.is_surveying.set(false);
         });
+    }
+
+    /// At a lapse the guard makes `getcwd` wait, until it is told that the names are right again.
+    async fn catch_up_after_each_lapse(self: Rc<Self>) {
+        let mut lapses = 0;
+        loop {
+            lapses = self.lapses.await_return(lapses).await;
+            let began = self.host.now();
+            let catch_up = async {
+                self.begin_surveys().await;
+                self.survey_ended.wait_until(|| self.surveys.borrow().is_empty()).await;
+                let repaired = Vec::from_iter(self.repairs.borrow().keys().copied());
+                for ino in repaired {
+                    self.until_repaired(ino).await;
+                }
+            };
+            let _or_give_up = self.host.timeout(CATCHING_UP_TIME_MAX, catch_up).await;
+            self.guard.trust_paths(began).await;
+        }
+    }
+
+    async fn begin_surveys(self: &Rc<Self>) {
+        if self.table.borrow().is_empty() {
+            return;
+        }
+        for (user, dirs) in self.guard.working_directories().await {
+            // One that is under way takes these next.
+            if self.surveys.borrow_mut().insert(user, Some(dirs)).is_none() {
+                self.host.spawn(self.clone().survey(user));
+            }
+        }
     }
 
     async fn survey(self: Rc<Self>, user: u32) {
         let next = || self.surveys.borrow_mut().get_mut(&user)?.take();
-        while let Some(dirs) = next() {
-            for batch in self.with_ancestors(dirs).await.chunks(NAMES_AT_ONCE) {
+        let mut slow = Vec::new();
+        loop {
+            let dirs = match next() {
+                Some(working) => self.with_ancestors(working).await,
+                None if slow.is_empty() => break,
+                None => slow,
+            };
+            slow = Vec::new();
+            for batch in dirs.chunks(NAMES_AT_ONCE) {
                 let _turn = self.survey_turns.take(1).await;
-                self.confirm(batch, self.host.now() + BATCH_TIME_MAX).await;
+                slow.extend(self.confirm(batch, self.host.now() + BATCH_TIME_MAX).await);
             }
         }
         self.surveys.borrow_mut().remove(&user);
+        self.survey_ended.notify();
     }
 
     /// The directories, and then level by level those above them that `getcwd` could name. Each is given once.
-    pub(super) async fn with_ancestors(&self, dirs: BTreeSet<Ino>) -> Vec<Ino> {
+    async fn with_ancestors(&self, dirs: BTreeSet<Ino>) -> Vec<Ino> {
         let (mut all, mut seen, mut level) = (Vec::from_iter(dirs.iter().copied()), dirs, 0);
         for _ in 1..LINEAGE_MAX {
             for at in std::mem::replace(&mut level, all.len())..all.len() {

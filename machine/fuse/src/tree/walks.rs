@@ -52,7 +52,10 @@ impl Tree {
         }
         let phase = caller::phase(&self.host, thread).await;
         let blind_limit = self.host.now() + BLIND_HOLD_MAX;
+        // Its next call may be `getcwd`, and the guard has held only those that were inside already.
+        let is_entering = phase == Phase::Walking && caller::is_changing_directory(thread);
         for Hold { repaired, until } in holds {
+            let until = until.filter(|_| !(is_entering && self.is_below_misplaced(attr.ino, repaired)));
             match (phase, until) {
                 (Phase::Walking, None) => self.until_repaired(repaired).await,
                 (Phase::Walking, Some(limit)) => {
@@ -76,6 +79,10 @@ impl Tree {
 
     pub(super) fn has_wrong_parent(&self, attr: &Attr) -> bool {
         self.table.borrow().get(attr.ino).is_some_and(|it| it.location.parent != attr.parent)
+    }
+
+    fn is_below_misplaced(&self, dir: Ino, misplaced: Ino) -> bool {
+        self.table.borrow().lineage(dir).any(|(above, it)| above == misplaced && it.state == State::Misplaced)
     }
 
     fn holds(&self, thread: u32, dir: Ino) -> Vec<Hold> {
@@ -102,7 +109,8 @@ impl Tree {
             } else {
                 return None;
             };
-            until.is_none_or(|until| now < until).then_some(Hold { repaired, until })
+            let is_above = is_misplaced && lineage.contains(&repaired);
+            (is_above || until.is_none_or(|until| now < until)).then_some(Hold { repaired, until })
         });
         holds.collect()
     }

@@ -16,6 +16,9 @@ const NARROW_COPIES: [(c_long, usize); 5] = [(187, 1), (239, 1), (340, 0), (391,
 /// The kernel's limit on the messages of one call, and far more than the descriptors of one message take.
 const MESSAGES_MAX: u64 = 1024;
 const CONTROL_BYTES_MAX: u64 = 4096;
+const NARROW_GETCWD: c_long = 183;
+const ENTRY: u8 = 1;
+const IS_64_BIT: u32 = 1 << 31;
 
 /// The kernel's `struct ptrace_syscall_info`.
 #[derive(Default)]
@@ -29,10 +32,18 @@ pub(super) struct Call {
 }
 
 impl Call {
+    pub fn is_getcwd(&self) -> bool {
+        let getcwd = if self.architecture & IS_64_BIT == 0 { NARROW_GETCWD } else { libc::SYS_getcwd };
+        self.stage == ENTRY && self.number as c_long == getcwd
+    }
+
     /// For the `thread` that is making the call. `is_exposed` is asked about its descriptors.
-    pub fn must_wait(&self, thread: u32, is_exposed: impl Fn(u32) -> bool) -> bool {
-        const ENTRY: u8 = 1;
-        const IS_64_BIT: u32 = 1 << 31;
+    pub fn must_wait(
+        &self,
+        thread: u32,
+        has_any_exposed: impl Fn() -> bool,
+        is_exposed: impl Fn(u32) -> bool,
+    ) -> bool {
         let among = |copies: &[(c_long, usize)]| {
             copies
                 .iter()
@@ -48,7 +59,7 @@ impl Call {
         match self.number as c_long {
             _ if self.stage != ENTRY => false,
             // What has been put in a ring cannot be seen.
-            libc::SYS_io_uring_enter => true,
+            libc::SYS_io_uring_enter => has_any_exposed(),
             _ if self.architecture & IS_64_BIT == 0 => among(&NARROW_COPIES),
             libc::SYS_sendmsg => sends(1),
             libc::SYS_sendmmsg => sends(u64::from(self.arguments[2] as u32)),

@@ -35,12 +35,15 @@ pub(super) struct Uses {
     pub mapped: BTreeSet<Ino>,
     /// Whether it has been sent descriptors that it has yet to take, which may be of any file.
     pub may_receive: bool,
+    /// Its working directory, which this search does not look at (`workers`).
+    pub working: BTreeSet<Ino>,
 }
 
 impl Uses {
     pub fn add(&mut self, more: &Uses) {
         self.open.extend(&more.open);
         self.mapped.extend(&more.mapped);
+        self.working.extend(&more.working);
         self.may_receive |= more.may_receive;
     }
 }

@@ -4,7 +4,8 @@
 //! is killed. A held program can be killed, within a second if the signal is not `SIGKILL`. The threads and processes that it starts are held with it.
 //!
 //! A program is either stopped altogether, or runs from one system call to the next. It then waits only at those calls
-//! that would take pages or a size of an exposed file from the kernel's cache, without asking the node (`copies`).
+//! that would take pages or a size of an exposed file from the kernel's cache, without asking the node (`copies`),
+//! or a path from its tree of directories.
 
 #![expect(unsafe_code)]
 
@@ -49,6 +50,9 @@ pub(super) trait Orders {
     /// `None` if nothing has changed since the last call.
     fn news(&self, has_tracees: bool) -> Option<Duty>;
     fn is_exposed(&self, file: (DeviceNumber, Ino)) -> bool;
+    /// Whether any of the programs may have an exposed file open.
+    fn has_exposed_file(&self) -> bool;
+    fn may_have_old_path(&self, working_directory: (DeviceNumber, Ino)) -> bool;
 }
 
 /// The thread that traces a process, or 0. `None` if the process is gone.
@@ -150,9 +154,12 @@ impl Tracees {
         let mut is_any_dying = false;
         for (thread, status) in mem::take(&mut self.arrived) {
             let must_wait = || match status {
-                AT_CALL => would_copy(thread, orders),
+                AT_CALL => would_use_cache(thread, orders),
                 // The workers of io_uring make their copies without any system call.
-                INTERRUPTED => read(thread, "comm").is_some_and(|name| name.starts_with("iou-")),
+                INTERRUPTED => {
+                    orders.has_exposed_file()
+                        && read(thread, "comm").is_some_and(|name| name.starts_with("iou-"))
+                }
                 _ => false,
             };
             if status >> 8 == libc::PTRACE_EVENT_STOP && status != INTERRUPTED {
@@ -170,15 +177,23 @@ impl Tracees {
     }
 }
 
-fn would_copy(thread: u32, orders: &impl Orders) -> bool {
+fn would_use_cache(thread: u32, orders: &impl Orders) -> bool {
     const GET_SYSCALL_INFO: c_long = 0x420e;
     let mut call = Call::default();
     // SAFETY: the kernel writes no more than the size that it is given.
     unsafe { libc::syscall(libc::SYS_ptrace, GET_SYSCALL_INFO, thread, size_of::<Call>(), &mut call) };
-    call.must_wait(thread, |descriptor| {
-        identify(format!("/proc/{thread}/fd/{descriptor}").as_ref())
-            .is_some_and(|file| orders.is_exposed(file))
-    })
+    if call.is_getcwd() {
+        return identify(format!("/proc/{thread}/cwd").as_ref())
+            .is_some_and(|it| orders.may_have_old_path(it));
+    }
+    call.must_wait(
+        thread,
+        || orders.has_exposed_file(),
+        |descriptor| {
+            identify(format!("/proc/{thread}/fd/{descriptor}").as_ref())
+                .is_some_and(|file| orders.is_exposed(file))
+        },
+    )
 }
 
 /// A few calls, such as `epoll_wait`, fail with `EINTR` after any stop. This has the kernel begin them again, unless a
