@@ -18,7 +18,7 @@ One process that moved a directory to and fro at depth 4,000 made an unrelated `
 
 **Tests.** The three cases of S4 in `lab/bugs/cases`. The node is now held for 0.03 s at most, and the other user's slowest move takes 0.3 s, both on a busy host.
 `many_working_directories.py` is new, and fails without the fix. In the client's tests, `moves_in_a_deep_tree_hold_up_no_other_move` and `a_move_to_a_depth_that_no_path_can_name_says_so` fail without it,
-and `of_two_moves_that_would_make_a_loop_one_is_refused` shows that the guess is not believed.
+and `of_two_moves_that_would_make_a_loop_one_is_refused` shows that the guess is not believed. The planted bugs are `moves-climb-with-the-tree-held` and `moves-believe-their-guess`.
 
 **Cost** (reasoned). A move between directories sends one more message for each level, and waits for one Raft round in place of one for each level.
 The mover still climbs while his kernel holds its lock on renames between directories, so those of his own machine wait for that. A move at depth 4,000 now takes 0.1 s, measured, where it took 3.3 s.
