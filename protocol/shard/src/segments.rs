@@ -131,6 +131,7 @@ impl Draft<'_> {
     pub fn forget_dead(&mut self, segment: SegmentId) {
         if self.state().is_fenced(segment) {
             self.delete(keys::dead(segment));
+            self.delete(keys::origins(segment));
         }
         self.set_loss(segment, self.state().loss(segment).filter(Loss::outlives_segment));
     }
@@ -242,7 +243,6 @@ impl Draft<'_> {
                 self.put(keys::usage(id), &usage);
             } else {
                 self.delete(keys::usage(id));
-                self.delete(keys::origins(id));
                 self.put(keys::dead(id), &usage.segment);
             }
         }
