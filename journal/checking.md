@@ -523,6 +523,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - L12: the new case `exits_as_its_lease_lapses` was marked `fixed` after one run. It then failed seven times, on what remains of L12, and is now marked `race`. The script is unchanged.
 
+- L2: the differential leaves out a `rename`, `link`, `fsync` or `msync` of a file, and a `rename` of a directory above it, while another node that has it open for writing or mapped is paused or only just back (`WriterIsAway`). Those may now give `EIO`.
+
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.
 - H6: `a_backup_that_was_read_while_its_node_ran_catches_up` took any panic in ten seconds of the restart for its open bug.

@@ -4,7 +4,10 @@
 //! A difference is allowed for in one of three ways: other calls are made first, the call is left out, or another
 //! answer is accepted. The rules apply to replayed and shrunk traces too, so removing steps cannot cause a false alarm.
 
+use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::DirEntryExt;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::fs::{Access, FileType, Mode, OFlags};
@@ -51,6 +54,8 @@ pub enum Difference {
     DirectoryLocks,
     /// A node's locks are released before it is paused.
     LocksOfPausedNode,
+    /// No other node renames, links or syncs a file that a node which is paused, or only just back, has open for writing.
+    WriterIsAway,
     /// A lock call is repeated while a lock that went with a `close` is still in its way.
     LockReleasedByClose,
     /// `getcwd` is repeated while it gives a former path, just after its node was paused.
@@ -61,7 +66,8 @@ pub enum Difference {
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 12] = [
+    const SENTENCES: [(Difference, &str); 13] = [
+        (Difference::WriterIsAway, "or has lost its lease and is not back"),
         (
             Difference::ErrorInRemovedDirectory,
             "gives whichever other error applies too, and otherwise `ENOENT`",
@@ -138,6 +144,7 @@ pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Differenc
             let was_away = state.paused_at.contains_key(&state.programs[&program].node);
             (descriptors[fd].has_appended && was_away).then_some(Difference::AppendPosition)
         }
+        _ if vouches_for_absent_writer(state, program, call) => Some(Difference::WriterIsAway),
         _ if call.only_looks() => None,
         Call::Lock { fd, .. } | Call::TestLock { fd, .. } => {
             let is_directory = descriptors[fd].inode.kind == FileType::Directory;
@@ -145,6 +152,43 @@ pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Differenc
         }
         _ => removed_bases(state, program, call).next().map(|_| Difference::RemovedInode),
     }
+}
+
+fn vouches_for_absent_writer(state: &State, program: Program, call: &Call) -> bool {
+    let own = &state.programs[&program];
+    let is_away = |node| {
+        state.paused == Some(node)
+            || state.resumed_at.get(&node).is_some_and(|at| at.elapsed() < CATCHING_UP_TIME_MAX)
+    };
+    let mut written = Vec::new();
+    for holdings in state.programs.values().filter(|it| it.node != own.node && is_away(it.node)) {
+        let writable =
+            holdings.descriptors.values().filter(|it| it.flags.intersects(OFlags::WRONLY | OFlags::RDWR));
+        written
+            .extend(writable.map(|it| it.inode.ino).chain(holdings.mappings.values().map(|it| it.inode.ino)));
+    }
+    match call {
+        _ if written.is_empty() => false,
+        Call::Sync(fd) => written.contains(&own.descriptors[fd].inode.ino),
+        Call::SyncMap(map) => written.contains(&own.mappings[map].inode.ino),
+        Call::Link { from, .. } | Call::Rename { from, .. } => {
+            state.resolve(program, from, false).is_some_and(|source| match state.oracle.path_of(source.ino) {
+                Some(path) if source.kind == FileType::Directory => {
+                    holds_any(&state.oracle.path().join(path.trim_start_matches('/')), &written)
+                }
+                _ => written.contains(&source.ino),
+            })
+        }
+        _ => false,
+    }
+}
+
+/// Whether any of `files` is below a directory of the oracle.
+fn holds_any(dir: &Path, files: &[Ino]) -> bool {
+    fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| {
+        files.contains(&Ino(entry.ino()))
+            || entry.file_type().is_ok_and(|it| it.is_dir()) && holds_any(&entry.path(), files)
+    })
 }
 
 /// Why the mount may give an answer that is not the oracle's, if it may.

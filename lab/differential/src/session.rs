@@ -73,7 +73,6 @@ pub(crate) struct Session<'a> {
     workers: BTreeMap<Program, Twins>,
     state: State,
     comparer: Comparer,
-    paused: Option<Node>,
     began: Instant,
     /// The steps that have been asked for, including the one in progress.
     steps: Vec<Step>,
@@ -90,18 +89,7 @@ impl Session<'_> {
         fs::create_dir(&roots[0])?;
         fs::set_permissions(&roots[0], Permissions::from_mode(0o777))?;
         let (workers, steps, events, tally) = Default::default();
-        Ok(Session {
-            rig,
-            roots,
-            workers,
-            state,
-            comparer,
-            paused: None,
-            began: Instant::now(),
-            steps,
-            events,
-            tally,
-        })
+        Ok(Session { rig, roots, workers, state, comparer, began: Instant::now(), steps, events, tally })
     }
 
     /// `next` is told how many calls have been compared so far.
@@ -144,7 +132,7 @@ impl Session<'_> {
                 self.resume()?;
                 self.prepare(differences::before_pause(&self.state, node))?;
                 self.rig.cluster.node(node.0.into())?.pause(Scope::NodeOnly)?;
-                self.paused = Some(node);
+                self.state.paused = Some(node);
                 if self.state.resumed_at.get(&node).is_none_or(|at| at.elapsed() >= CATCHING_UP_TIME_MAX) {
                     self.state.paused_at.insert(node, Instant::now());
                 }
@@ -158,7 +146,7 @@ impl Session<'_> {
     }
 
     fn start(&mut self, program: Program, node: Node, identity: Identity, umask: Octal) -> Progress {
-        if self.paused == Some(node) {
+        if self.state.paused == Some(node) {
             self.resume()?;
         }
         let start = |root| Worker::start(&self.rig.worker_arguments, &Setup { root, identity, umask });
@@ -170,7 +158,7 @@ impl Session<'_> {
     }
 
     fn exit(&mut self, program: Program) -> Progress {
-        if self.paused == Some(self.state.programs[&program].node) {
+        if self.state.paused == Some(self.state.programs[&program].node) {
             self.resume()?;
         }
         self.prepare(differences::before_exit(&self.state, program))?;
@@ -183,7 +171,7 @@ impl Session<'_> {
     }
 
     fn resume(&mut self) -> Result<()> {
-        if let Some(node) = self.paused.take() {
+        if let Some(node) = self.state.paused.take() {
             self.rig.cluster.node(node.0.into())?.resume()?;
             self.state.resumed_at.insert(node, Instant::now());
             self.record(Step::Resume, None);
@@ -220,7 +208,7 @@ impl Session<'_> {
         let mut actual = self.ask_mount(program, call)?;
         if actual != expected
             && differences::lags_after_pause(&self.state, program, call, &actual).is_some()
-            && self.paused == Some(self.state.programs[&program].node)
+            && self.state.paused == Some(self.state.programs[&program].node)
         {
             self.resume()?;
         }
@@ -273,7 +261,8 @@ impl Session<'_> {
     fn ask_mount(&mut self, program: Program, call: &Call) -> Result<Answer> {
         let worker = &self.workers[&program].on_mount;
         worker.begin(call);
-        if self.paused == Some(self.state.programs[&program].node) && !worker.answers_within(PAUSED_CALL_WAIT)
+        if self.state.paused == Some(self.state.programs[&program].node)
+            && !worker.answers_within(PAUSED_CALL_WAIT)
         {
             self.resume()?;
         }

@@ -27,6 +27,8 @@ pub struct State {
     pub unlinked_at: BTreeMap<Ino, Instant>,
     /// When a descriptor was last closed that may have held a lock on each inode.
     pub closed_locked_at: BTreeMap<Ino, Instant>,
+    /// The node that is paused now.
+    pub paused: Option<Node>,
     /// When each node was last resumed.
     pub resumed_at: BTreeMap<Node, Instant>,
     /// When each node was last paused while its kernel was up to date.
@@ -85,6 +87,7 @@ impl State {
             unlinked_at: BTreeMap::new(),
             closed_locked_at: BTreeMap::new(),
             resumed_at: BTreeMap::new(),
+            paused: None,
             paused_at: BTreeMap::new(),
             stored_since: BTreeMap::new(),
             written_concurrently_since: BTreeMap::new(),
