@@ -663,3 +663,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - T2: the simulator's last stage asks `fsck` again where messages are held up for 2 s or more, and waits for the scrub before it empties three disks. Its five seeds have lost their mark, and moved to `seeds.rs`.
 - B2, B3: three tests have lost their marks, and are otherwise unchanged. `taking_at_most` in `saves.rs` takes a new field's default, and `lose_for_good` in `room.rs` is split in two.
 - B4: two seeds have lost their mark and moved to `seeds.rs`. The two tests of heavy seeds in `open_bugs.rs` are now one, with three more seeds.
+- T1: a call that never returns is no longer excused by any later crash of its node, and the simulator judges each `ENOSPC` by how full the cluster was. Both only add conditions.
+  `a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later` has lost its mark, and has three more assertions.

@@ -19,6 +19,9 @@ Each test was seen to fail without the fix. Files of 1 MiB were saved until one 
 
 `df` goes by the best single width. It does not know which nodes share groups, and so can be 2% too hopeful.
 
+**A bug in the fix.** Once one of three nodes had been given up on, all room counted as stranded, and `fallocate` failed on an empty cluster. `sim --nodes 3` found it.
+`three_nodes_are_not_full_because_one_has_been_given_up_on` is its test.
+
 **Not changed.** A dead node keeps the deleted files that it may have had open, for ten minutes. The promise counts those as live, and `df` does not show them as free.
 
 **Cost,** by reasoning. Once the small disks are full, each segment waits 0.4 s before it settles for a narrow stripe, and the cleaner collects all garbage at once. Small nodes manage no shards.

@@ -1,8 +1,9 @@
 //! What clients sent and got back, and when their nodes were harmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -274,6 +275,15 @@ impl Event {
         !matches!(self.fault(), None | Some(Fault::NotFound | Fault::Exists))
     }
 
+    /// False if it waits for other clients, or dawdles on purpose.
+    pub fn is_hurried(&self) -> bool {
+        match &self.call {
+            Call::Step(what) => !UNHURRIED_STEPS.contains(&what.as_str()),
+            Call::Edit { edit: Edit::Speckle { .. }, .. } => false,
+            call => !matches!(call, Call::Swap { .. } | Call::Grip { wait: true, .. } | Call::Audit),
+        }
+    }
+
     /// Whether it is a save that a full cluster has refused. No other call is excused from the limit on stalls.
     pub fn found_no_room(&self) -> bool {
         self.needs_room() && self.fault() == Some(&Fault::NoSpace)
@@ -296,7 +306,7 @@ impl Event {
         self.reply == Some(Reply::Done)
     }
 
-    pub(crate) fn fault(&self) -> Option<&Fault> {
+    pub fn fault(&self) -> Option<&Fault> {
         match &self.reply {
             Some(Reply::Failed(fault)) => Some(fault),
             _ => None,
@@ -363,13 +373,31 @@ impl History {
 
     /// Of the `chosen` that returned, leaving out those that wait for other clients or dawdle on purpose.
     pub fn longest_call(&self, chosen: impl Fn(&Event) -> bool) -> Option<&Event> {
-        let is_timed = |event: &&Event| match &event.call {
-            Call::Step(what) => !UNHURRIED_STEPS.contains(&what.as_str()),
-            Call::Edit { edit: Edit::Speckle { .. }, .. } => false,
-            call => !matches!(call, Call::Swap { .. } | Call::Grip { wait: true, .. } | Call::Audit),
-        };
         let returned = self.events.iter().filter(|event| event.reply.is_some() && chosen(event));
-        returned.filter(is_timed).max_by_key(|event| event.ended - event.began)
+        returned.filter(|event| event.is_hurried()).max_by_key(|event| event.ended - event.began)
+    }
+
+    /// The calls that a crash of their node ended, but only after they had waited for `limit` at a stretch while their own
+    /// node was sound and at most one other was not. No promise lets a call wait for that.
+    pub fn hung_before_a_crash(&self, limit: Duration) -> impl Iterator<Item = &Event> {
+        let limit = Nanos::try_from(limit.as_nanos()).unwrap_or(Nanos::MAX);
+        self.events.iter().filter(move |event| {
+            let is_its_end = |it: &&Outage| {
+                it.node == event.node && it.kind == OutageKind::Crash && it.until >= event.began
+            };
+            let end = || self.outages.iter().filter(is_its_end).map(|crash| crash.from).min();
+            let Some(end) = event.reply.is_none().then(end).flatten() else { return false };
+            let is_calm_from = |from: Nanos| {
+                let until = from.saturating_add(limit);
+                let faults = self.outages.iter().filter(|it| it.from < until && it.until > from);
+                let nodes = BTreeSet::from_iter(faults.map(|outage| outage.node));
+                (event.began..=end).contains(&from)
+                    && until <= end
+                    && nodes.len() <= 1
+                    && !nodes.contains(&event.node)
+            };
+            self.outages.iter().map(|outage| outage.until).chain([event.began]).any(is_calm_from)
+        })
     }
 
     /// `skew` is how far apart the recorders' clocks may be.

@@ -10,6 +10,7 @@ mod heavy;
 mod mount;
 mod nemesis;
 mod retirement;
+mod room;
 mod run;
 mod scenario;
 mod sickness;

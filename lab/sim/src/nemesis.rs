@@ -17,6 +17,8 @@ const UNDRAIN_TIME_MAX: Duration = Duration::from_secs(8);
 const AIM_TIME_MAX: Duration = Duration::from_millis(300);
 /// About how long a save takes when all is well.
 const CHANGE_TIME: Duration = Duration::from_millis(6);
+/// A node measures its disk only every few seconds.
+const FREE_ROOM_NEWS_TIME: Duration = Duration::from_secs(5);
 const UNDRAIN_TRIES: usize = 10;
 
 type Undo = Box<dyn FnOnce(&mut Studio)>;
@@ -201,6 +203,8 @@ impl Nemesis {
         match harm {
             Harm::FullDisk => {
                 disk.set_capacity(disk.used_bytes());
+                let filled_until = &mut studio.stations[index].filled_until;
+                *filled_until = (*filled_until).max(Some(studio.world.now() + span + FREE_ROOM_NEWS_TIME));
                 self.later(studio, span, move |_| disk.set_capacity(1 << 40));
             }
             Harm::DiskErrors => {

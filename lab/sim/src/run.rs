@@ -65,6 +65,11 @@ pub fn run(scenario: &Scenario) -> Verdict {
         );
     }
     check_turns(&studio, &mut report);
+    studio.fills.check(&history, &mut report);
+    if let Some(call) = history.hung_before_a_crash(MISSING_NODES_WAIT + STALL_MAX).find(|it| it.is_hurried())
+    {
+        report.fail(Promise::Progress, format!("a call hung until its node crashed\n    {call}"));
+    }
     if scenario.lone_fault {
         let victim = history.outages.first().map(|outage| outage.node);
         let is_misjudged =

@@ -15,6 +15,7 @@ use larkfs_world::{Computer, DiskImage, Outcome, World};
 
 use crate::Scenario;
 use crate::mount::SimulatedMount;
+use crate::room::Fills;
 
 /// A node recovers from these by itself, which would hide a missing sync from the clients.
 pub const SIGNS_OF_FORGETTING: [&str; 2] = ["council_disks_erased", "replica_forgot_entries"];
@@ -43,6 +44,7 @@ pub(crate) struct Studio {
     /// Copies of the disks from while the cluster was forming.
     pub first_backups: Vec<DiskImage>,
     pub is_working: Rc<Cell<bool>>,
+    pub fills: Fills,
     pub world: World,
 }
 
@@ -53,6 +55,8 @@ pub(crate) struct Station {
     pub has_bad_disk: bool,
     /// Whether its disk was put back from a copy.
     pub has_old_disk: bool,
+    /// When its node will have noticed that something else no longer fills its disk.
+    pub filled_until: Option<Duration>,
     /// The process's host, for reading its meters after it has gone.
     host: Host,
     down_since: Option<Duration>,
@@ -82,6 +86,7 @@ impl Studio {
                 state,
                 has_bad_disk: false,
                 has_old_disk: false,
+                filled_until: None,
                 down_since: None,
             }
         };
@@ -95,6 +100,7 @@ impl Studio {
             power_back_at: None,
             first_backups: Vec::new(),
             is_working: Rc::default(),
+            fills: Fills::default(),
             world,
         };
         studio.boot(0, Entry::New);
@@ -298,6 +304,8 @@ impl Studio {
     pub fn tick(&mut self) {
         self.world.run_for(TICK);
         (0..self.stations.len()).for_each(|index| self.supervise(index));
+        let percent = Fills::measure(self);
+        self.fills.note(self.world.now(), percent);
     }
 
     /// False if `limit` passed first.

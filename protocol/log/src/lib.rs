@@ -153,6 +153,9 @@ impl Log {
                     let saved = self.0.ids.issue(lease, shard, &placement, data.len());
                     let spreading = self.spread(saved.segment(), placement, &data, class, failures);
                     let Err(Abandoned { refuser }) = spreading.await else {
+                        if wait.is_some() {
+                            tracing::debug!(bytes = data.len(), took = ?(host.now() - began), failures, "a save has found room");
+                        }
                         self.note_saved(rewrite, data.len(), host.now() - began);
                         return Ok(saved);
                     };

@@ -34,7 +34,10 @@ pub fn stranded_bytes(map: &ClusterMap, space_of: impl Fn(NodeId) -> Option<Spac
 fn stranded_among(mut disks: Vec<(Space, bool)>, full_width: usize) -> u64 {
     let room = |space: Space| space.usable_bytes.saturating_sub(space.metadata_bytes);
     disks.sort_by_key(|&(space, _)| std::cmp::Reverse(room(space)));
-    // Groups of three go on without a disk that others have filled.
+    // Groups of three go on without a node that has been given up on, and without a disk that others have filled.
+    while let [(largest, _)] | [(largest, _), _] = disks[..] {
+        disks.insert(0, (largest, false));
+    }
     if let [(first, _), (second, _), .., (last, _)] = &mut disks[..]
         && full_width == 1
         && last.is_squeezed_beside([*first, *second])
@@ -103,5 +106,10 @@ mod tests {
         let down = |size| (disk(size, size).0, false);
         assert_eq!(stranded_among(vec![disk(32, 32), disk(32, 32), down(256)], 1), 0);
         assert_eq!(stranded_among(vec![disk(32, 32), disk(32, 32), disk(32, 1)], 1), 0);
+    }
+
+    #[test]
+    fn nor_does_one_of_three_that_has_been_given_up_on() {
+        assert_eq!(stranded(&[(2, 32)], 1), 0);
     }
 }

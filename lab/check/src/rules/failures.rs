@@ -1,6 +1,7 @@
 //! Answers that are wrong on their face, errors that no fault excuses, and calls that hang.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::{Promise, Report};
 use crate::content::Mark;
@@ -15,6 +16,8 @@ const OLD_DESCRIPTOR_TIME: Nanos = 2_000_000_000;
 const LISTED_AFTER_DROP_TIME: Nanos = 5_000_000_000;
 /// A node that is away for longer loses the deleted files that it has open.
 const OPEN_FILES_KEPT: Nanos = 600_000_000_000;
+/// Longer than any wait that one fault may cause, also on a busy host. The simulator has a tighter limit of its own.
+const WAIT_MAX: Duration = Duration::from_secs(60);
 
 pub(super) fn check(history: &History, report: &mut Report) {
     for event in &history.events {
@@ -55,6 +58,9 @@ pub(super) fn check(history: &History, report: &mut Report) {
         if event.call == Call::Audit && event.is_done() {
             report.count(Promise::Progress);
         }
+    }
+    for event in history.hung_before_a_crash(WAIT_MAX).filter(|event| event.is_hurried()) {
+        report.blame(Promise::Progress, "a call hung until its node crashed", &[event]);
     }
     if !report.checked.contains_key(&Promise::Progress) {
         report.fail(Promise::Progress, "no node finished an audit");

@@ -205,7 +205,6 @@ fn a_change_in_doubt_may_not_apply_minutes_and_many_changes_later() {
     assert!(is_clean(0) && !is_clean(2));
 }
 
-#[larkfs_bugs::open(T1, "a crash an hour later excuses it")]
 #[test]
 fn a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later() {
     const HOUR: u64 = 3_600_000_000_000;
@@ -218,6 +217,10 @@ fn a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later()
     assert!(!is_clean(Vec::new()));
     let crash = Outage { node: DOOMED, kind: OutageKind::Crash, from: HOUR, until: HOUR + 1000 };
     assert!(!is_clean(vec![crash]), "a crash an hour later excuses it");
+    let away = |node| Outage { node, kind: OutageKind::Absence, from: 0, until: HOUR };
+    assert!(!is_clean(vec![crash, away(0)]), "the absence of one other node excuses it");
+    assert!(is_clean(vec![crash, away(DOOMED)]) && is_clean(vec![crash, away(0), away(DOOMED + 1)]));
+    assert!(is_clean(vec![Outage { from: 1000, ..crash }]));
 }
 
 #[test]
