@@ -509,6 +509,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
   The planted bug `guard-sleeps` was remade for the new code.
 - W9: `writes/async_vectors_torn.py` has the new shapes `aio_batch` and `old_kernel`. It now skips empty lines, which only `aio_batch` writes. A torn or missing line still fails it.
   Where the limit on pages can be raised, `an_append_of_many_parts_stays_whole` no longer reaches `long_vectors.rs`. The case `aio_write old_kernel` does.
+  **Verdict:** as strict. Only an empty line is skipped, and a record that is cut in two still gives a line that nobody wrote.
+- L13: `kernel/ring_read_into_mapping.py` no longer excuses `EOPNOTSUPP`, and has two more shapes. `kernel/read_into_mapping.py` has the new case `workers_of_a_ring`.
 
 - L2: `a_lock_that_nobody_else_has_taken_outlasts_its_lease` makes one more write before each cut, because the first write after an `fsync` now waits for the manager. `writes/rename_elsewhere.py` waits for
   the node's return and 2 s more, in place of the extended attribute that is gone. Their checks are unchanged. The planted bugs `change-before-writes`, `losses-are-forgotten`, `small-files-not-emptied` and `stop-saves-nothing` were remade for the new code.

@@ -25,3 +25,10 @@ on another file system makes this node's slow requests begin again, for a minute
 - **Behind a call that cannot be made twice** (`killed_waiters.py behind_synchronous_write`). A write with `O_DSYNC`, a truncation or another change may have been committed already, and only the cluster can say.
   The node could keep its outcome for the repeated call, as it does for `fsync`, but it would have to know that call from a new one. That has not been tried. A `writev`, a write of over 1 MiB or behind a full buffer,
   and a fill for a system call are not repeated either. Nor are the calls of io_uring, of a 32-bit or traced program, or on a processor other than x86-64.
+
+## Review
+**Found: a loss was told to nobody.** An `fsync` that had made way ran on after its own program had been killed too. It then took the report of that program's dropped write, and the file's next `fsync` succeeded.
+It now ends with its program. `writes/fsync_killed_after_making_way.py` fails without that.
+
+Read in copies of Linux's source: `prepare_signal` drops every signal once `SIGNAL_GROUP_EXIT` is set, unless a core is being dumped. `wait_task_zombie` reports `group_exit_code`, and `fuse_dio_lock` waits in `inode_lock`.
+The race with the guard's hold was read, and not run: only one of the two can trace a thread, and a request is failed only if its thread has been caught.

@@ -15,12 +15,13 @@ In the second case a page was filled with contents past the kernel's size. Writi
 **Cost.** While a file that is open for reading and writing has been mapped, every read on that node starts a thread and reads up to three files of `/proc`. In one run of a development build,
 on a host with four times as much load as cores, a small read then took 2.1 ms against 18 µs. It has not been timed on a quiet host. A read into a mapping drops that file's pages. No format changes.
 
-**Reads through io_uring.** Their buffers are now found in the process's rings (`fuse/mapped_buffers/rings.rs`). Recent kernels carry a read out inside `io_uring_enter`, and move the ring's head only afterwards, so its entry is known.
-A worker's read is known if only one buffer in the ring fits it. If several do and one is mapped, the read gets `EOPNOTSUPP`: writing to the buffer of a read that has ended would destroy later stores.
-`kernel/ring_read_into_mapping.py` holds a read with its pages pinned while an `mmap` drops them. All twelve of its reads were lost without the fix. Each such look also reads the rings, up to 8 MiB. No format changes.
+**Reads through io_uring.** Their buffers are looked for in the process's rings (`fuse/mapped_buffers/rings.rs`). An entry is certain if its thread is still submitting it, and no other in that ring could be taken for it.
+Any other read is never written to a file. It gets `EAGAIN`, at which io_uring makes it again, if a page that may be its buffer has been written back since it can have been pinned (`fuse/calls/pinned_pages.rs`).
+A write-back that crosses its answer fetches its pages again by `NOTIFY_RETRIEVE`. If no entry shows the buffer, all of the process's mappings count.
+`kernel/ring_read_into_mapping.py` holds a read with its pages pinned while an `mmap` drops them. Each look also reads the rings, up to 8 MiB. No format changes.
 
 **Left open.** Direct I/O whose buffer the node cannot see. That is chiefly an `O_DIRECT` read of another file system (`kernel/read_into_mapping.py from_a_local_disk`).
-It is also a read through io_uring whose entry has been overwritten, whose buffer the kernel picks, or whose ring is in ordinary memory, and any read on a node that may not look at its callers.
+It is also a read through io_uring whose entry or table of parts has been overwritten while the ring seems to show another buffer, and any read on a node that may not look at its callers.
 
 These cures were worked through, by reading the kernel. None was built.
 - *Not dropping pinned pages.* The node's own drops could spare them. But `fuse_file_mmap` in `fs/fuse/file.c` drops all of a file's pages at every `mmap` of a descriptor with direct I/O, and sends no request that could be refused.
@@ -37,3 +38,15 @@ AIO and 32-bit programs are now covered (`fuse/mapped_buffers/calls.rs`). `so_do
 
 The cost was measured again, on a host with ten times as much load as cores: a median of 1.8 ms against 15 µs. No cheaper test was found that is sound.
 The node could remember that a thread had no such mapping until the next fill, since `mmap` drops the pages. But another process can fill a page while that `mmap` is still under way, and thread numbers are used again.
+
+## Second review
+The first cure for io_uring wrote a read's bytes to every buffer in its submission that fitted, and refused a worker's read if several did. It was worse than the bug (`kernel/ring_reads_confused.py`).
+- **It damaged files with no drop and no fault.** Four registered files were read into one mapping by one submission. Every call succeeded, and three of the four parts were wrong.
+- **Plain reads got `EOPNOTSUPP`,** also into ordinary memory, because of an old entry in any ring of the process.
+
+That cure was replaced by the one above, which needs neither a ring's counters nor the order or size of its slots. A forged ring can make the node write only to what its process has mapped for writing (read, not run).
+The new cure also covers reads whose entry is gone: `read_into_mapping.py workers_of_a_ring` had 993 pages of zeroes, and has none. Under those constant drops, 5 of its 128 reads got `EAGAIN`.
+Of 300 reads into ordinary memory beside a thread that stored and saved without a break, none did. A refused read waits 5 to 200 ms, and so may the file's write-backs.
+
+Read in copies of Linux's source: `fuse_file_mmap` drops all pages at each `mmap` with direct I/O, and `invalidate_complete_folio2` (now `folio_unmap_invalidate`) ignores references.
+`__io_read` passes `EAGAIN` on for a file that can be polled, and `io_wq_submit_work` then tries once more.

@@ -46,3 +46,8 @@ For a sticky directory, the kernel's word covers the inodes that the thread's la
 **Tests.** `security/ring_capability.py`, `security/ring_capability_shapes.py`, which compares seven calls with a tmpfs, and `a_capability_that_may_have_been_raised_counts_only_on_the_kernels_word`. Both scripts fail without the fix.
 
 **Cost** (reasoned). Each lookup notes what it found, in a bounded table. **Format.** Wire: `Caller::permitted`.
+
+## Second review
+**Found:** the opposite case was still open. A worker kept the capabilities that it was made with after its thread had dropped them, and the manager took them for certain. So that thread's parked `rename` replaced a file
+in a directory that had been closed meanwhile. A capability is now certain only if every thread of the process still has it. `security/ring_dropped_capability.py` fails without that.
+No way was found to gain by a permitted capability: it counts only where the kernel has allowed the call by the inode's present rights, and the kernel checks after the lookups that are noted (read, not run).

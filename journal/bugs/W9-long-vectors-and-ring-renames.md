@@ -12,7 +12,7 @@ would have been simpler, but the kernel would report them as written if the last
 **Cost** (reasoned). An append of over 64 parts may start a thread. One user has at most 16 of those. No format changes.
 
 **Appends whose parts the node cannot find.** Those of io_uring, of a 32-bit program, and of an `io_submit` with other writes could still be split. Since Linux 6.13, root can raise the limit of 256 pages (`fs.fuse.max_pages_limit`),
-and a mount keeps the value that it was made with. So the node raises it to 2,304 for the moment of its mount, and puts it back (`fuse/page_limit.rs`). One request then holds any write of up to 1 MiB in up to 1,024 parts,
+and a mount keeps the value that it was made with. So the node raises it to 2,048 for the moment of its mount, and puts it back (`fuse/page_limit.rs`). One request then holds any write of up to 1 MiB whose parts touch no more pages than that,
 whoever makes it. `max_read` keeps reads at 1 MiB. `writes/async_vectors_torn.py` with `ring_write` or `aio_batch` fails without this. A node that is killed during its mount leaves the limit raised, which does no harm.
 
 **Left open.** Where the limit cannot be raised, the node logs a warning, and those three kinds can be split. `fuse_direct_io` in `fs/fuse/file.c` sends the parts one after another, and a request carries neither the length
@@ -21,3 +21,9 @@ of its call nor the number of its pages. So the node could only refuse every suc
 ## Review
 The remainder had no test and no known issue, and now has both: through io_uring, 178 of 200 lines were mixed. An `io_submit` of one write is now cured too, since the node reads its control block (`writes/async_vectors_torn.py aio_write`).
 The bookkeeping of the later requests was read, and no way to lose or repeat a part was found. Reasoned, and not run: if a limit on file sizes cuts such an append short, the node still appends the whole record.
+
+## Second review
+The limit was first 2,304, which no write of 1 MiB can exceed. But `fuse_direct_io` lists as many pages as the limit allows for each request of a long read, and `fuse_folios_alloc` gets that list from `kzalloc`, at 16 bytes a page.
+That made 36 KiB, and Linux lets an allocation of over 32 KiB fail when memory is fragmented. So a plain `read` of over 8 MiB could have given `ENOMEM`. Both functions were read, and the failure was not provoked.
+The limit is now 2,048. To exceed it, an append needs over 890 parts, nearly all of which cross the edge of a page. That is in the known issue.
+`fuse_conn_init` copies the limit, as the fix assumes. Nodes that mount at once take turns by a lock, and a read-only `/proc/sys` is the case `old_kernel`.

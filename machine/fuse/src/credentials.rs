@@ -19,6 +19,9 @@ const CAPABILITIES: [(CapabilitySet, Capability); 5] = [
 /// Every signal that can be blocked. The C library lets no program block them all, and io_uring does so for its threads.
 const RING_WORKERS_SIGNAL_MASK: u64 = !(1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1));
 
+/// In a process with more, a worker's capabilities count only on the kernel's word.
+const THREADS_MAX: usize = 256;
+
 /// What `/proc` shows of a caller's identity.
 struct Credentials {
     groups: Vec<u32>,
@@ -107,15 +110,32 @@ impl Credentials {
             false => Some(MappedIds { users: ranges(&read("uid_map")?), groups: ranges(&read("gid_map")?) }),
         };
         let mask = |name| u64::from_str_radix(field(name)?.trim(), 16).ok();
+        let effective = match mask("CapEff:")? {
+            shown if is_ring_worker && shown != 0 => effective_in_all_threads(caller.pid),
+            shown => shown,
+        };
         Some(Credentials {
             groups: numbers(field("Groups:")?).filter(|_| is_same_user).collect(),
-            capabilities: CapabilitySet::from_bits_retain(if is_same_user { mask("CapEff:")? } else { 0 }),
+            capabilities: CapabilitySet::from_bits_retain(if is_same_user { effective } else { 0 }),
             permitted: CapabilitySet::from_bits_retain(mask("CapPrm:")?),
             namespace,
             is_ring_worker,
             may_be_ring_worker: !is_same_user || mask("SigBlk:")? == RING_WORKERS_SIGNAL_MASK,
         })
     }
+}
+
+/// Any of them may be the one that a worker acts for, and may have dropped capabilities since it made that worker.
+fn effective_in_all_threads(worker: u32) -> u64 {
+    let threads = crate::caller::siblings(worker);
+    if threads.len() > THREADS_MAX {
+        return 0;
+    }
+    let effective = |thread| {
+        let status = crate::caller::read(thread, "status")?;
+        u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("CapEff:"))?.trim(), 16).ok()
+    };
+    threads.into_iter().filter_map(effective).reduce(|all, one| all & one).unwrap_or(0)
 }
 
 fn numbers(text: &str) -> impl Iterator<Item = u32> {

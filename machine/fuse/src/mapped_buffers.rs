@@ -21,7 +21,7 @@ use rustix::io::Errno;
 use self::calls::{Read, reads_of};
 use crate::caller;
 use crate::errno::Result;
-use crate::mappings::{DeviceNumber, identify, mappings};
+use crate::mappings::{DeviceNumber, Mapping, identify, mappings};
 use crate::wire::abi::{InHeader, ReadIn};
 
 /// For each user, since a program can keep a look at its memory waiting for ever.
@@ -33,6 +33,19 @@ pub(crate) struct MappedPart {
     pub ino: Ino,
     pub offset: u64,
     pub of_read: Range<usize>,
+}
+
+impl MappedPart {
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.of_read.len() as u64)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Found {
+    pub parts: Vec<MappedPart>,
+    /// Otherwise the read may go into any of the parts, or none, and their `of_read` gives only their length.
+    pub are_certain: bool,
 }
 
 pub(crate) struct MappedBuffers {
@@ -47,9 +60,9 @@ impl MappedBuffers {
         MappedBuffers { host: host.clone(), baton, device, looks: RefCell::default() }
     }
 
-    /// Finds nothing for a call whose buffer `/proc` does not show. Fails if it is one of several, and may be mapped.
-    pub async fn find(&self, caller: InHeader, read: ReadIn) -> Result<Vec<MappedPart>> {
-        let Some(device) = self.device else { return Ok(Vec::new()) };
+    /// Finds nothing for a call whose buffer `/proc` does not show.
+    pub async fn find(&self, caller: InHeader, read: ReadIn) -> Result<Found> {
+        let Some(device) = self.device else { return Ok(Found::default()) };
         let new = || Budget::new(LOOKS_AT_ONCE_MAX);
         let looks = self.looks.borrow_mut().entry(caller.uid).or_insert_with(new).clone();
         let turn = looks.take(1).await;
@@ -57,26 +70,32 @@ impl MappedBuffers {
             (oneshot::channel(), oneshot::channel::<()>(), self.baton.clone());
         let look = move || {
             let file = (device, Ino(caller.nodeid));
-            let Buffers { lists, are_certain } =
-                buffers_of(caller.pid, file, read, || !report.is_canceled()).unwrap_or_default();
-            let parts = Vec::from_iter(lists.into_iter().flat_map(|it| mapped_parts(caller.pid, device, it)));
-            let _caller_may_have_gone = report.send((are_certain || parts.is_empty()).then_some(parts));
+            let parts_of = |list| mapped_parts(caller.pid, device, list);
+            let found = match buffers_of(caller.pid, file, read, || !report.is_canceled()) {
+                Some(Buffers::Certain(lists)) => {
+                    Found { parts: lists.into_iter().flat_map(parts_of).collect(), are_certain: true }
+                }
+                Some(Buffers::Possible(buffers)) => {
+                    Found { parts: possible_parts(caller.pid, device, buffers), are_certain: false }
+                }
+                None => Found::default(),
+            };
+            let _caller_may_have_gone = report.send(found);
             drop(running);
             baton.enter(|_, _| ());
         };
         thread::Builder::new().name("buffers".into()).spawn(look).map_err(|_| Errno::NOMEM)?;
         self.host.spawn(async move { drop((ended.await, turn)) });
-        Ok(parts.await.map_err(|_| Errno::IO)?.ok_or(Errno::OPNOTSUPP)?)
+        Ok(parts.await.map_err(|_| Errno::IO)?)
     }
 }
 
-/// The addresses to which the bytes of a read go, in order. If one submission asks for the same bytes several times,
-/// nothing says which of its reads this is, so there is a list for each.
-#[derive(Default)]
-struct Buffers {
-    lists: Vec<Vec<Range<u64>>>,
-    /// Otherwise a list may be that of a read which has ended, and whose buffer must be left alone.
-    are_certain: bool,
+enum Buffers {
+    /// The addresses to which the bytes of a read go, in order. If one `io_submit` asks for the same bytes several times,
+    /// nothing says which of its reads this is, so there is a list for each.
+    Certain(Vec<Vec<Range<u64>>>),
+    /// Any of these may be the buffer of another read, which must be left alone.
+    Possible(Vec<Range<u64>>),
 }
 
 fn buffers_of(
@@ -90,8 +109,8 @@ fn buffers_of(
         thread::sleep(FALLING_ASLEEP_TIME);
         call = caller::read(thread, "syscall")?;
     }
-    if let Some(is_submitting) = rings::is_submitting(&call) {
-        return Some(rings::buffers_of(thread, file, read, is_submitting));
+    if rings::is_working_for_ring(&call) {
+        return Some(rings::buffers_of(thread, &call, file, read));
     }
     let reads = reads_of(thread, &call)?;
     let is_alone = reads.len() == 1;
@@ -100,7 +119,7 @@ fn buffers_of(
             || identify(format!("/proc/{thread}/fd/{}", asked.descriptor).as_ref()) == Some(file);
         part_of(&asked, read).filter(|buffers| !buffers.is_empty() && (is_alone || is_of_file()))
     });
-    Some(Buffers { lists: buffers.collect(), are_certain: true })
+    Some(Buffers::Certain(buffers.collect()))
 }
 
 /// A long read makes several requests.
@@ -115,10 +134,26 @@ fn part_of(asked: &Read, request: ReadIn) -> Option<Vec<Range<u64>>> {
     Some(buffers.filter(|buffer| !buffer.is_empty()).collect())
 }
 
-fn mapped_parts(thread: u32, device: DeviceNumber, buffers: Vec<Range<u64>>) -> Vec<MappedPart> {
+/// The shared mappings of the mount that may meet one of the buffers.
+fn mappings_for(thread: u32, device: DeviceNumber, buffers: &[Range<u64>]) -> Vec<Mapping> {
     let Some(last) = buffers.iter().map(|buffer| buffer.end).max() else { return Vec::new() };
     let before_last = mappings(thread).take_while(|mapping| mapping.addresses.start < last);
-    let ours = Vec::from_iter(before_last.filter(|it| it.device == device && it.is_shared_for_writing));
+    before_last.filter(|it| it.device == device && it.is_shared_for_writing).collect()
+}
+
+/// Of each mapping, one part that covers all the buffers in it.
+fn possible_parts(thread: u32, device: DeviceNumber, buffers: Vec<Range<u64>>) -> Vec<MappedPart> {
+    let part = |Mapping { addresses, ino, offset, .. }| {
+        let inside = buffers.iter().map(|it| it.start.max(addresses.start)..it.end.min(addresses.end));
+        let all = inside.filter(|it| !it.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+        let offset = offset.saturating_add(all.start - addresses.start);
+        Some(MappedPart { ino, offset, of_read: 0..(all.end - all.start) as usize })
+    };
+    mappings_for(thread, device, &buffers).into_iter().filter_map(part).collect()
+}
+
+fn mapped_parts(thread: u32, device: DeviceNumber, buffers: Vec<Range<u64>>) -> Vec<MappedPart> {
+    let ours = mappings_for(thread, device, &buffers);
     let (mut parts, mut done) = (Vec::<MappedPart>::new(), 0);
     for buffer in buffers {
         for mapping in &ours {
@@ -129,8 +164,7 @@ fn mapped_parts(thread: u32, device: DeviceNumber, buffers: Vec<Range<u64>>) -> 
             }
             let (ino, offset) = (mapping.ino, mapping.offset.saturating_add(from - mapping.addresses.start));
             let of_read = (done + from - buffer.start) as usize..(done + to - buffer.start) as usize;
-            let end =
-                |it: &MappedPart| (it.ino, it.offset.saturating_add(it.of_read.len() as u64), it.of_read.end);
+            let end = |it: &MappedPart| (it.ino, it.end(), it.of_read.end);
             match parts.last_mut().filter(|last| end(last) == (ino, offset, of_read.start)) {
                 Some(last) => last.of_read.end = of_read.end,
                 None => parts.push(MappedPart { ino, offset, of_read }),

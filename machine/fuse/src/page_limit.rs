@@ -1,4 +1,4 @@
-//! Letting one request hold a write of any number of parts.
+//! Letting one request hold a write of many parts.
 //!
 //! Each part of a `writev` takes at least one of a request's pages. The kernel splits a write that needs more pages than
 //! it allows, and does not say so, which would let another machine's append land in between. Since Linux 6.13 root can
@@ -9,13 +9,12 @@ use std::{fs, thread};
 
 use rustix::fs::{FlockOperation, flock};
 
-use crate::guard::PAGE_BYTES;
-use crate::wire::{Device, WRITE_BYTES_MAX};
+use crate::wire::Device;
 
 const SETTING: &str = "/proc/sys/fs/fuse/max_pages_limit";
-/// A part can touch two pages more than its length fills.
-pub(crate) const PAGES_PER_REQUEST: u16 =
-    (WRITE_BYTES_MAX / PAGE_BYTES as usize) as u16 + 2 * libc::UIO_MAXIOV as u16;
+/// Two for each part. With more, a long read would ask the kernel for over 32 KiB of contiguous memory to list them, and
+/// could get `ENOMEM` on a machine whose memory is fragmented.
+pub(crate) const PAGES_PER_REQUEST: u16 = 2 * libc::UIO_MAXIOV as u16;
 /// Any user can hold the lock, and must not keep the node from starting.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(2);

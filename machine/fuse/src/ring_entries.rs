@@ -9,10 +9,9 @@ use std::os::unix::fs::FileExt;
 
 use larkfs_base::{Ino, MIB};
 
-use crate::mappings::{DeviceNumber, Mapping, identify, mappings};
+use crate::mappings::{DeviceNumber, identify, mappings};
 
-/// Where a ring's descriptor has its counters, and where its entries.
-const COUNTERS_OFFSET: u64 = 0;
+/// Where a ring's descriptor has its entries.
 const ENTRIES_OFFSET: u64 = 0x1000_0000;
 const ENTRY_BYTES: usize = 64;
 /// Of all the rings of one process.
@@ -35,8 +34,8 @@ pub(crate) struct Entry {
     pub count: u64,
     /// Those of `pwritev2`.
     pub flags: i32,
-    /// Its submission has not returned, so the program cannot have touched it.
-    pub is_being_submitted: bool,
+    /// `None` for AIO.
+    pub ring: Option<Ino>,
 }
 
 impl Entry {
@@ -64,48 +63,22 @@ pub(crate) fn of_file(
 /// This may wait while a thread of the process is in `mmap` or `munmap`.
 pub(crate) fn ring_entries(thread: u32) -> Vec<Entry> {
     let Ok(memory) = File::open(format!("/proc/{thread}/mem")) else { return Vec::new() };
-    let rings = Vec::from_iter(mappings(thread).filter(|it| it.is_ring).take(RINGS_MAX));
+    let rings = mappings(thread).filter(|it| it.is_ring && it.offset == ENTRIES_OFFSET).take(RINGS_MAX);
     let (mut found, mut bytes_left) = (Vec::new(), LOOK_BYTES_MAX);
-    for ring in rings.iter().filter(|it| it.offset == ENTRIES_OFFSET) {
+    for ring in rings {
         let len = (ring.addresses.end - ring.addresses.start).min(bytes_left);
         bytes_left -= len;
         let mut bytes = vec![0; len as usize];
         if memory.read_exact_at(&mut bytes, ring.addresses.start).is_err() {
             continue;
         }
-        let counters = rings.iter().find(|it| it.ino == ring.ino && it.offset == COUNTERS_OFFSET);
-        let queue = counters.and_then(|counters| Queue::read(&memory, counters));
-        for (slot, entry) in (0..).zip(bytes.as_chunks().0) {
-            found.extend(parse(entry, queue.as_ref().is_some_and(|queue| queue.holds(slot))));
-        }
+        found.extend(bytes.as_chunks().0.iter().filter_map(|entry| parse(entry, ring.ino)));
     }
     found
 }
 
-/// The kernel moves `head` only when it has begun all the entries of a submission.
-struct Queue {
-    head: u32,
-    tail: u32,
-    slots: u32,
-}
-
-impl Queue {
-    /// `None` if the counters are not laid out as in Linux 6.6 and later.
-    fn read(memory: &File, counters: &Mapping) -> Option<Queue> {
-        let mut bytes = [[0; 4]; 7];
-        memory.read_exact_at(bytes.as_flattened_mut(), counters.addresses.start).ok()?;
-        let [head, tail, _, _, mask, _, slots] = bytes.map(u32::from_ne_bytes);
-        (slots.is_power_of_two() && mask == slots - 1).then_some(Queue { head, tail, slots })
-    }
-
-    /// Libraries fill the slots in order.
-    fn holds(&self, slot: u32) -> bool {
-        slot < self.slots && slot.wrapping_sub(self.head) % self.slots < self.tail.wrapping_sub(self.head)
-    }
-}
-
 /// Reads a `struct io_uring_sqe`.
-fn parse(entry: &[u8; ENTRY_BYTES], is_being_submitted: bool) -> Option<Entry> {
+fn parse(entry: &[u8; ENTRY_BYTES], ring: Ino) -> Option<Entry> {
     let half = |at: usize| u32::from_ne_bytes(entry.as_chunks().0[at / 4]);
     let word = |at: usize| u64::from_ne_bytes(entry.as_chunks().0[at / 8]);
     let [operation, options, ..] = *entry;
@@ -125,20 +98,6 @@ fn parse(entry: &[u8; ENTRY_BYTES], is_being_submitted: bool) -> Option<Entry> {
         address: (options & HAS_PICKED_BUFFER == 0).then(|| word(16)),
         count: half(24).into(),
         flags: half(28) as i32,
-        is_being_submitted,
+        ring: Some(ring),
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_submission_may_wrap_round_its_ring_and_its_counters() {
-        let held =
-            |head, tail| Vec::from_iter((0..6).filter(|&slot| Queue { head, tail, slots: 4 }.holds(slot)));
-        assert_eq!(held(5, 5), []);
-        assert_eq!(held(7, 9), [0, 3]);
-        assert_eq!(held(u32::MAX, 3), [0, 1, 2, 3]);
-    }
 }

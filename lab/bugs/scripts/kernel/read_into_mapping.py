@@ -5,6 +5,10 @@ meanwhile, the bytes go into pages that no longer belong to it. No fault is need
 Exits 1 if read and msync both succeed, and bytes are missing.
 """
 from kernel_cases import *
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
+from asynchronous import LastingRing
 
 libc.pread.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_long]
 SIZE, STEP = 32 * MIB, 256 * 1024
@@ -75,6 +79,28 @@ def a_short_pause(cluster, a, b, c):
     return verdict(data, c, [worker])
 
 
+def workers_of_a_ring(_, a, b, c):
+    """As workers_on_one_node, through io_uring, while another node saves other pages. No entry stays in its ring."""
+    def work(first):
+        ring, given, fd = LastingRing(), os.open(a + ".source", os.O_RDONLY), os.open(a, os.O_RDWR)
+        for start in range(first * MIB, SIZE, 4 * MIB):
+            map = Map(fd, MIB, offset=start)
+            for at in range(0, MIB, STEP):
+                ring.submit((ring.READ, ring.BY_WORKER, given, start + at, map.at + at, STEP, 0)), ring.erase_entries()
+                try:
+                    assert ring.result() == STEP
+                except BlockingIOError:
+                    refusals.append(at), libc.pread(given, map.at + at, STEP, start + at)
+            map.sync(), map.unmap()
+        os.close(fd), os.close(given)
+    data, refusals = prepare(b), []
+    other, workers = os.open(b, os.O_WRONLY), [in_background(lambda first=first: work(first)) for first in range(4)]
+    while any(it.is_alive() for it in workers):
+        os.pwrite(other, b"x", SIZE + PAGE), os.fsync(other), time.sleep(0.1)
+    os.close(other), say(f"{len(refusals)} of {SIZE // STEP} reads got EAGAIN")
+    return verdict(data, c, workers)
+
+
 def from_a_local_disk(cluster, a, b, c):
     """As workers_on_one_node, with O_DIRECT. It runs only when it is named, for only a refused mmap can pass it."""
     data, source = prepare(b), f"{cluster.home}/source"
@@ -86,4 +112,4 @@ def from_a_local_disk(cluster, a, b, c):
     return verdict(data, c, [in_background(lambda first=first: work(first)) for first in range(4)])
 
 
-main([alone, workers_on_one_node, another_node_saves_other_pages, a_short_pause, *[from_a_local_disk] * bool(sys.argv[1:])])
+main([alone, workers_on_one_node, another_node_saves_other_pages, a_short_pause, workers_of_a_ring, *[from_a_local_disk] * bool(sys.argv[1:])])

@@ -14,7 +14,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
 use larkfs_base::Instant;
 use larkfs_client::Handle;
-use larkfs_host::Lane;
+use larkfs_host::{Host, Lane};
 use rustix::io::Errno;
 
 use super::Server;
@@ -27,6 +27,8 @@ use crate::wire::abi::{InHeader, ReadIn};
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// Nothing shows whose lock a thread waits for. One that is stuck elsewhere must not keep slow requests from ever ending.
 const TRYING_TIME_MAX: Duration = Duration::from_secs(60);
+/// Much less than the time for which a new lease's commits wait for news of kills.
+const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Lock {
@@ -65,7 +67,13 @@ impl Server {
                 Either::Left((outcome, _)) => return outcome,
                 Either::Right(((), call)) => {
                     let (report, outcome) = oneshot::channel();
-                    self.host.spawn(async move { _ = report.send(call.await) });
+                    let ended = await_end(self.host.clone(), caller.pid);
+                    self.host.spawn(async move {
+                        // A loss that it went on to find would be told to nobody.
+                        if let Either::Right((outcome, _)) = select(pin!(ended), call).await {
+                            _ = report.send(outcome);
+                        }
+                    });
                     let outcome = outcome.map(|it| it.unwrap_or(Err(Errno::IO.into()))).boxed_local();
                     self.ways.unheard.borrow_mut().insert((handle, caller.pid), outcome);
                     return Err(Errno::INTR.into());
@@ -130,6 +138,13 @@ impl Server {
                 return;
             }
         }
+    }
+}
+
+/// Ends when the thread has been killed.
+async fn await_end(host: Host, thread: u32) {
+    while !caller::is_gone(thread) && !caller::is_being_killed(thread) {
+        host.sleep(KILL_LOOK_INTERVAL).await;
     }
 }
 

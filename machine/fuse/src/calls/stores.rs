@@ -11,9 +11,10 @@ use super::Server;
 use crate::caller::are_only_killed_waiting;
 use crate::errno::Result;
 use crate::guard::PAGE_BYTES;
-use crate::mapped_buffers::MappedPart;
+use crate::mapped_buffers::{Found, MappedPart};
 use crate::pages::Anchoring;
-use crate::wire::abi::InHeader;
+use crate::wire::Reply;
+use crate::wire::abi::{InHeader, ReadIn};
 
 /// Much less than the time for which a new lease's commits wait for news of kills.
 const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,6 +28,7 @@ impl Server {
         pages: Bytes,
     ) -> Result<()> {
         let ino = Ino(request.nodeid);
+        let pages = self.with_admitted_reads(request, offset, pages).await;
         let (old, len) = (self.pages.originals.replace(ino, offset, &pages), pages.len());
         let is_unattended = || self.pages.may_outlive_descriptors(ino);
         if is_unattended() {
@@ -80,9 +82,24 @@ impl Server {
         select(pin!(self.client.save_stores(ino, self.pages.await_drop(ino))), pin!(is_killed)).await;
     }
 
+    /// For a read whose buffer may be a shared mapping.
+    pub(super) async fn reply_to_mappable_buffer(
+        &self,
+        caller: InHeader,
+        read: ReadIn,
+        data: Rope,
+    ) -> Result<Reply> {
+        let Found { parts, are_certain } = self.mapped_buffers.find(caller, read).await?;
+        if are_certain || parts.is_empty() {
+            self.write_to_mapped_buffer(parts, &data).await?;
+            return Ok(Reply::data(data));
+        }
+        self.admit_read(caller.pid, &parts, Reply::data(data)).await
+    }
+
     /// The kernel has pinned the pages of a read's buffer. If they have been dropped since, it will copy `data` into
     /// pages that belong to no file. So the parts that go into a mapping are also written to the mapped file.
-    pub(super) async fn write_to_mapped_buffer(&self, parts: Vec<MappedPart>, data: &Rope) -> Result<()> {
+    async fn write_to_mapped_buffer(&self, parts: Vec<MappedPart>, data: &Rope) -> Result<()> {
         for MappedPart { ino, offset, of_read } in parts {
             let bytes = data.slice(of_read);
             if !bytes.is_empty() {

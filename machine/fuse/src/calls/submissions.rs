@@ -106,7 +106,7 @@ fn read_blocks(thread: u32, Submission { address, count, is_narrow }: Submission
                 count,
                 // The flags are the upper half of their word in either order of bytes.
                 flags: (key_and_flags >> 32) as i32,
-                is_being_submitted: true,
+                ring: None,
             })
         });
     Some(writes.collect())

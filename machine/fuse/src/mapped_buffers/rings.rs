@@ -1,56 +1,82 @@
 //! Where a read through io_uring wants its bytes.
+//!
+//! A ring also has the entries of reads that have ended, and does not say which file a registered number stands for.
+//! So a buffer is known only if the read's own entry must still be there, and no other could be taken for it.
+
+use std::ops::Range;
 
 use larkfs_base::Ino;
 
 use super::calls::{Read, position, vectors};
 use super::{Buffers, part_of};
-use crate::mappings::DeviceNumber;
+use crate::caller;
+use crate::mappings::{DeviceNumber, identify};
 use crate::ring_entries::{Entry, of_file, ring_entries};
 use crate::wire::abi::ReadIn;
 
-/// Each costs a look at the caller's mappings.
 const CANDIDATES_MAX: usize = 256;
+/// For a read with no entry that shows its buffer, or with too many.
+const ALL_MEMORY: Range<u64> = 0..u64::MAX;
+/// The flag of `io_uring_enter` by which its first argument is not a descriptor.
+const HAS_REGISTERED_RING: u64 = 1 << 4;
 
-/// From a thread's file `syscall`. `None` unless the thread is working for io_uring.
-pub(super) fn is_submitting(line: &str) -> Option<bool> {
-    // A worker has no program counter, and shows whichever call its process was in when the worker was made.
-    match line.ends_with(" 0x0\n") {
-        true => Some(false),
-        false => (line.split(' ').next()?.parse() == Ok(libc::SYS_io_uring_enter)).then_some(true),
+/// From a thread's file `syscall`.
+pub(super) fn is_working_for_ring(line: &str) -> bool {
+    is_worker(line) || line.split(' ').next().is_some_and(|it| it.parse() == Ok(libc::SYS_io_uring_enter))
+}
+
+/// A worker has no program counter, and shows whichever call its process was in when the worker was made.
+fn is_worker(line: &str) -> bool {
+    line.ends_with(" 0x0\n")
+}
+
+pub(super) fn buffers_of(thread: u32, line: &str, file: (DeviceNumber, Ino), read: ReadIn) -> Buffers {
+    let possible = ring_entries(thread).into_iter().filter(|it| !it.is_write && it.may_cover(read.offset));
+    let mut entries = of_file(thread, file, possible);
+    if let Some(ring) = ring_being_submitted(thread, line) {
+        entries.retain(|it| it.ring == Some(ring));
+        if let [entry] = entries[..]
+            && let Some(list) = exact_buffers(thread, entry, read)
+        {
+            return Buffers::Certain(vec![list]);
+        }
+    }
+    if entries.is_empty() || entries.len() > CANDIDATES_MAX {
+        return Buffers::Possible(vec![ALL_MEMORY]);
+    }
+    Buffers::Possible(entries.into_iter().flat_map(|entry| possible_buffers(thread, entry, read)).collect())
+}
+
+fn possible_buffers(thread: u32, entry: Entry, read: ReadIn) -> Vec<Range<u64>> {
+    let Entry { is_vectored, offset, address, count, .. } = entry;
+    match (address.and_then(|address| vectors(thread, address, count, is_vectored)), offset) {
+        (None, _) => vec![ALL_MEMORY],
+        (Some(vectors), Some(offset)) => {
+            part_of(&Read { descriptor: 0, offset, vectors }, read).unwrap_or_default()
+        }
+        (Some(vectors), None) => {
+            vectors.into_iter().map(|(start, len)| start..start.saturating_add(len)).collect()
+        }
     }
 }
 
-/// A thread that `is_submitting` reads for an entry of that submission. A worker may be reading for any entry.
-pub(super) fn buffers_of(
-    thread: u32,
-    file: (DeviceNumber, Ino),
-    read: ReadIn,
-    is_submitting: bool,
-) -> Buffers {
-    let possible = ring_entries(thread).into_iter().filter(|it| !it.is_write && it.may_cover(read.offset));
-    let mut entries = of_file(thread, file, possible);
-    let is_submitting = is_submitting && entries.iter().any(|it| it.is_being_submitted);
-    entries.retain(|it| it.is_being_submitted || !is_submitting);
-    let (mut lists, mut are_exact) = (Vec::new(), entries.len() <= CANDIDATES_MAX);
-    for entry in entries.iter().take(CANDIDATES_MAX) {
-        let Entry { is_vectored, descriptor, offset, address, count, .. } = *entry;
-        let start = offset.or_else(|| position(thread, descriptor?));
-        let vectors = address.and_then(|address| vectors(thread, address, count, is_vectored));
-        let is_known = start.is_some() && vectors.is_some();
-        let asked = Read {
-            descriptor: 0,
-            offset: start.unwrap_or(read.offset),
-            vectors: vectors.unwrap_or_default(),
-        };
-        let list = part_of(&asked, read).unwrap_or_default();
-        if list.is_empty() && is_known {
-            continue;
-        }
-        // A table of parts need not outlast its submission, and each read by position moves the next one's start.
-        are_exact &= is_known && (is_submitting || !is_vectored) && (offset.is_some() || entries.len() == 1);
-        if !lists.contains(&list) {
-            lists.push(list);
-        }
+/// The program cannot have touched an entry whose submission has not returned. A thread that is in `io_uring_enter` may
+/// also be carrying on with a read from an earlier submission, which only its stack shows.
+fn ring_being_submitted(thread: u32, line: &str) -> Option<Ino> {
+    let argument = |at| u64::from_str_radix(line.split(' ').nth(at)?.strip_prefix("0x")?, 16).ok();
+    let (descriptor, flags) = (argument(1)? as u32, argument(4)?);
+    if is_worker(line)
+        || flags & HAS_REGISTERED_RING != 0
+        || !caller::read(thread, "stack")?.contains("io_submit_sqes")
+    {
+        return None;
     }
-    Buffers { are_certain: are_exact && (is_submitting || lists.len() == 1), lists }
+    identify(format!("/proc/{thread}/fd/{descriptor}").as_ref()).map(|(_, ring)| ring)
+}
+
+fn exact_buffers(thread: u32, entry: Entry, read: ReadIn) -> Option<Vec<Range<u64>>> {
+    let Entry { is_vectored, descriptor, offset, address, count, .. } = entry;
+    // Another thread may have moved the position since the read took it.
+    let offset = offset.or_else(|| position(thread, descriptor?).filter(|&it| it == read.offset))?;
+    part_of(&Read { descriptor: 0, offset, vectors: vectors(thread, address?, count, is_vectored)? }, read)
 }
