@@ -21,6 +21,7 @@ every save failed as soon as a second disk had one byte less to give than its `c
 `and_df_counts_no_garbage_that_is_on_its_disk_and_it_has_every_copy_again_when_it_returns`. In `protocol/repair`: `a_copy_does_without_one_of_three_only_if_it_is_urgent_and_the_council_has_found_that_node_down`
 and `three_nodes_save_without_a_full_disk_though_others_have_taken_some_of_a_second`. All were seen to fail without the fix. The script is `storage/three-nodes-one-full-disk.py`.
 `but_not_without_the_first_to_fill_of_three_disks_that_others_have_made_equally_small` guards the limit of the third rule.
+The planted bug `copies-leave-out-a-silent-node` was seen to be caught.
 
 **Cost,** by reasoning. An old file that the cleaner moves in that state has two copies until the third node has rebuilt it, as a new file has. Status says `degraded` meanwhile.
 `Rewrite`, which is sent to a worker, has the new field `is_urgent`.

@@ -17,7 +17,7 @@ Each of the named tests but `small_disks_lend_enough_for_a_whole_fragment` was s
 
 **A wrong guess.** At first every copy could fill the margin, and none of the 200 seeds failed. But the cleaner then widened narrow stripes into it, and every shard with a replica on such a disk refused new files.
 
-**What is left.** Three of the 200 seeds still fail: 9160022, 9160234 and 9160585. In each, at most two disks have any room, because metadata has filled the rest, and a stripe needs three. Status says `full`,
-and deleting files heals it. `a_repair_ends_while_shards_have_no_room` keeps them.
+**What is left.** Three or four of the 200 seeds still fail, and which ones changes with their histories. We read seven such runs. In each, at most two disks had room to speak of, because metadata had filled the rest,
+and a stripe needs three. Status says `full`. `a_repair_ends_while_shards_have_no_room` keeps three of them. Some still had a little of their margins free, which a repair's *rewrites* may not take. That is the next thing to try.
 
 **Cost.** A disk with much metadata holds 0.6% less, and 1.5 MiB at least. `Space` has the new fields `margin_bytes` and `idle_bytes`, and a report names a lagging replica's shard as well as its node.

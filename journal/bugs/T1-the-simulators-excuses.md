@@ -11,6 +11,8 @@ every `ENOSPC` of a write was excused. So the simulator could not have seen [B2]
 
 **Tests.** `a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later`, and `a_refusal_is_right_only_if_the_cluster_was_full_at_about_that_time`.
 
+The planted bug `saves-do-not-wait-for-the-cleaner` fails 6 of the first 16 cramped seeds, each by the new rule alone.
+
 **What it found.** Nothing new in the system. The refusals in 60 cramped seeds all came at 99% or more.
 
 **What is left.** The drills on real mounts with `--may-fill` still excuse any `ENOSPC` of a write, since their records do not say how full the cluster was.
