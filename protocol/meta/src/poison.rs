@@ -21,7 +21,7 @@ use crate::Term;
 const SILENT_NODES_BEFORE_PINGS: usize = 2;
 /// A manager that outlives the request's arrival by this long was not brought down by it.
 const PROMPT_FAILURE_MAX: Duration = Duration::from_secs(1);
-const CRASHES_MAX: u32 = 2;
+const CRASHES_MAX: usize = 2;
 const FAILURES_BLAMED_MAX: u32 = 4;
 /// It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_secs(4);
@@ -35,8 +35,8 @@ pub(crate) struct Evidence {
     /// The term of a manager that fell silent just after it got the request.
     suspected: Option<Term>,
     failures_blamed: u32,
-    /// Of managers that have put them down to the request.
-    crashes: u32,
+    /// The nodes that have put a crash down to the request. One that does so twice may still be at fault itself.
+    crashed: BTreeSet<NodeId>,
 }
 
 /// What to do with a request, now that a manager has answered a ping.
@@ -52,7 +52,7 @@ impl Evidence {
     }
 
     pub fn is_conclusive(&self) -> bool {
-        self.crashes >= CRASHES_MAX
+        self.crashed.len() >= CRASHES_MAX
     }
 
     pub fn note_ping(&mut self, term: Term) -> Advice {
@@ -70,7 +70,7 @@ impl Evidence {
     /// The request went to `node`, and the call ended after `took`, with `error` or with a reply.
     pub fn note_attempt(&mut self, node: NodeId, took: Duration, error: Option<CallError>) {
         let pinged = self.pinged.take();
-        self.crashes += u32::from(error == Some(Refusal::Crashed.into()));
+        self.crashed.extend((error == Some(Refusal::Crashed.into())).then_some(node));
         if took > PROMPT_FAILURE_MAX {
             self.failures_blamed = 0;
         } else if let Some(CallError::Silent | CallError::Unreachable) = error {

@@ -98,3 +98,34 @@ fn a_crowd_takes_a_dead_holders_tile_from_one_another_and_not_all_from_its_deput
     assert!(tiles.iter().sum::<u64>() <= 2 * 400, "{} tiles were sent", tiles.iter().sum::<u64>());
     assert!(tiles.iter().all(|&sent| sent <= 32), "{tiles:?}");
 }
+
+/// Every node that is left reads at once, so deputies are readers too, and two missing tiles of a row meet.
+#[test]
+fn tiles_of_any_segment_are_read_in_time_whichever_second_node_fails() {
+    let lengths = [100, 5 * KIB, 37 * KIB, 245 * 4 * KIB, FILE_BYTES];
+    for (seed, second) in (0..27).zip((1..10).cycle()) {
+        let studio = Studio::new(seed, 10, 2, |_| 16 * MIB);
+        let files = lengths.map(|len| studio.publish(len));
+        studio.nodes[0].computer.lose_power();
+        let failing = &studio.nodes[second].computer;
+        for round in 0..3 {
+            // By the second round the readers know of the first failure, and so turn to deputies.
+            match (round, seed / 9) {
+                (1, 0) => failing.lose_power(),
+                (1, 1) => failing.pause(),
+                (1, _) => failing.set_disk_latency(Duration::from_secs(60)),
+                _ => {}
+            }
+            let mut reads = Vec::new();
+            for node in studio.nodes[1..].iter().filter(|node| node.computer.index() != second) {
+                for file in files.iter().flat_map(|file| [file; 4]) {
+                    let at = studio.random.borrow_mut().usize(..file.len());
+                    let tile = at..file.len().min(at + 4 * KIB);
+                    reads.push(node.computer.spawn(file.clone().read(node.cache.clone(), tile)));
+                }
+            }
+            let taken = studio.finish(reads);
+            assert!(taken < Duration::from_secs(2), "seed {seed}, round {round}: {taken:?}");
+        }
+    }
+}

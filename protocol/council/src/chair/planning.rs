@@ -13,7 +13,7 @@ use larkfs_map::{Ailment, ClusterMap, Council, Edit, LeaseState, Readability, Re
 use super::Chair;
 use super::laggards::Laggards;
 use super::losses::{ReadabilityWatch, reported_verification, stop_waiting_for, suspect_groups};
-use super::stand_ins::{StandIns, displaced};
+use super::stand_ins::StandIns;
 use crate::calls::Filed;
 use crate::health::{Progress, names, shards_unmanaged};
 use crate::lease::TERM;
@@ -201,7 +201,7 @@ impl Chair {
             prolonged: plans.away_for(UNSEATED_AFTER, now),
             are_survived: progress.are_shards_managed,
         };
-        declare_lost(draft, plans.away_for(lost_after, now), &plans.stand_ins.unmounted);
+        declare_lost(draft, plans.away_for(lost_after, now), &plans.stand_ins);
 
         let is_calm = !plans.is_crowd_arriving(draft.map(), now);
         let seats_may_change = *draft.succession() == Succession::Complete;
@@ -360,11 +360,8 @@ fn short_of_room(map: &ClusterMap, reports: &BTreeMap<NodeId, Filed>) -> (Vec<No
     (those(&is_full), those(&|report| report.repair_lacks_room).into_iter().collect())
 }
 
-fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>, unmounted: &BTreeSet<NodeId>) {
-    let map = draft.map();
-    let mut displaced: BTreeSet<NodeId> =
-        displaced(map).into_keys().chain(unmounted.iter().copied()).collect();
-    displaced.retain(|&node| map.is_expected(node) && map.members[&node].lease_state == LeaseState::Ended);
+fn declare_lost(draft: &mut Draft, overdue: BTreeSet<NodeId>, stand_ins: &StandIns) {
+    let displaced = stand_ins.to_give_up(draft);
     let overdue = if is_outage(draft.map()) { BTreeSet::new() } else { overdue };
 
     for node in displaced {
@@ -403,6 +400,7 @@ fn remove_forgotten(draft: &mut Draft, kept: &BTreeSet<NodeId>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::chair::stand_ins::displaced;
     use crate::placement::tests::cluster_of;
 
     #[test]

@@ -28,7 +28,7 @@ pub struct StandIns {
     /// The stand-ins that must not be given duties yet.
     pub held_back: BTreeSet<NodeId>,
     /// The old nodes whose disks are not mounted.
-    pub unmounted: BTreeSet<NodeId>,
+    unmounted: BTreeSet<NodeId>,
     is_holding: bool,
 }
 
@@ -60,9 +60,8 @@ impl StandIns {
         let stand_ins: BTreeSet<NodeId> = pairs.values().copied().collect();
         self.unmounted = pairs.keys().copied().filter(|&old| is_beneath(pairs[&old], old)).collect();
 
-        let is_small = map.members.values().filter(|it| !it.is_forgotten).count() < MACHINES_TO_SPARE_TWO;
         let beneath: BTreeSet<NodeId> = self.unmounted.iter().map(|old| pairs[old]).collect();
-        let are_too_many = stand_ins.len() > PARITY_FRAGMENTS || is_small && beneath.len() > 1;
+        let are_too_many = stand_ins.len() > PARITY_FRAGMENTS || beneath.len() > machines_to_spare(map);
         // Machines change back one after another, so the hold outlasts the first of them.
         let is_holding = are_too_many || self.is_holding && !pairs.is_empty();
 
@@ -71,6 +70,32 @@ impl StandIns {
         let must_wait = |node: &NodeId| is_holding && map.members[node].standing == Standing::Joining;
         self.held_back = stand_ins.into_iter().filter(must_wait).collect();
     }
+
+    /// The nodes that are still waited for, and need not be because their machines are up with other disks.
+    ///
+    /// Where machines share a name and have no ids, an empty one may only have been handed the address of one that is off.
+    /// That is believed only as far as a mistake would make no file count as lost.
+    pub fn to_give_up(&self, draft: &Draft) -> Vec<NodeId> {
+        let (map, displaced) = (draft.map(), displaced(draft.map()));
+        let is_sure = |old: &NodeId| {
+            let is_in_place =
+                |&new| draft.dossier(new).lodging.is_surely_in_place_of(draft.dossier(*old).lodging);
+            !map.is_name_shared(&map.members[old]) || displaced.get(old).is_some_and(is_in_place)
+        };
+        let mut old: BTreeSet<NodeId> = displaced.keys().chain(&self.unmounted).copied().collect();
+        old.retain(|node| map.members[node].lease_state == LeaseState::Ended);
+        let are_few = old.len() <= machines_to_spare(map);
+        old.retain(|node| {
+            map.is_expected(*node) && (are_few || self.unmounted.contains(node) || is_sure(node))
+        });
+        old.into_iter().collect()
+    }
+}
+
+fn machines_to_spare(map: &ClusterMap) -> usize {
+    let machines =
+        BTreeSet::from_iter(map.members.values().filter(|it| !it.is_forgotten).map(|it| it.machine_tag));
+    if machines.len() < MACHINES_TO_SPARE_TWO { 1 } else { PARITY_FRAGMENTS }
 }
 
 /// The nodes whose machine is up with another disk, each with the node of that disk.

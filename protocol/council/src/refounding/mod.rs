@@ -3,7 +3,7 @@
 //! This is for a cluster that can no longer start or grant leases: most of its seats are gone, or have come back from
 //! backups. No vote can be taken then, so one node does it all, in three steps.
 //! 1. It asks every node that it can find what it holds (`holdings`). It goes on only if nobody hears a council, and
-//!    every member that has duties has answered, is up with an empty disk, or was named as gone.
+//!    every member that has duties has answered, is up with an empty disk and a name of its own, or was named as gone.
 //! 2. It asks again, and each node first stops its replicas, so that the answers stay true.
 //! 3. It works out the first map of a new *era* (`plan`), and hands it out as a `charter`. Each node writes that down,
 //!    and starts afresh under it.

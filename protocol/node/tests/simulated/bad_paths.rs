@@ -131,3 +131,79 @@ fn with_no_route_left_the_side_that_has_the_council_goes_on_without_the_other() 
         work(&studio, &behind, STALL_MAX);
     }
 }
+
+fn chair_of(studio: &Studio) -> usize {
+    (0..studio.computers.len()).find(|&index| studio.node(index).is_council_leader()).unwrap()
+}
+
+fn each_way(one: usize, other: usize) -> [Vec<(usize, usize)>; 3] {
+    [vec![(one, other)], vec![(other, one)], between(&[one], &[other])]
+}
+
+#[test]
+fn among_three_nodes_the_third_passes_the_messages_on() {
+    for (seed, fault) in (0..6).zip([DropsLargePackets, BlocksConnections].into_iter().cycle()) {
+        let studio = Studio::up(seed, 3);
+        let chair = chair_of(&studio);
+        let paths = &each_way(chair, (chair + 1) % 3)[seed as usize / 2];
+        sicken(&studio, paths, fault);
+        work(&studio, &[0, 1, 2], STALL_MAX);
+        heal(&studio, paths);
+        assert_eq!(studio.count("council_leases_lost") + studio.count("council_quarantines"), 0, "{seed}");
+    }
+}
+
+#[test]
+fn a_node_joins_and_restarts_although_its_path_to_the_chair_is_bad() {
+    for (seed, fault) in (0..6).zip([DropsLargePackets, BlocksConnections].into_iter().cycle()) {
+        let (mut studio, _) = studio_and_manager(seed);
+        let (chair, new) = (chair_of(&studio), studio.add_computer());
+        let seed_node = (chair + 1) % NODES;
+        let paths = &each_way(chair, new)[seed as usize / 2];
+        sicken(&studio, paths, fault);
+        for start in 0..3 {
+            let taken = studio.stopwatch();
+            studio.finish(studio.start(new, studio.through(seed_node))).unwrap();
+            assert!(taken() < STALL_MAX * 3, "{seed}: start {start} took {:?}", taken());
+            work(&studio, &[new, chair], STALL_MAX);
+            studio.kill(new);
+        }
+    }
+}
+
+#[test]
+fn a_cluster_starts_after_a_power_cut_with_bad_paths_among_its_seats() {
+    for (seed, fault) in (0..4).zip([DropsLargePackets, BlocksConnections].into_iter().cycle()) {
+        let (studio, _) = studio_and_manager(seed);
+        let seats = studio.seats(0);
+        let paths = between(&seats[..2], &seats[2..]);
+        (0..NODES).for_each(|index| studio.lose_power(index));
+        sicken(&studio, &paths, fault);
+        (0..NODES).for_each(|index| studio.restart(index));
+        (0..NODES).for_each(|index| drop(studio.node(index)));
+        studio.run_for(seconds(10.0));
+        work(&studio, &seats, STALL_MAX);
+        assert_eq!(studio.count("council_quarantines"), 0, "{seed}");
+    }
+}
+
+/// Two seats of five, or one of three, reach nobody.
+#[test]
+fn no_healthy_node_is_quarantined_for_its_paths_to_sick_ones() {
+    for (seed, (nodes, sick)) in (0..8).zip([(3, 1), (4, 1), (5, 2), (NODES, 2)].into_iter().cycle()) {
+        let studio = Studio::up(seed, nodes);
+        let sick = studio.seats(0)[..sick].to_vec();
+        let healthy = Vec::from_iter((0..nodes).filter(|index| !sick.contains(index)));
+        let ids = Vec::from_iter(healthy.iter().map(|&index| studio.id(index)));
+        let fault = if seed < 4 { BlocksConnections } else { DropsLargePackets };
+        let mut paths = between(&sick, &Vec::from_iter(0..nodes));
+        paths.retain(|(from, to)| from != to);
+        sicken(&studio, &paths, fault);
+        for _ in 0..5 {
+            work(&studio, &healthy[..2], STALL_MAX * 2);
+            let map = studio.map(healthy[0]);
+            assert!(ids.iter().all(|&id| map.is_up(id)), "{seed}: {:#?}", studio.status(healthy[0]));
+        }
+        heal(&studio, &paths);
+    }
+}
