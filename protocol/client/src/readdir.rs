@@ -54,7 +54,8 @@ impl Page {
     fn following(&self, name: Option<&Name>) -> Option<&[(Name, Entry)]> {
         let first = match self.after.as_ref() == name {
             true => 0,
-            false => self.entries.iter().position(|(listed, _)| Some(listed) == name)? + 1,
+            // From the back, so that a listing ends even if a faulty manager has given a name twice.
+            false => self.entries.iter().rposition(|(listed, _)| Some(listed) == name)? + 1,
         };
         (first < self.entries.len() || self.is_last).then(|| &self.entries[first..])
     }
@@ -217,5 +218,17 @@ impl Listings {
         self.trails.borrow_mut().remove(handle);
         self.replies.borrow_mut().remove(handle);
         self.dirs.borrow_mut().remove(&handle);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_with_one_name_twice_is_not_listed_for_ever() {
+        let (name, entry) = (Name::new(b"a").unwrap(), Entry { ino: Ino::ROOT, kind: Kind::File });
+        let page = Page { after: None, entries: vec![(name.clone(), entry); 2], is_last: true };
+        assert_eq!(page.following(Some(&name)).map(<[_]>::len), Some(0));
     }
 }

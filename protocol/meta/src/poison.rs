@@ -79,3 +79,17 @@ impl Evidence {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_machine_that_keeps_crashing_does_not_end_a_call() {
+        let mut evidence = Evidence::default();
+        for (node, is_conclusive) in [(1, false), (1, false), (2, true)] {
+            evidence.note_attempt(NodeId(node), Duration::ZERO, Some(Refusal::Crashed.into()));
+            assert_eq!(evidence.is_conclusive(), is_conclusive);
+        }
+    }
+}
