@@ -13,12 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use larkfs_base::{Ino, ShardId};
 use larkfs_host::Work;
+use larkfs_host::rpc::Request;
 use larkfs_map::Petition;
-use larkfs_meta::{Attr, Entry, Kind};
+use larkfs_meta::{Attr, Entry, Kind, Redirect, Refusal};
 use larkfs_shard::Link;
 
-use super::Mismatch;
 use super::calls::{ListInodes, ListLinks, RECORDS_PER_PAGE, ReadInodes};
+use super::{Mismatch, RETRY_PAUSE};
 use crate::{Operator, OperatorError};
 
 const SHARDS_AT_ONCE_MAX: usize = 16;
@@ -100,7 +101,7 @@ impl Operator {
             self.read_links(shard, &count).await?;
             let mut from = Ino::new(shard, 0);
             loop {
-                let page = self.inspect(shard, |complaint| ListInodes { from, complaint }).await?;
+                let page = self.read_page(shard, |complaint| ListInodes { from, complaint }).await?;
                 self.view.host().charge(Work::Items(page.len()));
                 for attr in page.iter().filter(|attr| attr.ino != Ino::ROOT) {
                     balances.add(attr.ino, attr.parent, -i64::from(names_counted(attr)));
@@ -150,11 +151,31 @@ impl Operator {
         shards.map(Ok).try_for_each_concurrent(SHARDS_AT_ONCE_MAX, work).await
     }
 
+    /// One late answer must not undo all the reading before it, or a large tree would never be finished.
+    async fn read_page<R, T>(&self, shard: ShardId, request: impl Fn(bool) -> R) -> Result<T, OperatorError>
+    where
+        R: Request<Reply = Result<Result<T, Refusal>, Redirect>>,
+    {
+        let doubted_at = self.view.map().names_doubted_at;
+        let may_go_on = || {
+            let map = self.view.map();
+            let has_quorum = map.shard(shard).is_some_and(|shard| map.has_quorum(shard));
+            self.is_mender() && has_quorum && map.names_doubted_at == doubted_at
+        };
+        loop {
+            match self.inspect(shard, &request).await {
+                Err(OperatorError::NoManager) if may_go_on() => self.view.host().sleep(RETRY_PAUSE).await,
+                answer => return answer,
+            }
+        }
+    }
+
     async fn read_links(&self, shard: ShardId, note: &impl Fn(Link, Entry)) -> Result<(), OperatorError> {
         let mut after = None;
         loop {
-            let page =
-                self.inspect(shard, |complaint| ListLinks { shard, after: after.clone(), complaint }).await?;
+            let page = self
+                .read_page(shard, |complaint| ListLinks { shard, after: after.clone(), complaint })
+                .await?;
             self.view.host().charge(Work::Items(page.len()));
             after = page.get(RECORDS_PER_PAGE - 1).map(|(last, _)| last.clone());
             page.into_iter().for_each(|(link, entry)| note(link, entry));
@@ -170,7 +191,7 @@ impl Operator {
         for page in inos.chunk_by(|a, b| a.shard() == b.shard()).flat_map(|it| it.chunks(RECORDS_PER_PAGE)) {
             let shard = page[0].shard();
             let read =
-                self.inspect(shard, |complaint| ReadInodes { shard, inos: page.into(), complaint }).await?;
+                self.read_page(shard, |complaint| ReadInodes { shard, inos: page.into(), complaint }).await?;
             found.extend(read.into_iter().map(|inode| (inode.0.ino, inode)));
         }
         Ok(found)
