@@ -490,6 +490,13 @@ so B4 may have become more likely. `a_repair_ends_while_shards_have_no_room` kee
 
 At `54e34a5` both drills of `make test-stalls` passed once, on a host that was not quiet. The longest call took 3.8 s, and the longest of a bystander 0.17 s.
 
+## The guide's procedures on real nodes
+`operations/disks_and_retiring.py` and `operations/images_and_moves.py` follow [the guide](../docs/operations.md) step by step. Each passed at its first run on 3, 4 and 12 nodes, and no step had to be changed.
+- The first gives a machine a data disk, boots it without, mounts the disk again after a stop and under the running node, and gives machines a new image. It then adds a machine, and retires the first.
+- The second gives every machine a new image in its turn, starts a clone, carries a disk to another node, forgets a dead machine, and kills all at once. `make test` runs it on 4 nodes.
+
+After each step status must say `ok`, and every file must read right. The nodes shared one host, so a disk was a bind mount, and the clone was known by its path and not by its hardware.
+
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 
@@ -533,10 +540,13 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** weaker, since that hid the simulator's own checks too. Repaired: only a panic of the database or the replicas' storage counts.
   **Verdict on the repair:** stricter. Any other panic now fails the build.
   Since H6 was fixed, it catches no panic at all. The simulated disk now forgets a bad sector of a file that a rename replaces, as it did for one that is removed.
+  **Verdict:** stricter. A file that is replaced by a rename gives up its blocks on a real disk too.
 - L21: in `machines_that_miss_their_disks_one_at_a_time_can_go_back_to_them_together`, the simulated machines now tell that their disks are not mounted, as real ones do. Before, they could not be told from new images,
   which the test above it still covers. It also reads every file back now. `operations/missed_disks.py` is the same case on real nodes.
+  **Verdict:** weaker, since the first shape still ends in `lost`, and no test demanded otherwise any longer. Repaired: it is back unchanged and expected to fail, as `machines_that_get_empty_disks_one_at_a_time_can_go_back_to_their_old_ones_together`.
 - L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
 - H13: the file in `operations/warm_sparse.py` now has 1 MiB of data in its middle, which `warm` must read. `packaging/test` joins by port 274, as the package now listens there.
+  **Verdict:** stricter. An error, or a `warm` that reads nothing, now fails it too. The port is only a setting.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.
   **Verdict:** too weak, since many scripts say that of any exception, so a call that failed now and then was tried until it passed. Repaired: a failed system call gets no second try.
   A cluster that does not start, and a race that a script fails to arrange, still get three.
@@ -661,8 +671,12 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W2, W10: in `resizes.py`, `race` takes the resizer's flags, the readers and the sizes to cut to as arguments, with the old ones as defaults, and opens its file with `os.open`.
   The differential test now leaves out the use of an appender's position only on a node that has been paused, where it used to do so everywhere. `kernel/detached_mount.py` and `kernel/live_mappings.py` have new cases.
 - H7: `known/one_bad_path.py` takes two more shapes as arguments, and is unchanged without one but for a line that it prints. Two tests in `machine/net/tests/loopback.rs` name the size of their packets, which is the full one as before.
+  **Verdict:** as strict. Without an argument it drops the same packets on the same paths.
 - B6: `make test` runs `tiles_cost_of_a_node.py` with `--cold`, which is the case that is still open. Its hot case has a limit of time, so it has moved unchanged to `make test-stalls`, and the simulator runs the same load under the same limit.
+  **Verdict:** stricter. The hot case was marked as a race, and so could never fail `make test`. Its twin in the simulator must pass.
 - T2: the simulator's last stage asks `fsck` again where messages are held up for 2 s or more, and waits for the scrub before it empties three disks. Its five seeds have lost their mark, and moved to `seeds.rs`.
+  **Verdict:** sound. A file that never gets a verdict still fails the stage, and so does any survivor that cannot be read. Damage beside three empty disks is more than the stage's own premise allows.
+  The five seeds show nothing by now, but the directed test shows both sides of the rule.
 - B2, B3: three tests have lost their marks, and are otherwise unchanged. `taking_at_most` in `saves.rs` takes a new field's default, and `lose_for_good` in `room.rs` is split in two.
 - B4: two seeds have lost their mark and moved to `seeds.rs`. The two tests of heavy seeds in `open_bugs.rs` are now one, with three more seeds.
 - T1: a call that never returns is no longer excused by any later crash of its node, and the simulator judges each `ENOSPC` by how full the cluster was. Both only add conditions.

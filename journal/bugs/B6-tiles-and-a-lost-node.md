@@ -26,3 +26,7 @@ That is 26% among 24 nodes, and 1.3% among 600. Only another code could do bette
 
 ## The cost
 A cold tile of a dead node takes one more hop. A slow deputy is waited for four times as long as a slow holder. A request for a chunk gains one field.
+
+## Review
+Nothing was found. In `tiles_of_any_segment_are_read_in_time_whichever_second_node_fails`, all nodes read tiles of tiny, padded and full segments at once, while one holder is dead.
+Each other holder in turn, the deputy among them, then dies, is paused or has a disk that stalls. Every read was right, and none took over 0.25 s.

@@ -8,3 +8,6 @@
 It now goes by the members that its identity remembers. A node that is not yet a member does not start without a seed. Test: `operations/two_interfaces.py`.
 
 **Cost.** None, and no format changes.
+
+## Review
+The change was read, and the guide's procedures were followed on real nodes ([checking.md](../checking.md#the-guides-procedures-on-real-nodes)). Nothing was found.

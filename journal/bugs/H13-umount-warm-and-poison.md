@@ -23,3 +23,7 @@ Two of those end the call with `EIO`. One does not, since it may be that machine
 **Not covered.** A manager that dies without a word (killed for its memory, or by a panic in a task that serves no call) still falls under the older rule of about six. Nothing tells that from an outage.
 
 **Cost.** A process that panics over a call ends 50 ms later. `Refusal` has a new variant. Each poll of a handler sets a thread's variable twice, which was not measured.
+
+## Review
+Two crashes of one machine also ended a call, although that machine may be at fault itself. They must now be of two nodes. Test: `one_machine_that_keeps_crashing_does_not_end_a_call`.
+The changes to `umount` and `warm` were only read.

@@ -32,3 +32,7 @@ A reserve file was rejected. No size is enough for every checkpoint, it is spent
 
 ## Cost
 Reasoned, not measured: the first start from a copy, and one after a start that was cut short, read all the metadata. Every start makes and removes one empty file. The format of `identity` changes: its records are padded to 4 KiB.
+
+## Review
+Nothing was found. 80 seeds of `sim --faults FullDisk,TornPowerLoss,PowerLoss,Blackout,DiskErrors` passed, from 915000. A log that goes on without a checkpoint reuses the number and place of a torn frame.
+By reading, that is safe: each sector carries the checksum of its whole frame, so sectors of the two cannot pass for one. The unreadable `origin` was read, and is still not tested.

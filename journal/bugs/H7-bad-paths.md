@@ -29,3 +29,12 @@ The planted bug `paths-are-never-reviewed` takes the fix out again.
 ## The cost
 A review is two connections of 10 KiB. A node runs at most 20 at once, and one for each peer in 1.5 s. A detour doubles the hops, and loads a third machine's link. Neither was timed.
 The wire format gains four kinds of message, one request and a field in each node's report.
+
+## Review
+Nothing was found in the fix. `bad_paths.rs` now also has three nodes, a node that joins and restarts with a bad path to the chair, a cold start with bad paths among the seats, and healthy nodes beside wholly sick seats.
+A start through a bad path takes under 3 s.
+
+200 seeds passed with `BadPaths` beside pauses, kills, old and empty disks, slow links, lost packets and one-way cuts. 80 more, on three nodes with power cuts, showed only a fault in the count of free room, which is fixed.
+With `--fuzz`, seed 913055 listed a directory for ever, and passes now that a listing goes on from the last of two equal names (`a_page_with_one_name_twice_is_not_listed_for_ever`). No node panicked.
+
+Not run: a change of address with a route in place, and a message of an earlier era through a relay. By reading, the message inside is fenced as a direct one is.

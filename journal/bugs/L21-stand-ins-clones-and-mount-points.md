@@ -45,6 +45,7 @@ Cost: a third machine that gives up its data disk, or gets an image with fewer p
 ## What remains
 - **An empty disk at the same mount point** is a new image in all that any program can see, and must get duties. Taking three of those out at once is the loss of three disks. Nothing is erased: status says `lost` and names them, and their data returns
   when they are started ([stand-ins](../stand-ins.md)). Test: `what_was_saved_to_stand_ins_that_are_abandoned_together_returns_with_their_directories`.
+  `machines_that_get_empty_disks_one_at_a_time_can_go_back_to_their_old_ones_together` is expected to fail.
 - **A clone with all the same ids.** A copy of the files under another host name is now refused too. What is left is a copy with the same files on a machine that shows the same ids. It reads and sends exactly what the real machine would after a restore, or with a new address,
   and the real one is off and says nothing. Any rule that refused the one would refuse the other, and sound disks must start at any address. A new host name alone cannot count, since DHCP and containers hand those out.
   `a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off` shows the case. `what_only_the_real_disks_hold_outlives_clones_that_took_their_places` shows its bound: two such clones cost nothing, three make status say `lost`,
@@ -53,3 +54,10 @@ Cost: a third machine that gives up its data disk, or gets an image with fewer p
 ## Second review
 One node with a configuration file was started again and again under a made-up `/sys/class`. It started with its card renamed, added to, bonded or missing, and with its directory renamed or reached by a symbolic link or a bind mount.
 It was refused, with status 78, when its only card with a permanent address was another one. That is the cost named above, but it also falls on a laptop that moves between docks (`docs/operations.md` has the step to take).
+
+## Third review
+The test of machines that miss their disks had been changed from empty disks to unmounted ones. Its first shape still ends in `lost`, so it is back as an open test, and in the README.
+By reading, that shape includes a node in a container whose host lacks its disk, since the container's mount point is then the same.
+
+The limit on stand-ins does not hold up ordinary work. `every_machine_can_get_a_new_image_in_its_turn` gives all of 3, 4, 5 and 12 machines a new image, with their own names and with one name.
+`operations/images_and_moves.py` does so on real nodes. Whether a cluster counts as small now goes by its machines, and not by its nodes, which a stand-in adds to.

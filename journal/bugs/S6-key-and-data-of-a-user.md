@@ -18,10 +18,16 @@ Until it has mounted, it goes back to its own as soon as that is free, in case a
 
 Having systemd hold the socket was rejected: it helps only the package, and the kernel would accept connections for a node that is down, which is how peers tell that it is.
 
-**Tests.** `security/port_taken.py` and `security/port_taken_in_cluster.py`. No test shows the return to the port before the mount.
+**Tests.** `security/port_taken.py` and `security/port_taken_in_cluster.py`.
 
 **Cost.** Firewalls and `join` lines must name the new port in new installations. A node on another port is no use as a seed. If an operator chooses a high port, a user can still keep a node down behind a firewall that admits only that port.
 
 ## Review
 **Found:** a data directory of root's that an ACL opened to a user was accepted, since its mode only showed a group that may write. It is now refused, and `security/data_owner.py` fails without that.
 The directories above it are not checked.
+
+## Second review
+Nothing was found. `security/ports_taken_at_a_cold_start.py` takes the ports of one, two and all of three machines while the cluster is down, with seeds that name the old ports. With all three taken, the nodes go back to their own once those are free.
+
+Beside a running node and on its port, these were all refused, and did it no harm: a second start, a copy of its directory with and without the file `machine`, on its mount point and on another, and an empty directory.
+The README, the guide and the package all name port 274. `--join` without a port is refused, with a message that asks for one.

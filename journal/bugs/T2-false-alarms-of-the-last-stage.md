@@ -18,3 +18,8 @@ but other fixes had changed their histories, and they passed before this one. Th
 
 ## The cost
 Some runs last two scrub periods longer.
+
+## Review
+Both changes were judged sound ([checking.md](../checking.md#changes-to-tests-since-d214d2e)). Of 60 new seeds with `--stragglers 8000`, none raised a false alarm, and one found a real fault.
+In seed 916000 the comparison of names after a cold start never ended, since each answer that was over 4 s late made it begin again. It now asks for that page again, for as long as the shard has its majority
+and no new doubt has been raised. Test: `names_are_compared_although_some_answers_are_late`.
