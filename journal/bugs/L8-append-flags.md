@@ -47,3 +47,9 @@ The first cure remembered a replaced size for two seconds, and until the next `o
 
 ## Second review
 Two machines wrote 400 alternate records each past the end of one file: by `pwrite`, by AIO in submissions of 50, and by AIO with `RWF_DSYNC` on every other write. No call failed, every byte was right, and each run took under 3 s.
+
+## Third review
+- **Appends through AIO and io_uring got `EINTR` after a pause,** if their file was also open for reading. The cure of [W2](W2-old-pages-and-sizes-on-a-healthy-node.md) fails an append from an inflated size and has the guard repeat its call,
+  which does nothing for an asynchronous one. Those that leave the position alone are carried out again, as before that cure. The others get `EAGAIN`, since the kernel would set a position near 2^63.
+  `writes/async_appends_in_a_pause.py` fails without this. The appends of a 32-bit or traced program still get `EINTR` then (read, not run).
+- The open case was read again, and no cure was found. A stale or forged entry only chooses the condition of a commit, so it cannot move a write.

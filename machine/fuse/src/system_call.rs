@@ -64,6 +64,13 @@ impl SystemCall {
         }
     }
 
+    pub fn vectors(self) -> Option<Vectors> {
+        match self {
+            SystemCall::Append(vectors) | SystemCall::Write(vectors) => vectors,
+            _ => None,
+        }
+    }
+
     /// Waits until the thread has gone to sleep.
     pub async fn of(host: &Host, thread: u32) -> SystemCall {
         loop {

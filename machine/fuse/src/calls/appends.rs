@@ -16,6 +16,7 @@ use rustix::io::Errno;
 
 use super::Server;
 use crate::caller;
+use crate::system_call::SystemCall;
 use crate::wire::Reply;
 use crate::wire::abi::InHeader;
 
@@ -47,13 +48,23 @@ impl Server {
 
     /// The kernel would give the descriptor a position near 2^63 if this write succeeded. So it waits for the true
     /// size, and is then failed and made again.
-    pub(super) async fn refuse_inflated_write(&self, caller: InHeader, size: u32, may_append: bool) -> Errno {
+    pub(super) async fn refuse_inflated_write(
+        &self,
+        caller: InHeader,
+        size: u32,
+        may_append: bool,
+        call: SystemCall,
+    ) -> Errno {
         let ino = Ino(caller.nodeid);
         if let Err(failure) = self.before_write(caller, size, self.lapses.await_true_size(ino)).await {
             return failure.0;
         }
         if !may_append || !self.copies.renew_if_cached(ino).await {
             return Errno::IO;
+        }
+        if call == SystemCall::Other {
+            // Only the program can repeat a write through io_uring.
+            return Errno::AGAIN;
         }
         self.guard.prepare_repetition(caller.pid).await;
         Errno::INTR

@@ -45,12 +45,17 @@ impl Server {
         // This forgets the file's former ends, so it comes second.
         self.copies.note_locked_call(ino);
         let sought = Sought { file: self.device_number.map(|it| (it, ino)), offset, has_append_flag };
-        let may_be_append = is_at_kernels_end || shown_size.is_none() || has_append_flag;
+        let is_inflated_end = self.lapses.is_inflated_end(offset);
+        let may_be_append = is_at_kernels_end || is_inflated_end || shown_size.is_none() || has_append_flag;
         let (call, sources) = self.look_for_flags(caller, sought, may_be_append).await?;
-        if self.lapses.is_inflated_end(offset) {
+        if is_inflated_end {
             let may_append =
                 has_append_flag || !matches!(call, SystemCall::Write(_) | SystemCall::WriteInPlace);
-            return Err(self.refuse_inflated_write(caller, write.size, may_append).await.into());
+            // The guard cannot repeat an asynchronous write, and need not if that leaves its descriptor's position alone.
+            if may_append && sources.has_append && !sources.has_position {
+                return Ok(Placement { place: Place::End, caution: Caution::None, vectors: call.vectors() });
+            }
+            return Err(self.refuse_inflated_write(caller, write.size, may_append, call).await.into());
         }
         // If the file ends just there, an append and a write in place come to the same.
         let at_end_only = Caution::SaveIntoHole { size_min: offset, size_max: offset };
@@ -75,10 +80,7 @@ impl Server {
             SystemCall::Other if shown_size < Some(offset) => return in_place(Caution::SaveAtOnce),
             _ => Place::At(offset),
         };
-        let vectors = match (place, call) {
-            (Place::End, SystemCall::Append(vectors) | SystemCall::Write(vectors)) => vectors,
-            _ => None,
-        };
+        let vectors = call.vectors().filter(|_| matches!(place, Place::End));
         Ok(Placement { place, caution: Caution::None, vectors })
     }
 

@@ -30,10 +30,13 @@ pub(super) struct Sought {
 pub(super) struct Sources {
     pub has_append: bool,
     pub has_write_in_place: bool,
+    /// One of them moves its descriptor's position.
+    pub has_position: bool,
 }
 
 impl Sources {
-    pub const ANY: Sources = Sources { has_append: true, has_write_in_place: true };
+    /// For AIO, which never uses the position.
+    pub const ANY: Sources = Sources { has_append: true, has_write_in_place: true, has_position: false };
 }
 
 impl Sought {
@@ -47,11 +50,11 @@ impl Sought {
             _ => None,
         };
         match self.kinds(&sources) {
-            Sources { has_append: true, has_write_in_place: false } => Some(SystemCall::Append(vectors)),
-            Sources { has_append: false, has_write_in_place: true } if self.has_append_flag => {
+            Sources { has_append: true, has_write_in_place: false, .. } => Some(SystemCall::Append(vectors)),
+            Sources { has_append: false, has_write_in_place: true, .. } if self.has_append_flag => {
                 Some(SystemCall::WriteInPlace)
             }
-            Sources { has_append: false, has_write_in_place: true } => Some(SystemCall::Write(vectors)),
+            Sources { has_append: false, has_write_in_place: true, .. } => Some(SystemCall::Write(vectors)),
             _ => None,
         }
     }
@@ -73,6 +76,7 @@ impl Sought {
         Sources {
             has_append: sources.iter().any(|it| self.appends(it)),
             has_write_in_place: sources.iter().any(|it| !self.appends(it)),
+            has_position: sources.iter().any(|it| it.offset.is_none()),
         }
     }
 
