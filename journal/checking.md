@@ -545,6 +545,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   which the test above it still covers. It also reads every file back now. `operations/missed_disks.py` is the same case on real nodes.
   **Verdict:** weaker, since the first shape still ends in `lost`, and no test demanded otherwise any longer. Repaired: it is back unchanged and expected to fail, as `machines_that_get_empty_disks_one_at_a_time_can_go_back_to_their_old_ones_together`.
 - L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
+- H6: the test of the identity's format required an error for every truncation. It now requires the right identity if the first record's fields are whole, and an error otherwise. It has a new name, which says so.
 - H13: the file in `operations/warm_sparse.py` now has 1 MiB of data in its middle, which `warm` must read. `packaging/test` joins by port 274, as the package now listens there.
   **Verdict:** stricter. An error, or a `warm` that reads nothing, now fails it too. The port is only a setting.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.

@@ -34,5 +34,8 @@ A reserve file was rejected. No size is enough for every checkpoint, it is spent
 Reasoned, not measured: the first start from a copy, and one after a start that was cut short, read all the metadata. Every start makes and removes one empty file. The format of `identity` changes: its records are padded to 4 KiB.
 
 ## Review
-Nothing was found. 80 seeds of `sim --faults FullDisk,TornPowerLoss,PowerLoss,Blackout,DiskErrors` passed, from 915000. A log that goes on without a checkpoint reuses the number and place of a torn frame.
+An `identity` that had lost its end was refused, even with its first record whole, since the records were looked for in the halves of the file. The first is now found by its own length.
+Test: `any_one_flipped_bit_is_survived_and_so_is_a_truncation_that_leaves_one_record`. A file that is cut within that record still needs an operator, as a missing one does.
+
+80 seeds of `sim --faults FullDisk,TornPowerLoss,PowerLoss,Blackout,DiskErrors` passed, from 915000. A log that goes on without a checkpoint reuses the number and place of a torn frame.
 By reading, that is safe: each sector carries the checksum of its whole frame, so sectors of the two cannot pass for one. The unreadable `origin` was read, and is still not tested.

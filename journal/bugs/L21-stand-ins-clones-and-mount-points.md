@@ -61,3 +61,5 @@ By reading, that shape includes a node in a container whose host lacks its disk,
 
 The limit on stand-ins does not hold up ordinary work. `every_machine_can_get_a_new_image_in_its_turn` gives all of 3, 4, 5 and 12 machines a new image, with their own names and with one name.
 `operations/images_and_moves.py` does so on real nodes. Whether a cluster counts as small now goes by its machines, and not by its nodes, which a stand-in adds to.
+
+**A cost that was met:** where the host name follows the address, a backup that is restored at a new address is refused until the file `machine` is removed. It was kept. That start shows just what a clone on another machine of the same image would.

@@ -95,7 +95,9 @@ impl Identity {
 
     fn decode(file: &[u8]) -> Result<Identity, JoinError> {
         let (first, second) = file.split_at(file.len() / 2);
-        let (format, fields) = checked(first).or_else(|| checked(second)).ok_or(JoinError::IdentityLost)?;
+        let remnant = first_record(file).unwrap_or_default();
+        let (format, fields) =
+            [first, second, &remnant].into_iter().find_map(checked).ok_or(JoinError::IdentityLost)?;
         if format != codec::DISK_VERSION {
             return Err(JoinError::OtherFormat(format));
         }
@@ -119,6 +121,15 @@ pub fn remembered_peers(disk: &dyn Disk) -> Vec<SocketAddr> {
     book.addresses.into_values().collect()
 }
 
+/// The first record with its padding made anew, which is found although the file has lost its end.
+fn first_record(file: &[u8]) -> Option<Vec<u8>> {
+    let fields = file.get(MAGIC.len() + 2 * size_of::<u32>()..)?;
+    let (_, rest) = codec::decode_prefix::<Identity>(fields).ok()?;
+    let mut record = file[..file.len() - rest.len()].to_vec();
+    record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
+    Some(record)
+}
+
 fn checked(record: &[u8]) -> Option<(u32, &[u8])> {
     let (checksum, covered) = record.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (format, fields) = covered.split_first_chunk()?;
@@ -133,17 +144,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_one_flipped_bit_is_survived_and_no_truncation_panics() {
+    fn any_one_flipped_bit_is_survived_and_so_is_a_truncation_that_leaves_one_record() {
         let replica = ReplicaId { node: NodeId(7), incarnation: Incarnation(2) };
         let book = AddressBook::default();
         let identity =
             Identity { cluster: ClusterId(99), replica, era: 0, since: 12, phase: Phase::Member, book };
         let file = identity.record().repeat(2);
+        let unpadded_bytes = MAGIC.len() + 2 * size_of::<u32>() + codec::encode(&identity).len();
         for bit in 0..file.len() * 8 {
             let mut damaged = file.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(Identity::decode(&damaged).unwrap(), identity);
-            assert!(Identity::decode(&damaged[..bit / 8]).is_err());
+            let expected = (bit / 8 >= unpadded_bytes).then_some(&identity);
+            assert_eq!(Identity::decode(&damaged[..bit / 8]).ok().as_ref(), expected);
         }
     }
 }
