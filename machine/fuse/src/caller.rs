@@ -120,8 +120,13 @@ pub(crate) fn is_changing_directory(thread: u32) -> bool {
 
 /// For a thread that is blocked. False only if the kernel names the function that waits, and that is about something else.
 pub(crate) fn may_wait_for_pages(thread: u32) -> bool {
-    let waiter = read(thread, "wchan").filter(|name| name.len() > 1);
-    waiter.is_none_or(|name| ["folio", "page", "mapping"].iter().any(|word| name.contains(word)))
+    waits_for_page(thread) != Some(false)
+}
+
+/// `None` if the kernel does not name the function that waits.
+pub(crate) fn waits_for_page(thread: u32) -> Option<bool> {
+    let name = read(thread, "wchan").filter(|name| name.len() > 1)?;
+    Some(["folio", "page", "mapping"].iter().any(|word| name.contains(word)))
 }
 
 /// All the threads of a thread's process.

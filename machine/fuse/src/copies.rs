@@ -164,6 +164,7 @@ impl Copies {
             false => self.host.timeout(UNPRIVILEGED_HOLD_MAX, renewal).await.unwrap_or(false),
         };
         before.filter(|_| is_renewed).inspect(|&before| self.ledger.borrow_mut().confirm(ino, before));
+        self.allow_extension(ino);
         is_renewed
     }
 

@@ -126,9 +126,10 @@ impl Delivery {
     }
 
     /// Whether the caller has finished the work on cached pages that follows the reply. While `fills_are_unanswered`,
-    /// it may be waiting for one of those for any length of time.
+    /// it may be waiting for one of those for any length of time. So it may afterwards: a page stays locked until the
+    /// thread that asked for it gets a core.
     pub fn is_done_with_pages(&self, fills_are_unanswered: bool) -> bool {
-        if fills_are_unanswered {
+        if fills_are_unanswered || self.was_blocked() && caller::waits_for_page(self.thread) == Some(true) {
             self.blocked_since.set(None);
         }
         if !self.is_taken() && self.was_blocked() && !caller::may_wait_for_pages(self.thread) {
