@@ -34,7 +34,7 @@ use self::links::LinkCounts;
 use self::sizes::{FETCH_TIME_MAX, SizeChanges};
 use crate::delivery::{Deliveries, Delivery};
 use crate::guard::Guard;
-use crate::hurry::{Hurry, STARVED_AFTER};
+use crate::hurry::{Hurries, STARVED_AFTER};
 use crate::pages::Pages;
 use crate::wire::abi::InHeader;
 use crate::wire::{Device, Reply};
@@ -244,10 +244,10 @@ impl Copies {
         let delivery = |it: &Imposed| (it.ino == ino && matters(&it.entry)).then(|| it.delivery.clone());
         let deliveries: Vec<_> = self.imposed.borrow().iter().filter_map(delivery).collect();
         for delivery in deliveries {
-            let (began, mut hurry) = (self.host.now(), None);
+            let (began, mut hurries) = (self.host.now(), Hurries::default());
             while !delivery.is_applied() {
-                if hurry.is_none() && delivery.is_written() && self.host.now() > began + STARVED_AFTER {
-                    hurry = Hurry::new(delivery.thread());
+                if delivery.is_written() && self.host.now() > began + STARVED_AFTER {
+                    hurries.apply_to([delivery.thread()]);
                 }
                 self.host.sleep(RETRY_PAUSE).await;
             }

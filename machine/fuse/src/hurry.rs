@@ -1,15 +1,23 @@
-//! Lending a thread the highest ordinary priority, for the microseconds of kernel work that other machines wait for.
+//! Lending a thread a higher priority, for the microseconds of kernel work that other machines wait for.
 //!
 //! A user can keep his own thread from its core for as long as he likes. Giving up on it would leave a wrong size in
 //! the kernel, so the node makes it run. That takes `CAP_SYS_NICE`.
+//!
+//! It is first lent the highest ordinary priority. That counts only within its own session or control group, whose
+//! share of the core its user may choose too. So if it is still waited for, it is made real-time for moments.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use zerocopy::{FromBytes, FromZeros};
 
 /// A thread that has been waited for so long is hurried.
 pub(crate) const STARVED_AFTER: Duration = Duration::from_millis(250);
+/// How long a thread is real-time, and how long it is not in between.
+const PUSH_TIME: Duration = Duration::from_micros(500);
+const PUSH_INTERVAL: Duration = Duration::from_millis(100);
 const NICE_MIN: i32 = -20;
+const CALLING_THREAD: u32 = 0;
 /// `SCHED_FLAG_RESET_ON_FORK`, so that no child inherits the loan.
 const RESET_ON_FORK: u64 = 1;
 
@@ -25,15 +33,36 @@ struct Scheduling {
     periods: [u64; 3],
 }
 
+/// The threads that one wait is hurrying.
+#[derive(Default)]
+pub(crate) struct Hurries(BTreeMap<u32, Hurry>);
+
+impl Hurries {
+    /// To be called again and again with the threads that are still waited for. It may sleep for a moment.
+    pub fn apply_to(&mut self, threads: impl IntoIterator<Item = u32>) {
+        let mut earlier = std::mem::take(&mut self.0);
+        // Another wait may have been hurrying one of them until now.
+        let hurry = |thread| Some((thread, earlier.remove(&thread).or_else(|| Hurry::new(thread))?));
+        self.0 = threads.into_iter().filter_map(hurry).collect();
+        if let Some(next) = self.0.values_mut().min_by_key(|it| it.pushed)
+            && next.pushed.elapsed() > PUSH_INTERVAL
+        {
+            next.push();
+        }
+    }
+}
+
 /// The thread gets its own priority back when this is dropped.
-pub(crate) struct Hurry {
+struct Hurry {
     thread: u32,
     own: Scheduling,
+    lent: Scheduling,
+    pushed: Instant,
 }
 
 impl Hurry {
     /// `None` if it cannot be done, or the thread comes first already.
-    pub fn new(thread: u32) -> Option<Hurry> {
+    fn new(thread: u32) -> Option<Hurry> {
         let own = scheduling_of(thread).filter(|own| {
             let is_ordinary =
                 matches!(own.policy as i32, libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE);
@@ -41,7 +70,22 @@ impl Hurry {
         })?;
         let lent =
             Scheduling { policy: libc::SCHED_OTHER as u32, flags: RESET_ON_FORK, nice: NICE_MIN, ..own };
-        schedule(thread, &lent).then(|| Hurry { thread, own })
+        schedule(thread, &lent).then(|| Hurry { thread, own, lent, pushed: Instant::now() })
+    }
+
+    /// The calling thread outranks the other meanwhile, so that it can end the push on any machine.
+    fn push(&mut self) {
+        let real_time = |priority| Scheduling { policy: libc::SCHED_FIFO as u32, priority, ..self.lent };
+        if let Some(mine) = scheduling_of(CALLING_THREAD)
+            && schedule(CALLING_THREAD, &real_time(2))
+        {
+            if schedule(self.thread, &real_time(1)) {
+                std::thread::sleep(PUSH_TIME);
+                schedule(self.thread, &self.lent);
+            }
+            schedule(CALLING_THREAD, &mine);
+        }
+        self.pushed = Instant::now();
     }
 }
 
