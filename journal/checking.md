@@ -671,6 +671,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** as strict. The same values reach the same format in the same order, both buffers live until the call returns, and only a result of 0 counts as success.
 - W2, W10: in `resizes.py`, `race` takes the resizer's flags, the readers and the sizes to cut to as arguments, with the old ones as defaults, and opens its file with `os.open`.
   The differential test now leaves out the use of an appender's position only on a node that has been paused, where it used to do so everywhere. `kernel/detached_mount.py` and `kernel/live_mappings.py` have new cases.
+  **Verdict:** `resizes.py` is as strict: its old scenarios run the same programs, sizes and access mode. The differential is stricter.
 - H7: `known/one_bad_path.py` takes two more shapes as arguments, and is unchanged without one but for a line that it prints. Two tests in `machine/net/tests/loopback.rs` name the size of their packets, which is the full one as before.
   **Verdict:** as strict. Without an argument it drops the same packets on the same paths.
 - B6: `make test` runs `tiles_cost_of_a_node.py` with `--cold`, which is the case that is still open. Its hot case has a limit of time, so it has moved unchanged to `make test-stalls`, and the simulator runs the same load under the same limit.

@@ -27,7 +27,7 @@ Each name in a path costs two requests to the node, and none to another machine.
 
 **A second wait.** The answer to a change sets the kernel's size whenever its caller next runs. So a notice of growth must wait for a thread that has just changed the same file, or the kernel
 would go back to the smaller size. A user who starved that thread held up another machine's append for 8.9 s (`security/starved_change.py`). After 250 ms the node now lends the thread the highest
-ordinary priority, until it has taken the answer in (`fuse/hurry.rs`). That has not been tried against a user who throttles a control group of his own, and does not help against real-time programs.
+ordinary priority, until it has taken the answer in (`fuse/hurry.rs`). For control groups, see [below](#a-starved-reader).
 
 **Left open.** The other half of W11, nodes that are not root, is untouched.
 
@@ -37,3 +37,21 @@ ordinary priority, until it has taken the answer in (`fuse/hurry.rs`). That has 
 - Control groups were not tried. A nice value counts only within its own group, so a user who may give one of his groups a tiny weight can probably still hold up other machines' appends to a file that he may change.
 - A `stat` 300 names deep took 97 ms, and then 23 ms, on a very busy host.
 - No timeout is left in the code, except in the guard's hidden directory.
+
+## A starved reader
+**How it showed.** A user mapped a log, gave his session or control group the least weight or a small quota, and kept its core busy. Another machine's append waited until his programs were killed, 5 and 8 s later.
+
+**Cause.** Before a file grows, the guard waits for its runnable readers ([W15](W15-zeroes-during-a-clean-stop.md)), and a nice value counts only within a group.
+Also, a drop waits for a page's lock, which stays with the thread that asked for the page until that gets a core. Nothing hurried that thread at all.
+
+**Fix.**
+- A reader whose kernel stack shows that it has no page is not waited for (`guard/drain.rs`). Linux 7.3 enforces a quota only on the way back to the program, so that covers quotas there.
+- A thread that the loan has not helped after 100 ms is made real-time for half a millisecond, ten times a second at most (`hurry.rs`). That goes for callers that change the file too.
+- While a drop takes over 500 ms, the file's readers are hurried (`Pages::keep_readers_running`).
+
+**Tests.** `security/starved_reader.py`: `computing` and `faulting` both failed before, and the append now takes 0.3 and 0.9 s. By hand, with a quota of 1 ms in each second, it takes 0.3 s in both.
+
+**What is left.** With `CONFIG_RT_GROUP_SCHED`, Linux refuses the push in a control group that has no real-time share, and a reader with a locked page still stalls the append (`faulting in_control_group`).
+By reasoning, so can a user who has real-time programs, or who crowds his thread out of the file's 64 known readers. The whole cure would be to hold the file's users and answer the recall, as is done for a truncation. It was not tried.
+
+**Cost** (reasoned). A node or guard that is stopped or killed during a push leaves the thread real-time. No format changes.

@@ -17,3 +17,21 @@ But the program need not see the failure.
 **What is left.** A thread that is traced already gets the error. So do calls through io_uring, in 32-bit programs and on processors other than x86-64. A `sendfile` that has sent some bytes returns their number, as its manual allows.
 
 **Cost** (reasoned). One trip to the guard for each such fill. No format changes.
+
+## Review
+On a host with a load of 1,000, `append_races_truncation.py` once had a `sendfile` with wrong bytes. The same load on ten files, with real-time programs that took the users' cores for up to 0.9 or 1.8 s at random,
+gave zeroes in 25 copies during 4,100 appends. A trace of the node showed two causes. Neither is the repetition.
+
+1. **A caller that had waited 200 ms for a page was taken to have finished**, unless a fill was unanswered. But a page stays locked after its answer, until the thread that asked for it gets a core.
+   The caller then cleared contents that had been appended meanwhile, or raised the size over a padded page. This is older than the fixes above. A caller that is seen to wait for a page now never counts as finished.
+   Since that may be in a later call, the guard tries the inode's lock to find out. Test: `kernel/starved_page_holder.py`, which gave 2,192 zeroes in its first round before.
+2. **A renewal forgot a write that had begun while the guard was asking.** It found the kernel's size small, a fill was padded on the strength of that, and the write then raised the size.
+   The fix of [W2](W2-old-pages-and-sizes-on-a-healthy-node.md) made such renewals common. The write's end is now allowed for again afterwards (`Copies::allow_extension`).
+   Until then, this hit two copies during about 7,000 appends. No test shows it at will.
+
+By reading, a third: when the wait for such a caller was given up after a second, the pages that it could still clear were left in place. They are now dropped before a notice or a write raises the size.
+With all three cures, none of 456,000 copies during 5,600 appends was wrong under that load.
+
+A traced program's `SIGBUS` is now among the known issues (`record/traced_load_races_truncation.py`, which did not show it in its one run).
+Reading `guard/repetition.rs` found no way to carry out a call twice or to swallow a signal: a real fault only comes again. Two suspicions were not run.
+A thread that is caught for a read ahead of one page may be in another call by then, such as `epoll_wait`, which then returns `EINTR`. And a hold that begins just then misses that thread.

@@ -12,3 +12,6 @@ For the same reason, a lease that was lost before its deadline could have gone u
 `outside/end_of_file_amid_pauses.py`, which found the bug, shows it only now and then.
 
 **Cost.** None, and no format changes.
+
+## Review
+Read only, with its tests run again. Nothing was found.

@@ -21,3 +21,8 @@ The cost is that a thread which a control group or a real-time program starves n
 
 **A sender that is related to no known reader** is still not waited for. Linux tells the node nothing of a `sendfile` that finds its pages, so the only way to find that thread is to look at the whole machine before each append.
 Reading the state of 10,000 threads took 0.7 s, where the append takes 6 ms. Looking for the descriptor instead can deadlock: that look waits for an `exec`, whose closing of the file waits for the drop. Neither was built.
+
+## Review
+The unbounded wait let a user stall other machines. [S2](S2-kernel-timeouts.md#a-starved-reader) has the cure, and what is left.
+The unrelated sender is not cured. It now has a test, `kernel/unrelated_sender.py`, which showed nothing in some 400 rounds: that kernel ran with `preempt=none`, so no thread lost its core at that place.
+A look at every thread before each append would cure it, and was not built. Two other ways to zeroes were found and cured: see [W10](W10-failed-fills.md#review).

@@ -10,3 +10,7 @@ The code that expired ACLs had been removed with the timeouts, earlier in this r
 **Tests.** `kernel/cached_acl.py`. Both of its cases failed before.
 
 **Cost** (reasoned). One more system call of the node for each ACL that it is asked for. No format changes.
+
+## Review
+Each expiry can void one of the guard's answers. So eight programs of another user checked a file's permissions in a loop, while it was appended to, sent, and truncated by another machine.
+In 20 s, 577 truncations returned and no call failed. The slowest took 2 s, on a very busy host. That was not compared with the code before.

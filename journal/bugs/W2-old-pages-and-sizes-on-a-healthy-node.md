@@ -26,3 +26,7 @@ or did while this node was away and the file was open here only for writing.
 ## Cost
 Two machines that store and truncate without pause made 18 rounds in 15 s, against 26 (one run each). A truncation waits for one question of the guard on each machine that has the file open, also when it empties the file (reasoned).
 The wire format changes: `Recall` has `is_truncation`.
+
+## Review
+The renewal after each truncation made an older way to zeroes much likelier. It is cured: see [W10](W10-failed-fills.md#review). The position that is left is now among the known issues, under W3.
+Three machines stored to one file and truncated it for 30 s, beside an appender, two senders and a mapping. No byte was wrong and no call failed, but only 51 truncations returned, and the slowest took 5.8 s.

@@ -25,3 +25,7 @@ Locking every file that is open for reading and writing would have made `fsync` 
 **Tests.** `kernel/appends.py`: `position_after_fcntl` and `positions_of_many_logs`. `record/stale_on_absent_node.py pause_node append_position`. In `lapses.py`, `so_do_appends_that_the_node_could_not_foresee` makes raw calls, and so would see `EINTR`.
 
 **Cost** (reasoned). Such an append waits for a node that is cut off, where it used to be buffered. A thread that cannot be traced gets `EINTR`, with nothing written. Linux checks `ulimit -f` before it asks the node, so that limit still refuses such an append. No format changes.
+
+## Review
+Two exceptions in docs/semantics.md were wrong answers, and have now been shown. A record that ended at 1,020 left its descriptor at 20, because another machine had appended while the node was paused.
+And one byte was refused with `EFBIG` under a limit of 1 GiB. Both are known issues again: `position_after_an_append_during_a_pause` and `size_limit_in_a_pause` in `kernel/appends.py`.

@@ -13,3 +13,7 @@ The same happened if a directory above the mount was renamed, or another file sy
 **Tests.** The four cases of `kernel/detached_mount.py`, each of which failed before.
 
 **Cost** (reasoned). After `umount -l` the node saves what is unsaved and stops, so files that are still open fail, where they used to be served until they were closed. One more thread in each node. No format changes.
+
+## Review
+`anchor.rs` was read, and no new attack was run. A restart that once took over 8 s between attaching and serving was not reproduced. The anchor makes no call that waits for the mount.
+The likelier cause is `LockNotes::open`, which after a crash may search every descriptor of the machine twice.

@@ -2,6 +2,7 @@
 
 Exits 1 if an append overwrites saved bytes, lands out of order, or leaves a position beyond the end.
 """
+import resource
 from kernel_cases import *
 
 
@@ -93,5 +94,33 @@ def positions_of_many_logs(cluster, a, b, c):
     return positions_in_a_pause(cluster, [os.open(f"{a}/{it}", os.O_RDWR | os.O_APPEND | os.O_CREAT) for it in range(400)])
 
 
+def position_after_an_append_during_a_pause(cluster, a, b, c):
+    """The file is open only for writing, so it is not inflated. The other node's append has returned before this one begins."""
+    fd = os.open(a, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    os.write(fd, b"1" * 10), os.fsync(fd)
+    cluster.signal(0, signal.SIGSTOP)
+    save(b, b"2" * 1000, 10)
+    appending = in_background(lambda: (os.write(fd, b"3" * 10), os.fsync(fd), os.lseek(fd, 0, os.SEEK_CUR))[2])
+    time.sleep(1)
+    cluster.signal(0, signal.SIGCONT)
+    appending.join()
+    position = appending.result[0]
+    return isinstance(position, int) and position != 1020, f"the record ends at {os.stat(c).st_size}, and the position is {position}"
+
+
+def size_limit_in_a_pause(cluster, a, b, c):
+    """One byte is appended to an empty file, under a limit of 1 GiB."""
+    fd, limits = os.open(a, os.O_RDWR | os.O_CREAT), resource.getrlimit(resource.RLIMIT_FSIZE)
+    fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1024 * MIB, limits[1]))
+    cluster.signal(0, signal.SIGSTOP)
+    time.sleep(3)
+    appending = in_background(lambda: os.write(fd, b"x"))
+    time.sleep(1)
+    cluster.signal(0, signal.SIGCONT)
+    appending.join(), resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    return appending.result != [1], f"the append gave {appending.result[0]!r}"
+
+
 main([long_asynchronous_append, writev_of_400_pieces, rwf_append, position_after_another_nodes_append,
-      position_after_fcntl, positions_of_many_logs])
+      position_after_fcntl, positions_of_many_logs, position_after_an_append_during_a_pause, size_limit_in_a_pause])
