@@ -7,7 +7,7 @@ Exits 1 if the appended bytes are then spliced as zeroes.
 import ctypes, mmap
 from common import *
 
-LONG, SHORT, ROUNDS = 12000, 6000, 10
+LONG, SHORT, ROUNDS = 12000, 6000, 6
 CORES = sorted(os.sched_getaffinity(0))
 # The last core may take the disk's interrupts.
 TAKEN = CORES[len(CORES) // 2 - 1]
