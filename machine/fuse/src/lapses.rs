@@ -187,6 +187,7 @@ impl Lapses {
             self.copies.renew_if_cached(ino).await;
             if !self.is_inflated(ino) && missed == self.missed.get() {
                 self.unrestored.borrow_mut().remove(&ino);
+                self.release_reserve();
             }
         }
     }
@@ -231,6 +232,14 @@ impl Lapses {
         if self.deadline.replace(sent) != sent {
             self.is_missed.set(false);
             self.deadline_moved.notify();
+            self.release_reserve();
+        }
+    }
+
+    /// The reserve guard inflates no file. It makes copies wait until it learns that every size is right again.
+    fn release_reserve(self: &Rc<Self>) {
+        if !self.look_at_clock() && self.unrestored.borrow().is_empty() {
+            self.guard.note_restored(self.deadline.get());
         }
     }
 

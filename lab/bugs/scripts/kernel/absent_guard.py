@@ -116,5 +116,69 @@ def and_the_reserve_too(cluster, a, b, c):
     return killed_with_its_guard(cluster, a, b, True)
 
 
+def frozen_with_its_guard(cluster, a, b, order):
+    """The looks must also wait through the thaw, and the programs must then be let go."""
+    programs, idle = lookers(a, b), Program(lambda: os.open(a, os.O_RDONLY), id)
+    frozen = [cluster.processes[0].pid, *guards(cluster)]
+    [os.kill(it, signal.SIGSTOP) for it in frozen], change(b), [it.go() for it in programs]
+    for process in frozen[::order]:
+        time.sleep(0.3), os.kill(process, signal.SIGCONT)
+    shows, seen = verdict(programs)
+    is_let_go = cluster.wait(lambda: state(idle.pid, "TracerPid") == "0", 30)
+    idle.go()
+    return shows or not is_let_go, f"{seen}; the hold ended: {is_let_go}"
+
+
+def both_are_frozen(cluster, a, b, c):
+    """Twice, and each of the two is once the first to run again."""
+    outcomes = [frozen_with_its_guard(cluster, f"{a}{order}", f"{b}{order}", order) for order in (1, -1)]
+    return any(shows for shows, _ in outcomes), [seen for _, seen in outcomes]
+
+
+def a_frozen_guard_stops_no_other_work(cluster, a, b, c):
+    """A program that has a file mapped, but does not touch it, runs on."""
+    def mapped():
+        Map(os.open(a, os.O_RDONLY), PAGE, mmap.PROT_READ).load(0, 1)
+    save(b, b"o" * PAGE)
+    program = Program(mapped, lambda _: os.getpid() > 0)
+    frozen = [cluster.processes[0].pid, *guards(cluster)]
+    [os.kill(it, signal.SIGSTOP) for it in frozen], change(b), program.go()
+    found = program.answer(15)
+    [os.kill(it, signal.SIGCONT) for it in frozen]
+    return found != "True", f"during the pause it gave {found}"
+
+
+def guard_is_killed_during_a_pause(cluster, a, b, c):
+    """Once before its deadline, and once while it is holding programs for a dirty page."""
+    def store(path):
+        map = Map(os.open(path, os.O_RDWR), PAGE)
+        map.load(0, 1), time.sleep(0.5), map.store(0, b"s")
+    outcomes = []
+    for wait in 0, 3:
+        programs, storer = lookers(f"{a}{wait}", f"{b}{wait}"), Program(lambda: store(f"{a}{wait}"), id)
+        (guard,) = guards(cluster)
+        cluster.signal(0, signal.SIGSTOP), time.sleep(wait), os.kill(guard, signal.SIGKILL), time.sleep(3)
+        change(f"{b}{wait}"), [it.go() for it in programs], time.sleep(1), cluster.signal(0, signal.SIGCONT)
+        outcomes.append(verdict(programs)), storer.go(), cluster.wait(cluster.is_ok)
+    return any(shows for shows, _ in outcomes), [seen for _, seen in outcomes]
+
+
+def frozen_with_the_reserve_too(cluster, a, b, c):
+    """As in a paused virtual machine whose programs are the first to run again. The reserve is known by its hold."""
+    programs, frozen = lookers(a, b), [cluster.processes[0].pid, *guards(cluster)]
+    [os.kill(it, signal.SIGSTOP) for it in frozen]
+    if not (tracer := cluster.wait(lambda: int(state(programs[1].pid, "TracerPid")), 10)):
+        raise TimeoutError("there is no reserve")
+    reserve = int(state(tracer, "Tgid"))
+    [os.kill(it, signal.SIGCONT) for it in frozen], change(b), [it.go() for it in programs], verdict(programs)
+    cluster.wait(cluster.is_ok)
+    programs = lookers(f"{a}.again", f"{b}.again")
+    frozen = [cluster.processes[0].pid, *guards(cluster), reserve]
+    [os.kill(it, signal.SIGSTOP) for it in frozen], change(f"{b}.again"), [it.go() for it in programs], time.sleep(1)
+    [os.kill(it, signal.SIGCONT) for it in frozen]
+    return verdict(programs)
+
+
 main([machine_sleeps, machine_wakes_without_a_network, machine_fails_to_sleep, guard_is_stopped_while_it_holds_programs,
-      guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too])
+      guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too, both_are_frozen,
+      a_frozen_guard_stops_no_other_work, guard_is_killed_during_a_pause, frozen_with_the_reserve_too])

@@ -6,6 +6,7 @@
 
 mod copies;
 mod debugged;
+mod guards;
 mod search;
 mod tracer;
 mod workers;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use larkfs_base::Ino;
 
+pub(super) use self::guards::take_guards_name;
 use self::search::{Search, Uses};
 use self::tracer::{Duty, Orders};
 use super::threads::Threads;
@@ -76,6 +78,8 @@ pub(super) struct Exposure {
 #[derive(Default)]
 pub(super) struct Holds {
     pub device: OnceLock<DeviceNumber>,
+    /// The node's process, which must never be held.
+    pub node: OnceLock<u32>,
     threads: Threads,
     state: Mutex<State>,
     changed: Condvar,
@@ -179,7 +183,9 @@ impl Holds {
     }
 
     fn found(self: &Arc<Self>, process: u32, uses: &Uses) {
-        if !self.state().must_hold(uses) {
+        // The guard and its surveyors have these files open too, and the node has the mount's top directory.
+        let is_needed = self.state().must_hold(uses);
+        if !is_needed || self.node.get() == Some(&process) || guards::is_guard(process) {
             return;
         }
         if let Some(debugger) = tracer::tracer_of(process).and_then(debugged::debugger) {
@@ -232,6 +238,12 @@ impl Exposure {
     /// Nor can a copy, which does not stop at an old end either.
     pub fn safe_for_copies(&self, files: &[Ino]) {
         self.change(|exposed| exposed.to_copies.remove(files));
+    }
+
+    /// Returns a function that says whether this has ended.
+    pub fn end_test(&self) -> impl Fn() -> bool + Send + use<> {
+        let (holds, number) = (self.holds.clone(), self.number);
+        move || !holds.state().exposures.contains_key(&number)
     }
 
     /// Waits until the programs are held or need not be, or until `patience` runs out.

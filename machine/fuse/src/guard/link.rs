@@ -25,7 +25,7 @@ use rustix::net::{self, AddressFamily, SendFlags, Shutdown, SocketFlags, SocketT
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::pulse::{self, Pulse};
-use super::register::Register;
+use super::register::{Mark, Register};
 use super::{ORDER_BYTES_MAX, Order, Shortening, Watch, reserve};
 use crate::caller;
 use crate::mappings::{DeviceNumber, identify};
@@ -231,10 +231,16 @@ impl Guard {
                 process.line.send(&Order::Deadline(deadline))?;
                 process.deadline = deadline;
                 self.deadline.set(deadline);
+                self.register.borrow().iter().for_each(|it| it.marks.raise(Mark::Deadline, deadline.0));
             }
             Ok(deadline)
         })
         .await
+    }
+
+    /// The kernel has the true size of every open file, and `deadline` has not passed.
+    pub fn note_restored(&self, deadline: Instant) {
+        self.register.borrow().iter().for_each(|it| it.marks.raise(Mark::Restored, deadline.0));
     }
 
     /// Once this ends, the guard inflates no file until its deadline passes again.
@@ -426,7 +432,7 @@ impl Guard {
         self.being_read.borrow().iter().try_for_each(|&ino| register.add(ino))?;
         if self.reserve.borrow().is_none() {
             match reserve::engage(&self.device, self.device_number, register.descriptor()) {
-                Ok(connection) => *self.reserve.borrow_mut() = connection,
+                Ok(connection) => *self.reserve.borrow_mut() = Some(connection),
                 Err(error) => tracing::warn!(%error, "the mount has no reserve guard"),
             }
         }
@@ -434,6 +440,8 @@ impl Guard {
         let mut command = Command::new("/proc/self/exe");
         command.arg0("larkfs").arg("guard").current_dir("/").process_group(0);
         let mut child = command.stdin(self.device.sibling()?.0).stdout(theirs).spawn()?;
+        register.marks.set(Mark::Guard, child.id().into());
+        register.marks.set(Mark::Finished, 0);
         let line = Arc::new(Line {
             socket,
             has_answered_ping: true.into(),

@@ -2,9 +2,10 @@
 
 mod inflation;
 mod paths;
+mod relief;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -16,14 +17,15 @@ use rustix::net::SendFlags;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use serde::Serialize;
 
+pub use self::relief::reserve_guard;
 use super::batch::send_each;
 use super::directories::{held_unopened, walk, working_directories};
 use super::drain::await_readers;
 use super::handles::Handles;
-use super::hold::{Exposed, Exposure, Files, Holds};
+use super::hold::{Exposed, Exposure, Files, Holds, take_guards_name};
+use super::register::Marks;
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
 use super::repetition::repeat_after_failure;
-use super::reserve::{Estate, await_estate, take_connection};
 use super::threads::Threads;
 use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
 use crate::wire::Device;
@@ -46,6 +48,7 @@ struct Shared {
     holds: Arc<Holds>,
     old_paths: paths::OldPaths,
     handles: OnceLock<Arc<Handles>>,
+    marks: OnceLock<Marks>,
     /// How many lapses the node has declared over. It is held while files are being inflated.
     lapses_ended: RwLock<u64>,
 }
@@ -54,27 +57,18 @@ struct Shared {
 pub fn guard() -> io::Result<()> {
     outlive_the_node();
     come_first();
+    take_guards_name();
     let socket = io::stdout().as_fd().try_clone_to_owned()?;
     if rustix::net::sockopt::socket_type(&socket) != Ok(rustix::net::SocketType::SEQPACKET) {
         return Err(io::Error::other("a node starts its guard by itself; there is no need to run this"));
     }
     let shared = Shared::new(Device(io::stdin().as_fd().try_clone_to_owned()?), socket);
+    shared.holds.node.get_or_init(std::os::unix::process::parent_id);
     let (watched, being_read) = shared.obey()?;
+    shared.attend(Instant(u64::MAX), || false);
     let readers = Vec::from_iter(watched.values().flat_map(|watch| watch.readers.clone()));
     shared.outlast_node(&watched, &being_read, || await_readers(readers, LAPSE_DRAIN_TIME_MAX));
-    Ok(())
-}
-
-/// The whole life of a reserve guard. It knows only which files were open for reading, and not who was reading them.
-pub fn reserve_guard() -> io::Result<()> {
-    outlive_the_node();
-    come_first();
-    let socket = take_connection()?;
-    let Some(Estate { device, number, register }) = await_estate(socket.as_fd())? else { return Ok(()) };
-    let (shared, being_read) = (Shared::new(device, socket), register::read(register.as_raw_fd()));
-    number.map(|number| shared.holds.device.set(number));
-    let watched = being_read.iter().map(|&ino| (ino, Watch::default())).collect();
-    shared.outlast_node(&watched, &being_read, || thread::sleep(LAPSE_DRAIN_TIME_MAX));
+    shared.note_finished(Instant(u64::MAX));
     Ok(())
 }
 
@@ -103,6 +97,7 @@ impl Shared {
             holds: Arc::default(),
             old_paths: Default::default(),
             handles: OnceLock::new(),
+            marks: OnceLock::new(),
             lapses_ended: RwLock::default(),
         })
     }
@@ -147,13 +142,19 @@ impl Shared {
         let mut mount_point = None;
         let (mut appended, mut has_lapsed, mut total) = (BTreeSet::new(), false, None);
         let mut of_one_file = BTreeMap::new();
+        // A lease that is withdrawn brings the deadline forward, and the work that is then done covers the old one.
+        let mut latest_deadline = Instant::default();
         loop {
             let mut ready = [PollFd::new(&timer, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
             // No order that the node had sent by this time is still unread if a lapse begins.
             let polled_at = larkfs_runtime::now();
             let patience = lapsing.is_some().then(Timespec::default);
             if rustix::io::retry_on_intr(|| event::poll(&mut ready, patience.as_ref()))? == 0 {
-                self.lapse(watched.clone(), appended.clone(), lapsing.take().unwrap_or_default(), deadline);
+                let being_read = lapsing.take().unwrap_or_default();
+                self.attend(
+                    latest_deadline,
+                    self.lapse(watched.clone(), appended.clone(), being_read, deadline),
+                );
                 has_lapsed = true;
                 mount_point.iter().cloned().for_each(|mount| self.doubt_paths(mount, polled_at));
                 continue;
@@ -169,12 +170,14 @@ impl Shared {
                 Order::Register { descriptor, mount, device } => {
                     device.map(|device| self.holds.device.set(device));
                     (register, mount_point) = (Some(descriptor), Some(mount.clone().into()));
+                    let _or_the_reserve_acts_too = Marks::open(descriptor).map(|marks| self.marks.set(marks));
                     self.handles.get_or_init(|| Handles::new(mount.clone().into()));
                     self.threads.spawn(move || prepare(mount.as_ref()));
                 }
                 Order::Ping { ticket } => self.answer(ticket, ()),
                 Order::Deadline(at) => {
                     (lapsing, deadline, has_lapsed) = (None, at, false);
+                    latest_deadline = latest_deadline.max(at);
                     set_timer(&timer, at)?;
                 }
                 Order::EndLapse { ticket } => {

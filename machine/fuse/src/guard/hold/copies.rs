@@ -37,6 +37,13 @@ impl Call {
         self.stage == ENTRY && self.number as c_long == getcwd
     }
 
+    /// Whether the call is ending with `EINTR`.
+    pub fn was_interrupted(&self) -> bool {
+        const EXIT: u8 = 2;
+        // At that stage the result is where the number was.
+        self.stage == EXIT && self.number as i64 == -i64::from(libc::EINTR)
+    }
+
     /// For the `thread` that is making the call. `is_exposed` is asked about its descriptors.
     pub fn must_wait(
         &self,

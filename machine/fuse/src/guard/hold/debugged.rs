@@ -5,6 +5,7 @@
 
 use libc::c_int;
 
+use super::guards::is_guard;
 use crate::caller::{process_of, read, siblings, signals};
 
 /// The C library keeps this one for itself, lets no thread block it, and ignores it if another process has sent it.
@@ -12,9 +13,7 @@ const LIBRARY_SIGNAL: c_int = 33;
 
 /// The process to which a tracing thread belongs, unless that is a guard. Two guards must not stop each other.
 pub(super) fn debugger(tracer: u32) -> Option<u32> {
-    let process = process_of(tracer).filter(|&it| tracer != 0 && it != std::process::id())?;
-    let words = read(process, "cmdline")?;
-    (!words.ends_with("larkfs\0guard\0") && !words.ends_with("larkfs\0reserve-guard\0")).then_some(process)
+    process_of(tracer).filter(|&it| tracer != 0 && !is_guard(it))
 }
 
 /// Makes the threads of `process` wait for their debugger.

@@ -6,7 +6,6 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
-use std::os::unix::process::parent_id;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -16,7 +15,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use crate::caller::read;
 use crate::guard::drain::relatives;
 use crate::guard::threads::Threads;
-use crate::holders::{all_processes, lineage, live_thread};
+use crate::holders::{all_processes, live_thread};
 use crate::mappings::{DeviceNumber, mappings};
 
 /// So many threads look at once, apart from those that are stuck.
@@ -146,11 +145,8 @@ fn look_at_each(shared: &Mutex<Progress>, device: DeviceNumber, report: &impl Fn
 
 /// The descriptors are reported by themselves first, since the look at the mappings is the likelier to wait.
 fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &impl Fn(u32, &Uses)) {
-    // The guard and its surveyors have these files open too, and the node has the mount's top directory.
-    let is_ours =
-        || process == parent_id() || lineage(process).is_some_and(|it| it.contains(&std::process::id()));
     let report = |uses: &Uses| {
-        if !(uses.open.is_empty() && uses.mapped.is_empty() && !uses.may_receive || is_ours()) {
+        if !(uses.open.is_empty() && uses.mapped.is_empty() && !uses.may_receive) {
             report(process, uses);
         }
     };
@@ -163,7 +159,8 @@ fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &im
             continue;
         };
         uses.open.extend(on_mount(((it.stx_dev_major, it.stx_dev_minor), Ino(it.stx_ino))));
-        if FileType::from_raw_mode(it.stx_mode.into()).is_socket() {
+        // The service manager keeps the reserve's descriptors in a socket. Holding it would hold all that it starts.
+        if FileType::from_raw_mode(it.stx_mode.into()).is_socket() && process != 1 {
             let info = read(thread, &format!("fdinfo/{}", link.file_name().display())).unwrap_or_default();
             uses.may_receive |=
                 info.lines().any(|line| line.strip_prefix("scm_fds: ").is_some_and(|it| it != "0"));

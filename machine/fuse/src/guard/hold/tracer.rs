@@ -138,6 +138,11 @@ impl Tracees {
             }
             // Its parent learns of an end only once it has been taken here.
             _ => match wait(Some(thread), libc::WNOHANG) {
+                // The call can be repeated only from where the kernel looks for signals, so it is made to stop there next.
+                Ok(Some((_, Some(AT_CALL)))) if call_of(thread).was_interrupted() => {
+                    request(libc::PTRACE_INTERRUPT, thread, 0);
+                    request(libc::PTRACE_SYSCALL, thread, 0);
+                }
                 Ok(Some((_, Some(status)))) => {
                     if status == INTERRUPTED {
                         repeat_interrupted_call(thread);
@@ -177,11 +182,16 @@ impl Tracees {
     }
 }
 
-fn would_use_cache(thread: u32, orders: &impl Orders) -> bool {
+fn call_of(thread: u32) -> Call {
     const GET_SYSCALL_INFO: c_long = 0x420e;
     let mut call = Call::default();
     // SAFETY: the kernel writes no more than the size that it is given.
     unsafe { libc::syscall(libc::SYS_ptrace, GET_SYSCALL_INFO, thread, size_of::<Call>(), &mut call) };
+    call
+}
+
+fn would_use_cache(thread: u32, orders: &impl Orders) -> bool {
+    let call = call_of(thread);
     if call.is_getcwd() {
         return identify(format!("/proc/{thread}/cwd").as_ref())
             .is_some_and(|it| orders.may_have_old_path(it));
