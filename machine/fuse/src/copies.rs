@@ -21,6 +21,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use larkfs_base::{Ino, Instant};
 use larkfs_client::{Attr, Client, Kind, SetAttr};
 use larkfs_host::{Host, Signal};
@@ -135,8 +136,17 @@ impl Copies {
     }
 
     /// After another node has given a file away, or truncated it.
-    pub async fn renew_owner(&self, ino: Ino) {
-        let _or_the_next_stat_does_it = self.host.timeout(HOLD_MAX, self.renew_if_cached(ino)).await;
+    ///
+    /// The guard would get no answer while the file's pages are being dropped, and a question that is given up keeps its
+    /// thread. After a lapse that goes for every open file, so the pages are waited for here.
+    pub async fn renew_owner(self: &Rc<Self>, ino: Ino) {
+        let (copies, (running, ended)) = (self.clone(), oneshot::channel::<()>());
+        self.host.spawn(async move {
+            copies.client.wait_for_pages(ino).await;
+            let _or_the_next_stat_does_it = copies.host.timeout(HOLD_MAX, copies.renew_if_cached(ino)).await;
+            drop(running);
+        });
+        let _or_it_ends_later = self.host.timeout(HOLD_MAX, ended).await;
     }
 
     /// False if the kernel has the inode, and the guard cannot find it.

@@ -3,7 +3,7 @@
 //! While the guard is at work on a lapse or on its node's end, it keeps marking the time in the register. If those marks
 //! stop or never begin, the reserve takes over. For a dead node it does what the guard would have done. For one that may
 //! return, it drops the pages but inflates no file, since the node could not keep that in order with its own answers.
-//! Instead it makes copies wait (`hold`) until the node has renewed every size, or the guard has finished after all.
+//! Instead it makes copies wait (`hold`) until the node has renewed every size.
 
 use std::io;
 use std::ops::Range;
@@ -25,7 +25,7 @@ use crate::guard::{WHOLE_FILE, Watch};
 const MARK_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the guard has for its first mark, and for each later one.
 const SILENCE_MAX: Duration = Duration::from_millis(50);
-/// No lease is renewed for less than this, as a rule.
+/// A new deadline is over a second away, as a rule, so it is learnt of in time.
 const IDLE_TIME: Duration = Duration::from_millis(250);
 
 /// The whole life of a reserve guard. It knows only which files are open for reading, and not who is reading them.
@@ -42,16 +42,15 @@ pub fn reserve_guard() -> io::Result<()> {
     shared.holds.node.get_or_init(|| node);
     let (mut covered, mut exposure, mut pause) = (0, None, Duration::ZERO);
     while !has_node_ended(shared.socket.as_fd(), pause) {
-        let is_safe =
-            |deadline| marks.get(Mark::Finished) >= deadline || marks.get(Mark::Restored) > deadline;
-        exposure.take_if(|_| is_safe(covered));
+        let is_restored = |deadline| marks.get(Mark::Restored) > deadline;
+        exposure.take_if(|_| is_restored(covered));
         // The time is read first, in case this process is itself kept waiting in between.
         let (now, deadline) = (larkfs_runtime::now(), marks.get(Mark::Deadline));
         let due = Instant(deadline) + SILENCE_MAX;
         pause = if exposure.is_some() { MARK_INTERVAL } else { IDLE_TIME };
         if now < due {
             pause = pause.min(due - now);
-        } else if deadline > covered && !is_safe(deadline) {
+        } else if deadline > covered.max(marks.get(Mark::Finished)) && !is_restored(deadline) {
             pause = MARK_INTERVAL;
             if is_guard_absent(&marks) {
                 covered = deadline;
