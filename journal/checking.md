@@ -514,6 +514,11 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - W4: `record/stale_on_absent_node.py` can run one group of its looks, and its four cases are split by group, so that each has a mark of its own. Every look still meets every fault.
   The planted bug `guard-sleeps` was remade for the new code.
+  **Verdict:** as strict. The looks and their judgement are unchanged, and each pair of a look and a fault is still in some case.
+- H11: the unit test in `guard/dirty.rs` matches the files that `take_excess` now returns with their pages, where it compared a set of inode numbers.
+  **Verdict:** as strict. It still requires exactly file 2, and that two files are left.
+- W4: `stale_on_absent_node.py kill_both fionread` was `fixed`, and is now `open`. It passed only because nobody inflated a file whose size does not change. The reserve guard now does, as the guard does in `kill_node fionread`.
+  The rest of that case is still `fixed`, on two lines. The planted bug `guard-sleeps` now also tells the reserve that the work is done, which would otherwise hide it.
 - W9: `writes/async_vectors_torn.py` has the new shapes `aio_batch` and `old_kernel`. It now skips empty lines, which only `aio_batch` writes. A torn or missing line still fails it.
   Where the limit on pages can be raised, `an_append_of_many_parts_stays_whole` no longer reaches `long_vectors.rs`. The case `aio_write old_kernel` does.
   **Verdict:** as strict. Only an empty line is skipped, and a record that is cut in two still gives a line that nobody wrote.

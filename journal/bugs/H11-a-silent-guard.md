@@ -18,3 +18,11 @@ The guard left two threads waiting for each file whose last page was dirty.
 **Cost** (reasoned). Five wake-ups a second in each process, once a guard has been started. A guard cannot be kept in a debugger. No format changes.
 
 **Limit.** A guard that is lost in the last second before its deadline, or while its node is paused, is a case of [W4](W4-pages-with-no-guard.md).
+
+## Review
+**The threads still had no bound after a lapse.** On an overloaded host, `many_files.py` counted 617. Under a new lease the node has the owner of each open file renewed, 16 at a time, and gives each up after a second.
+But the guard's question is answered only once that file's pages have been dropped, which was queued behind 2,000 others. So 16 more threads were left waiting each second.
+The node now waits for the pages before it asks, and has at most 64 such questions open (`Copies::renew_owner`). So an owner can be renewed late while 64 others wait.
+With the guard on one core beside 30 busy processes of a higher priority, the count had passed 200 after 12 s. Now it stays under 100.
+
+That starved guard was never killed. Its first thread could sleep on a lock that a starved thread holds, and would then pass for silent (reasoned, not seen). Its successor is told the deadline, and the reserve acts if that comes late.

@@ -19,7 +19,7 @@ A hold must do no harm of its own:
 - It ends with the tracing thread, so also when the guard is killed. The node kills a guard that is stopped ([H11](H11-a-silent-guard.md)).
 - A job that is stopped stays stopped (`PTRACE_LISTEN`), and its shell hears only what it would have heard anyway.
 - A fatal signal does not end a traced process by itself, so the tracer lets one thread go to take it, with its call skipped.
-- Any stop makes `epoll_wait` fail with `EINTR`. On x86-64 the tracer has the kernel repeat such a call, with its whole timeout. That misses some: two programs that forked all the time had 148 in 275 holds.
+- Any stop makes `epoll_wait` fail with `EINTR`. On x86-64 the tracer has the kernel repeat such a call, with its whole timeout. That missed some: two programs that forked all the time had 148 in 275 holds ([W17](W17-what-a-hold-does-to-programs.md)).
   In that run none of 71,000 signals was lost or doubled, though the guard was killed or stopped eleven times.
 - The kernel reports the stop to the node as an interrupt, so a read that had waited ten seconds would have failed. That now takes a real signal (`patience.rs`).
 
@@ -28,9 +28,9 @@ A hold must do no harm of its own:
 **Cost.** Up to about 1,200 more threads in the guard while its node is away. A program with over 4 MiB of unwritten stores stands still from a lapse until they are written.
 A traced program's system calls took 20 µs each, measured in a development build on a very busy host. No format changes.
 
-**Limits** (reasoned; no test shows them).
+**Limits** (see the review for those that were shown).
 - The programs must be found in the 350 ms that are left of the lease. That took 0.15 ms for each process of the machine, on the same host. Those that are known to have used the file, and their descendants, come first.
-- A thread that two mounts' guards both need is held only for the first. A node without root can hold nobody.
+- A thread that two mounts' guards both need is held only for the first. A node without root can hold only its own user's programs, and only where Yama allows that.
 - These get past the hold: a descriptor that is taken by `pidfd_getfd`, or sent by a 32-bit program, for up to a second; a file that is only registered in an io_uring;
   a debugged thread that blocks every signal; and the other threads of a process that is waiting in `exec`.
 
@@ -38,3 +38,11 @@ A traced program's system calls took 20 µs each, measured in a development buil
 Of the first two steps: a held program that kept starting threads and processes went on unharmed, got the signal that was sent meanwhile, and kept its stores, also when the guard was killed during the hold (`kernel/held_programs.py`).
 A held program that was killed undid a later save; that is cured under [L12](L12-stores-left-behind.md).
 The kernel's source agrees that a notice keeps a dirty page locked until it is written (`fuse_launder_folio`).
+
+Of the last two steps, with `kernel/hold_limits.py`. Three roads past the hold gave old bytes, and are **open**:
+- `taken_descriptor`: the taker is not traced, and is found only by the next search. Only tracing every process of the machine would be in time.
+- `registered_file`: `/proc` gives only the name of such a file. Holding every program that has registered any file would stop all the io_uring work of servers that never use the mount.
+- `held_by_another_mount`: it would take one tracer for all the mounts of a machine.
+
+Two were tried and did not show: a hundred processes with 19,500 descriptors each ahead of the program (`long_search`), and a copy beside an `exec` that waits for the node (`beside_an_exec`). Thousands of processes, and 32-bit programs, were not tried.
+What a hold does to ordinary programs is in [W17](W17-what-a-hold-does-to-programs.md).

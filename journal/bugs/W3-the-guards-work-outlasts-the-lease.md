@@ -29,3 +29,6 @@ Locking every file that is open for reading and writing would have made `fsync` 
 ## Review
 Two exceptions in docs/semantics.md were wrong answers, and have now been shown. A record that ended at 1,020 left its descriptor at 20, because another machine had appended while the node was paused.
 And one byte was refused with `EFBIG` under a limit of 1 GiB. Both are known issues again: `position_after_an_append_during_a_pause` and `size_limit_in_a_pause` in `kernel/appends.py`.
+
+## Review of the pages
+The three cases were run again on a busy host, and passed. The bound is now the search for programs, whose limits are under [L14](L14-dirty-pages-of-a-paused-node.md).

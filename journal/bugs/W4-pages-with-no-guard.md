@@ -12,29 +12,46 @@ Pausing the node before the sleep would have needed no new code. But a program t
 
 A program that opens or maps its first file in the last moment before the freeze is missed. That moment is one search, some tens of milliseconds. No real machine has been put to sleep with this.
 
-## Both are killed: fixed under the package's service
+## Both are killed: fixed
 The node hands a descriptor of the mount and its register of open files to a *reserve guard* (`guard/reserve.rs`). systemd starts that through a socket, outside the node's service.
 When the node ends, the reserve does what a guard does. If it is killed too, systemd starts it again at once, with the connection from its descriptor store.
 
 The node's own descriptor store would not do. Only the next node gets those descriptors, up to five seconds later or never, and until then they keep every call on the mount waiting.
 
-The kernel takes notices only through a descriptor of the mount. With no service manager, the node would have to start the third process itself, and what kills a control group or every `larkfs` would kill that too. So none is started. `record/stale_on_absent_node.py kill_both pages` shows that.
+With no service manager, the node starts the reserve itself. That forks and takes a session of its own, so it is spared by what strikes the node's children or its process group.
+Its process name is `lark-guard`, so `killall larkfs` spares it too. What kills their control group kills all three, and then nobody has a descriptor of the mount, through which alone the kernel takes notices.
 
-## Both are frozen: forced, if the whole machine is
+## Both are frozen, or the guard is killed during a pause: fixed
+The node writes its deadline into the register, and a guard that is at work on a lapse writes the time there every 20 ms. If that is 50 ms late, and no thread of the guard is waiting for a core, the reserve acts (`guard/process/relief.rs`).
+It drops the pages of every open file. It inflates none, since the node could not keep that in order with its own answers. Instead it holds the programs that have a file open, so that they wait in `sendfile` and the like,
+until the node writes into the register that every size is right again.
+
+Stopping every program that has a file mapped would have been simpler. But one that never touches its mapping would then stand still for as long as the node does.
+
+## The whole machine is frozen: forced
 A load from a mapped page runs no code of ours or of the kernel's, and page tables have no timeout. A hypervisor resumes every processor where it was, so a program's next load comes before the first timer interrupt.
 Nothing ran before the pause either. The only cures are to refuse all mappings, also of programs that are run, or to have the other machines wait for a silent one for ever.
 
 The window is as small as the guard can make it. Its timer has expired when it wakes, so it drops the pages at once. The hold is reckoned from the deadline, so it begins at once too, and the window no longer grows with what is mapped.
 
-**Not built.** If only the two processes are frozen, by `SIGSTOP` or `systemctl freeze`, the reserve could hold the programs. It would need the deadline, a sign of life from the guard, and word from the node that all is renewed.
-The same goes for a guard that is killed while its node is paused. `record/stale_on_absent_node.py pause_both pages` shows the case.
+`kernel/absent_guard.py frozen_with_the_reserve_too` shows the case.
 
 ## Tests
 `kernel/absent_guard.py`, which stops the processes in place of a sleep, and stands in for systemd. `packaging/test` does both under a real systemd, with a unit that needs `sleep.target` in place of the sleep.
 
 ## Cost
-Reasoned: one more idle process. Going to sleep takes one search longer (measured: 15 ms with a few processes, 0.3 s with 2,000). Open files lose their pages at each waking. There are two new commands, and no format changes.
+Reasoned: one more process, which wakes four times a second. After node and guard have both been killed, `FIONREAD` is now wrong, as it is when only the node has been. Going to sleep takes one search longer (measured: 15 ms with a few processes, 0.3 s with 2,000). Open files lose their pages at each waking. There are two new commands, and no format changes.
 
 ## `FIONREAD` on a node that is away: open
 `do_vfs_ioctl` answers it from `i_size` for every regular file, takes no lock and calls no file system. So nothing of ours can make it wait or fail, short of tracing every program that has a file open, at every lapse.
 That cannot outlast a dead node's guard either. Without the inflation it would give the last size that the node knew, but then every copy would stop short. `record/stale_on_absent_node.py pause_node kill_node fionread` shows it.
+
+## Review
+The reserve for frozen guards, and for nodes without systemd, was built in the review. `both_are_frozen` and `guard_is_killed_during_a_pause` gave old bytes without it, and `stale_on_absent_node.py pause_both kill_both pages` now passes.
+- **The guard traced systemd and the reserve.** Both keep a socket with descriptors in it, and so passed for programs that are about to receive a file. All that systemd started meanwhile was traced too,
+  and a guard that was then frozen would have frozen both. Process 1 is no longer held for that reason, and no guard holds another (`hold/guards.rs`). `packaging/test` checks it.
+- `packaging/test` had once seen an old page after the reserve was killed too. Its log shows a reserve that was restarted and never ended. That build did not yet put the connection in the descriptor store,
+  so the new reserve had only the listening socket, and waited on that. A reserve that is killed within the first milliseconds of its life, before it has deposited the connection, is still lost.
+- The handover at waking was read, and no gap was found: a lapse's exposure exists before the guard reports that lapse, and it keeps the same tracers.
+- **Limits** (reasoned). If the guard is killed while it holds programs, they are free for the 50 ms that the reserve waits, and for its search. The reserve has no descriptors of the files and cannot survey them,
+  so more than about ten separate dirty pages use up its threads, and programs that map those files are stopped until the node is back. It does not make `getcwd` wait. A reserve that a node has started is not replaced if it is killed.

@@ -37,3 +37,6 @@ None: with a sound clock the lease has always run out before the council ends it
 
 ## Review
 The change was read, and no further case was run. It can only withdraw a lease sooner than before.
+
+The argument from two runs holds, given that the machine has no sign of the pause. `pvclock_clocksource_read` was read again, in an older Linux, and does clear the flag and tell only the watchdogs.
+QEMU's source was not read again. The argument covers a pause that stops every clock of the machine. It does not show that no hypervisor offers a sign.

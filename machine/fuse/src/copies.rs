@@ -24,7 +24,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use larkfs_base::{Ino, Instant};
 use larkfs_client::{Attr, Client, Kind, SetAttr};
-use larkfs_host::{Host, Signal};
+use larkfs_host::{Budget, Host, Signal};
 
 use self::extensions::Extension;
 use self::fills::HeldFill;
@@ -42,6 +42,8 @@ use crate::wire::{Device, Reply};
 
 /// For a recall, whose wait is other nodes' too. Only a stalled call or guard takes so long.
 const HOLD_MAX: Duration = Duration::from_secs(1);
+/// Each takes a thread of the guard, and a lapse brings one for every open file.
+const OWNER_RENEWALS_MAX: usize = 64;
 /// A guard without privilege may have to wait for the top directory, whose holder may be waiting for our caller.
 const UNPRIVILEGED_HOLD_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(1);
@@ -75,6 +77,7 @@ pub(crate) struct Copies {
     /// Those that the guard is asking about.
     renewing: RefCell<BTreeSet<Ino>>,
     renewed: Signal,
+    owner_renewals: Budget,
     size_changes: SizeChanges,
     former_ends: RefCell<FormerEnds>,
     extensions: RefCell<BTreeMap<Ino, Extension>>,
@@ -104,6 +107,7 @@ impl Copies {
             links: RefCell::default(),
             renewing: RefCell::default(),
             renewed: Signal::default(),
+            owner_renewals: Budget::new(OWNER_RENEWALS_MAX),
             size_changes: SizeChanges::default(),
             former_ends: RefCell::default(),
             extensions: RefCell::default(),
@@ -137,13 +141,14 @@ impl Copies {
 
     /// After another node has given a file away, or truncated it.
     ///
-    /// The guard would get no answer while the file's pages are being dropped, and a question that is given up keeps its
-    /// thread. After a lapse that goes for every open file, so the pages are waited for here.
+    /// The caller waits for a moment at most, but the guard's thread waits until it is answered, so it keeps its turn until
+    /// then. No answer comes while the file's pages are being dropped, so those are waited for first.
     pub async fn renew_owner(self: &Rc<Self>, ino: Ino) {
         let (copies, (running, ended)) = (self.clone(), oneshot::channel::<()>());
         self.host.spawn(async move {
             copies.client.wait_for_pages(ino).await;
-            let _or_the_next_stat_does_it = copies.host.timeout(HOLD_MAX, copies.renew_if_cached(ino)).await;
+            let _turn = copies.owner_renewals.take(1).await;
+            copies.renew_if_cached(ino).await;
             drop(running);
         });
         let _or_it_ends_later = self.host.timeout(HOLD_MAX, ended).await;

@@ -151,10 +151,8 @@ impl Shared {
             let patience = lapsing.is_some().then(Timespec::default);
             if rustix::io::retry_on_intr(|| event::poll(&mut ready, patience.as_ref()))? == 0 {
                 let being_read = lapsing.take().unwrap_or_default();
-                self.attend(
-                    latest_deadline,
-                    self.lapse(watched.clone(), appended.clone(), being_read, deadline),
-                );
+                let is_over = self.lapse(watched.clone(), appended.clone(), being_read, deadline);
+                self.attend(latest_deadline, is_over);
                 has_lapsed = true;
                 mount_point.iter().cloned().for_each(|mount| self.doubt_paths(mount, polled_at));
                 continue;
