@@ -40,7 +40,7 @@ The window is as small as the guard can make it. Its timer has expired when it w
 `kernel/absent_guard.py`, which stops the processes in place of a sleep, and stands in for systemd. `packaging/test` does both under a real systemd, with a unit that needs `sleep.target` in place of the sleep.
 
 ## Cost
-Reasoned: one more process, which wakes four times a second. After node and guard have both been killed, `FIONREAD` is now wrong, as it is when only the node has been. Going to sleep takes one search longer (measured: 15 ms with a few processes, 0.3 s with 2,000). Open files lose their pages at each waking. There are two new commands, and no format changes.
+Reasoned: one more process, which wakes four times a second. A node that starts it stands still once, for the start of a program. After node and guard have both been killed, `FIONREAD` is now wrong, as it is when only the node has been. Going to sleep takes one search longer (measured: 15 ms with a few processes, 0.3 s with 2,000). Open files lose their pages at each waking. There are two new commands, and no format changes.
 
 ## `FIONREAD` on a node that is away: open
 `do_vfs_ioctl` answers it from `i_size` for every regular file, takes no lock and calls no file system. So nothing of ours can make it wait or fail, short of tracing every program that has a file open, at every lapse.

@@ -14,7 +14,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command, Stdio};
 use std::time::Duration;
-use std::{env, slice, thread};
+use std::{env, slice};
 
 use larkfs_base::codec;
 use rustix::event::{self, PollFd, PollFlags, Timespec};
@@ -61,8 +61,8 @@ fn start() -> io::Result<OwnedFd> {
         net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
     let mut command = Command::new("/proc/self/exe");
     command.arg0("larkfs").arg("reserve-guard").current_dir("/").env_remove("LISTEN_FDS");
-    let mut child = command.stdin(theirs).stdout(Stdio::null()).spawn()?;
-    thread::Builder::new().name("reserve".into()).spawn(move || child.wait())?;
+    // This waits only until the reserve has left. No page is filled while it could still be struck as the node's child.
+    command.stdin(theirs).stdout(Stdio::null()).status()?;
     Ok(socket)
 }
 
