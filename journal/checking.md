@@ -496,6 +496,16 @@ At `54e34a5` both drills of `make test-stalls` passed once, on a host that was n
 - The second gives every machine a new image in its turn, starts a clone, carries a disk to another node, forgets a dead machine, and kills all at once. `make test` runs it on 4 nodes.
 
 After each step status must say `ok`, and every file must read right. The nodes shared one host, so a disk was a bind mount, and the clone was known by its path and not by its hardware.
+## The guide's procedures for backups and `accept-loss`
+Two scripts in `lab/bugs/scripts/operations` follow them on 3, 4 and 12 real nodes, and read every file back after each step.
+
+| Script | Procedures |
+|---|---|
+| `backups_and_new_images.py` | Backups with `cp -a`, all at once and in turn. Restoring one machine, all from one stop, and all from different ages. New images on most seats. |
+| `restores_and_gone_machines.py` | Backups with `tar`, without the file `machine`. Restoring as many as catch up, and all but one. Another key. `--gone` with and without a council, on both sides of a split, and joining those. |
+
+All six runs pass, and so does `lost_shards.py` on 12. Within a lease's time of losing the council, the command can fail with "the council has no leader", and works when run again.
+The guide said nothing of trying backups out, and doing so could [stop the real cluster](bugs/L18-the-council-is-gone.md#third-review).
 
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
@@ -551,6 +561,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** weaker, since the first shape still ends in `lost`, and no test demanded otherwise any longer. Repaired: it is back unchanged and expected to fail, as `machines_that_get_empty_disks_one_at_a_time_can_go_back_to_their_old_ones_together`.
 - L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
 - H6: the test of the identity's format required an error for every truncation. It now requires the right identity if the first record's fields are whole, and an error otherwise. It has a new name, which says so.
+  **Verdict:** as strict. Its two callers judge names and inode numbers, which must hold either way, and the tests in `restoring.rs` still require a founding.
 - H13: the file in `operations/warm_sparse.py` now has 1 MiB of data in its middle, which `warm` must read. `packaging/test` joins by port 274, as the package now listens there.
   **Verdict:** stricter. An error, or a `warm` that reads nothing, now fails it too. The port is only a setting.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.

@@ -15,3 +15,7 @@ and is still mending names. The files are named at most four times, and then the
 
 ## The cost
 None.
+
+## Review
+In `operations/restores_and_gone_machines.py` on 3, 4 and 12 real nodes, every run of the command ended by itself, and one that took over 5 s said what it waited for. The two bounds were only read.
+The wait for the comparison of names has no bound while the cluster works, but it too says so every 5 s.

@@ -93,14 +93,14 @@ On real nodes: `known/council_gone.py`, `operations/lost_shards.py`, and `operat
 - For the first seconds a shard has one voter. Afterwards an epoch takes about eight bytes in place of two, in every record that names a segment.
 - Formats: `era` in the identity, `Greeting` and `Admitted`; `AskHoldings`, `AskLatestMap`, `Charter` and `RemoveName`; the file `charter`; `council` in the command's JSON.
 - After every cold start, all names and inodes are read twice, and the names again for any suspect, with one commit for each 512 records. The root's manager needs about 100 bytes of memory for each directory,
-  and for each file outside its directory's shard, while that lasts. Deleted files keep their room until it ends, and so for as long as any shard is down after a power cut.
+  for each file outside its directory's shard, and for each name in the 16 shards that it is reading, while that lasts. A new manager of the root begins again. Deleted files keep their room until it ends, and so for as long as any shard is down after a power cut.
 - One more record for each directory, and for each file outside its directory's shard. One more byte in each inode.
 - After every cold start, status says `degraded` until all segments have been verified. The cleaner's records take about 25 bytes for each piece that it has moved, for as long as the new segment lives.
 - The fragments of a shard that was lost are never freed, unless it comes back.
 - Each chair sends a small message every 5 s to each address that was given up and is not in use, up to 1,024. A node that starts asks eight of them.
 - Formats: `names_version` in an inode; the shard keys `N` and `m`; `name` in `Step::Move` and `Newborn`; `started_at`, `names_doubted_at`, `parted_from`, `Lineage.partings` and `Shard.placeholder` in the map, and the council's keys `n`, `p` and `S`;
   `Kinship::Rival`, `Greeting.has_lease`, `Held.placeholders`, `Charter.sources`, `Report.has_missing_shard` and `Acceptance.are_names_pending`; the petitions `ConfirmShards` and `NamesAgree`;
-  `StayFrozen`, `Challenge` and the operator's methods 20 to 25, in place of `RemoveName`; `mended` in the command's JSON.
+  `StayFrozen`, `Challenge` (with `seats`) and the operator's methods 20 to 25, in place of `RemoveName`; `mended` in the command's JSON.
 
 ## Review
 Tried in the simulator: two commands at once, one on each side of a dead switch, and stopped machines copied in turn while 120 small files were due to be packed. All three broke something.
@@ -120,3 +120,18 @@ Refounding on full disks and under busy mounts was only read.
   That lasted for about two minutes, which is how long a node stays frozen, and a later run then succeeded. That has [since been cured](#several-commands-at-once).
 - On real nodes, 120 files and directories that were made between three restarts of all had 120 inode numbers. A full cluster restarted, and could be read and emptied.
 - Removed files gave their room back in 3 s while the cleaner rested.
+
+## Third review
+- **Trying the backups out could stop the real cluster.** Six backups of seven were restored on other machines, in a network of their own, and founded anew with `--gone` for the seventh. When the networks were joined,
+  the copy's chair called at that address. Being of a later era, it won, and the real machine then showed the copy's files in place of later saves. By reading, the other machines are then told to restart, and are refused as clones.
+  Now a later era or a rival counts for nothing if some node answers in both, at different addresses (`council/src/contacts/twins.rs`). Nobody gave such a node up.
+  Test: `a_cluster_that_works_takes_no_notice_of_a_copy_that_was_founded_from_its_backups`, also with a restart and a power cut of the real one, and after it has given up machines of its own.
+  - The cost (reasoned): if old machines turn up after a restore on new ones, and have most seats, they run as a cluster of their own, with a warning. Nothing tells that from a trial. Format: `Challenge.seats`.
+  - A machine that the copy has given up, and that starts while all its peers are off, still joins the copy. That is what `--gone` means, so the guide says to give a trial another key.
+- **No false mend was found.** In 80 seeds of four power cuts each, 10 or 14 users raced `create`, `mkdir`, `link`, `unlink`, `rmdir` and `rename` on 30 names, with deleted files open. The power failed in the middle of their changes,
+  and a manager, mostly the root's, died during the comparison. `cold_starts.rs` runs six of those seeds.
+- **A full cluster** of 3, 7 and 12 that starts with one or two nodes down frees what is deleted, and takes saves again. With a whole shard down it frees nothing, as the guide says.
+- **Scale:** 184,000 names and a directory 4,000 deep, on three real nodes of a debug build and a busy host, were `ok` 3.7 s after mounting. No call took over 78 ms meanwhile, and no node over 80 MB.
+  Millions were not tried. The claim about memory left out the shards that are being read, and has been corrected.
+- **Three sides** become one: `of_three_sides_the_largest_goes_on`. Two were tried on real nodes, in `operations/restores_and_gone_machines.py`.
+- Only read: the placeholder's numbers, rivals whose addresses all change (they find each other only through `--join`), and the argument about snapshots, which holds.

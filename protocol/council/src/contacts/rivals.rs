@@ -9,12 +9,13 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::Instant;
+use larkfs_base::{Instant, NodeId};
 use larkfs_host::rpc::Peer;
 use larkfs_map::{Kinship, Lineage};
 use serde::{Deserialize, Serialize};
 
 use super::Contacts;
+use super::twins::is_other_side;
 
 const CHALLENGE_PAUSE: Duration = Duration::from_secs(5);
 /// A rival that has not answered for so long has been switched off or emptied.
@@ -31,6 +32,8 @@ pub struct Challenge {
     map_version: u64,
     /// Without its reigns.
     lineage: Lineage,
+    /// Where its council's seats are.
+    seats: Vec<(NodeId, SocketAddr)>,
     has_lease: bool,
     is_answer: bool,
 }
@@ -58,24 +61,32 @@ impl Contacts {
     fn challenge(&self, address: SocketAddr, is_answer: bool) {
         let map = self.latest_map();
         let lineage = Lineage { reigns: Vec::new(), ..map.lineage.clone() };
-        let challenge =
-            Challenge { map_version: map.version, lineage, has_lease: self.has_lease(), is_answer };
+        let seats =
+            map.council.seats.iter().filter_map(|it| Some((it.node, map.members.get(&it.node)?.address)));
+        let challenge = Challenge {
+            map_version: map.version,
+            lineage,
+            seats: seats.collect(),
+            has_lease: self.has_lease(),
+            is_answer,
+        };
         self.rpc.cast_past_fence(Peer::Address(address), &challenge);
     }
 
     pub(super) fn serve_challenges(self: &Rc<Self>) {
         let (challenged, told) = (self.clone(), Rc::downgrade(self));
         self.rpc.serve(move |caller, challenge: Challenge| {
-            challenged.meet_challenge(caller.address, &challenge);
-            std::future::ready(())
+            let challenged = challenged.clone();
+            async move { challenged.meet_challenge(caller.address, &challenge).await }
         });
         self.rpc.on_later_era(move |from| _ = told.upgrade().inspect(|it| it.challenge(from, false)));
     }
 
-    fn meet_challenge(&self, from: SocketAddr, other: &Challenge) {
+    async fn meet_challenge(&self, from: SocketAddr, other: &Challenge) {
         let (map, host) = (self.latest_map(), self.rpc.host());
         let has_started = self.view.get().is_some();
         match map.lineage.kinship(map.version, &other.lineage, other.map_version) {
+            kinship if is_other_side(kinship) && self.is_copy(from, &other.seats).await => {}
             Kinship::Rival { yields: true } if has_started && other.has_lease => {
                 host.machine().halt(OUTRANKED)
             }

@@ -4,6 +4,7 @@ mod bad_paths;
 mod capacity;
 mod churn;
 mod cleaning;
+mod cold_starts;
 mod failover;
 mod joining;
 mod leases;

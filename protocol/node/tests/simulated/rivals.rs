@@ -3,10 +3,12 @@
 use larkfs_base::{Ino, KIB};
 use larkfs_client::Lookup;
 use larkfs_map::Petition;
-use larkfs_node::{Verdict, refound};
+use larkfs_node::{Entry, Verdict, refound};
 
 use crate::lost_data::Project;
-use crate::refounding::{accept_loss, ask, assert_recovered, eras, reimage, seated, start, supervise};
+use crate::refounding::{
+    accept_loss, ask, assert_recovered, back_up_one_by_one, eras, reimage, seated, start, supervise,
+};
 use crate::studio::{Studio, empty_file, seconds};
 
 /// What `larkfs accept-loss --yes --gone` does on node `index`, whether or not its side has the council.
@@ -103,5 +105,94 @@ fn four_operators_at_once_leave_no_node_down() {
         assert_eq!((eras(studio).len(), studio.running().count()), (1, 7), "in seed {seed}");
         project.accept_loss(Vec::new());
         assert_recovered(&mut project);
+    }
+}
+
+/// An operator tries the backups out on other machines, in a network of their own, which is later joined to the real one.
+/// One backup is missing, so the copy calls at that machine's address. The real cluster may have given up a machine too.
+#[test]
+fn a_cluster_that_works_takes_no_notice_of_a_copy_that_was_founded_from_its_backups() {
+    const REAL: usize = 7;
+    for real_gives_up in [0, 2] {
+        let mut project = Project::save(1, REAL, &[KIB; 3]);
+        let backups = back_up_one_by_one(&project);
+        let copies = Vec::from_iter((1..REAL).map(|_| project.studio.add_computer()));
+        let studio = &project.studio;
+        copies.iter().for_each(|&index| studio.kill(index));
+        let gone = Vec::from_iter(REAL - real_gives_up..REAL);
+        gone.iter().for_each(|&index| studio.kill(index));
+        studio.run_for(seconds(20.0));
+        if !gone.is_empty() {
+            go_on_without(studio, 0, &gone);
+        }
+        make(studio, 0, "later");
+        studio.world.partition(&studio.computers[REAL..]);
+        let seeds = Vec::from_iter(copies.iter().map(|&it| studio.computers[it].address()));
+        let start_copy = |index: usize| drop(studio.start(index, Entry::Join(seeds.clone())));
+        for (&index, backup) in copies.iter().zip(&backups[1..]) {
+            studio.computers[index].disk().restore(backup);
+            start_copy(index);
+        }
+        studio.world.run_for(seconds(30.0));
+        let asked = copies[0];
+        let rpc = studio.computers[asked].rpc();
+        let found = async move { refound(&rpc, &["ws0".into()], true).await };
+        studio.computers[asked].run_within(seconds(60.0), found).unwrap().unwrap().unwrap();
+        for _ in 0..300 {
+            studio.world.run_for(seconds(0.1));
+            for &index in copies.iter().filter(|&&it| studio.computers[it].halted().is_some()) {
+                studio.kill(index);
+                start_copy(index);
+            }
+        }
+        make(studio, asked, "in the copy");
+
+        studio.world.heal();
+        supervise(studio, 30.0);
+        assert!((0..REAL - real_gives_up).all(|index| has(studio, index, "later")), "a save is gone");
+        // This one is told of the copy's machines too.
+        studio.kill(1);
+        start(studio, 1);
+        supervise(studio, 30.0);
+        assert!(has(studio, 1, "later"), "a node that restarted has gone over to the copy");
+        let real = Vec::from_iter(0..REAL - real_gives_up);
+        real.iter().for_each(|&index| studio.lose_power(index));
+        for &index in real.iter().rev() {
+            start(studio, index);
+            supervise(studio, 3.0);
+        }
+        supervise(studio, 30.0);
+        assert!(real.iter().all(|&index| has(studio, index, "later")), "a power cut has cost a save");
+    }
+}
+
+/// The sides meet all at once, or the two smaller ones first.
+#[test]
+fn of_three_sides_the_largest_goes_on() {
+    for seed in 0..2 {
+        let project = Project::save(seed, 12, &[KIB; 6]);
+        let studio = &project.studio;
+        let sides = [0..5, 5..9, 9..12];
+        sides[1..].iter().for_each(|side| studio.world.partition(&studio.computers[side.clone()]));
+        studio.run_for(seconds(20.0));
+        let mut by_health = sides.clone();
+        by_health.sort_by_key(|side| studio.status(side.start).health);
+        for side in by_health {
+            go_on_without(studio, side.start, &Vec::from_iter((0..12).filter(|it| !side.contains(it))));
+        }
+        supervise(studio, 60.0);
+        make(studio, 0, "largest");
+        studio.world.heal();
+        if seed == 1 {
+            studio.world.partition(&studio.computers[..5]);
+            supervise(studio, 20.0);
+            studio.world.heal();
+        }
+        supervise(studio, 30.0);
+        assert_eq!((eras(studio).len(), studio.running().count()), (1, 5), "in seed {seed}");
+        assert_eq!(accept_loss(&project, 0, &[]).nodes_forked.len(), 7);
+        studio.wait_until_ok(0, seconds(120.0));
+        assert!(has(studio, 11, "largest"), "in seed {seed}");
+        assert_eq!(project.failing_reads(), [].into(), "in seed {seed}");
     }
 }

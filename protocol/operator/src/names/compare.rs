@@ -4,7 +4,8 @@
 //! all names are read again, and the inodes once more. Every change of a name changes its inode's `names_version` in the same
 //! transaction. So where that is the same both times, the names that were found are exactly those that the inode had throughout.
 //!
-//! It takes memory for each directory, and for each name whose inode is in another shard.
+//! It takes memory for each directory, for each name whose inode is in another shard, and for every name of the shards that
+//! are being read at the moment.
 
 use std::cell::RefCell;
 use std::collections::btree_map::Entry as Slot;

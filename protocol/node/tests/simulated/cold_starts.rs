@@ -1,0 +1,127 @@
+//! After an ordinary power cut, all names are compared and all data is verified. Users must be none the worse for it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use larkfs_base::{Ino, MIB};
+use larkfs_client::{Client, Kind, Lookup, NewInode, Place};
+use larkfs_node::Verdict;
+
+use crate::cleaning::{on, small_studio, used_bytes};
+use crate::refounding::start;
+use crate::studio::{Studio, contents, empty_file, seconds};
+
+const DIRS: usize = 6;
+const NAMES: usize = 5;
+
+fn directory() -> NewInode {
+    NewInode { kind: Kind::Directory, ..empty_file() }
+}
+
+fn are_names_doubted(studio: &Studio) -> bool {
+    studio.running().any(|it| it.view().map().names_doubted_at.is_some())
+}
+
+/// All users share a few names, so most calls race with another. Some files stay open after their last name has gone.
+async fn change_names(
+    client: Client,
+    dirs: Vec<Ino>,
+    mut pick: impl FnMut(usize) -> usize,
+    done: Rc<Cell<u64>>,
+) {
+    loop {
+        let [(from, name), (to, new_name)] = [(); 2].map(|()| (dirs[pick(DIRS)], [b'a' + pick(NAMES) as u8]));
+        let is_done = match pick(8) {
+            0 => {
+                let made = client.create(from, &name, empty_file()).await;
+                made.map(|(_, file)| (pick(4) > 0).then(|| client.release(file))).is_ok()
+            }
+            1 => client.make(from, &name, directory()).await.is_ok(),
+            2 => client.unlink(from, &name).await.is_ok(),
+            3 => client.rmdir(from, &name).await.is_ok(),
+            4 => match client.lookup(from, &name).await {
+                Ok(Lookup::Found(found)) => client.link(found.stat.attr.ino, to, &new_name).await.is_ok(),
+                _ => false,
+            },
+            _ => client.rename(from, &name, to, &new_name, true).await.is_ok(),
+        };
+        done.set(done.get() + u64::from(is_done));
+    }
+}
+
+/// The power also fails in the middle of changes across shards, and the root's manager dies while it compares.
+#[test]
+fn nothing_is_mended_whatever_users_and_managers_do_during_the_comparison() {
+    for seed in 0..6 {
+        let nodes = [5, 7][seed as usize % 2];
+        let studio = Studio::up(seed, nodes);
+        let (mut random, done) = (studio.world.random(), Rc::new(Cell::new(0)));
+        let dirs = on(&studio, 0, async |client| {
+            let mut dirs = Vec::new();
+            for number in 0..DIRS {
+                let made = client.make(Ino::ROOT, &[b'0' + number as u8], directory()).await;
+                dirs.push(made.unwrap().stat.attr.ino);
+            }
+            dirs
+        });
+        for round in 0..4 {
+            (0..nodes).for_each(|index| studio.lose_power(index));
+            (0..nodes).for_each(|index| start(&studio, index));
+            for index in (0..nodes).chain(0..nodes) {
+                let mut random = random.fork();
+                let pick = move |count| random.usize(..count);
+                let work = change_names(studio.node(index).client(), dirs.clone(), pick, done.clone());
+                drop(studio.computers[index].spawn(work));
+            }
+            let before = done.get();
+            assert!(studio.run_until(seconds(30.0), || done.get() > before + 5));
+            studio.run_for(seconds(0.05 * random.f64()));
+            let mended_before = studio.count("operator_names_mended");
+            if round > 0 {
+                let shard = if round == 1 { dirs[0].shard() } else { Ino::ROOT.shard() };
+                studio.lose_power(studio.index_of(studio.map(0).shard(shard).unwrap().replicas[0].node));
+            }
+            assert!(studio.run_until(seconds(60.0), || !are_names_doubted(&studio)), "in seed {seed}");
+            assert_eq!(mended_before + studio.count("operator_names_mended"), 0, "in seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_full_cluster_that_starts_without_some_nodes_says_so_and_frees_what_is_deleted() {
+    for (nodes, down) in [(3, 1), (7, 2), (12, 2)] {
+        let studio = small_studio(1, nodes, 32 * MIB);
+        let count = on(&studio, 0, async |client| {
+            for number in 0u32.. {
+                let name = number.to_string();
+                let Ok((_, file)) = client.create(Ino::ROOT, name.as_bytes(), empty_file()).await else {
+                    return number;
+                };
+                let written = client.write(file, Place::At(0), contents(&name, 2 * MIB)).await;
+                let saved = written.and(client.fsync(file).await);
+                client.release(file);
+                if saved.is_err() {
+                    return number + 1;
+                }
+            }
+            unreachable!()
+        });
+        (0..nodes).for_each(|index| studio.lose_power(index));
+        (0..nodes - down).for_each(|index| start(&studio, index));
+        studio.node(0);
+        studio.run_for(seconds(5.0));
+        assert!(studio.status(0).health >= Verdict::Degraded);
+        let before = used_bytes(&studio);
+        on(&studio, 0, async move |client| {
+            for number in 0..count {
+                client.unlink(Ino::ROOT, number.to_string().as_bytes()).await.unwrap();
+            }
+        });
+        let is_freed = studio.run_until(seconds(45.0), || used_bytes(&studio) < before / 2);
+        assert!(is_freed, "on {nodes} nodes: {:#?}", studio.status(0));
+        studio.run_for(seconds(2.0));
+        studio.save(0, "scene", 4 * MIB);
+        (nodes - down..nodes).for_each(|index| start(&studio, index));
+        studio.wait_until_ok(0, seconds(120.0));
+    }
+}
