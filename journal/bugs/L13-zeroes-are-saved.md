@@ -20,10 +20,17 @@ Any other read is never written to a file. It gets `EAGAIN`, at which io_uring m
 A write-back that crosses its answer fetches its pages again by `NOTIFY_RETRIEVE`. If no entry shows the buffer, all of the process's mappings count.
 `kernel/ring_read_into_mapping.py` holds a read with its pages pinned while an `mmap` drops them. Each look also reads the rings, up to 8 MiB. No format changes.
 
-**Left open.** Direct I/O whose buffer the node cannot see. That is chiefly an `O_DIRECT` read of another file system (`kernel/read_into_mapping.py from_a_local_disk`).
+**Direct reads of a local disk.** A pinned page is written back before it is dropped. If a process that reads the file has a local file open with `O_DIRECT`, the node looks for a thread of it that is in a `read` into that page.
+It then reads those bytes itself, through a copy of that descriptor, and saves them in place of the page's (`fuse/calls/foreign_reads.rs`, `fuse/mapped_buffers/foreign.rs`). It also fetches the page again, for a read that has just ended.
+`kernel/local_read_into_mapping.py` fails in all its five shapes without this, and `read_into_mapping.py from_a_local_disk` passed ten times of ten with it. That case keeps its mark, since a busy host can reach the limit of 5 s below.
+Dropping 16 MiB of dirty pages took 7.2 s against 0.3 s for a process with such a descriptor and two busy threads, and 0.4 s against 0.3 s for one without (a development build, on a busy host). No format changes.
+
+**Left open.** Direct I/O whose buffer the node cannot see. That is chiefly an asynchronous `O_DIRECT` read of another file system (`kernel/local_read_into_mapping.py through_aio`), which outlasts the call that shows its buffer.
+A source with no disk of its own is left alone, since any user can serve one that never answers. The node also gives up on a look or a drop that has lasted 5 s. On older kernels, where reading a process's mappings takes their lock, an `mmap` by another thread of the reader may cause that.
+It searches only 1,024 descriptors, of the processes of the file's last 64 readers, and not again at once after finding none.
 It is also a read through io_uring whose entry or table of parts has been overwritten while the ring seems to show another buffer, and any read on a node that may not look at its callers.
 
-These cures were worked through, by reading the kernel. None was built.
+These further cures were worked through, by reading the kernel. None was built.
 - *Not dropping pinned pages.* The node's own drops could spare them. But `fuse_file_mmap` in `fs/fuse/file.c` drops all of a file's pages at every `mmap` of a descriptor with direct I/O, and sends no request that could be refused.
   `invalidate_complete_folio2` in `mm/truncate.c` does not look at pins. Without direct I/O, `read` would come from the page cache. Updating pages in place, by `NOTIFY_STORE`, would likewise replace only the node's own drops.
 - *Failing the write-back.* A pinned page is dirty, so the node does get it before the drop. But the answer's error only reaches `mapping_set_error`, and `fuse_launder_folio` lets the drop go on.

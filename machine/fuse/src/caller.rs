@@ -184,6 +184,12 @@ pub(crate) fn is_process_dying_of_signal(thread: u32) -> bool {
     siblings(thread).into_iter().find(|&thread| is_left(thread)).is_some_and(is_dying_of_signal)
 }
 
+/// How many calls of `read` and its kin the thread has finished, which tells one from the next.
+pub(crate) fn finished_reads(thread: u32) -> Option<u64> {
+    let counts = read(thread, &format!("task/{thread}/io"))?;
+    counts.lines().find_map(|line| line.strip_prefix("syscr:"))?.trim().parse().ok()
+}
+
 pub(crate) fn process_of(thread: u32) -> Option<u32> {
     read(thread, "status")?.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
 }

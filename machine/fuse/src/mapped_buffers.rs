@@ -4,6 +4,7 @@
 //! another thread of the caller is in `mmap`, which may be waiting for this node. So each look has a thread of its own.
 
 mod calls;
+mod foreign;
 mod rings;
 
 use std::cell::RefCell;
@@ -19,6 +20,7 @@ use larkfs_runtime::Baton;
 use rustix::io::Errno;
 
 use self::calls::{Read, reads_of};
+pub(crate) use self::foreign::{Runners, bytes_on_their_way, direct_readers};
 use crate::caller;
 use crate::errno::Result;
 use crate::mappings::{DeviceNumber, Mapping, identify, mappings};

@@ -102,7 +102,7 @@ def workers_of_a_ring(_, a, b, c):
 
 
 def from_a_local_disk(cluster, a, b, c):
-    """As workers_on_one_node, with O_DIRECT. It runs only when it is named, for only a refused mmap can pass it."""
+    """As workers_on_one_node, with O_DIRECT. It runs only when it is named."""
     data, source = prepare(b), f"{cluster.home}/source"
     save(source, data)
 

@@ -11,7 +11,7 @@ use larkfs_base::Rope;
 use larkfs_client::{Handle, LongRead};
 
 use super::Server;
-use crate::caller;
+use crate::caller::{self, finished_reads};
 use crate::errno::Result;
 use crate::guard::PAGE_BYTES;
 use crate::users::account;
@@ -126,9 +126,4 @@ fn length_in(call: &str) -> Option<u64> {
         libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => Some(i32::MAX as u64),
         _ => None,
     }
-}
-
-fn finished_reads(thread: u32) -> Option<u64> {
-    let counts = caller::read(thread, &format!("task/{thread}/io"))?;
-    counts.lines().find_map(|line| line.strip_prefix("syscr:"))?.trim().parse().ok()
 }

@@ -136,7 +136,7 @@ impl Server {
     }
 
     /// A page stays in its file until its write-back has been answered.
-    async fn fetch_again(&self, request: InHeader, offset: u64, pages: Bytes) -> Bytes {
+    pub(super) async fn fetch_again(&self, request: InHeader, offset: u64, pages: Bytes) -> Bytes {
         if self.device.ask_for_pages(request.unique, Ino(request.nodeid), offset, pages.len() as u32).is_err()
         {
             return pages;

@@ -29,6 +29,7 @@ impl Server {
     ) -> Result<()> {
         let ino = Ino(request.nodeid);
         let pages = self.with_admitted_reads(request, offset, pages).await;
+        let pages = self.with_foreign_reads(request, offset, pages).await;
         let (old, len) = (self.pages.originals.replace(ino, offset, &pages), pages.len());
         let is_unattended = || self.pages.may_outlive_descriptors(ino);
         if is_unattended() {
