@@ -559,6 +559,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L21: in `machines_that_miss_their_disks_one_at_a_time_can_go_back_to_them_together`, the simulated machines now tell that their disks are not mounted, as real ones do. Before, they could not be told from new images,
   which the test above it still covers. It also reads every file back now. `operations/missed_disks.py` is the same case on real nodes.
   **Verdict:** weaker, since the first shape still ends in `lost`, and no test demanded otherwise any longer. Repaired: it is back unchanged and expected to fail, as `machines_that_get_empty_disks_one_at_a_time_can_go_back_to_their_old_ones_together`.
+- L18: `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn` tries ten seeds, among them its earlier one, which no longer showed the open bug.
 - L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
 - H6: the test of the identity's format required an error for every truncation. It now requires the right identity if the first record's fields are whole, and an error otherwise. It has a new name, which says so.
   **Verdict:** as strict. Its two callers judge names and inode numbers, which must hold either way, and the tests in `restoring.rs` still require a founding.

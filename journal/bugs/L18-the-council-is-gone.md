@@ -74,7 +74,9 @@ In the simulator, ten rounds of running machines copied 3 s apart lost 22 of 1,2
 ## What stays open
 **A file that moves during the backups.** Say that ten disks are copied one by one, and that a stripe of 8+2 is rewritten after the fifth. Five copies have a fragment of the old stripe, and the other five one of the new.
 Neither can be decoded, so the bytes are in no backup. Keeping the old stripe for a time only helps rounds that are shorter than that time, and a node cannot see that it is being copied.
-So no cure exists for all rounds, short of never freeing room. Keeping every moved segment for some minutes would cure the quick ones, and has not been tried.
+So no cure exists for all rounds, short of never freeing room. Keeping every moved segment for some minutes does cure the quick ones. In a trial that deleted no dead segment for five minutes,
+ten rounds of 36 s lost none of 1,200 files, against five without it. **That fix is still to be made.** It must keep only segments that died by a move, let them go at once when room is short,
+and hold back the sweep too. The trial did none of that, and room that a move frees would come back minutes later.
 Nor is a file found whose shard is from before its move while most other disks are from after it, since only the later shard knew the new address. Those bytes are kept for as long as the file is.
 
 **Snapshots of most seats, or of two replicas.** `machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer` starts three machines of five twice from the same images, with the other two off.
@@ -134,4 +136,5 @@ Refounding on full disks and under busy mounts was only read.
 - **Scale:** 184,000 names and a directory 4,000 deep, on three real nodes of a debug build and a busy host, were `ok` 3.7 s after mounting. No call took over 78 ms meanwhile, and no node over 80 MB.
   Millions were not tried. The claim about memory left out the shards that are being read, and has been corrected.
 - **Three sides** become one: `of_three_sides_the_largest_goes_on`. Two were tried on real nodes, in `operations/restores_and_gone_machines.py`.
+- The test of running machines that are copied in turn no longer showed its loss in its one seed. It now tries ten, of which five lose a file.
 - Only read: the placeholder's numbers, rivals whose addresses all change (they find each other only through `--join`), and the argument about snapshots, which holds.
