@@ -25,4 +25,6 @@ But the guard's question is answered only once that file's pages have been dropp
 The node now waits for the pages before it asks, and has at most 64 such questions open (`Copies::renew_owner`). So an owner can be renewed late while 64 others wait.
 With the guard on one core beside 30 busy processes of a higher priority, the count had passed 200 after 12 s. Now it stays under 100.
 
-That starved guard was never killed. Its first thread could sleep on a lock that a starved thread holds, and would then pass for silent (reasoned, not seen). Its successor is told the deadline, and the reserve acts if that comes late.
+**A busy guard could be killed.** That starved guard never was, but one was twice in a minute of truncations and stores with no fault. Its cause was not traced. By the code, the guard's first thread can sleep on a lock
+that a busy thread holds, and so pass for silent. A guard with any thread at work now gets twenty looks (the unit test in `guard/pulse.rs`). That run was not repeated.
+A successor is told the deadline, and the reserve acts if that comes late. But the holds of a killed guard for a sleep or a truncation end with it.
