@@ -10,8 +10,9 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::Duration;
-use std::{env, io};
+use std::{env, io, thread};
 
 use larkfs_base::Ino;
 use larkfs_client::{Claim, Client, Lock, LockFamily, LockOwner};
@@ -23,6 +24,8 @@ use crate::mappings::mappings;
 /// An owner with more is noted as holding the whole file.
 const LOCKS_PER_OWNER_MAX: usize = 16;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// The mount is attached and not yet served meanwhile, and any user can make a search of all descriptors take minutes.
+const FIRST_LOOK_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// One owner's locks from before a restart.
 #[derive(Clone)]
@@ -56,7 +59,7 @@ pub(crate) struct LockNotes {
 }
 
 impl LockNotes {
-    /// May look at every process, so the node's lock must not be held.
+    /// May wait for a search of every process, so the node's lock must not be held.
     pub fn open(mount_point: &Path) -> io::Result<LockNotes> {
         let user = rustix::process::geteuid();
         let preferred = match user.is_root() {
@@ -87,7 +90,7 @@ impl LockNotes {
         let claims = found.iter().flat_map(|(&ino, text)| {
             text.lines().skip(1).filter_map(parse).map(move |claim| OldClaim { ino, claim, keeper: None })
         });
-        notes.kept = still_kept(claims.enumerate().collect(), &notes.old);
+        notes.kept = kept_at_first_look(claims.enumerate().collect(), &notes.old);
         if notes.kept.is_empty() {
             notes.old.devices.clear();
         }
@@ -127,7 +130,7 @@ impl LockNotes {
         let mut by_file: BTreeMap<_, _> = self.read_all().into_keys().map(|ino| (ino, Vec::new())).collect();
         let mut lost = BTreeMap::new();
         for (&number, OldClaim { ino, claim, keeper }) in &self.kept {
-            tracing::warn!(%ino, process = keeper, "a lock from before the restart stays in the way until this process closes its file");
+            tracing::warn!(%ino, process = keeper, "a lock from before the restart stays in the way until its holder is known to have closed its file");
             by_file.entry(*ino).or_default().push(claim.clone());
             lost.insert(number, client.inherit_lost_locks(*ino, claim.clone()));
         }
@@ -167,6 +170,15 @@ fn may_hold(process: u32, claim: &Claim) -> bool {
     let is_holder = |it: u32| it == claim.locker || Some(it) == claim.opener;
     let mut lineage = lineage(process).unwrap_or_default().into_iter();
     lineage.find(|it| is_holder(*it) || claim.bystanders.contains(it)).is_none_or(is_holder)
+}
+
+/// If the search is late, all of the claims count as kept, until a later one has ended.
+fn kept_at_first_look(claims: OldClaims, old: &OldMounts) -> OldClaims {
+    let (sender, found) = mpsc::channel();
+    let (all, old) = (claims.clone(), old.clone());
+    let search = move || _ = sender.send(still_kept(all, &old));
+    let _or_nothing_is_sent = thread::Builder::new().name("lock-holders".into()).spawn(search);
+    found.recv_timeout(FIRST_LOOK_TIME_MAX).unwrap_or(claims)
 }
 
 /// Returns those of the claims that have a keeper.
