@@ -541,13 +541,20 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - L2: `random_calls_agree_with_a_plain_file_system_while_nodes_are_cut_off` allows a `rename` or `link` to fail with `WritesLost`, and change nothing, while a node with no lease has that file, or one below that directory,
   open for writing. Nobody can tell that from `nor_is_a_file_renamed_into_place_whose_writer_is_still_away`, which demands the failure.
+  **Verdict:** wider than it had to be, as the refusal was. It is narrowed below.
 
 - L2: the checker's `NoErrors` allows a `Move` to be refused for lost writes if a blank scene of its pair was created, and dropped with no `close`, by a node that crashed or was away within five seconds
   (`refuses_a_file_left_open`, found by seed 40). Such a node may have accepted writes. Drafts that were closed get no allowance.
+  **Verdict:** weaker, since a blank scene has lost nothing. It is narrowed below, and what is left is the open bug B9.
 
 - L12: the new case `exits_as_its_lease_lapses` was marked `fixed` after one run. It then failed seven times, on what remains of L12, and is now marked `race`. The script is unchanged.
+  **Verdict:** right. The case is new, its first mark was a mistake, and the README names what it shows. It is an open bug, and no cure.
 
 - L2: the differential leaves out a `rename`, `link`, `fsync` or `msync` of a file, and a `rename` of a directory above it, while another node that has it open for writing or mapped is paused or only just back (`WriterIsAway`). Those may now give `EIO`.
+  **Verdict:** weaker, since those files have been synced. It is narrowed below, and what is left is B9.
+
+- L2: those three allowances now cover only a `rename` of a file over another, and the differential's `fsync` and `msync`. A file whose writer has merely gone can now be linked and moved to a free name, and its directories too.
+  So `other_writers.rs` and `rename_after_a_crash.py` demand that those calls succeed, and that the new names replace nothing. The former refusals are demanded of a writer that has dropped writes.
 
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.

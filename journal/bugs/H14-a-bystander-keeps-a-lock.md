@@ -26,3 +26,8 @@ The two scripts. In `holders.py`, `a_bystander_keeps_no_lock_from_before_a_resta
 ## Cost
 Reasoned, not measured. Every `open` reads its caller's status in `/proc`. Opening a file on which this machine holds a descriptor's lock searches the opener's descriptors, and replaces the note. Taking such a lock searches those of the file's later openers.
 The notes have a new layout, and last only until the next boot.
+
+## Review
+**A restarted node attached its mount, and then answered nothing for over 8 s,** which failed a drill on a busy host. Its notes had not been rewritten, and one was of a descriptor's lock whose holder had let go.
+For such a lock every descriptor of every process was searched twice before the mount was served. Among six million descriptors, which any user can open, the mount was silent for over 30 s.
+The start now waits half a second for that search. If it is late, all the old locks stay in the way on that machine until a search has ended. Test: `outside/start_during_a_long_search.py`.

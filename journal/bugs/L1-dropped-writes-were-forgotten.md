@@ -34,3 +34,6 @@ A write with `O_DSYNC` does not report an earlier loss through another descripto
 Since a lock that nobody takes now survives a pause, `unheard_loss.py`, `lost_lock_forgotten.py` and `rename_after_dropped_writes.py` lose no write, and so no longer test this fix. `lost_lock_with_rival.py` makes their calls after a real loss.
 
 A record of 16,384 files had no test. `with_a_crowded_record_each_write_is_saved_at_once_and_no_loss_is_forgotten` is new, and found nothing.
+
+**The late report was narrowed afterwards.** A thread whose `close` of its own descriptor has failed for a lost lock is not told again through a later descriptor that has written. The errors stay for `sync FILE` and for other threads,
+and `rename` is refused as before. Test: `a_thread_whose_close_has_failed_for_a_lost_lock_can_begin_anew_and_others_still_hear`.

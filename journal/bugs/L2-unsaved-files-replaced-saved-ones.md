@@ -57,7 +57,21 @@ An `fsync` through a descriptor that has not written asks the manager. A crash m
 
 **Formats.** A shard has a new record (`W`), and its intents a new step and a writer in `Newborn`. On the wire there are `Change::NoteWriter`, `Query::Writers`, `SaveWrites` and `Refusal::HasWriters`, and a flag each in `Create`, `Commit`, `Link` and `Rename`.
 
-**Directories.** A file does not know its directories, so a `rename` of one searches its tree (`Query::Search`), nearest first. Each marked file refuses one such `rename` (`a_directory_above_such_a_file_is_refused_once`).
-That costs a question for each directory, and the `rename` waits for their managers.
+**Directories.** A file does not know its directories, so a `rename` of one searches its whole tree (`Query::Search`), with 32 questions under way. Each file that is known to have lost writes refuses one such `rename`
+(`a_directory_above_a_file_that_has_lost_writes_is_refused_once`, `so_is_a_tree_of_hundreds_of_directories`). That costs a question for each directory, for each thousand names and for each file of another shard.
+The `rename` waits for their managers, and its machine can move no other directory meanwhile. Moving 10,000 directories took 0.22 s among five nodes on one busy host.
 
-**Left open.** The search ends after 256 questions (`so_is_a_tree_of_hundreds_of_directories`). With no bound, moving a project would take minutes, while its machine could move no other directory. A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered (reasoned).
+**Left open.** A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered (reasoned).
+[B9](B9-refusals-where-nothing-was-lost.md) has the needless refusals.
+
+## Second review
+1. **The search went ahead after 256 questions.** It is now complete.
+2. **One machine's death failed ordinary calls elsewhere:** moving its last log or frame aside, or the shot that held it. Those harm no saved version, and no `close` had told the dead program that its file was whole.
+   A writer that has merely gone now stops only a `rename` over another file, under any later name, and fails one `fsync`. Writes that are known to be lost are refused as before.
+   The price is that `mv scene scene.old && mv new scene` goes through after a crash, as on a local disk. A restarted node's earlier process stays on the list, so that opening the file does not turn it into a known loss.
+   Tests: `a_file_whose_writer_has_just_gone_can_be_moved_aside_but_replaces_nothing` and `a_directory_with_the_log_of_a_dead_node_in_it_can_be_moved`.
+3. **A clean stop left a mark** on a log that was still being written, since each write listed the node again. It now saves them unlisted (`a_node_that_stops_cleanly_under_running_programs_leaves_no_mark`).
+4. **A job that was run again at once was refused for good.** Its truncation was applied before the dead writer's lease had ended, and so took no mark away. The manager now looks again once the truncation's recalls are over
+   (`a_job_that_is_run_again_at_once_leaves_no_mark`).
+
+`morning_after.py` shows the last three on real nodes. Hard links share their inode's list, a marked file can itself be replaced, and the list goes with the inode. That reopening and writing a file takes its mark away stays: one appended line is enough for it.

@@ -17,9 +17,9 @@ pub struct WriterId {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Writers {
-    /// At most one for each node.
+    /// At most two for each node, of which one stands for its earlier processes.
     pub listed: Vec<ListedWriter>,
-    /// Stands for the writers that have dropped writes, and those whose node has written the file since a restart.
+    /// Stands for the writers that have dropped writes.
     pub loss: Option<LossMark>,
 }
 

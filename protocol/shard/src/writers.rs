@@ -35,15 +35,18 @@ impl Draft<'_> {
         let own = ListedWriter { lease, run, mark: LossMark::default() };
         self.change_writers(ino, |writers| match note {
             WriterNote::Opening | WriterNote::Writing => {
-                let earlier = writers.listed.extract_if(.., |it| it.lease.node == lease.node).last();
-                if let Some(ListedWriter { mark, .. }) = earlier.filter(|it| it.run != run) {
-                    let other = writers.loss.unwrap_or(mark);
-                    writers.loss = Some(LossMark {
-                        is_reported: mark.is_reported && other.is_reported,
-                        is_reopened: mark.is_reopened && other.is_reopened,
-                        has_refused_a_path: mark.has_refused_a_path && other.has_refused_a_path,
-                    });
-                }
+                writers.listed.retain(|it| it.id() != own.id());
+                // One entry stands for all of the node's earlier processes.
+                let earlier = writers.listed.extract_if(.., |it| it.lease.node == lease.node);
+                let merged = earlier.reduce(|one, other| ListedWriter {
+                    mark: LossMark {
+                        is_reported: one.mark.is_reported && other.mark.is_reported,
+                        is_reopened: one.mark.is_reopened && other.mark.is_reopened,
+                        has_refused_a_path: one.mark.has_refused_a_path && other.mark.has_refused_a_path,
+                    },
+                    ..other
+                });
+                writers.listed.extend(merged);
                 writers.listed.push(own);
             }
             WriterNote::Saved => writers.listed.retain(|it| it.id() != own.id()),
@@ -80,6 +83,10 @@ impl Draft<'_> {
     /// The file has been emptied, or accepted as it is.
     pub(crate) fn forget_losses(&mut self, ino: Ino) {
         self.change_marks(ino, |_| None);
+    }
+
+    pub fn forget_writers(&mut self, ino: Ino, leases: &[LeaseId]) {
+        self.change_writers(ino, |writers| writers.listed.retain(|it| !leases.contains(&it.lease)));
     }
 
     /// Changes the mark of each loss, or with `None` removes it. A writer whose lease has ended counts as a loss.

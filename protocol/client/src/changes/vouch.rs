@@ -3,21 +3,22 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use larkfs_base::Ino;
 use larkfs_meta::{Change, Entry, Found, Kind, Name, Query, Refusal, WriterNote};
 
 use super::Changes;
 use crate::session::Order;
-use crate::writer::Lack;
+use crate::writer::{Lack, Lacks};
 use crate::{Error, Result};
 
 /// After this long, finding out which files matter is better than waiting for all of them.
 const ALL_SAVES_PATIENCE: Duration = Duration::from_millis(100);
 
-/// Bounds the questions that one `rename` of a directory asks about other nodes' writes. The kernel moves no other
-/// directory meanwhile.
-const LEADS_MAX: usize = 256;
+/// How many questions about other nodes' writes one `rename` of a directory has under way.
+const LEADS_AT_ONCE: usize = 32;
 
 /// What the search of a tree has yet to look into.
 enum Lead {
@@ -45,26 +46,24 @@ impl Changes {
         // An `fsync` here may just have reported a loss.
         self.session.await_marks(&self.files.count_open(ino).file).await;
         match self.writer.gather_writes(ino).await? {
-            Lack::Nothing => Ok(None),
-            Lack::Reported => Ok(Some(Error::WritesLost)),
-            Lack::Hinted | Lack::Unreported => Err(Error::WritesLost),
+            Lacks { possible: Lack::Nothing, .. } => Ok(None),
+            Lacks { known: Lack::Hinted | Lack::Unreported, .. } => Err(Error::WritesLost),
+            // One machine's death must not keep the others from moving its files aside, which harms no saved version.
+            _ => Ok(Some(Error::WritesLost)),
         }
     }
 
-    /// The same for the files of a tree, nearest first. Each loss fails one `rename`, since the error cannot name the file.
+    /// The same for the files of a tree. Each known loss fails one `rename`, since the error cannot name the file.
     async fn vouch_for_others_below(&self, top: Ino) -> Result<()> {
-        let (mut pending, mut left, mut outcome) = (vec![Lead::Directory(top, None)], LEADS_MAX, Ok(()));
-        while !pending.is_empty() {
-            left -= pending.len();
-            let followed = join_all(pending.drain(..).map(|lead| self.follow(lead))).await;
-            for leads in followed {
-                outcome = outcome.and(leads.map(|leads| pending.extend(leads)));
-            }
-            // A file that is given is likelier to matter than the rest of a directory.
-            pending.sort_by_key(|lead| matches!(lead, Lead::Directory(..)));
-            pending.truncate(left);
+        let (mut pending, mut asked) = (vec![Lead::Directory(top, None)], FuturesUnordered::new());
+        let mut outcome = Ok(());
+        loop {
+            // Going depth first keeps few leads waiting.
+            let next = pending.len().saturating_sub(LEADS_AT_ONCE - asked.len());
+            asked.extend(pending.drain(next..).map(|lead| self.follow(lead)));
+            let Some(leads) = asked.next().await else { return outcome };
+            outcome = outcome.and(leads.map(|leads| pending.extend(leads)));
         }
-        outcome
     }
 
     async fn follow(&self, lead: Lead) -> Result<Vec<Lead>> {
@@ -84,9 +83,11 @@ impl Changes {
             },
             // This node's own record has the last word on the files that are in it.
             Lead::File(ino) if self.files.lost.error(ino).is_some() => Ok(Vec::new()),
-            Lead::File(ino) if self.writer.gather_writes(ino).await? < Lack::Unreported => Ok(Vec::new()),
+            Lead::File(ino) if self.writer.gather_writes(ino).await?.known < Lack::Unreported => {
+                Ok(Vec::new())
+            }
             Lead::File(ino) => {
-                tracing::warn!(%ino, "a directory is not moved, because this file in it may lack writes");
+                tracing::warn!(%ino, "a directory is not moved, because this file in it lacks writes");
                 let note = Change::NoteWriter { ino, note: WriterNote::RefusedPath };
                 let (session, order) = (self.session.clone(), Order::new(ino.shard(), note, Vec::new()));
                 self.session.run_detached(async move { session.submit(order).await }).await;

@@ -4,7 +4,8 @@
 //! the file's handles, and no `close` clears it. The calls that vouch for a file consult it:
 //!
 //! - The next `fsync` fails, and so does the next unlock. Each handle that was open at the time gets an error of its
-//!   own. They cannot fail for ever, because a database must be able to recover.
+//!   own. They cannot fail for ever, because a database must be able to recover. A thread whose own `close` has failed
+//!   for a lost lock is not told again through a later handle that has written, and leaves the errors to others.
 //! - A `rename` that would replace another file fails for as long as the record stands.
 //! - Any other `rename` or `link` fails at least once, and until an `fsync` has reported the loss. Programs try again, or
 //!   remove the old version and then try again. But a log that has lost its tail must still be rotated.
@@ -41,6 +42,8 @@ struct Loss {
     number: LossNumber,
     error: Error,
     untold: Untold,
+    /// The thread whose `close` of its own descriptor has failed for a lost lock.
+    told_thread: Option<u32>,
     has_refused_a_name: bool,
     has_refused_a_path: bool,
 }
@@ -72,7 +75,14 @@ impl LostWrites {
         let number = self.latest.get();
         by_ino.insert(
             ino,
-            Loss { number, error, untold, has_refused_a_name: false, has_refused_a_path: false },
+            Loss {
+                number,
+                error,
+                untold,
+                told_thread: None,
+                has_refused_a_name: false,
+                has_refused_a_path: false,
+            },
         );
     }
 
@@ -105,8 +115,21 @@ impl LostWrites {
     }
 
     fn tell(&self, opened: &OpenFile, take: impl Fn(&Untold) -> Option<Error>) -> Result<()> {
-        let of_file = self.by_ino.borrow().get(&opened.file().ino).and_then(|loss| take(&loss.untold));
+        let has_written = opened.writable && opened.file().writes.get() != opened.writes_before;
+        let is_news =
+            |loss: &&Loss| !has_written || loss.told_thread.is_none_or(|it| Some(it) != opened.opener);
+        let by_ino = self.by_ino.borrow();
+        let of_file = by_ino.get(&opened.file().ino).filter(is_news).and_then(|loss| take(&loss.untold));
         take(&opened.untold).or(of_file).or(self.overflow.get()).map_or(Ok(()), Err)
+    }
+
+    /// A `close` of this handle has failed for a lost lock.
+    pub fn note_failed_close(&self, opened: &OpenFile, closer: Option<u32>) {
+        if let Some(loss) = self.by_ino.borrow_mut().get_mut(&opened.file().ino)
+            && closer == opened.opener
+        {
+            loss.told_thread = opened.opener;
+        }
     }
 
     /// The result of giving the file a new name.

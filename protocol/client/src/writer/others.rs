@@ -1,7 +1,7 @@
 //! Finding out whether other nodes have lost writes to a file, before vouching for it.
 //!
 //! Each of the file's listed [writers](larkfs_meta::Writers) is asked to save what it has. One that has just crashed is
-//! waited for until its lease ends. One that is still listed then, or cannot save, counts as a loss.
+//! waited for until its lease ends. One that is still listed then may have lost writes, and one that cannot save has.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,9 +18,19 @@ use crate::Result;
 const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Whether a file lacks writes that were accepted. The later, the worse.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Whether a file lacks writes that were accepted.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Lacks {
+    /// A writer has dropped some, or cannot save them. Its program may have ended as if all were well.
+    pub known: Lack,
+    /// That, or a writer has gone before its program had closed the file, and may have taken some with it.
+    pub possible: Lack,
+}
+
+/// Who has been told. The later, the worse.
+#[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lack {
+    #[default]
     Nothing,
     /// An `fsync` has said so.
     Reported,
@@ -29,15 +39,26 @@ pub(crate) enum Lack {
     Unreported,
 }
 
+impl Lack {
+    fn worst(marks: impl Iterator<Item = LossMark>) -> Lack {
+        let lacks = marks.map(|mark| match mark {
+            LossMark { is_reported: true, .. } => Lack::Reported,
+            LossMark { has_refused_a_path: true, .. } => Lack::Hinted,
+            _ => Lack::Unreported,
+        });
+        lacks.max().unwrap_or_default()
+    }
+}
+
 impl Writer {
     /// Has other nodes save the writes to the file that they accepted before this call.
-    pub async fn gather_writes(&self, ino: Ino) -> Result<Lack> {
+    pub async fn gather_writes(&self, ino: Ino) -> Result<Lacks> {
         let mut has_saved = BTreeMap::new();
         loop {
             let writers = match self.session.ask(Query::Writers { ino }).await.outcome {
                 Ok(Found::Writers(writers)) => writers,
                 // The call that needs this says so itself.
-                Err(Refusal::Stale) => return Ok(Lack::Nothing),
+                Err(Refusal::Stale) => return Ok(Lacks::default()),
                 answer => return Err(answer.err().unwrap_or(Refusal::Invalid).into()),
             };
             let others = writers.listed.iter().filter(|it| Some(it.id()) != self.session.writer_id());
@@ -49,13 +70,12 @@ impl Writer {
             let awaited = Vec::from_iter(others.clone().map(|it| it.id()).filter(is_awaited));
             if awaited.is_empty() {
                 let failed = others.filter(|it| has_saved.get(&it.id()) == Some(&Some(false)));
-                let marks = failed.map(|it| it.mark).chain(writers.loss);
-                let lacks = marks.map(|mark| match mark {
-                    LossMark { is_reported: true, .. } => Lack::Reported,
-                    LossMark { has_refused_a_path: true, .. } => Lack::Hinted,
-                    _ => Lack::Unreported,
+                let map = self.session.view().map();
+                let present = failed.clone().filter(|it| !map.has_ended(it.lease));
+                return Ok(Lacks {
+                    known: Lack::worst(present.map(|it| it.mark).chain(writers.loss)),
+                    possible: Lack::worst(failed.map(|it| it.mark).chain(writers.loss)),
                 });
-                return Ok(lacks.max().unwrap_or(Lack::Nothing));
             }
             let replies = join_all(awaited.iter().map(|&writer| self.ask_to_save(writer, ino))).await;
             has_saved.extend(awaited.into_iter().zip(replies));

@@ -137,6 +137,31 @@ fn a_childs_close_is_no_report_of_a_lost_lock() {
 }
 
 #[test]
+fn a_thread_whose_close_has_failed_for_a_lost_lock_can_begin_anew_and_others_still_hear() {
+    for (closer, expected) in [(7, [true, false]), (8, [false, true])] {
+        let (world, ws) = cluster(2, 5);
+        let ino = ws[0].save(ROOT, "counter", "old".into());
+        let write_under_lock = || {
+            ws[4].run(async move |fs| {
+                let handle = fs.by(7).open(ino, Access::Write).await.unwrap();
+                fs.by(7).lock(handle, LOCK, true).await.unwrap();
+                fs.by(7).write(handle, Place::At(0), "new".into()).await.map(|()| handle).unwrap()
+            })
+        };
+        let (rival, handle) = (ws[1].open(ino, Access::Write), write_under_lock());
+        world.isolate(&ws[4].computer);
+        ws[1].run(async move |fs| fs.lock(rival, LOCK, true).await.map(|()| fs.release(rival))).unwrap();
+        heal(&world);
+        assert_eq!(ws[4].run(async move |fs| fs.by(closer).flush(handle, None).await), Err(Error::LockLost));
+        ws[4].run(async move |fs| fs.release(handle));
+        world.run_for(LEASE_ENDS);
+        let handle = write_under_lock();
+        let synced = ws[4].run(async move |fs| fs.by(7).fsync(handle).await);
+        assert_eq!([synced.is_ok(), fsync_anew(&ws[4], ino).is_ok()], expected);
+    }
+}
+
+#[test]
 fn a_file_that_has_lost_writes_replaces_nothing_until_it_is_made_anew() {
     let (world, ws) = cluster(3, 5);
     let [scene, emptied, mended] =

@@ -10,6 +10,8 @@ use crate::cluster::{LEASE_ENDS, Workstation, cluster, new};
 
 const ROOT: Ino = Ino::ROOT;
 const LOST: Result<(), Error> = Err(Error::WritesLost);
+const LOCK: Lock =
+    Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, range: 0..1, exclusive: true, pid: 7 };
 
 /// Node 4 has created "new", which is to replace "scene".
 struct Job {
@@ -40,6 +42,18 @@ impl Job {
         self.world.isolate(&self.ws[4].computer);
     }
 
+    /// It writes under a lock, which another node takes while it is away. It then goes for good.
+    fn drop_writes(&self) {
+        let lock = |node: usize, handle| self.ws[node].run(async move |fs| fs.lock(handle, LOCK, true).await);
+        lock(4, self.handle).unwrap();
+        self.write(4, self.handle);
+        self.lose_writer();
+        lock(3, self.ws[3].open(self.ino, Access::Write)).unwrap();
+        self.world.heal();
+        self.world.run_for(LEASE_ENDS);
+        self.lose_writer();
+    }
+
     fn rename(&self, from: &'static str, to: &'static str) -> Result<(), Error> {
         self.ws[1].run(async move |fs| fs.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), true).await)
     }
@@ -50,7 +64,7 @@ impl Job {
 }
 
 #[test]
-fn a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why() {
+fn a_file_whose_writer_has_just_gone_can_be_moved_aside_but_replaces_nothing() {
     let job = Job::new(1);
     job.write(4, job.handle);
     job.fsync(4, job.handle).unwrap();
@@ -58,12 +72,35 @@ fn a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_wh
     job.lose_writer();
     let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
     let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
-    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST; 3]);
+    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST, Ok(()), Ok(())]);
+    assert_eq!([job.rename("free", "scene"), job.rename("linked", "scene")], [LOST; 2]);
     assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
-    assert_eq!([job.rename("new", "scene"), link(), job.rename("new", "free")], [LOST, Ok(()), Ok(())]);
+    assert_eq!(job.rename("free", "scene"), LOST);
     let touch = SetAttr { mtime: Some(Timestamp::default()), ..SetAttr::default() };
     job.ws[2].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
     assert_eq!(job.rename("free", "scene"), Ok(()));
+}
+
+#[test]
+fn a_file_whose_writer_has_dropped_writes_gets_no_new_name_until_an_fsync_has_said_why() {
+    let job = Job::new(1);
+    job.drop_writes();
+    let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
+    let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
+    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST; 3]);
+    assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
+    assert_eq!([job.rename("new", "scene"), link(), job.rename("new", "free")], [LOST, Ok(()), Ok(())]);
+}
+
+#[larkfs_bugs::open(B9, "it has been refused")]
+#[test]
+fn a_file_that_was_only_opened_is_not_held_back() {
+    let job = Job::new(13);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.ws[4].open(job.ino, Access::Write);
+    job.lose_writer();
+    assert!(job.rename("new", "scene").is_ok(), "it has been refused");
 }
 
 #[test]
@@ -137,8 +174,6 @@ fn a_writer_beside_the_one_that_has_gone_neither_fails_nor_mends_the_file_but_a_
 
 #[test]
 fn a_database_can_sync_the_journal_that_a_crash_has_left() {
-    const LOCK: Lock =
-        Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, range: 0..1, exclusive: true, pid: 7 };
     let job = Job::new(6);
     let database = job.ws[2].open(job.ws[0].save(ROOT, "database", "rows".into()), Access::Write);
     job.write(4, job.handle);
@@ -162,25 +197,73 @@ fn a_mapping_counts_as_unsaved_for_as_long_as_it_has_pages() {
     assert_eq!(job.rename("new", "scene"), LOST);
 }
 
-/// Returns the results of two tries.
-fn move_directory_above_a_loss(depth: usize) -> [Result<(), Error>; 2] {
-    let job @ Job { ino, .. } = Job::new(8);
-    let dir = (0..depth).fold(job.ws[0].mkdir(ROOT, "shot.new"), |dir, _| job.ws[0].mkdir(dir, "frames"));
-    job.ws[4].run(async move |fs| fs.link(ino, dir, b"frame").await).unwrap();
+#[test]
+fn a_job_that_is_run_again_at_once_leaves_no_mark() {
+    for wait in (0..40).map(|tenths| Duration::from_millis(100) * tenths) {
+        let job = Job::new(10);
+        job.write(4, job.handle);
+        job.lose_writer();
+        job.world.run_for(wait);
+        let again = job.ws[2].open(job.ino, Access::Truncate);
+        job.write(2, again);
+        job.fsync(2, again).unwrap();
+        assert_eq!(job.rename("new", "scene"), Ok(()), "after {wait:?}");
+    }
+}
+
+#[test]
+fn a_file_can_be_replaced_whatever_has_become_of_its_writer() {
+    let job = Job::new(11);
     job.write(4, job.handle);
     job.lose_writer();
-    let tries = [(); 2].map(|()| job.rename("shot.new", "shot"));
-    assert_eq!(job.rename("new", "free"), LOST);
+    assert_eq!(job.rename("scene", "new"), Ok(()));
+}
+
+#[test]
+fn a_node_that_stops_cleanly_under_running_programs_leaves_no_mark() {
+    let last_calls: [fn(&Job); 2] =
+        [|job| job.write(4, job.handle), |job| _ = job.ws[4].open(job.ino, Access::Write)];
+    for last_call in last_calls {
+        let job = Job::new(12);
+        job.write(4, job.handle);
+        job.ws[4].run(async |fs| fs.flush_all().await).unwrap();
+        last_call(&job);
+        job.lose_writer();
+        assert_eq!(job.rename("new", "scene"), Ok(()));
+    }
+}
+
+/// Returns the results of two tries. The file is at the bottom, and each directory on the way has `siblings` beside it.
+fn move_directory_above(fault: fn(&Job), depth: usize, siblings: usize) -> [Result<(), Error>; 2] {
+    let job @ Job { ino, .. } = Job::new(8);
+    let dir = (0..depth).fold(job.ws[0].mkdir(ROOT, "shot.new"), |dir, _| {
+        (0..siblings).for_each(|number| _ = job.ws[0].mkdir(dir, &format!("{number}")));
+        job.ws[0].mkdir(dir, "frames")
+    });
+    job.ws[4].run(async move |fs| fs.link(ino, dir, b"frame").await).unwrap();
+    fault(&job);
+    let tries = [job.rename("shot.new", "shot"), job.rename("shot.new", "shot")];
+    assert_eq!(job.rename("new", "scene"), LOST);
     tries
 }
 
 #[test]
-fn a_directory_above_such_a_file_is_refused_once() {
-    assert_eq!([0, 3].map(move_directory_above_a_loss), [[LOST, Ok(())]; 2]);
+fn a_directory_above_a_file_that_has_lost_writes_is_refused_once() {
+    assert_eq!([0, 3].map(|depth| move_directory_above(Job::drop_writes, depth, 0)), [[LOST, Ok(())]; 2]);
 }
 
-#[larkfs_bugs::open(L2, "its directory has been moved")]
 #[test]
 fn so_is_a_tree_of_hundreds_of_directories() {
-    assert!(move_directory_above_a_loss(300)[0] == LOST, "its directory has been moved");
+    for (depth, siblings) in [(300, 0), (2, 1100)] {
+        assert_eq!(move_directory_above(Job::drop_writes, depth, siblings), [LOST, Ok(())]);
+    }
+}
+
+#[test]
+fn a_directory_with_the_log_of_a_dead_node_in_it_can_be_moved() {
+    let die = |job: &Job| {
+        job.write(4, job.handle);
+        job.lose_writer();
+    };
+    assert_eq!(move_directory_above(die, 2, 0)[0], Ok(()));
 }
