@@ -50,3 +50,7 @@ under way at once, and each that ended allowed new anchors, which starved the ol
 
 **What remains.** A hold must end, because a drop that does not costs the node its lease, and a new manager commits nothing until the drops of the old term are over. So it ends when no commit has been answered for 2 s,
 or after 10 s (`exits_while_saves_stand_still`). A node with no lease holds on, but the manager may have changed by its return: `exits_as_its_lease_lapses` showed that in seven runs of eight. A drop gets two anchors, or a program that never stops storing would keep it from ending (reasoned). And another machine's mapping can show the old bytes for a moment after the exit (reasoned).
+
+## Third review
+The change of `exits_as_its_lease_lapses` from `fixed` to `race` is right: it shows what remains. No cure was found for that. A hold also keeps a new manager, or another machine's save to that file, waiting for as long as it lasts:
+2 s with no commit, 3 s after a lapse, 8 s beside a killed program, and 10 s in all. The longer ones would break the bound of 5 s (read in the code, not run).
