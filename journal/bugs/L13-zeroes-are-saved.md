@@ -51,7 +51,9 @@ The first cure for io_uring wrote a read's bytes to every buffer in its submissi
 - **It damaged files with no drop and no fault.** Four registered files were read into one mapping by one submission. Every call succeeded, and three of the four parts were wrong.
 - **Plain reads got `EOPNOTSUPP`,** also into ordinary memory, because of an old entry in any ring of the process.
 
-That cure was replaced by the one above, which needs neither a ring's counters nor the order or size of its slots. A forged ring can make the node write only to what its process has mapped for writing (read, not run).
+The cure for direct reads of a local disk was added in this review, and nobody else has tried to break it.
+
+The first cure for io_uring was replaced by the one above, which needs neither a ring's counters nor the order or size of its slots. A forged ring can make the node write only to what its process has mapped for writing (read, not run).
 The new cure also covers reads whose entry is gone: `read_into_mapping.py workers_of_a_ring` had 993 pages of zeroes, and has none. Under those constant drops, 5 of its 128 reads got `EAGAIN`.
 Of 300 reads into ordinary memory beside a thread that stored and saved without a break, none did. A refused read waits 5 to 200 ms, and so may the file's write-backs.
 

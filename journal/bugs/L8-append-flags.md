@@ -53,3 +53,4 @@ Two machines wrote 400 alternate records each past the end of one file: by `pwri
   which does nothing for an asynchronous one. Those that leave the position alone are carried out again, as before that cure. The others get `EAGAIN`, since the kernel would set a position near 2^63.
   `writes/async_appends_in_a_pause.py` fails without this. The appends of a 32-bit or traced program still get `EINTR` then (read, not run).
 - The open case was read again, and no cure was found. A stale or forged entry only chooses the condition of a commit, so it cannot move a write.
+- The two scenarios of `appends.py` for hidden flags were seen to fail at `93debf7`. Node.js, with libuv's io_uring turned on, appended to one log from two machines, and saved, read and renamed files, with no error and no lost line.
