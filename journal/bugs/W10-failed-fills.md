@@ -24,13 +24,17 @@ gave zeroes in 25 copies during 4,100 appends. A trace of the node showed two ca
 
 1. **A caller that had waited 200 ms for a page was taken to have finished**, unless a fill was unanswered. But a page stays locked after its answer, until the thread that asked for it gets a core.
    The caller then cleared contents that had been appended meanwhile, or raised the size over a padded page. This is older than the fixes above. A caller that is seen to wait for a page now never counts as finished.
-   Since that may be in a later call, the guard tries the inode's lock to find out. Test: `kernel/starved_page_holder.py`, which gave 2,192 zeroes in its first round before.
+   The exception is a writer beside a held fill past its end, which [H1](H1-an-append-waits-for-a-fill.md) needs: `record/append_hangs.py` hung without it.
+   Since the wait may be in a later call, the guard tries the inode's lock to find out. Test: `kernel/starved_page_holder.py`, which gave 2,192 zeroes in its first round before.
 2. **A renewal forgot a write that had begun while the guard was asking.** It found the kernel's size small, a fill was padded on the strength of that, and the write then raised the size.
    The fix of [W2](W2-old-pages-and-sizes-on-a-healthy-node.md) made such renewals common. The write's end is now allowed for again afterwards (`Copies::allow_extension`).
    Until then, this hit two copies during about 7,000 appends. No test shows it at will.
 
 By reading, a third: when the wait for such a caller was given up after a second, the pages that it could still clear were left in place. They are now dropped before a notice or a write raises the size.
 With all three cures, none of 456,000 copies during 5,600 appends was wrong under that load.
+
+A `read` into a mapping of such a page gave `EFAULT`, since no reading call was repeated. Reads of regular files now are (`and_a_read_into_a_mapping_does_not_fail_either` in `resizes.py`).
+Those of sockets and devices are not, for they may have thrown their bytes away.
 
 A traced program's `SIGBUS` is now among the known issues (`record/traced_load_races_truncation.py`, which did not show it in its one run).
 Reading `guard/repetition.rs` found no way to carry out a call twice or to swallow a signal: a real fault only comes again. Two suspicions were not run.

@@ -28,7 +28,13 @@ Locking every file that is open for reading and writing would have made `fsync` 
 
 ## Review
 Two exceptions in docs/semantics.md were wrong answers, and have now been shown. A record that ended at 1,020 left its descriptor at 20, because another machine had appended while the node was paused.
-And one byte was refused with `EFBIG` under a limit of 1 GiB. Both are known issues again: `position_after_an_append_during_a_pause` and `size_limit_in_a_pause` in `kernel/appends.py`.
+And one byte was refused with `EFBIG` under a limit of 1 GiB.
+
+The first is partly cured. A descriptor's first `write` that appends under a new lease is checked against the file's size, and is made again if it went by an old one (`calls/positions.rs`).
+That includes one that has waited for the node to return, as the first after an `fsync` does. It costs one question for each such descriptor and lease (reasoned).
+Test: `position_after_an_append_during_a_pause` in `kernel/appends.py`, which failed before.
+
+An append that the node takes before it has a lease again is not checked, and `ulimit -f` is not cured. Both are known issues: `position_of_a_synchronous_append_during_a_pause` and `size_limit_in_a_pause`.
 
 ## Review of the pages
 The three cases were run again on a busy host, and passed. The bound is now the search for programs, whose limits are under [L14](L14-dirty-pages-of-a-paused-node.md).

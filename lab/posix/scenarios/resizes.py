@@ -42,6 +42,18 @@ def toucher(descriptor):
     return lambda: ctypes.string_at(address, BYTES_MIN)
 
 
+def overwriter(descriptor):
+    """Reads another file into a private mapping, whose page the kernel must first fetch."""
+    source, address = os.memfd_create("source"), libc.mmap(None, BYTES_MIN, mmap.PROT_WRITE, mmap.MAP_PRIVATE, descriptor, 0)
+    os.write(source, b"y" * BYTES_MIN)
+
+    def overwrite():
+        libc.madvise(ctypes.c_void_p(address), BYTES_MIN, mmap.MADV_DONTNEED)
+        return libc.pread(source, ctypes.c_void_p(address), BYTES_MIN, ctypes.c_long(0)) == BYTES_MIN
+
+    return overwrite
+
+
 def any_size():
     return random.randrange(BYTES_MIN, random.choice([4000, BYTES_MAX]))
 
@@ -107,6 +119,12 @@ def and_amid_appends(a, b, *_):
 @root_scenario
 def and_amid_zeroed_ranges(a, b, *_):
     race_in_the_kernel(b, a, lambda it: libc.fallocate(it, ZERO_RANGE, BYTES_MIN, random.randrange(1, 3000)), 0)
+
+
+@root_scenario
+def and_a_read_into_a_mapping_does_not_fail_either(a, b, *_):
+    zero = lambda it: libc.fallocate(it, ZERO_RANGE, BYTES_MIN, random.randrange(1, 3000))
+    race(b, a, zero, flags=os.O_WRONLY, readers=(overwriter,) * 6, shorter=lambda: random.randrange(BYTES_MIN, 4000))
 
 
 @root_scenario

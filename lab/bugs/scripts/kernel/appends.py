@@ -94,18 +94,34 @@ def positions_of_many_logs(cluster, a, b, c):
     return positions_in_a_pause(cluster, [os.open(f"{a}/{it}", os.O_RDWR | os.O_APPEND | os.O_CREAT) for it in range(400)])
 
 
-def position_after_an_append_during_a_pause(cluster, a, b, c):
-    """The file is open only for writing, so it is not inflated. The other node's append has returned before this one begins."""
-    fd = os.open(a, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+def position_beside_a_pause(cluster, a, b, c, flags=0, change=lambda it: save(it, b"2" * 1000, 10), waits=False):
+    """The file is open only for writing, so it is not inflated. The other node's change has returned before the append begins."""
+    fd = os.open(a, os.O_WRONLY | os.O_APPEND | os.O_CREAT | flags)
     os.write(fd, b"1" * 10), os.fsync(fd)
     cluster.signal(0, signal.SIGSTOP)
-    save(b, b"2" * 1000, 10)
-    appending = in_background(lambda: (os.write(fd, b"3" * 10), os.fsync(fd), os.lseek(fd, 0, os.SEEK_CUR))[2])
+    change(b)
+    if waits:
+        cluster.signal(0, signal.SIGCONT), time.sleep(2)
+    # Python's own call would repeat itself after EINTR.
+    appending = in_background(lambda: (libc.write(fd, b"3" * 10, 10), os.fsync(fd), os.lseek(fd, 0, os.SEEK_CUR)))
     time.sleep(1)
     cluster.signal(0, signal.SIGCONT)
     appending.join()
-    position = appending.result[0]
-    return isinstance(position, int) and position != 1020, f"the record ends at {os.stat(c).st_size}, and the position is {position}"
+    (count, _, position), record = appending.result[0], contents(c).find(b"3")
+    is_right = (count, position, os.stat(c).st_size) == (10, record + 10, record + 10)
+    return not is_right, f"the write gave {count}, its record ends at {record + 10}, and the position is {position}"
+
+
+def position_after_an_append_during_a_pause(*it):
+    return position_beside_a_pause(*it)
+
+
+def position_after_a_truncation_during_a_pause(*it):
+    return position_beside_a_pause(*it, change=lambda path: os.truncate(path, 3), waits=True)
+
+
+def position_of_a_synchronous_append_during_a_pause(*it):
+    return position_beside_a_pause(*it, flags=os.O_DSYNC)
 
 
 def size_limit_in_a_pause(cluster, a, b, c):
@@ -123,4 +139,5 @@ def size_limit_in_a_pause(cluster, a, b, c):
 
 
 main([long_asynchronous_append, writev_of_400_pieces, rwf_append, position_after_another_nodes_append,
-      position_after_fcntl, positions_of_many_logs, position_after_an_append_during_a_pause, size_limit_in_a_pause])
+      position_after_fcntl, positions_of_many_logs, position_after_an_append_during_a_pause, position_after_a_truncation_during_a_pause,
+      position_of_a_synchronous_append_during_a_pause, size_limit_in_a_pause])

@@ -92,18 +92,30 @@ fn restart_failed_call(thread: pid_t) {
         SYS_splice,
         SYS_copy_file_range,
     ];
+    /// So have these, if they read a regular file. A socket or a device may have thrown the bytes away.
+    const READS: [c_long; 5] = [SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2];
     // SAFETY: zeroes are a valid record, and the kernel reads or writes one.
     unsafe {
         let mut registers: user_regs_struct = mem::zeroed();
         ptrace(PTRACE_GETREGS, thread, 0usize, &raw mut registers);
+        let call = registers.orig_rax as c_long;
         if registers.cs == CODE_SEGMENT_OF_64_BITS
-            && CALLS.contains(&(registers.orig_rax as c_long))
+            && (CALLS.contains(&call)
+                || READS.contains(&call) && is_regular_file(thread, registers.rdi as c_int))
             && [-EINTR, -EFAULT].map(i64::from).contains(&(registers.rax as i64))
         {
             registers.rax = -ERESTARTNOINTR as u64;
             ptrace(PTRACE_SETREGS, thread, 0usize, &raw const registers);
         }
     }
+}
+
+/// This asks no file system.
+#[cfg(target_arch = "x86_64")]
+fn is_regular_file(thread: pid_t, descriptor: c_int) -> bool {
+    use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+    statx(CWD, format!("/proc/{thread}/fd/{descriptor}"), AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)
+        .is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
 }
 
 /// Other processors have decided on a restart before a tracer sees the thread.
