@@ -53,5 +53,7 @@ The reserve for frozen guards, and for nodes without systemd, was built in the r
 - `packaging/test` had once seen an old page after the reserve was killed too. Its log shows a reserve that was restarted and never ended. That build did not yet put the connection in the descriptor store,
   so the new reserve had only the listening socket, and waited on that. A reserve that is killed within the first milliseconds of its life, before it has deposited the connection, is still lost.
 - The handover at waking was read, and no gap was found: a lapse's exposure exists before the guard reports that lapse, and it keeps the same tracers.
+- **One failure is unexplained** (T4). On an overloaded host, `both_are_frozen` once had a copy stop at the old end, though the pages had been dropped. In 186 more freezes the hold began at least 0.4 s before the other node's `fsync` returned, and none failed.
+  Guards of an older build were running on that host, and those trace any reserve, as described above. That may have delayed it, but was not seen.
 - **Limits** (reasoned). If the guard is killed while it holds programs, they are free for the 50 ms that the reserve waits, and for its search. The reserve has no descriptors of the files and cannot survey them,
   so more than about ten separate dirty pages use up its threads, and programs that map those files are stopped until the node is back. It does not make `getcwd` wait. A reserve that a node has started is not replaced if it is killed.
