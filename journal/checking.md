@@ -533,6 +533,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
   Where the limit on pages can be raised, `an_append_of_many_parts_stays_whole` no longer reaches `long_vectors.rs`. The case `aio_write old_kernel` does.
   **Verdict:** as strict. Only an empty line is skipped, and a record that is cut in two still gives a line that nobody wrote.
 - L13: `kernel/ring_read_into_mapping.py` no longer excuses `EOPNOTSUPP`, and has two more shapes. `kernel/read_into_mapping.py` has the new case `workers_of_a_ring`.
+- L8: `_through_ring` in `lab/posix/scenarios/asynchronous.py` now waits until its call has completed. `io_uring_enter` can return before that, and the helper then took an empty slot for a result of 0.
+  That failed `writes/async_appends_in_a_pause.py` once. In 35 further runs, all of which passed, it returned early 19 times, presumably when the guard's tracing interrupted it.
 
 - L2: `a_lock_that_nobody_else_has_taken_outlasts_its_lease` makes one more write before each cut, because the first write after an `fsync` now waits for the manager. `writes/rename_elsewhere.py` waits for
   the node's return and 2 s more, in place of the extended attribute that is gone. Their checks are unchanged. The planted bugs `change-before-writes`, `losses-are-forgotten`, `small-files-not-emptied` and `stop-saves-nothing` were remade for the new code.

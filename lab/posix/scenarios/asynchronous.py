@@ -1,5 +1,6 @@
 """One call at a time through AIO or io_uring. Each raises OSError as the plain call would."""
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -98,6 +99,10 @@ def _through_ring(operation, descriptor, offset=0, address=0, length=0, flags=0)
             struct.pack_into("B3xiQQII", entry, 0, operation, descriptor, offset, address, length, flags)
             struct.pack_into("I", queues, tail_at, 1)
             _call(_RING_ENTER, ring, 1, 1, 1, 0, 0)
+            # A call that has submitted something reports no interruption of its wait, as by a tracer.
+            while struct.unpack_from("I", queues, *struct.unpack_from("I", terms, 84)) == (0,):
+                with contextlib.suppress(InterruptedError):
+                    _call(_RING_ENTER, ring, 0, 1, 1, 0, 0)
             return _checked(struct.unpack_from("8xi", queues, results_at)[0])
     finally:
         os.close(ring)
