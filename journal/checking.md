@@ -571,6 +571,9 @@ Each change to a test that existed before, with the verdict of somebody who did 
 - L18: `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn` tries ten seeds, among them its earlier one, which no longer showed the open bug.
 - L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
 - H6: the test of the identity's format required an error for every truncation. It now requires the right identity if the first record's fields are whole, and an error otherwise. It has a new name, which says so.
+  **Verdict:** as strict. Every length still has exactly one right outcome, which is now compared in full, and the flipped bits are judged as before. The remnant must pass its checksum, so no other identity can come of it.
+- W12: `a_read_whose_version_has_gone_ends_early` took an empty part or the old bytes. Under a new name, it takes the old bytes or the new ones, and no empty part. What it no longer forbids is expected to fail in
+  `one_of_more_pieces_than_a_plan_holds_shows_one_version`.
   **Verdict:** as strict. Its two callers judge names and inode numbers, which must hold either way, and the tests in `restoring.rs` still require a founding.
 - H13: the file in `operations/warm_sparse.py` now has 1 MiB of data in its middle, which `warm` must read. `packaging/test` joins by port 274, as the package now listens there.
   **Verdict:** stricter. An error, or a `warm` that reads nothing, now fails it too. The port is only a setting.

@@ -1,13 +1,13 @@
 # W12: four differences from a local disk
 
-## One long `read` saw two versions: fixed
+## One long `read` saw two versions: fixed, up to 8,192 pieces
 **How it showed.** One `pread` of 2 MiB showed a later write at its end without an earlier one at its start.
 
 **Cause.** The kernel splits a read into requests of 1 MiB, and each was given the version of its own moment. No request says that it is part of a longer call.
 
 **Fix.** For a request of full size, the node reads the length of the caller's system call in `/proc`. It plans the whole range at once, and serves the later requests from that plan, since stored bytes never change
 (`client/reader/long_reads.rs`). A call can end early, at a bad address, and the next must not get its plan. So a request counts as part of the same call only while the thread's count of finished reads is the same (`fuse/calls/long_reads.rs`).
-Plans are bounded: 8,192 extents each, and 144 MiB in all. A part that its plan cannot serve is read afresh, and if the file has changed by then, the call ends early with what it has.
+Plans are bounded: 8,192 extents each, and 144 MiB in all. A part that its plan cannot serve is read afresh, and may show a later version.
 
 AIO and io_uring show neither a length nor a count, and are still split. So is a `readv` whose first request is not of full size, which takes hundreds of small parts and Linux before 6.13. ext4 keeps none of these whole either.
 
@@ -47,3 +47,15 @@ An append has no place in its file until the manager has committed it, since ano
 To show the bytes at the present end would show a tailing reader a line at an offset that later holds another. To wait would hang a program that appends and then reads, for only its own `close` drops those bytes.
 What lies before them can be read. It takes appends that were accepted in the second before the cluster was known to be full, since `write` itself fails from then on.
 A cure would reserve room for an append before accepting it, which has not been tried. `a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster` shows it.
+
+## Review
+**Found: the cure for long reads made them end early, with no fault.** A part with no plan ended the call if the file had changed, and plans were given up far too readily: at any unsaved append on the same machine,
+and at any save between two windows of the extent map. Of 208 reads of a log's first 16 MiB beside a local appender, 179 were short. So were 170 of 170 in a file with 1,000 patches that another machine was saving to.
+No local disk does that, and many programs take it for the end of the file.
+
+A long read is now planned like any other, by a scan if the file keeps changing, and appends that come after it began are left out. It never ends early.
+Where no plan can be had, it goes on with the present version, as ext4 would: a reader that has locked its range then still gets every byte right. That remainder is in the known issues.
+`known/short_long_read.py` had short reads in 9 of its 12 shapes, and now has none.
+
+The cost (reasoned): the extent map's windows are looked at twice, the second time from the cache. A scan that falls behind holds the file's writers back, as it does for shorter reads.
+The removed directory and the two open cases were not attacked.

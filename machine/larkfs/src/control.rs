@@ -154,8 +154,10 @@ pub fn find_data_directory(place: &Path) -> Result<PathBuf> {
     let source_of = |path: &Path| {
         mounts.iter().find(|(_, mount)| path.starts_with(mount)).map(|(source, _)| source.clone())
     };
+    // In the mount, `getcwd` waits while the node is away, which is when an operator most needs an answer.
+    let here = std::fs::read_link("/proc/self/cwd").unwrap_or_default();
     // Each way of spelling it looks at more of the path, and so is likelier to touch the mount.
-    let absolute = std::path::absolute(place)?;
+    let absolute = std::path::absolute(here.join(place))?;
     let by_parent = || Some(absolute.parent()?.canonicalize().ok()?.join(absolute.file_name()?));
     let plain = !absolute.components().any(|part| part == std::path::Component::ParentDir);
     let source = plain.then(|| source_of(&absolute)).flatten();

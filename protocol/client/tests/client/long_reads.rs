@@ -38,7 +38,7 @@ fn all_parts_show_the_version_at_which_the_read_began() {
 }
 
 #[test]
-fn a_read_whose_version_has_gone_ends_early() {
+fn a_read_whose_version_has_gone_does_not_end_early() {
     let (world, ws) = cluster(2, 5);
     let ino = ws[0].save(Ino::ROOT, "f", noise(1, 8 * MIB));
     let (writer, reader) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Read));
@@ -48,7 +48,45 @@ fn a_read_whose_version_has_gone_ends_early() {
     });
     world.run_for(Duration::from_secs(1800));
     let part = ws[1].run(async move |fs| fs.read_part(&read, 7 * MIB as u64, MIB).await).unwrap().to_bytes();
-    assert!(part.is_empty() || part == noise(1, 8 * MIB).slice(7 * MIB..));
+    assert!([1, 2].iter().any(|&version| part == noise(version, 8 * MIB).slice(7 * MIB..)));
+}
+
+/// Another node saves between the two parts of a read, in a file that has had `patches` small writes.
+/// Returns the second part, and what the file had there when the read began.
+fn second_part_after_a_save(patches: usize) -> (Bytes, Bytes) {
+    let (_world, ws) = cluster(3, 5);
+    let ino = ws[0].save(Ino::ROOT, "f", noise(1, 2 * MIB));
+    let (writer, reader) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Read));
+    ws[0].run(async move |fs| {
+        for patch in 0..patches {
+            fs.write(writer, Place::At((patch * (MIB / patches)) as u64), noise(2, 16)).await.unwrap();
+        }
+        fs.fsync(writer).await.unwrap();
+    });
+    let read = ws[1].run(async move |fs| fs.begin_long_read(reader, 0..2 * MIB as u64).await).unwrap();
+    ws[0].run(async move |fs| {
+        fs.write(writer, Place::At(MIB as u64), noise(3, MIB)).await.and(fs.fsync(writer).await).unwrap()
+    });
+    let part = ws[1].run(async move |fs| fs.read_part(&read, MIB as u64, MIB).await).unwrap();
+    (part.to_bytes(), noise(1, 2 * MIB).slice(MIB..))
+}
+
+#[test]
+fn a_read_of_thousands_of_pieces_shows_one_version() {
+    let (found, expected) = second_part_after_a_save(3000);
+    assert!(found == expected);
+}
+
+#[test]
+fn one_of_more_pieces_than_a_plan_holds_does_not_end_early() {
+    assert_eq!(second_part_after_a_save(6000).0.len(), MIB);
+}
+
+#[larkfs_bugs::open(W12, "two versions")]
+#[test]
+fn one_of_more_pieces_than_a_plan_holds_shows_one_version() {
+    let (found, expected) = second_part_after_a_save(6000);
+    assert!(found == expected, "two versions");
 }
 
 /// An append has no place in its file until it is saved.
