@@ -73,5 +73,7 @@ The `rename` waits for their managers, and its machine can move no other directo
 3. **A clean stop left a mark** on a log that was still being written, since each write listed the node again. It now saves them unlisted (`a_node_that_stops_cleanly_under_running_programs_leaves_no_mark`).
 4. **A job that was run again at once was refused for good.** Its truncation was applied before the dead writer's lease had ended, and so took no mark away. The manager now looks again once the truncation's recalls are over
    (`a_job_that_is_run_again_at_once_leaves_no_mark`).
+5. **An `fsync` or `close` on a healthy node took 5 s,** now and then, although its writes had been saved. It waited to leave the list, while the task that was to leave had seen another use of the file and slept until it was idle.
+   Both now look again every 50 ms (`an_fsync_does_not_wait_until_the_file_is_idle_if_another_use_begins_just_then`). That this caused the stalls of appenders on real nodes is inferred from their length.
 
-`morning_after.py` shows the last three on real nodes. Hard links share their inode's list, a marked file can itself be replaced, and the list goes with the inode. That reopening and writing a file takes its mark away stays: one appended line is enough for it.
+`morning_after.py` shows the second to the fourth on real nodes. Hard links share their inode's list, a marked file can itself be replaced, and the list goes with the inode. That reopening and writing a file takes its mark away stays: one appended line is enough for it.

@@ -21,6 +21,8 @@ use crate::files::{File, Open, OpenFile};
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How long the close of a file that has not been changed waits to leave the list.
 const LEAVING_PATIENCE: Duration = Duration::from_millis(500);
+/// Pages and other uses come and go unannounced, so a caller that waits to leave has the file looked at again.
+const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a fill waits to be listed. The manager may in turn be waiting for the fill, to have its pages dropped.
 const FILL_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -134,13 +136,18 @@ impl Session {
     pub async fn leave_list(&self, file: &File) {
         let listing = &file.listing;
         listing.kept_until.set(Instant::default());
-        file.changed.notify();
         let has_left = || listing.lease.get().is_none() && !listing.is_changing.get();
         let is_over =
             || has_left() || self.must_be_listed(file) || listing.kept_until.get() > Instant::default();
+        let left = async {
+            file.changed.notify();
+            while self.host().timeout(LOOK_INTERVAL, file.changed.wait_until(&is_over)).await.is_err() {
+                file.changed.notify();
+            }
+        };
         match file.writes.get() {
-            0 => _ = self.host().timeout(LEAVING_PATIENCE, file.changed.wait_until(is_over)).await,
-            _ => file.changed.wait_until(is_over).await,
+            0 => _ = self.host().timeout(LEAVING_PATIENCE, left).await,
+            _ => left.await,
         }
     }
 

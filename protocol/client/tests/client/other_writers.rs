@@ -138,6 +138,18 @@ fn the_close_of_a_new_file_returns_only_once_a_crash_would_leave_no_mark() {
 }
 
 #[test]
+fn an_fsync_does_not_wait_until_the_file_is_idle_if_another_use_begins_just_then() {
+    let job @ Job { handle, .. } = Job::new(14);
+    job.write(4, handle);
+    job.world.run_for(Duration::from_secs(2));
+    let fs = job.ws[4].node.client();
+    let both = async move { futures::join!(fs.fsync(handle), fs.await_listing(handle)) };
+    let both = job.ws[4].computer.spawn(both);
+    job.world.run_for(Duration::from_millis(200));
+    assert_eq!(both.take(), Some((Ok(()), Ok(()))));
+}
+
+#[test]
 fn a_healthy_writers_log_is_saved_as_it_is_rotated() {
     let job = Job::new(3);
     job.write(4, job.handle);
