@@ -23,3 +23,6 @@ and `of_two_moves_that_would_make_a_loop_one_is_refused` shows that the guess is
 **Cost** (reasoned). A move between directories sends one more message for each level, and waits for one Raft round in place of one for each level.
 The mover still climbs while his kernel holds its lock on renames between directories, so those of his own machine wait for that. A move at depth 4,000 now takes 0.1 s, measured, where it took 3.3 s.
 Wire format: the methods `GuessAncestors` and `ReadParents`, and `Peek` always has a name.
+
+## Review
+The climb and the surveys were read, and no new attack was run. One user's working directories can still delay other users' `getcwd` after a lapse, since the guard lets all go together, for ten seconds at most ([W13](W13-old-paths.md)).

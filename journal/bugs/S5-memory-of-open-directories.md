@@ -34,3 +34,7 @@ Both tests are in `greed.rs`, and fail without their fixes. The cost: beyond 1,0
 
 The cost (reasoned): each reply's names are copied once more, and listings may take 24 MiB more in all. Sixteen machines that each had 1,024 such waiters at one manager's node would still fill its places.
 Wire format: the method `AskAsHolder`.
+
+## Review of those
+The sharing of memory and of the holders' places was read, and no new attack was run. `ENOLCK` goes to the user who has most waits, and among equals to the highest uid.
+The 140 MiB are not new: with the programs of 93debf7, `security/open_directories.py` already takes a node from 29 MiB to 141 MiB.

@@ -20,3 +20,8 @@ than its neighbours have, with pages and locks of its own. `ESTALE` for such a l
 **Tests.** `known/unseen_callers.py`, and in `bad_input.rs`, `a_machine_on_which_the_mount_could_not_keep_its_promises` and `a_program_outside_the_nodes_process_namespace`.
 
 **Cost.** Nodes that ran without root, in an unprivileged container or on Linux 5.13 to 6.5 no longer start without the flag. That includes the stock kernel of Debian 12.
+
+## Review
+Nothing was found. As an ordinary user, `scripts/demo` works, and so do the suites `bad_input`, `cluster` and `scenarios`, less the tests that need root. The other suites were not run so.
+With the nodes in a process namespace of their own, a loop device on a file of the mount, an overlay above it, an `open` through io_uring and programs in inner namespaces all work.
+With the programs of 93debf7, `known/unseen_callers.py` has two winners in 63 of 300 renames.

@@ -59,3 +59,4 @@ Where no plan can be had, it goes on with the present version, as ext4 would: a 
 
 The cost (reasoned): the extent map's windows are looked at twice, the second time from the cache. A scan that falls behind holds the file's writers back, as it does for shorter reads.
 The removed directory and the two open cases were not attacked.
+With the programs of 93debf7, `known/long_read.py` shows two versions in 380 of 500 reads, and no read is short.

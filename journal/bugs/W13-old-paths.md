@@ -38,3 +38,6 @@ and `getcwd_is_right_after_a_move_whose_program_was_killed`. Each fails without 
   That is [W17](W17-what-a-hold-does-to-programs.md), which this fix has widened. To pass over a thread that is in such a call would let its next `getcwd` through.
 - The debugged program, the thread with its own directory and `/proc/PID/cwd` all give the old path. They are now known issues, with tests.
   Looking at every thread's directory would cure the second, but would make each search many times longer, and so every hold later. It was not built. The limit of ten seconds was not tried.
+
+Pipelines, job control, `gcc` and `gdb`, all working in the mount, ran through three pauses without a failure.
+`getcwd_amid_moves.py` passed 15 times, 12 of them four at a time on two busy cores. It could still fail if a node lost its lease while its guard got no core.
