@@ -2,7 +2,7 @@
 """Adds up the summaries under a folder of runs."""
 import collections, json, pathlib, re, sys
 total, faults, calls, broken = collections.Counter(), collections.Counter(), 0, collections.Counter()
-for path in sorted(pathlib.Path(sys.argv[1]).glob("[sgq]-*/summary.json")):
+for path in sorted(pathlib.Path(sys.argv[1]).glob("[sgqh]-*/summary.json")):
     s = json.loads(path.read_text())
     total.update(s["checked"])
     calls += s["run"]["calls"]
