@@ -39,3 +39,8 @@ Those of sockets and devices are not, for they may have thrown their bytes away.
 A traced program's `SIGBUS` is now among the known issues (`record/traced_load_races_truncation.py`, which did not show it in its one run).
 Reading `guard/repetition.rs` found no way to carry out a call twice or to swallow a signal: a real fault only comes again. Two suspicions were not run.
 A thread that is caught for a read ahead of one page may be in another call by then, such as `epoll_wait`, which then returns `EINTR`. And a hold that begins just then misses that thread.
+
+## A mapping as the buffer of a call: open
+[The fourth check of the promises](../promise-checks.md) wrote 6,000 bytes from such a mapping to a local file, on a healthy node, and the `write` returned 4,096. `outside/write_from_a_mapping.py` shows that within a few hundred writes,
+also at 93debf7. The call has done part of its work when the fill fails, so it has no error that the guard could turn into a restart.
+That cause was read and not traced, and no fix has been tried. `tangle.py` also got `EFAULT` from a `pread` into such a mapping, in 2 of 513 sets, before the guard restarted that call too.
