@@ -3,6 +3,73 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The fourth check: 555469e
+It ran `storm`, `gale`, `rates`, `tangle.py` and `spot.py` as they were at d214d2e, and `squall` and the new `hail` from `lab/outside`. The program was a release build, on Linux 7.3.
+39 runs on 3 to 14 nodes made 3.1 million calls under 209 faults. The host had 32 cores and a load of 130 to 490. `storm rollback` (seed 31021) gave 879 violations, as it must.
+
+**On nodes with all their privileges, no `read` gave a wrong byte and no saved data was lost.** These were found.
+
+| Bug | What the record showed | Kind | Since |
+|---|---|---|---|
+| H15 | With no fault, `tangle.py` had calls wait for 8 to 49 s until they were killed, in three of four runs. Once a healthy node lost its lease twice. It did not show in 216 sets in a process namespace of their own, nor at 93debf7 (debug build) or d214d2e | A hang | See the README |
+| [L24](bugs/L24-an-unseen-holder-after-a-restart.md) | With `--risk-wrong-answers`, a lock holder's child undid saved counts after a restart | Lost data | Open |
+| [W18](bugs/W18-ring-appends-are-refused.md) | Appends through io_uring gave `EAGAIN` with no fault. After a pause, those and AIO's gave `EINTR`, which they had not at 93debf7 | An error | `EAGAIN` is open. `EINTR` was fixed by 797b4ac |
+| [W10](bugs/W10-failed-fills.md) | A `write` from a mapping ended early, and a `pread` into one gave `EFAULT` | An error | The first is open |
+| W17 | After a sleep, `epoll_wait`, `recv` and `sigtimedwait` gave `EINTR` | An error | See below |
+| B9 | `rename`, `link` and `fsync` gave `EIO`, after about 2 s, for files whose absent writer had only opened them, or had synced a mapping. Files that were closed, or synced and left open, were never refused | An error | See below |
+| H6 | A node whose identity was truncated did not start | No start | See below |
+
+**Put down to the design.** The check reports each of these, and was not changed.
+- Late reports came in three runs. In one, the `fsync` of the check's own last read failed, over a minute after the fault, so that read did not finish.
+- A disk that is restored at a new address is refused as a clone, where the host name follows the address. That is a cost of L21.
+- Two running nodes that `accept-loss --gone` had written off restarted by themselves, and their programs got `ENOTCONN`.
+- SQLite said "malformed" once, on a node that had logged a lost lock. The database was sound at the end.
+
+**Missed time limits.** Two calls on other nodes took over 5 s after one fault: a `close` and an `fsync` of appenders, 5.1 and 5.0 s, at loads of 256 and 226. The longest of the rest was 3.1 s.
+
+### Verdicts
+"Held" means what it does in the second check.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1, U10, D1, D2, D55 | Held, but for L24 | 4,160 frames of jobs; 1,227 files saved after a killed job; 54 killed callers; 30 ways to save; 1,770 files that another node named or synced, all whole |
+| U2, D6, D7 | **Broken: W4, W10** | Old pages with node and guard both paused or killed. It held for `read`, and through five sleeps. One copy stopped after a page as its node was killed |
+| U3, U4, U5, U9, D3, D5, D9, D10, D11, D13, D14, D16, D22, D26, D42 | Held | 336,000 reads, 3,360 of them through io_uring; a last read after each run; 13 faults with old disks; 18 kinds of damage |
+| U6 | **Broken** | With links of 50 Mbit/s and a cache of 16 MiB, a cut cost 14% of 12 nodes' throughput and 11% of 24 nodes', where 1/N is 8% and 4%. With 4 MiB it cost 26% of 12 nodes', and 23% at d214d2e. One run each. See B6 |
+| U7, D46 | Missed twice | See the missed time limits |
+| U8, D31, D33 | **Broken: W4** | `getcwd` on a dead node, and a new owner's `fchmod` on one that is away. `getcwd` was never old on a node that was only paused or cut off, or healthy |
+| U11 | Held | 37 and 67 MB/s with 6 and 12 nodes; with the larger cache, 72 and 132 MB/s with 12 and 24 |
+| U12, D47 | Held but once | Disks 86 to 90% full gave 33 `ENOSPC` in the 4 s after a clean restart (seed 31020). Seed 31041 gave none, nor did 31020 at 93debf7. One hot block on 10 nodes harmed nothing |
+| D4, D65 | Held, but for L21's cost | 10 power cuts, 6 of them of all nodes. No removed name came back, and `lost+found` was empty |
+| D8 | **Broken: W10** | |
+| D12, D15, D25 | Held | 17,000 looks at stores and writes that share a page |
+| D17, D58 | Held, but for W18 | 29,000 appends; 3,100 `ENOSPC`, on unequal disks too; no refused append landed |
+| D18, D19, D60 | Held | Every kind of fault in `mix` on 3 and 4 nodes, and a node that was gone for longer than `lost-after`; `spot.py` |
+| D27 to D30, D32, D34 to D36 | Held, but for B9 | 25,400 changes of names; 10,900 loads of scenes; 300 races of each kind |
+| D38 to D41 | Held, but for L24 | 28,900 increments; 8,000 locks on ranges; a dead holder's lock was free after 1.9 s |
+| D43, D45 | **Broken: B9, W10, W17, W18** | Otherwise 15,960 calls beside a local directory agreed. Of 20,600 rounds of calls and signals, and 20,300 copies, in programs that the guard may trace, none happened twice. No program was left stopped or traced |
+| D48, D49 | Held | 10 faults of a link; 4 bad paths between two nodes; two hung disks |
+| D53 | **Broken: H15** | The cluster healed after every fault |
+| D54 | **Broken: H6** | |
+| D20, D21, D23, D44, D50 to D52, D56, D57, D59, D62 to D64, D66 to D69 | Held, lightly | `spot.py`, and the schedules `admin`, `operator`, `hidden`, `keys` and `clocks` |
+| D24, D37, D61 | Not checked | `--cached-reads` is gone. No node was away for ten minutes, and `packaging/test` was not run |
+
+A real sleep and nodes of an ordinary user were not checked. `hail sleep` freezes the processes between the hooks, and `hail unprivileged` takes three capabilities from root.
+
+### Runs
+Nodes had the options of the second check. Each seed is 31000 plus the number given.
+
+| Tool | Schedule, nodes and seed |
+|---|---|
+| `storm` | `crash` 8, 3; `pause` 7, 6; `net` 8, 11; `rolling` 7, 13; `split` 9, 15; `overfill` 7, 16; `damage` 7, 17; `admin` 9, 18; `stale` 14, 22; `hot` 10, 48 |
+| `gale` | `mix` 7, 1; `mix` with stores and races 6, 4; `guards` 6, 8; `stops` 6, 9; `callers` 6, 10; `double` 7, 14; `brim` 7, 20 and 41; `keys` 6, 47 |
+| `squall` | `away` 6, 2 and 43; `power` 6, 5; `overfill` 6, 7; `moves` 7, 12; `hidden` 8, 19; `callers` 6, 44; `operator` 9, 45; `clocks` 6, 46 |
+| `hail` | `away` 5, 30; `few` 3, 31 and 4, 39; `power` 5, 32; `sleep` 5, 33; `paths` 6, 34; `unequal` 5, 35 and 3, 38; `unprivileged` 5, 40 |
+| `tangle.py` | 200 twice, 201 and 202. All but the first were of a copy that calls 8 s a hang, where the original takes 15 |
+
+Two more runs of `hail`, 36 and 37, were void through its own mistakes, and run 31 had too few last readers. The old `spot.py` waits in vain for `--cached-reads`.
+Its case `locks` waits for ever, also at d214d2e, since a child closes a descriptor on the node that it has paused. That node was resumed by hand.
+
 ## The third check: 54e34a5
 It repeats part of the second with new seeds, after the last fixes to mappings, locks, disks and permissions. The program was the debug build, on Linux 7.3.
 30 runs on 5 to 8 nodes made 1.5 million calls under 148 faults, four runs at a time on eight cores. The host's load was 30 to 210. `storm rollback` (seed 28006) gave 872 violations, as it must.
