@@ -10,6 +10,8 @@ A recall that does not come of a truncation is seldom part of such a circle, so 
 
 **Tests.** `kernel/live_mappings.py`: `amid_ftruncate` and `amid_ftruncate_on_both`. Before, 3.2 and 2.4 million of 6.9 million loads were old. Now none is.
 
+**What is left.** The recall waits only 250 ms for programs that are not among the file's latest readers. [H15](H15-recalls-waited-for-a-search.md) says why. `on_a_crowded_machine` aims at that, and has not yet shown it.
+
 ## `FIONREAD` and an appender's position
 **How it showed.** A second after another machine had cut a file to 10 bytes, `FIONREAD` gave 1,000. An append's position went by the same old size.
 

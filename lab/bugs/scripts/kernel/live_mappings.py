@@ -5,7 +5,7 @@ whose fsync had returned before the load. SIGBUS is an honest answer. Exits 1 on
 """
 from kernel_cases import *
 
-import random, termios
+import random, resource, signal, termios
 SIZE = 64 * PAGE
 LAST = SIZE - 8
 
@@ -88,6 +88,42 @@ def amid_ftruncate_on_both(_, a, b, c):
     return words[2], f"{words[2]} of {words[1]} loads were old, amid {words[0]} truncations"
 
 
+def on_a_crowded_machine(cluster, a, b, c):
+    """As `amid_ftruncate`, where a search of all processes is slow. The program that loads is none of the file's latest readers."""
+    def hoard():
+        limit = min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 19_000)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+        fd = os.open("/dev/null", os.O_RDONLY)
+        for _ in range(limit - 100):
+            os.dup(fd)
+        time.sleep(60)
+
+    def read_in_new_threads():
+        map = Map(os.open(a, os.O_RDONLY), SIZE, mmap.PROT_READ)
+        while True:
+            in_background(lambda: (os.close(os.open(a, os.O_RDONLY)), map.load(LAST, 8))).join()
+
+    def grow():
+        fd = os.open(a, os.O_RDWR)
+        map, size = Map(fd, PAGE), SIZE
+        while True:
+            size += PAGE
+            map.store(0, b"s"), os.ftruncate(fd, size)
+
+    def meanwhile():
+        others = [in_child(read_in_new_threads), in_child(grow)]
+        time.sleep(15)
+        end(others)
+
+    def end(children):
+        [os.kill(it, signal.SIGKILL) for it in children], [os.waitpid(it, 0) for it in children]
+    crowd = [in_child(hoard) for _ in range(100)]
+    try:
+        return watch(a, b, meanwhile)
+    finally:
+        end(crowd)
+
+
 def fionread(_, a, b, c):
     """Not a mapping, but the kernel answers it from the same size."""
     save(a, b"x" * 1000)
@@ -107,4 +143,4 @@ def clean_stop(cluster, a, b, c):
     return outcome
 
 
-main([at_rest, amid_ftruncate, amid_ftruncate_on_both, fionread, clean_stop])
+main([at_rest, amid_ftruncate, amid_ftruncate_on_both, on_a_crowded_machine, fionread, clean_stop])

@@ -92,6 +92,8 @@ struct State {
     exposures: BTreeMap<u64, Exposed>,
     /// The last exposure for which every process has been looked at.
     searched_for: u64,
+    /// The same for its readers' processes alone.
+    readers_seen_for: u64,
     tracers: BTreeMap<u64, Charge>,
     is_watched: bool,
 }
@@ -176,6 +178,9 @@ impl Holds {
                 if search.go_on(&self.threads, device, is_urgent, needs_mappings) {
                     self.state().searched_for = searching_for;
                 }
+                if search.has_seen_readers() {
+                    self.state().readers_seen_for = searching_for;
+                }
             }
             let tick = TICK_TIMES[usize::from(since.elapsed() > Duration::from_secs(1))];
             drop(self.changed.wait_timeout(self.state(), tick));
@@ -248,10 +253,17 @@ impl Exposure {
 
     /// Waits until the programs are held or need not be, or until `patience` runs out.
     pub fn await_hold(&self, patience: Duration) {
+        self.await_hold_of_readers(patience, patience);
+    }
+
+    /// The same, but programs that are no readers or their descendants are waited for only for `search_time`. A search of
+    /// a crowded machine can take seconds, and begins again with each exposure. It goes on after this has returned.
+    pub fn await_hold_of_readers(&self, search_time: Duration, patience: Duration) {
         let (began, mut needed) = (Instant::now(), None);
         while began.elapsed() < patience {
             let state = self.holds.state();
-            if state.searched_for >= self.number {
+            let has_searched_enough = state.readers_seen_for >= self.number && began.elapsed() >= search_time;
+            if state.searched_for >= self.number || has_searched_enough {
                 needed.get_or_insert(state.version);
             }
             let is_held = needed.is_some_and(|needed| state.tracers.values().all(|it| it.obeyed >= needed));
@@ -324,5 +336,32 @@ impl Orders for Commission {
         // The program may have gone further down since it was found.
         self.holds.device.get() == Some(&device)
             && self.holds.state().exposures.values().any(|it| !it.to_paths.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nothing is searched here, since the mount's device is not known. So the search for all processes never ends.
+    #[test]
+    fn a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes() {
+        let (holds, file) = (Arc::<Holds>::default(), || Files::These([Ino(7)].into()));
+        let (readers, due) = (Vec::new(), larkfs_base::Instant::default());
+        let exposure = holds.expose(Exposed {
+            to_mappings: file(),
+            to_copies: file(),
+            to_paths: Files::NONE,
+            readers,
+            due,
+        });
+        let runs_out = |patience| {
+            let began = Instant::now();
+            exposure.await_hold_of_readers(Duration::ZERO, patience);
+            began.elapsed() >= patience
+        };
+        assert!(runs_out(Duration::from_millis(50)));
+        holds.state().readers_seen_for = exposure.number;
+        assert!(!runs_out(Duration::from_secs(60)));
     }
 }

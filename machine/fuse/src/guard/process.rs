@@ -38,6 +38,8 @@ const LAPSE_DRAIN_TIME_MAX: Duration = Duration::from_millis(100);
 const HOLD_AFTER: Duration = Duration::from_millis(50);
 /// A program that is in `exec` cannot be held until that ends.
 const HOLDING_TIME_MAX: Duration = Duration::from_secs(5);
+/// How long other machines wait for a search of all this machine's processes. One call may wait for several in turn.
+const RECALL_SEARCH_TIME: Duration = Duration::from_millis(250);
 
 struct Shared {
     device: Device,
@@ -216,7 +218,9 @@ impl Shared {
                     };
                     let exposure = Arc::new(self.holds.expose(exposed));
                     of_one_file.insert(number, (ino, exposure.clone()));
-                    self.carry_out(ticket, move |_| exposure.await_hold(HOLDING_TIME_MAX));
+                    self.carry_out(ticket, move |_| {
+                        exposure.await_hold_of_readers(RECALL_SEARCH_TIME, HOLDING_TIME_MAX)
+                    });
                 }
                 Order::LetUsersGo { number } => {
                     if let Some((ino, exposure)) = of_one_file.remove(&number) {

@@ -59,6 +59,8 @@ pub(super) struct Search<F> {
 #[derive(Default)]
 struct Progress {
     queue: VecDeque<u32>,
+    /// The readers' processes and their descendants, until they have been looked at.
+    likely: BTreeSet<u32>,
     /// When each look that is under way began.
     looks: BTreeMap<u32, Instant>,
     lookers: usize,
@@ -87,8 +89,18 @@ impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
     fn queue_all(&mut self, readers: Vec<u32>) {
         let related = relatives(BTreeSet::from_iter(readers));
         (self.seen, self.finished) = (all_processes().collect(), None);
-        let (first, rest): (Vec<u32>, Vec<_>) = self.seen.iter().partition(|it| related.contains(it));
-        lock(&self.progress).queue = [first, rest].concat().into();
+        let mut progress = lock(&self.progress);
+        progress.likely.extend(related);
+        progress.likely.retain(|process| self.seen.contains(process));
+        let (first, rest): (Vec<u32>, Vec<_>) = self.seen.iter().partition(|it| progress.likely.contains(it));
+        progress.queue = [first, rest].concat().into();
+    }
+
+    /// Whether the processes that are looked at first have been.
+    pub fn has_seen_readers(&self) -> bool {
+        let progress = lock(&self.progress);
+        let is_given_up = |it| progress.looks.get(it).is_some_and(|began| began.elapsed() > GIVEN_UP_AFTER);
+        progress.likely.iter().all(is_given_up)
     }
 
     /// To be called every few milliseconds. Returns whether every process has been looked at.
@@ -138,6 +150,7 @@ fn look_at_each(shared: &Mutex<Progress>, device: DeviceNumber, report: &impl Fn
             look_at(process, device, needs_mappings, report);
             progress = lock(shared);
             progress.looks.remove(&process);
+            progress.likely.remove(&process);
         }
     }
     progress.lookers -= 1;

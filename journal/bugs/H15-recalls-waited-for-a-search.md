@@ -1,0 +1,20 @@
+# H15: Calls waited for up to a minute while a file was truncated, stored to and written
+
+## How it showed
+With no fault, five of eight runs of `lab/outside/tangle.py` had calls that waited for over 15 s. Twice a healthy node's lease was ended, because it answered no recall. The fix of [W2](W2-old-pages-and-sizes-on-a-healthy-node.md) had caused it.
+
+## The cause
+Where a truncation keeps old pages, a recall was answered only once the guard had looked at every process of the machine, or after five seconds. That search began again for each recall of any file,
+and one call can wait for several recalls in turn. It showed on a host with over a thousand processes and a load of over 200, and not in a process namespace of its own.
+
+Among 300 processes with 19,000 descriptors each, single recalls waited the whole five seconds for the search. The waits of 15 s were not caught with that timing in place, so their cause is inferred from this.
+
+## The fix
+The guard looks first at the file's latest readers and their descendants, which are nearly always all the programs that have its pages. A recall now waits for those to be held, and at most 250 ms
+for the rest of the search, which goes on afterwards (`guard/hold.rs`). In the same crowd the longest wait for the guard fell from 5.2 to 1.1 s, and the longest call from 8.7 to 3.2 s, in one run each.
+
+## The tests
+`a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes` tests the rule. No test on real nodes fails reliably without it, since that takes an overloaded host.
+
+## The cost
+A narrow case of W2 is open again: another program can see old pages until the search has found it. Waiting for it was worse, because an ended lease drops writes and locks.
