@@ -32,6 +32,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.
 - [S2 and W11](S2-kernel-timeouts.md): The kernel's timeouts rested on a user's thread.
 - [S3](S3-a-seed-keeps-members-down.md): Whatever answered at a seed's port could keep members from starting.
+- [S4](S4-deep-trees.md): A deep tree cost a node its lease, and stalled all moves of directories.
 - [S5](S5-memory-of-open-directories.md): Open directories took a node's memory without bound.
 - [S6](S6-key-and-data-of-a-user.md): A key file or data directory that a user owned was accepted.
 
@@ -41,16 +42,47 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [H3](H3-a-read-waits-for-ever.md): A read waited for ever after one disk had stalled.
 - [H4](H4-a-waiting-rename.md): One waiting `rename` froze a healthy directory, and renames that crossed livelocked.
 - [H5](H5-no-leader.md): The council or a shard stayed without a leader.
+- [H6](H6-nodes-that-do-not-start.md): A node did not start from a live backup, on a full disk, or with a bad sector.
+- [H7](H7-bad-paths.md): Saves waited for as long as one path dropped large packets.
 - [H8](H8-deletes-free-nothing.md): One erasure that could not be written stopped a store.
 - [H9](H9-a-read-never-ends.md): A read never ended amid small writes.
 - [H10](H10-locks-and-fast-timers.md): With a fast timer, a free lock was never granted.
+- [H11](H11-a-silent-guard.md): A silent guard stalled other nodes, and its threads had no bound.
+- [H12](H12-waiting-programs-cannot-be-killed.md): On a machine that is cut off, some waiting programs could not be killed.
+- [H13](H13-umount-warm-and-poison.md): `umount` left a node down, `warm` did not end, and one request could crash six managers.
+- [H13](H13-accept-loss-waits-in-silence.md): `accept-loss` could wait without end, and without a word.
 - [H14](H14-a-bystander-keeps-a-lock.md): A bystander kept a lock from before a restart.
+- [H15](H15-recalls-waited-for-a-search.md): Calls waited for up to a minute while a file was truncated, stored to and written.
 
 ## Wrong answers
 - [W1](W1-cached-reads.md): Reads through the page cache were short, stale or padded with zeroes.
+- [W2](W2-old-pages-and-sizes-on-a-healthy-node.md): Old pages and sizes on a healthy node.
+- [W3](W3-the-guards-work-outlasts-the-lease.md): The guard's work outlasted the lease.
+- [W4](W4-pages-with-no-guard.md): Old pages when the guard cannot act.
 - [W5](W5-a-stopped-clock.md): A node whose clock had stopped with it read stale bytes.
 - [W6](W6-ordinary-programs-fail.md): Ordinary programs failed with no fault.
+- [W7](W7-machines-of-one-name.md): Machines of one name that swapped addresses gave `lost`.
+- [W8](W8-detached-mounts.md): After `umount -l`, open files gave wrong sizes.
 - [W9](W9-long-vectors-and-ring-renames.md): A short `writev` append was interleaved, and a `rename` through io_uring had two winners.
+- [W10](W10-failed-fills.md): `SIGBUS` or `EINTR` when an append raced with a truncation.
+- [W11](W11-mounts-that-cannot-keep-the-promises.md): A node that could not see its callers gave wrong answers.
+- [W12](W12-long-reads-and-removed-directories.md): Four differences from a local disk.
+- [W13](W13-old-paths.md): `getcwd` gave the path from before a move.
+- [W14](W14-sizes-after-two-pauses.md): `lseek(SEEK_END)` gave a size near 2^63 after two pauses.
+- [W15](W15-zeroes-during-a-clean-stop.md): `sendfile` gave zeroes during a clean stop.
+- [W16](W16-a-cached-acl.md): `getxattr` gave an old ACL.
+- [W17](W17-what-a-hold-does-to-programs.md): What a hold does to ordinary programs.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.
+- [B2](B2-three-nodes-ran-out-of-room.md): Among three nodes, saves failed while one was down or its disk was full.
+- [B3](B3-enospc-beside-free-room.md): `ENOSPC` while `df` showed room.
+- [B4](B4-repair-never-ended.md): A repair never ended, and a replica stayed behind.
+- [B5](B5-long-saves-on-full-disks.md): Saves take over 5 s on full disks.
+- [B6](B6-tiles-and-a-lost-node.md): Losing a node cost readers of tiles five to eight times its share.
+- [B8](B8-omissions-and-a-wrong-address.md): Omissions in the guides, a silent old kernel, and a wrong address.
+- [B9](B9-refusals-where-nothing-was-lost.md): A file is held back although its writer lost nothing.
+
+## Checks
+- [T1](T1-the-simulators-excuses.md): The checks excused more than the promises do.
+- [T2](T2-false-alarms-of-the-last-stage.md): The simulator's last stage raised false alarms.
