@@ -23,6 +23,9 @@ const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(2500);
 const HOPELESS_TIME_MIN: Duration = Duration::from_millis(500);
 /// For a cleaner that reports enough garbage and cannot collect it.
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
+/// A node that is back still holds what was deleted while it was away, and nobody counts that as garbage. Within this
+/// time its sweep has begun to free it.
+const PATIENCE_WITH_SWEEP: Duration = Duration::from_secs(12);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
 const NEARLY_FULL_FREE_PERCENT: u64 = 8;
@@ -175,6 +178,7 @@ impl Log {
         let (view, map) = (&self.0.view, self.0.view.map());
         let mut slots = map.groups.iter().flat_map(|group| &group.slots);
         let (disks, garbage_bytes) = (view.cluster_space(), view.cluster_garbage().bytes);
+        let is_sweep_due = view.last_return().is_some_and(|at| view.host().now() - at < PATIENCE_WITH_SWEEP);
         // What has been borrowed from the reserve is paid back first.
         let needed_bytes = disks.stored_bytes().saturating_add(disk_bytes_for(bytes, full_width(&map)));
         garbage_bytes
@@ -183,7 +187,9 @@ impl Log {
                     * GARBAGE_WORTH_A_WAIT_PERMILLE,
             )
             || self.has_room_within(disks.fillable_bytes())
-                && slots.any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node))
+                && (is_sweep_due
+                    || slots
+                        .any(|slot| slot.previous.is_some() || !slot.is_vacant() && !map.is_up(slot.node)))
     }
 
     /// Whether the live data would fit but for files that have probably been deleted already. Their room takes a

@@ -7,6 +7,9 @@
 //! A sick node is better than none. So one that files would otherwise have to wait for stays on duty, unless its link
 //! is what is sick: then those files are out of reach either way, and its other duties would stall too.
 //!
+//! The first nodes to notice a congested network are quarantined, since nothing yet tells it from a bad cable. They are
+//! released as soon as many others lose packets too.
+//!
 //! The clocks start again with each chair, which can only make a node wait longer.
 
 use std::borrow::Cow;
@@ -30,6 +33,10 @@ const HISTORY_KEPT: Duration = Duration::from_secs(120);
 const CRASHES_IN_A_LOOP: usize = 3;
 /// If more than one node in this many is sick, the cause is more likely shared, such as an overload or a power cut.
 const NODES_PER_SICK_NODE_MIN: usize = 10;
+/// If more than one node in this many loses packets, the network is congested.
+const NODES_PER_LOSSY_NODE_MIN: usize = 3;
+/// A lossy link passes its test now and then, so the number of those that report a loss rises and falls.
+const CONGESTION_KEPT: Duration = Duration::from_secs(20);
 /// A smaller cluster can do without only one node.
 const NODES_TO_SPARE_TWO: usize = 5;
 
@@ -57,15 +64,21 @@ type Clocks = BTreeMap<NodeId, ((u64, LeaseState), Instant)>;
 impl Chair {
     pub(super) async fn review_quarantines(self: Rc<Self>) {
         let (host, seat, mut clocks) = (self.local.host(), &self.local.seat, Clocks::new());
+        let mut congested_until = Instant::default();
         loop {
             let (reported, symptoms) = (seat.symptom_reported().notified(), seat.symptoms(host.now()));
             let has_news = {
                 let draft = &mut *self.draft.borrow_mut();
-                let is_widespread =
-                    !symptoms.is_empty() && is_widespread(draft.map(), |node| symptoms.contains_key(&node));
+                if is_congested(draft.map(), &symptoms) {
+                    congested_until = host.now() + CONGESTION_KEPT;
+                }
+                let is_congested = host.now() < congested_until;
+                let is_widespread = is_congested
+                    || !symptoms.is_empty()
+                        && is_widespread(draft.map(), |node| symptoms.contains_key(&node));
                 seat.is_sickness_widespread.set(is_widespread);
                 admit_sick(draft, &symptoms, is_widespread)
-                    | release_healed(draft, &symptoms, &mut clocks, host.now())
+                    | release_healed(draft, &symptoms, is_congested, &mut clocks, host.now())
             };
             let is_changed = self.draft.borrow().is_changed();
             if is_changed && self.commit().await.is_some() && has_news {
@@ -100,6 +113,7 @@ fn admit_sick(draft: &mut Draft, symptoms: &BTreeMap<NodeId, Ailment>, is_widesp
 fn release_healed(
     draft: &mut Draft,
     symptoms: &BTreeMap<NodeId, Ailment>,
+    is_congested: bool,
     clocks: &mut Clocks,
     now: Instant,
 ) -> bool {
@@ -118,8 +132,13 @@ fn release_healed(
             && !symptoms.get(&node).is_some_and(|ailment| ailment.is_of_link());
         let may_serve =
             || is_reachable && (quiet_for >= history.observation_time() || is_needed(draft.map(), node));
+        let is_like_the_rest = is_congested
+            && member.ailment() == Some(Ailment::PacketLoss)
+            && member.lease_state == LeaseState::Live
+            && member.standing != Standing::Lost
+            && symptoms.get(&node).is_none_or(|&ailment| ailment == Ailment::PacketLoss);
         // A node that has stayed away for so long is simply down.
-        if member.ailment().is_some() && (may_serve() || quiet_for >= HISTORY_KEPT) {
+        if member.ailment().is_some() && (may_serve() || is_like_the_rest || quiet_for >= HISTORY_KEPT) {
             release(draft, node);
             has_released = true;
         }
@@ -163,6 +182,13 @@ fn is_widespread(map: &ClusterMap, has_symptom: impl Fn(NodeId) -> bool) -> bool
     let sick = members().filter(|&(&node, member)| member.ailment().is_some() || has_symptom(node)).count();
     let count = members().count();
     sick > if count < NODES_TO_SPARE_TWO { 1 } else { PARITY_FRAGMENTS.max(count / NODES_PER_SICK_NODE_MIN) }
+}
+
+fn is_congested(map: &ClusterMap, symptoms: &BTreeMap<NodeId, Ailment>) -> bool {
+    let count = map.members.values().filter(|member| member.standing != Standing::Lost).count();
+    let is_lossy = |node: NodeId| symptoms.get(&node) == Some(&Ailment::PacketLoss);
+    let lossy = map.members.iter().filter(|&(&node, it)| it.standing != Standing::Lost && is_lossy(node));
+    lossy.count() > PARITY_FRAGMENTS.max(count / NODES_PER_LOSSY_NODE_MIN)
 }
 
 /// Whether some file is out of reach, or would be, while `node` is quarantined.

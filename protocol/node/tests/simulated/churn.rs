@@ -370,3 +370,47 @@ fn only_its_open_files_are_kept_for_a_node_that_dies_just_as_their_shard_moves()
         assert!(read.unwrap().to_bytes() == contents(number, 0, MIB));
     }
 }
+
+/// Three nodes whose disks are `percent` full, with the number of their files and the number that would fill them.
+fn three_with_old_files(percent: usize) -> (Studio, usize, usize) {
+    let studio = small_studio(10, 3, 64 * MIB);
+    let room = studio.node(0).client().statfs().total_bytes as usize / MIB;
+    let files = room * percent / 100;
+    save_files(&studio, 0, 0..files).unwrap();
+    (studio, files, room)
+}
+
+fn save_files(studio: &Studio, index: usize, numbers: std::ops::Range<usize>) -> Result<(), Error> {
+    on(studio, index, async move |client| {
+        for number in numbers {
+            replace(&client, number, contents(number, 0, MIB)).await?;
+        }
+        Ok(())
+    })
+}
+
+/// Its disk is still full of them, and is needed for every stripe.
+#[test]
+fn saves_wait_for_a_node_that_is_back_to_free_what_was_deleted_meanwhile() {
+    let (studio, files, room) = three_with_old_files(98);
+    let manager = root_manager(&studio);
+    let away = (manager + 1) % 3;
+    studio.stop(away);
+    assert_eq!(files_kept_after_deleting_all(&studio, manager, files), 0);
+    studio.start(away, studio.through(manager));
+    studio.node(away);
+    assert_eq!(save_files(&studio, manager, 0..room / 2), Ok(()));
+}
+
+/// The manager keeps no short list of what the node has open while the disks are roomy.
+#[larkfs_bugs::open(B3, "NoSpace")]
+#[test]
+fn files_that_a_dead_node_had_closed_keep_no_room_once_they_are_deleted() {
+    let (studio, files, room) = three_with_old_files(35);
+    let manager = root_manager(&studio);
+    let victim = (manager + 1) % 3;
+    drop(browse(&studio, victim, files));
+    studio.lose_power(victim);
+    files_kept_after_deleting_all(&studio, manager, files);
+    assert_eq!(save_files(&studio, manager, 0..room * 8 / 10), Ok(()));
+}
