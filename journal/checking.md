@@ -709,6 +709,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** sound. A file that never gets a verdict still fails the stage, and so does any survivor that cannot be read. Damage beside three empty disks is more than the stage's own premise allows.
   The five seeds show nothing by now, but the directed test shows both sides of the rule.
 - B2, B3: three tests have lost their marks, and are otherwise unchanged. `taking_at_most` in `saves.rs` takes a new field's default, and `lose_for_good` in `room.rs` is split in two.
+  *Reviewed:* as strict as before.
 - B4: two seeds have lost their mark and moved to `seeds.rs`. The two tests of heavy seeds in `open_bugs.rs` are now one, with three more seeds.
+  *Reviewed:* as strict as before. No seed was dropped, and the two that moved must now pass.
 - T1: a call that never returns is no longer excused by any later crash of its node, and the simulator judges each `ENOSPC` by how full the cluster was. Both only add conditions.
   `a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later` has lost its mark, and has three more assertions.
+  *Reviewed:* stricter than before. The same calls are timed, and nothing new is excused.

@@ -25,3 +25,10 @@ The planted bug `copies-leave-out-a-silent-node` was seen to be caught.
 
 **Cost,** by reasoning. An old file that the cleaner moves in that state has two copies until the third node has rebuilt it, as a new file has. Status says `degraded` meanwhile.
 `Rewrite`, which is sent to a worker, has the new field `is_urgent`.
+
+## Review
+The fix does give up something: with a third copy that is not yet rebuilt, an old file is lost if *both* other disks are, as a new file is. The promise for three nodes is any one loss, and that holds.
+- `and_what_was_moved_without_it_survives_the_loss_of_one_more_disk` cleans with one node down, and then leaves only that node and one other. Every block is read right, and status said `degraded`.
+- `and_status_is_not_ok_before_every_copy_is_back_though_their_writers_have_restarted` does so beside a disk that others have filled. That node rebuilt all but three fragments in the room that the cleaner had freed.
+
+Both passed without a change. A node that is down is sent no deletes, so it keeps the old fragments until it is back.

@@ -8,6 +8,7 @@
 | Beside one huge disk, overwrites failed with a third of the rest garbage. | Jobs were sized by the room on the huge disk, and mixed victims from different disks, which then would not lend enough. | Stranded room does not count, and jobs shrink when one finds no room, down to a lone victim (`cleaner/compact.rs`). | `overwrites_go_on_beside_a_disk_that_is_far_larger_than_the_rest` |
 | One slow disk kept deleted files' room from coming free anywhere. | Each round of deletes waited for its slowest holder. | Rounds overlap (`cleaner/reap.rs`). | `a_slow_disk_keeps_no_room_from_coming_free_on_the_others` |
 | One small disk limited every directory whose shard it had a replica of. | Replicas were placed by number. | A node with less than half the median capacity of its zone has replicas only where no other can (`placement/shards.rs`). | `one_small_disk_does_not_limit_the_directories_of_a_roomy_cluster` |
+| A node came back with its disk full of files that had been deleted meanwhile, and saves failed on a cluster that was empty. | Nobody counts those fragments as garbage, and the node's sweep frees them only after some seconds. | For 12 s after any node's return, a save waits as long as the disks have room in all (`log/space.rs`). | `saves_wait_for_a_node_that_is_back_to_free_what_was_deleted_meanwhile` |
 
 Each test was seen to fail without the fix. Files of 1 MiB were saved until one was refused:
 
@@ -22,7 +23,18 @@ Each test was seen to fail without the fix. Files of 1 MiB were saved until one 
 **A bug in the fix.** Once one of three nodes had been given up on, all room counted as stranded, and `fallocate` failed on an empty cluster. `sim --nodes 3` found it.
 `three_nodes_are_not_full_because_one_has_been_given_up_on` is its test.
 
-**Not changed.** A dead node keeps the deleted files that it may have had open, for ten minutes. The promise counts those as live, and `df` does not show them as free.
+**Still open.** A dead node keeps the deleted files that it may have had open, for ten minutes. `df` does not show them as free. On a cluster that was under 40% full, those include files that it had closed.
+`files_that_a_dead_node_had_closed_keep_no_room_once_they_are_deleted` shows it. No cure was tried. Short open lists at any fill would be one, at the price of a call to the manager for most opens.
 
 **Cost,** by reasoning. Once the small disks are full, each segment waits 0.4 s before it settles for a narrow stripe, and the cleaner collects all garbage at once. Small nodes manage no shards.
 `Space`, which rides on renewals and replies to puts, has the new field `stranded_bytes`.
+
+## Review
+Two shapes were left, and the README had dropped the bug all the same. One is the last row of the table, which is now fixed, and the other is still open.
+Its fix can make a save wait 12 s longer before it is refused, if the room is on too few disks.
+
+On seven real nodes whose disks were 86 to 90% full, 33 calls got `ENOSPC` within 1.3 s, just after one had come back from a clean restart. The first of them had begun to wait while it was away.
+By our estimate, the live data took more than the six others could offer. We did not trace it, and the new fix may not cover it, since that needs 4% of the disks to be free.
+In the simulator, we stopped and restarted a node under steady saves in 46 runs on 7 to 18 nodes. None failed up to 95% full. Six failed on seven nodes that were 96% full or more, with the node away for 40 s.
+
+`stranded.rs`, the overlapping rounds and `is_cut_off` were only read, and no fault was found. `is_cut_off` waits without limit only while this node has no lease, or has a bad path to a node that is up while the disks have room.

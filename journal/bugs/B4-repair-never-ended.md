@@ -21,3 +21,7 @@ Each of the named tests but `small_disks_lend_enough_for_a_whole_fragment` was s
 and a stripe needs three. Status says `full`. `a_repair_ends_while_shards_have_no_room` keeps three of them. Some still had a little of their margins free, which a repair's *rewrites* may not take. That is the next thing to try.
 
 **Cost.** A disk with much metadata holds 0.6% less, and 1.5 MiB at least. `Space` has the new fields `margin_bytes` and `idle_bytes`, and a report names a lagging replica's shard as well as its node.
+
+## Review
+By reading only. A laggard is replaced only while all replicas of its shard are up, one at a time, and through the same change of Raft's members as any other move, so the majority is kept.
+A manager reports one laggard at a time, so several on one node are replaced in turn, each after its own wait. If every heir lags, the shard goes on moving, at up to 64 times the first interval.

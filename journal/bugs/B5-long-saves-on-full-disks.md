@@ -17,3 +17,6 @@ In one of them, a single segment of 1 MiB waited 5.0 s: it needs room on eight d
 | Let stores keep room for the save that has waited longest | Not tried. It should cure the single long wait, but not several waits in a row. |
 
 **Tests.** `no_call_waits_over_five_seconds_for_room` and `nor_behind_a_sick_disk`, which may fail.
+
+## Review
+`sim --nodes 4 --seed 2809` had a run of 700 tiny saves that did not end in time. It is this bug, and no hang: the disks were above the users' limit, so each save waited 0.3 s to become senior enough, and the next began anew.

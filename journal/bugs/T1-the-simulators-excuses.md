@@ -18,3 +18,6 @@ The planted bug `saves-do-not-wait-for-the-cleaner` fails 6 of the first 16 cram
 **What is left.** The drills on real mounts with `--may-fill` still excuse any `ENOSPC` of a write, since their records do not say how full the cluster was.
 
 **Cost.** None for users.
+
+## Review
+By reading only. The new rules only add conditions. The rule for `ENOSPC` still excuses any refusal while metadata has filled a single disk, so it would miss a return of the third row of B3. That has a test of its own.
