@@ -1,6 +1,6 @@
 # B10: a congested network kept its first witnesses off duty
 
-**How it showed.** `nodes_that_all_lose_packets_go_on_leading_and_saving` passed or failed with the history that its seed happened to have. With other seeds, leaders moved during its second half in 11 runs of 32.
+**How it showed.** `nodes_that_all_lose_packets_go_on_leading_and_saving` passed or failed with the history that its seed happened to have. With other seeds, leaders moved during its second half in 10 runs of 32.
 In all 32, one or two nodes were still quarantined after a minute, although their links were no worse than the rest.
 
 **Cause.** The first nodes to report lost packets are quarantined, since nothing yet tells congestion from a bad cable. Later reports stopped further quarantines, but did not undo those.
