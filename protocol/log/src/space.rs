@@ -23,9 +23,6 @@ const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(2500);
 const HOPELESS_TIME_MIN: Duration = Duration::from_millis(500);
 /// For a cleaner that reports enough garbage and cannot collect it.
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
-/// A node that is back still holds what was deleted while it was away, and nobody counts that as garbage. Within this
-/// time its sweep has begun to free it.
-const PATIENCE_WITH_SWEEP: Duration = Duration::from_secs(12);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
 const GARBAGE_WORTH_A_WAIT_PERMILLE: u64 = 15;
 const NEARLY_FULL_FREE_PERCENT: u64 = 8;
@@ -37,6 +34,9 @@ const MARGIN_BYTES_MAX: u64 = 16 << 30;
 const SENIORITY_TIME: Duration = Duration::from_millis(600);
 /// Any more, and those that have waited would all rush at the same room and be refused.
 const URGENCY_MAX: f64 = 0.9;
+/// A node that is back still holds what was deleted while it was away, and nobody counts that as garbage. Within this
+/// time its sweep has begun to free it.
+const PATIENCE_WITH_SWEEP: Duration = Duration::from_secs(12);
 /// After this long with no save to test it, the cluster is no longer taken to be full.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 
