@@ -81,8 +81,8 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [B5](B5-long-saves-on-full-disks.md): Saves take over 5 s on full disks.
 - [B6](B6-tiles-and-a-lost-node.md): Losing a node cost readers of tiles five to eight times its share.
 - [B8](B8-omissions-and-a-wrong-address.md): Omissions in the guides, a silent old kernel, and a wrong address.
-- [B10](B10-congestion-kept-two-nodes-off-duty.md): A congested network kept its first witnesses off duty.
 - [B9](B9-refusals-where-nothing-was-lost.md): A file is held back although its writer lost nothing.
+- [B10](B10-congestion-kept-two-nodes-off-duty.md): A congested network kept its first witnesses off duty.
 
 ## Checks
 - [T1](T1-the-simulators-excuses.md): The checks excused more than the promises do.
