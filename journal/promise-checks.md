@@ -11,7 +11,7 @@ It ran `storm`, `gale`, `rates`, `tangle.py` and `spot.py` as they were at d214d
 
 | Bug | What the record showed | Kind | Since |
 |---|---|---|---|
-| H15 | With no fault, `tangle.py` had calls wait for 8 to 49 s until they were killed, in three of four runs. Once a healthy node lost its lease twice. It did not show in 216 sets in a process namespace of their own, nor at 93debf7 (debug build) or d214d2e | A hang | See the README |
+| [H15](bugs/H15-recalls-waited-for-a-search.md) | With no fault, `tangle.py` had calls wait for 8 to 49 s until they were killed, in three of four runs. Once a healthy node lost its lease twice. It did not show in 216 sets in a process namespace of their own, nor at 93debf7 (debug build) or d214d2e | A hang | Fixed by f5ff922, which this check did not run |
 | [L24](bugs/L24-an-unseen-holder-after-a-restart.md) | With `--risk-wrong-answers`, a lock holder's child undid saved counts after a restart | Lost data | Open |
 | [W18](bugs/W18-ring-appends-are-refused.md) | Appends through io_uring gave `EAGAIN` with no fault. After a pause, those and AIO's gave `EINTR`, which they had not at 93debf7 | An error | `EAGAIN` is open. `EINTR` was fixed by 797b4ac |
 | [W10](bugs/W10-failed-fills.md) | A `write` from a mapping ended early, and a `pread` into one gave `EFAULT` | An error | The first is open |
@@ -69,6 +69,22 @@ Nodes had the options of the second check. Each seed is 31000 plus the number gi
 
 Two more runs of `hail`, 36 and 37, were void through its own mistakes, and run 31 had too few last readers. The old `spot.py` waits in vain for `--cached-reads`.
 Its case `locks` waits for ever, also at d214d2e, since a child closes a descriptor on the node that it has paused. That node was resumed by hand.
+
+### Again, after that hour's fixes
+The load was 70 to 160. The build of c9df891 was a release build, and that of c70d9e9 a debug build. No call on another node took over 3 s after one fault.
+
+| Commit | Run | It showed |
+|---|---|---|
+| c9df891 | `gale guards` 6, 50 | W4's `getcwd` and `fchmod`. Old pages no longer |
+| c9df891 | `hail sleep` 5, 51 | W18's `EAGAIN`. No `EINTR` |
+| c9df891 | `storm damage` 7, 17 | Nothing: the node with a truncated identity started |
+| c9df891 | `tangle.py` 201 | One `EFAULT` of a `pread`. No hang, so H15 needs a busier host |
+| c70d9e9 | `tangle.py` 200; `storm pause` 7, 6 | Nothing |
+| c70d9e9 | `storm split` 9, 15 | Late reports, from an unlock and an `fsync` of the last reads, which did not finish |
+| c70d9e9 | `squall callers` 6, 44 | A late report |
+| c70d9e9 | `gale mix` 7, 57 | W4's `getcwd` and `fchmod` |
+| c70d9e9 | `gale mix` with stores and races 6, 55 | A copy stopped after a page as its node was killed |
+| c70d9e9 | `hail away` 5, 54 | W18, what is left of B9, and **[W19](bugs/W19-half-a-file-under-a-new-name.md), which is new and breaks D35:** seven files got a free name without their absent writer's unsaved half |
 
 ## The third check: 54e34a5
 It repeats part of the second with new seeds, after the last fixes to mappings, locks, disks and permissions. The program was the debug build, on Linux 7.3.
