@@ -496,6 +496,7 @@ At `54e34a5` both drills of `make test-stalls` passed once, on a host that was n
 - The second gives every machine a new image in its turn, starts a clone, carries a disk to another node, forgets a dead machine, and kills all at once. `make test` runs it on 4 nodes.
 
 After each step status must say `ok`, and every file must read right. The nodes shared one host, so a disk was a bind mount, and the clone was known by its path and not by its hardware.
+
 ## The guide's procedures for backups and `accept-loss`
 Two scripts in `lab/bugs/scripts/operations` follow them on 3, 4 and 12 real nodes, and read every file back after each step.
 
@@ -512,8 +513,11 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - W12: the differential's `RemovedParent` is gone, and `RemovedInode` no longer covers directories, so it quotes a new sentence. No run can diverge any longer, and the code for that is gone. `a_working_directory_that_is_removed_elsewhere_is_empty` no longer accepts `ESTALE`,
   and also lists the directory. `known/long_read.py` can also use `preadv`, and now requires that no read is short.
+  **Verdict:** stricter. Two allowances are gone or narrower, and the torn reads are counted as before. The only call that is newly left out is a `mkdirat` below a removed file that is no directory.
 - W4: the case `stale_on_absent_node.py pause_node kill_node getcwd` is now two, of which the first is fixed. The differential keeps `WorkingDirectoryAfterPause`, since a guard on a busy host may be late.
+  **Verdict:** stricter. Both faults still run, and one of them must now pass. The differential is unchanged in this.
 - W11: the lab's clusters give `--risk-wrong-answers` when they lack root's privileges, as in `a_node_without_privilege_keeps_its_files_right`. `known/unseen_callers.py` is unchanged, and now ends at the node's refusal.
+  **Verdict:** the option is sound, since a cluster with root's privileges never gets it. But the script passed if its node ended for any reason. Repaired: the node must give the process namespace as its reason.
 
 - L11: the differential's `UnsavedStores` quotes a new sentence of docs/semantics.md, since pages are no longer written whole. What it allows is unchanged.
   The planted bugs `dirty-pages-dropped` and `stop-saves-nothing` were remade for the new code.
@@ -529,17 +533,23 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** as strict. It still requires exactly file 2, and that two files are left.
 - W4: `stale_on_absent_node.py kill_both fionread` was `fixed`, and is now `open`. It passed only because nobody inflated a file whose size does not change. The reserve guard now does, as the guard does in `kill_node fionread`.
   The rest of that case is still `fixed`, on two lines. The planted bug `guard-sleeps` now also tells the reserve that the work is done, which would otherwise hide it.
+  **Verdict:** the script is as strict, and the mark is true. But this is a wrong answer that the reserve has brought in, in exchange for old pages, which were worse. The README names it under W4.
 - W9: `writes/async_vectors_torn.py` has the new shapes `aio_batch` and `old_kernel`. It now skips empty lines, which only `aio_batch` writes. A torn or missing line still fails it.
   Where the limit on pages can be raised, `an_append_of_many_parts_stays_whole` no longer reaches `long_vectors.rs`. The case `aio_write old_kernel` does.
   **Verdict:** as strict. Only an empty line is skipped, and a record that is cut in two still gives a line that nobody wrote.
 - L13: `kernel/ring_read_into_mapping.py` no longer excuses `EOPNOTSUPP`, and has two more shapes. `kernel/read_into_mapping.py` has the new case `workers_of_a_ring`.
+  **Verdict:** stricter. No error is excused, and no shape depends on the kernel's version any longer.
 - L8: `_through_ring` in `lab/posix/scenarios/asynchronous.py` now waits until its call has completed. `io_uring_enter` can return before that, and the helper then took an empty slot for a result of 0.
   That failed `writes/async_appends_in_a_pause.py` once. In 35 further runs, all of which passed, it returned early 19 times, presumably when the guard's tracing interrupted it.
+  **Verdict:** sound. The helper was wrong, as it read a slot that the kernel had not filled. The write is submitted once, and its own result is judged as before, also if that is `EINTR`.
 
 - L2: `a_lock_that_nobody_else_has_taken_outlasts_its_lease` makes one more write before each cut, because the first write after an `fsync` now waits for the manager. `writes/rename_elsewhere.py` waits for
   the node's return and 2 s more, in place of the extended attribute that is gone. Their checks are unchanged. The planted bugs `change-before-writes`, `losses-are-forgotten`, `small-files-not-emptied` and `stop-saves-nothing` were remade for the new code.
+  **Verdict:** the checks are as strict, and the four patches plant the same bugs (read, not run). The first test's workload is easier, though: a node that is cut off no longer takes the first write
+  after an `fsync` at once. That is a cost of L2's cure in availability, and gives no wrong answer.
 
 - H14: `a_bystander_keeps_no_lock_from_before_a_restart` has two more bystanders for each kind of lock, and `holders_that_are_hard_to_find_change_nothing_after_a_restart` one more holder. Nothing was taken out.
+  **Verdict:** stricter. Every earlier program is still there, and is judged as before.
 
 - L2: `random_calls_agree_with_a_plain_file_system_while_nodes_are_cut_off` allows a `rename` or `link` to fail with `WritesLost`, and change nothing, while a node with no lease has that file, or one below that directory,
   open for writing. Nobody can tell that from `nor_is_a_file_renamed_into_place_whose_writer_is_still_away`, which demands the failure.
@@ -557,6 +567,8 @@ Each change to a test that existed before, with the verdict of somebody who did 
 
 - L2: those three allowances now cover only a `rename` of a file over another, and the differential's `fsync` and `msync`. A file whose writer has merely gone can now be linked and moved to a free name, and its directories too.
   So `other_writers.rs` and `rename_after_a_crash.py` demand that those calls succeed, and that the new names replace nothing. The former refusals are demanded of a writer that has dropped writes.
+  **Verdict:** the allowances are now close to B9's words. The differential's is still a little wider, since it counts every mapping, and every rename onto a name that exists.
+  The two tests are weaker, since they demanded a refusal and now demand success: a half-written file can get a free name. That is a change of behaviour, and is the open bug W19. The tests from before L2's cure are unchanged.
 
 - T5: `nor_with_four_times_as_many_nodes` was ignored. It now runs, unchanged, and is expected to fail ([open-bugs.md](open-bugs.md)).
   **Verdict:** stricter. Its body is the same, it must fail at its own assertion, and the test beside it still bounds both figures.
@@ -569,12 +581,15 @@ Each change to a test that existed before, with the verdict of somebody who did 
   which the test above it still covers. It also reads every file back now. `operations/missed_disks.py` is the same case on real nodes.
   **Verdict:** weaker, since the first shape still ends in `lost`, and no test demanded otherwise any longer. Repaired: it is back unchanged and expected to fail, as `machines_that_get_empty_disks_one_at_a_time_can_go_back_to_their_old_ones_together`.
 - L18: `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn` tries ten seeds, among them its earlier one, which no longer showed the open bug.
+  **Verdict:** stricter. The earlier seed still runs, and each of the ten must hold before the mark can go.
 - L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
+  **Verdict:** as strict. Its two callers judge names and inode numbers, which must hold either way, and the tests in `restoring.rs` still require a founding.
 - H6: the test of the identity's format required an error for every truncation. It now requires the right identity if the first record's fields are whole, and an error otherwise. It has a new name, which says so.
   **Verdict:** as strict. Every length still has exactly one right outcome, which is now compared in full, and the flipped bits are judged as before. The remnant must pass its checksum, so no other identity can come of it.
 - W12: `a_read_whose_version_has_gone_ends_early` took an empty part or the old bytes. Under a new name, it takes the old bytes or the new ones, and no empty part. What it no longer forbids is expected to fail in
   `one_of_more_pieces_than_a_plan_holds_shows_one_version`.
-  **Verdict:** as strict. Its two callers judge names and inode numbers, which must hold either way, and the tests in `restoring.rs` still require a founding.
+  **Verdict:** stricter about short reads, and weaker about versions. The test that is expected to fail shows the limit on pieces, and not a version that has been cleaned away.
+  Repaired: the former demand is back for that case too, as `a_read_whose_version_has_gone_shows_no_other`, and is expected to fail.
 - H13: the file in `operations/warm_sparse.py` now has 1 MiB of data in its middle, which `warm` must read. `packaging/test` joins by port 274, as the package now listens there.
   **Verdict:** stricter. An error, or a `warm` that reads nothing, now fails it too. The port is only a setting.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.
@@ -709,9 +724,16 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** sound. A file that never gets a verdict still fails the stage, and so does any survivor that cannot be read. Damage beside three empty disks is more than the stage's own premise allows.
   The five seeds show nothing by now, but the directed test shows both sides of the rule.
 - B2, B3: three tests have lost their marks, and are otherwise unchanged. `taking_at_most` in `saves.rs` takes a new field's default, and `lose_for_good` in `room.rs` is split in two.
+  **Verdict:** stricter. The default of the new field is what the helper did before.
   *Reviewed:* as strict as before.
 - B4: two seeds have lost their mark and moved to `seeds.rs`. The two tests of heavy seeds in `open_bugs.rs` are now one, with three more seeds.
+  **Verdict:** as strict. All seven seeds still run with the same settings, and two must now pass. The other five stay under a mark that cannot fail the build, as before.
   *Reviewed:* as strict as before. No seed was dropped, and the two that moved must now pass.
 - T1: a call that never returns is no longer excused by any later crash of its node, and the simulator judges each `ENOSPC` by how full the cluster was. Both only add conditions.
   `a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later` has lost its mark, and has three more assertions.
+  **Verdict:** stricter. No earlier rule has changed.
+- S5: the two unit tests in `readdir/allowance.rs` went with that file, whose mechanism is gone.
+  **Verdict:** sound. The tests in `greed.rs` judge what programs see, and two of them have lost their marks.
+- H6, L18, L2: the other tests that have lost their marks are unchanged. So are the cases in `lab/bugs/cases` that became `fixed`. Only the two that are named above went the other way.
+  **Verdict:** stricter.
   *Reviewed:* stricter than before. The same calls are timed, and nothing new is excused.

@@ -22,8 +22,8 @@ def main(cluster):
     cluster.start(0, is_first=True)
     cluster.wait(lambda: cluster.is_mounted(0) or cluster.processes[0].poll() is not None)
     if cluster.processes[0].poll():
-        say("the node refuses:", (cluster.home / "0.log").read_text().strip())
-        return 0
+        say("the node refuses:", log := (cluster.home / "0.log").read_text().strip())
+        return 0 if "process namespace" in log else 2
     cluster.start(1), cluster.start(2)
     if not cluster.wait(lambda: all(map(cluster.is_mounted, range(3))) and run("mkdir", f"{cluster.mounts[0]}/new")[0] == 0):
         return 2

@@ -37,8 +37,8 @@ fn all_parts_show_the_version_at_which_the_read_began() {
     assert!(found == expected);
 }
 
-#[test]
-fn a_read_whose_version_has_gone_does_not_end_early() {
+/// The last part of a read that began half an hour before, since when the file has been written anew.
+fn part_of_a_version_that_has_gone() -> Bytes {
     let (world, ws) = cluster(2, 5);
     let ino = ws[0].save(Ino::ROOT, "f", noise(1, 8 * MIB));
     let (writer, reader) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Read));
@@ -47,7 +47,19 @@ fn a_read_whose_version_has_gone_does_not_end_early() {
         fs.write(writer, Place::At(0), noise(2, 8 * MIB)).await.and(fs.fsync(writer).await).unwrap()
     });
     world.run_for(Duration::from_secs(1800));
-    let part = ws[1].run(async move |fs| fs.read_part(&read, 7 * MIB as u64, MIB).await).unwrap().to_bytes();
+    ws[1].run(async move |fs| fs.read_part(&read, 7 * MIB as u64, MIB).await).unwrap().to_bytes()
+}
+
+#[larkfs_bugs::open(W12, "two versions")]
+#[test]
+fn a_read_whose_version_has_gone_shows_no_other() {
+    let part = part_of_a_version_that_has_gone();
+    assert!(part.is_empty() || part == noise(1, 8 * MIB).slice(7 * MIB..), "two versions");
+}
+
+#[test]
+fn a_read_whose_version_has_gone_does_not_end_early() {
+    let part = part_of_a_version_that_has_gone();
     assert!([1, 2].iter().any(|&version| part == noise(version, 8 * MIB).slice(7 * MIB..)));
 }
 
