@@ -19,3 +19,15 @@ The builds were release builds without link-time optimisation, of `d214d2e` and 
 | Storing 50 MiB to a mapping, and `msync` | 208 to 344 | 365 to 412 | Finding the stored bytes (L11) |
 
 The last column is reasoned: no fix was timed by itself. Later commits were not timed, and nor were the peak or anything on capped links.
+
+## The later fixes
+The same set-up then timed `93debf7` against `2cda328`, which adds the lists of writers, the holds, the detours and the rules for room. Again each ran three times in turn, and the figures are milliseconds.
+
+| Call | Before | After | Probably because of |
+|---|---|---|---|
+| Overwriting 8 KiB of an existing file, and `close` | 2.3 to 2.9 | 3.8 to 4.1 | Being listed as its writer (L2) |
+| Writing one byte, and `fsync` | 1.2 to 1.5 | 2.1 to 2.4 | The same |
+| Lock, write one byte, unlock | 3.2 to 4.1 | 4.0 to 5.0 | The same |
+| Truncating a file that another node has open | 1.8 to 2.0 | 2.5 to 2.9 | Telling that node's kernel (W2) |
+
+The ranges overlapped for `stat`, for creating a small file, for saves of 50 MiB in large or small calls, for `rename`, for warm reads of 8 KiB and 1 MiB, and for stores to a mapping.
