@@ -61,7 +61,7 @@ An `fsync` through a descriptor that has not written asks the manager. A crash m
 (`a_directory_above_a_file_that_has_lost_writes_is_refused_once`, `so_is_a_tree_of_hundreds_of_directories`). That costs a question for each directory, for each thousand names and for each file of another shard.
 The `rename` waits for their managers, and its machine can move no other directory meanwhile. Moving 10,000 directories took 0.22 s among five nodes on one busy host.
 
-**Left open.** A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered (reasoned).
+**Left open.** A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered. `nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority` shows that.
 [B9](B9-refusals-where-nothing-was-lost.md) has the needless refusals.
 
 ## Second review

@@ -209,6 +209,26 @@ fn a_mapping_counts_as_unsaved_for_as_long_as_it_has_pages() {
     assert_eq!(job.rename("new", "scene"), LOST);
 }
 
+/// Once a page has been filled, a program can store to it without a word to the node.
+#[larkfs_bugs::open(L2, "a page was filled")]
+#[test]
+fn nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority() {
+    let job @ Job { handle, .. } = Job::new(14);
+    job.write(4, handle);
+    job.fsync(4, handle).unwrap();
+    job.world.run_for(Duration::from_secs(6));
+    let manager = job.ws[0].node.view().map().shards[0].replicas[0].node;
+    let side = job.ws.iter().enumerate().filter(|(index, it)| *index == 4 || it.node.view().me() == manager);
+    job.world.partition(&Vec::from_iter(side.map(|(_, it)| it.computer.clone())));
+    let fs = job.ws[4].node.client();
+    let fill = job.ws[4].computer.spawn(async move { fs.fill_pages(handle, 0, 4096).await });
+    job.world.run_for(LEASE_ENDS);
+    let was_filled = matches!(fill.take(), Some(Ok(_)));
+    let other = job.ws[..4].iter().find(|it| it.node.view().me() != manager).unwrap();
+    let renamed = other.run(async |fs| fs.rename(ROOT, b"new", ROOT, b"scene", true).await);
+    assert!(!was_filled || renamed == LOST, "a page was filled, and the file has replaced another");
+}
+
 #[test]
 fn a_job_that_is_run_again_at_once_leaves_no_mark() {
     for wait in (0..40).map(|tenths| Duration::from_millis(100) * tenths) {
