@@ -737,3 +737,4 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - H6, L18, L2: the other tests that have lost their marks are unchanged. So are the cases in `lab/bugs/cases` that became `fixed`. Only the two that are named above went the other way.
   **Verdict:** stricter.
   *Reviewed:* stricter than before. The same calls are timed, and nothing new is excused.
+- L24: `outside/child_of_a_former_holder.py` has a new shape, `orphan`, and now also checks that the lock is free once its holders have ended. Its `unprivileged` case is marked as fixed.

@@ -34,8 +34,9 @@ and `getcwd_is_right_after_a_move_whose_program_was_killed`. Each fails without 
 ## Review
 `kernel/old_paths.py` has the new cases. On a node that is cut off, `getcwd` waits and then gives the new path.
 - **Found:** `larkfs status .` hung on such a node, since it called `getcwd`. It now reads the link in `/proc`, as an old path names the mount just as well. `status_from_inside` shows it.
-- **Found, and left:** a program that only works in the mount, with no file open there, now has its `write` to a full pipe cut short at a lapse: 65,536 bytes of 1 MiB, where all were written before this fix.
-  That is [W17](W17-what-a-hold-does-to-programs.md), which this fix has widened. To pass over a thread that is in such a call would let its next `getcwd` through.
+- **Found:** a program that only works in the mount, with no file open there, had its `write` to a full pipe cut short at a lapse: 65,536 bytes of 1 MiB, where all were written before this fix.
+  That is [W17](W17-what-a-hold-does-to-programs.md), which this fix had widened. A thread in such a call is now stopped only once it has been seen to have left it.
+  That lets through a `getcwd` which follows at once, or comes between such writes. `path_straight_after_a_long_write` shows it, and it is a known issue: lost output is worse than an old path.
 - The debugged program, the thread with its own directory and `/proc/PID/cwd` all give the old path. They are now known issues, with tests.
   Looking at every thread's directory would cure the second, but would make each search many times longer, and so every hold later. It was not built. The limit of ten seconds was not tried.
 

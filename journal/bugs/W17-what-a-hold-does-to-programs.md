@@ -14,7 +14,25 @@ If the hold ends between the waking and that stop, the program still gets `EINTR
 
 **Cost** (reasoned). One more `ptrace` request at each stop. A call that is repeated waits for its whole timeout again. No format changes.
 
-## Short writes, and debuggers: open
+## Short writes in programs that only work in the mount: mostly fixed
+**How it showed.** After the fix of [W13](W13-old-paths.md), every program whose working directory was in the mount had a waiting `write` cut short at every lapse: 65,536 bytes of 1 MiB.
+
+**Cause.** The tracer stopped each thread once, to make it report its calls. Linux ends such a write at any stop.
+
+**Fix.** While a tracer's programs are held only for their paths, it attaches without a stop, and looks at each thread's call every 2 ms (`hold/spared.rs`). A thread is not stopped while it sleeps in a write or send to a pipe, socket or terminal,
+or in a receive with `MSG_WAITALL`. `/proc` does not show the call of a running thread, so that is stopped once it has run for 2 ms without a sleep, or 100 ms if it has been seen in such a call. All are stopped at once if a file of theirs is exposed.
+
+**Tests.** In `kernel/old_paths.py`, all six calls of `long_calls` ended short without the fix, and so did `busy_writer`. `path_after_a_long_write` shows that the thread is held afterwards.
+`busy_writer` is marked as a race, since the rule for running threads is a guess.
+
+**Cost** (reasoned). A `getcwd` straight after such a call can give an old path (W13). A hold for paths begins a few milliseconds later in a running thread, and a move waits up to 250 ms for one that gets no core. No format changes.
+
+**What is left.** A signal that the program ignores still ends the write, since it is traced (`long_write_amid_signals`). So can a stop that meets a thread which is copying or has just entered the call.
+Beyond 64 programs, tracers are shared, and a program is stopped with one that has an exposed file. No test shows that.
+
+## Short writes in programs that use files, and debuggers: open
+These are stopped at once. A thread that was passed over could reach old bytes as soon as it left its call.
+
 `long_write`: a `write` of 1 MiB that was waiting at a full pipe returned 65,536 when the hold began. A thread can be made to report its calls only by stopping it once, and Linux ends such a write at any stop, as at Ctrl-Z or before a sleep.
 The tracer could make the rest of the call for it. But it would have to change the arguments and later put them back, and a guard that died in between would leave the program with wrong ones. That was not built.
 

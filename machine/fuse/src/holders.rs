@@ -59,6 +59,7 @@ pub(crate) struct MountName {
     pub device: String,
     /// Its type and source, which are the same each time that one node mounts.
     origin: Vec<String>,
+    serves_all_users: bool,
 }
 
 impl MountName {
@@ -71,7 +72,22 @@ impl MountName {
 
     fn parse(line: &str) -> Option<MountName> {
         let origin = line.split_once(" - ")?.1.split(' ').take(2).map(str::to_owned).collect();
-        Some(MountName { device: line.split(' ').nth(2)?.to_owned(), origin })
+        let serves_all_users = line.rsplit(' ').next()?.split(',').any(|it| it == "allow_other");
+        Some(MountName { device: line.split(' ').nth(2)?.to_owned(), origin, serves_all_users })
+    }
+
+    /// Whether a process lives, may use this mount, and has descriptors that the node may not look at.
+    pub fn has_hidden_user(&self, process: u32) -> bool {
+        let thread = live_thread(process);
+        let is_denied = |error: std::io::Error| error.kind() == ErrorKind::PermissionDenied;
+        fs::read_dir(format!("/proc/{thread}/fdinfo")).is_err_and(is_denied)
+            && read(thread, "status")
+                .is_some_and(|it| self.may_serve(&it, rustix::process::geteuid().as_raw()))
+    }
+
+    fn may_serve(&self, status: &str, owner: u32) -> bool {
+        let mut users = field(status, "Uid:").unwrap_or_default().split_whitespace();
+        !status.contains("\nState:\tZ") && (self.serves_all_users || users.any(|it| it.parse() == Ok(owner)))
     }
 
     pub fn is_of_same_node(&self, other: &MountName) -> bool {
@@ -97,7 +113,7 @@ pub(crate) fn open_among(
     let (mut found, mut mounts) = (BTreeSet::new(), None);
     let entries = match fs::read_dir(format!("/proc/{process}/fdinfo")) {
         Ok(entries) => entries,
-        // A node that may not look at another user's processes does not serve them either, as a rule.
+        // Nearly every machine has hidden processes, so they cannot all count. See `MountName::has_hidden_user`.
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
             return Some(found);
         }
@@ -122,4 +138,23 @@ pub(crate) fn open_among(
 
 fn field<'a>(text: &'a str, label: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(label)).map(str::trim)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The number of a holder that has ended may since have been given to anybody's process.
+    #[test]
+    fn only_a_live_process_that_may_use_the_mount_can_be_a_hidden_holder() {
+        let mount =
+            |options| MountName::parse(&format!("9 1 0:7 / /lark rw - fuse.larkfs lark {options}")).unwrap();
+        let status =
+            |state, user| format!("Name:\tjob\nState:\t{state}\nUid:\t{user}\t{user}\t{user}\t{user}\n");
+        let (private, shared) = (mount("rw,user_id=1000"), mount("rw,user_id=1000,allow_other"));
+        assert!(private.may_serve(&status('S', 1000), 1000));
+        assert!(!private.may_serve(&status('S', 0), 1000));
+        assert!(shared.may_serve(&status('S', 1001), 1000));
+        assert!(!shared.may_serve(&status('Z', 1000), 1000));
+    }
 }

@@ -190,6 +190,8 @@ fn still_kept(mut claims: OldClaims, old: &OldMounts) -> OldClaims {
         *keeper = suspects.find(|&process| {
             open.entry(process).or_insert_with(|| open_on_old_mounts(process, &files, old)).contains(ino)
                 || !claim.is_of_process && has_old_mapping(process, *ino, old)
+                // It cannot be seen to close the file, so it keeps the lock until it ends.
+                || old.present.has_hidden_user(process)
         });
     }
     let mut wanted =

@@ -4,6 +4,8 @@ That program must wait, or be given the new path. The cases that cut the node of
 """
 from programs import *
 
+import socket
+
 CLONE_FS, PTRACE_SEIZE = 0x200, 0x4206
 
 
@@ -67,4 +69,80 @@ def thread_with_its_own_directory(cluster, a, b, c):
     return moved_meanwhile(cluster, b, Program(lambda: (in_background(work), is_inside.wait())[0], look))
 
 
-main([cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])
+def is_traced_or_done(cluster, program):
+    return cluster.wait(lambda: select.select([program.reports], [], [], 0)[0] or state(program.pid, "TracerPid") != "0", 15)
+
+
+def through_a_pause(cluster, programs, meanwhile):
+    """The programs only work in the mount, and have no file open there."""
+    [it.go() for it in programs], time.sleep(0.5), cluster.signal(0, signal.SIGSTOP)
+    try:
+        if not all(is_traced_or_done(cluster, it) for it in programs):
+            raise TimeoutError("a program was not held")
+        time.sleep(0.5), meanwhile()
+    finally:
+        cluster.signal(0, signal.SIGCONT)
+
+
+def drain(descriptor):
+    while select.select([descriptor], [], [], 1)[0] and os.read(descriptor, MIB):
+        pass
+
+
+def long_calls(cluster, a, b, c):
+    """Each program is waiting in one call when the hold begins."""
+    pipes, pairs, data = [os.pipe() for _ in range(2)], [socket.socketpair() for _ in range(4)], bytes(MIB)
+    calls = [lambda: os.write(pipes[0][1], data), lambda: os.writev(pipes[1][1], [data]),
+             lambda: pairs[0][1].send(data), lambda: pairs[1][1].sendmsg([data]),
+             lambda: len(pairs[2][1].recv(MIB, socket.MSG_WAITALL)), lambda: len(pairs[3][1].recvmsg(MIB, 0, socket.MSG_WAITALL)[0])]
+
+    def finish():
+        for near, _ in pairs[2:]:
+            in_background(lambda near=near: near.sendall(data[1:]))
+        for thread in [in_background(lambda it=it: drain(it)) for it in (pipes[0][0], pipes[1][0], pairs[0][0].fileno(), pairs[1][0].fileno())]:
+            thread.join()
+    [near.send(b".") for near, _ in pairs[2:]]
+    programs = [worker(f"{a}/{number}", call) for number, call in enumerate(calls)]
+    through_a_pause(cluster, programs, finish)
+    found = [it.answer() for it in programs]
+    return set(found) != {repr(MIB)}, f"of {MIB} bytes, the calls moved {found}"
+
+
+def busy_writer(cluster, a, b, c):
+    """It makes one long write after another, and its reader keeps up."""
+    def write():
+        while not select.select([hear], [], [], 0)[0]:
+            if (count := os.write(into, data)) != MIB:
+                return count
+        return MIB
+    (out, into), (hear, tell), data = os.pipe(), os.pipe(), bytes(MIB)
+    program = worker(a, write)
+    in_background(lambda: drain(out))
+    through_a_pause(cluster, [program], lambda: (time.sleep(2), os.write(tell, b".")))
+    return (found := program.answer()) != repr(MIB), f"it wrote {found} of {MIB} bytes"
+
+
+def long_write_amid_signals(cluster, a, b, c):
+    """A traced program is woken even by a signal that it ignores."""
+    out, into = os.pipe()
+    program = worker(a, lambda: os.write(into, bytes(MIB)))
+    through_a_pause(cluster, [program], lambda: (os.kill(program.pid, signal.SIGWINCH), time.sleep(0.5), drain(out)))
+    return (found := program.answer()) != repr(MIB), f"it wrote {found} of {MIB} bytes"
+
+
+def path_after_a_long_write(cluster, a, b, c, wait=True):
+    """The program is held once it has left its write."""
+    def look():
+        os.write(into, bytes(MIB))
+        return (wait and os.read(hear, 1), os.getcwd())[1]
+    (out, into), (hear, tell) = os.pipe(), os.pipe()
+    program = worker(a, look)
+    through_a_pause(cluster, [program], lambda: (os.rename(f"{b}/wip", f"{b}/final"), drain(out), os.write(tell, b"."), time.sleep(1)))
+    return "/final/shot" not in str(found := program.answer(60)), f"it was given {found}"
+
+
+def path_straight_after_a_long_write(cluster, a, b, c):
+    return path_after_a_long_write(cluster, a, b, c, wait=False)
+
+
+main([long_calls, busy_writer, long_write_amid_signals, path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

@@ -8,6 +8,7 @@ mod copies;
 mod debugged;
 mod guards;
 mod search;
+mod spared;
 mod tracer;
 mod workers;
 
@@ -19,6 +20,7 @@ use larkfs_base::Ino;
 
 pub(super) use self::guards::take_guards_name;
 use self::search::{Search, Uses};
+use self::spared::Spared;
 use self::tracer::{Duty, Orders};
 use super::threads::Threads;
 use crate::mappings::DeviceNumber;
@@ -111,6 +113,8 @@ struct Charge {
     /// The version that it was last told, and the last that it has carried out.
     told: Option<u64>,
     obeyed: u64,
+    /// It has spared some threads, and must be roused at every tick to look at them again.
+    is_sparing: bool,
 }
 
 impl State {
@@ -161,7 +165,8 @@ impl Holds {
                 return;
             }
             // A tracer misses a call that comes just before it begins to wait, so the call is repeated.
-            let behind = state.tracers.values().filter(|it| it.thread != 0 && it.told != Some(state.version));
+            let is_behind = |it: &Charge| it.is_sparing || it.told != Some(state.version);
+            let behind = state.tracers.values().filter(|it| it.thread != 0 && is_behind(it));
             behind.for_each(|it| tracer::rouse(it.thread));
             let due = || state.exposures.iter().filter(|(_, it)| it.due <= larkfs_runtime::now());
             let last_due = due().next_back().map(|(&number, _)| number);
@@ -182,8 +187,10 @@ impl Holds {
                     self.state().readers_seen_for = searching_for;
                 }
             }
-            let tick = TICK_TIMES[usize::from(since.elapsed() > Duration::from_secs(1))];
-            drop(self.changed.wait_timeout(self.state(), tick));
+            let state = self.state();
+            let is_any_sparing = state.tracers.values().any(|it| it.is_sparing);
+            let tick = TICK_TIMES[usize::from(since.elapsed() > Duration::from_secs(1) && !is_any_sparing)];
+            drop(self.changed.wait_timeout(state, tick));
         }
     }
 
@@ -301,7 +308,7 @@ struct Commission {
 }
 
 impl Orders for Commission {
-    fn news(&self, has_tracees: bool) -> Option<Duty> {
+    fn news(&self, has_tracees: bool, spared: &Spared) -> Option<Duty> {
         let mut state = self.holds.state();
         let (version, charge) = (state.version, state.tracers.get(&self.number)?);
         let is_idle = !has_tracees && charge.unseized.is_empty();
@@ -311,15 +318,22 @@ impl Orders for Commission {
             return Some(Duty::LetGo);
         }
         let must_stop = !is_known && (charge.has_debugger || state.must_stop(&charge.uses));
+        let may_spare = !is_known && !must_stop && !state.may_copy(&charge.uses);
         let charge = state.tracers.get_mut(&self.number)?;
-        charge.obeyed = charge.told.replace(version).unwrap_or(0);
+        let told = charge.told.replace(version).unwrap_or(0);
+        if !spared.has_doubts() {
+            charge.obeyed = told;
+        }
+        if !std::mem::replace(&mut charge.is_sparing, !spared.is_empty()) && charge.is_sparing {
+            self.holds.changed.notify_all();
+        }
         if is_known {
             return None;
         }
         charge.thread = rustix::thread::gettid().as_raw_pid() as u32;
         let (processes, debugged) =
             (std::mem::take(&mut charge.unseized), std::mem::take(&mut charge.untrapped));
-        Some(Duty::Hold { processes, debugged, must_stop })
+        Some(Duty::Hold { processes, debugged, must_stop, may_spare })
     }
 
     fn is_exposed(&self, (device, ino): (DeviceNumber, Ino)) -> bool {

@@ -19,6 +19,7 @@ use libc::{c_int, c_long};
 
 use super::copies::Call;
 use super::debugged::trap;
+use super::spared::Spared;
 use crate::caller::{has_fatal_signal, read, siblings};
 use crate::holders::live_thread;
 use crate::mappings::{DeviceNumber, identify};
@@ -42,13 +43,15 @@ pub(super) enum Duty {
         /// These have their debuggers among this tracer's processes.
         debugged: Vec<u32>,
         must_stop: bool,
+        /// Only their paths are in doubt, and none of their files.
+        may_spare: bool,
     },
     LetGo,
 }
 
 pub(super) trait Orders {
     /// `None` if nothing has changed since the last call.
-    fn news(&self, has_tracees: bool) -> Option<Duty>;
+    fn news(&self, has_tracees: bool, spared: &Spared) -> Option<Duty>;
     fn is_exposed(&self, file: (DeviceNumber, Ino)) -> bool;
     /// Whether any of the programs may have an exposed file open.
     fn has_exposed_file(&self) -> bool;
@@ -73,7 +76,9 @@ struct Tracees {
     /// These have stopped, with this status, and have yet to be judged.
     arrived: Vec<(u32, c_int)>,
     held: Vec<(u32, c_int)>,
+    spared: Spared,
     must_stop: bool,
+    may_spare: bool,
 }
 
 /// The programs are let go when the calling thread ends, which it must do next.
@@ -81,15 +86,20 @@ pub(super) fn trace(orders: &impl Orders) {
     accept_rousing();
     let (mut tracees, mut has_any) = (Tracees::default(), true);
     loop {
-        while let Some(duty) = orders.news(has_any) {
-            let Duty::Hold { processes, debugged, must_stop } = duty else { return };
-            if must_stop && !tracees.must_stop {
-                tracees.all.iter().for_each(|&thread| _ = request(libc::PTRACE_INTERRUPT, thread, 0));
+        tracees.spared.take_ready(interrupt);
+        while let Some(duty) = orders.news(has_any, &tracees.spared) {
+            let Duty::Hold { processes, debugged, must_stop, may_spare } = duty else { return };
+            if !may_spare {
+                tracees.spared.take_all().for_each(interrupt);
             }
-            (tracees.must_stop, has_any) = (must_stop, true);
+            if must_stop && !tracees.must_stop {
+                tracees.all.iter().copied().for_each(interrupt);
+            }
+            (tracees.must_stop, tracees.may_spare, has_any) = (must_stop, may_spare, true);
             tracees.arrived.append(&mut tracees.held);
             processes.into_iter().for_each(|process| tracees.seize(process));
             debugged.into_iter().filter(|_| must_stop && !tracees.all.is_empty()).for_each(trap);
+            tracees.spared.take_ready(interrupt);
         }
         // All that have stopped are collected before any goes on, or the busiest would starve the rest.
         let patience = if tracees.arrived.is_empty() { 0 } else { libc::WNOHANG };
@@ -111,7 +121,10 @@ impl Tracees {
             {
                 for &thread in new {
                     if request(libc::PTRACE_SEIZE, thread, OPTIONS) {
-                        request(libc::PTRACE_INTERRUPT, thread, 0);
+                        match self.may_spare {
+                            true => self.spared.add(thread),
+                            false => interrupt(thread),
+                        }
                         self.all.insert(thread);
                     }
                     has_any |= self.all.contains(&thread);
@@ -127,6 +140,7 @@ impl Tracees {
     /// The status is `None` if the thread has ended.
     fn note(&mut self, thread: u32, status: Option<c_int>) {
         self.all.insert(thread);
+        self.spared.remove(thread);
         match status {
             // A signal whose stop has not been taken off the queue is delivered even if the guard dies now.
             Some(signal @ ..0x80) => {
@@ -180,6 +194,10 @@ impl Tracees {
             }
         }
     }
+}
+
+fn interrupt(thread: u32) {
+    request(libc::PTRACE_INTERRUPT, thread, 0);
 }
 
 fn call_of(thread: u32) -> Call {
