@@ -11,4 +11,7 @@ It takes the network for congested for 20 s after that was last so, because the 
 
 **Tests.** `and_the_first_of_them_to_report_it_are_soon_back_on_duty`, which takes four of those 32 seeds. The first test is unchanged, and no leader moved during its second half in any of 48 seeds.
 
-**Cost,** by reasoning. A node with a really bad cable is back on duty during such a congestion, unless it has been replaced already. No sick node is quarantined until 20 s after it. Nobody else has reviewed this fix.
+**Cost,** by reasoning. A node with a really bad cable is back on duty during such a congestion, unless it has been replaced already. No sick node is quarantined until 20 s after it.
+
+## Review
+Only read, and no fault was found.

@@ -38,3 +38,5 @@ By our estimate, the live data took more than the six others could offer. We did
 In the simulator, we stopped and restarted a node under steady saves in 46 runs on 7 to 18 nodes. None failed up to 95% full. Six failed on seven nodes that were 96% full or more, with the node away for 40 s.
 
 `stranded.rs`, the overlapping rounds and `is_cut_off` were only read, and no fault was found. `is_cut_off` waits without limit only while this node has no lease, or has a bad path to a node that is up while the disks have room.
+
+The wait for a returning node's sweep was read by somebody else, who found no fault. It applies only while the live data fits, and within the cleaner's limit of time.

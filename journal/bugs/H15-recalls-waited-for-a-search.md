@@ -18,3 +18,7 @@ for the rest of the search, which goes on afterwards (`guard/hold.rs`). In the s
 
 ## The cost
 A narrow case of W2 is open again: another program can see old pages until the search has found it. Waiting for it was worse, because an ended lease drops writes and locks.
+
+## Review
+Only read, and no fault was found. A process that ends, or whose look is stuck, does not keep the recall waiting. The wait for the readers and their descendants is still bounded only by five seconds,
+so a reader with very many descriptors or children can presumably bring the long waits back. That was not run.

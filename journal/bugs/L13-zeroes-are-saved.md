@@ -51,7 +51,7 @@ The first cure for io_uring wrote a read's bytes to every buffer in its submissi
 - **It damaged files with no drop and no fault.** Four registered files were read into one mapping by one submission. Every call succeeded, and three of the four parts were wrong.
 - **Plain reads got `EOPNOTSUPP`,** also into ordinary memory, because of an old entry in any ring of the process.
 
-The cure for direct reads of a local disk was added in this review, and nobody else has tried to break it.
+The cure for direct reads of a local disk was added in this review, and the third review tried to break it.
 
 The first cure for io_uring was replaced by the one above, which needs neither a ring's counters nor the order or size of its slots. A forged ring can make the node write only to what its process has mapped for writing (read, not run).
 The new cure also covers reads whose entry is gone: `read_into_mapping.py workers_of_a_ring` had 993 pages of zeroes, and has none. Under those constant drops, 5 of its 128 reads got `EAGAIN`.
@@ -59,3 +59,10 @@ Of 300 reads into ordinary memory beside a thread that stored and saved without 
 
 Read in copies of Linux's source: `fuse_file_mmap` drops all pages at each `mmap` with direct I/O, and `invalidate_complete_folio2` (now `folio_unmap_invalidate`) ignores references.
 `__io_read` passes `EAGAIN` on for a file that can be polled, and `io_wq_submit_work` then tries once more.
+
+## Third review
+- **The cure for direct reads saved wrong bytes.** A program that got `SIGSTOP` during a direct `read` stopped as the call returned, and `/proc` still showed that call. The position had moved on,
+  so a write-back took the source's next bytes: 4,096 pages of 4,096 were wrong. A stopped thread is now left out (`kernel/direct_readers.py stopped_after_its_read`). Tracers and freezers count too, but were not run.
+- **Its search could hang the node** ([S7](S7-a-look-at-an-epoll-hung-the-node.md)). An `exec` with dirty pages and a direct descriptor did not.
+- Only read: the node writes to no program's memory, only to pages of a file that the reader has mapped shared and writable, and reads through the program's own descriptor. No fault was found in `pinned_pages.rs`.
+- Suspected, and not run: of two threads that `read` through one descriptor, the second waits for the position, and gets the first one's bytes meanwhile. They would stay if its own read then met the source's end.

@@ -138,3 +138,5 @@ Refounding on full disks and under busy mounts was only read.
 - **Three sides** become one: `of_three_sides_the_largest_goes_on`. Two were tried on real nodes, in `operations/restores_and_gone_machines.py`.
 - The test of running machines that are copied in turn no longer showed its loss in its one seed. It now tries ten, of which five lose a file.
 - Only read: the placeholder's numbers, rivals whose addresses all change (they find each other only through `--join`), and the argument about snapshots, which holds.
+
+A fourth review only read `twins.rs`, and found no fault. A copy is known only while one of its seats, or the node that asks, answers on both sides. If all of those are down on the real side, the copy still wins, so a trial needs another key.

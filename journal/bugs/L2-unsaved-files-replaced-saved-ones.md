@@ -77,3 +77,6 @@ The `rename` waits for their managers, and its machine can move no other directo
    Both now look again every 50 ms (`an_fsync_does_not_wait_until_the_file_is_idle_if_another_use_begins_just_then`). That this caused the stalls of appenders on real nodes is inferred from their length.
 
 `morning_after.py` shows the second to the fourth on real nodes. Hard links share their inode's list, a marked file can itself be replaced, and the list goes with the inode. That reopening and writing a file takes its mark away stays: one appended line is enough for it.
+
+A third review only read these changes. The list stays with the inode, so no chain of renames or links, such as that of `ln -f`, lets a dead writer's file replace another.
+Removing the saved version first, or moving it aside as `mv --backup` does, goes through, and is W19. So does a program that copies after any failed `rename`, as Python's `shutil.move` does.

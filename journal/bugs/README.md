@@ -35,6 +35,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [S4](S4-deep-trees.md): A deep tree cost a node its lease, and stalled all moves of directories.
 - [S5](S5-memory-of-open-directories.md): Open directories took a node's memory without bound.
 - [S6](S6-key-and-data-of-a-user.md): A key file or data directory that a user owned was accepted.
+- [S7](S7-a-look-at-an-epoll-hung-the-node.md): A user could hang his machine's node with an epoll descriptor.
 
 ## Hangs and crashes
 - [H1](H1-an-append-waits-for-a-fill.md): An append and a page fill waited for each other for ever.

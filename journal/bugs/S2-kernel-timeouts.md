@@ -55,3 +55,9 @@ Also, a drop waits for a page's lock, which stays with the thread that asked for
 By reasoning, so can a user who has real-time programs, or who crowds his thread out of the file's 64 known readers. The whole cure would be to hold the file's users and answer the recall, as is done for a truncation. It was not tried.
 
 **Cost** (reasoned). A node or guard that is stopped or killed during a push leaves the thread real-time. No format changes.
+
+## Review of the loan
+- **A thread could keep the loan,** nice -20 or real-time, by calling `exec`: it then has its process's number, and the node gave back to the old one. The node now follows it (`a_thread_cannot_keep_the_loan_by_calling_exec`).
+- **It could keep nice -19** by lowering itself while one wait hurried it, so that a second took that for its own (`nor_by_lowering_it_between_two_waits`). A thread that has the loan's flag is now given back nice 0 at best,
+  also if it had that flag and a better value by right. One that was nicer than 0 can still reach 0 in this way.
+- Both were found by reading and shown in unit tests with the nice value, not with a push on real nodes. A child inherits nothing, since only a privileged thread can clear `SCHED_FLAG_RESET_ON_FORK`.

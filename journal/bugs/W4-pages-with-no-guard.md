@@ -57,3 +57,6 @@ The reserve for frozen guards, and for nodes without systemd, was built in the r
   Guards of an older build were running on that host, and those trace any reserve, as described above. That may have delayed it, but was not seen.
 - **Limits** (reasoned). If the guard is killed while it holds programs, they are free for the 50 ms that the reserve waits, and for its search. The reserve has no descriptors of the files and cannot survey them,
   so more than about ten separate dirty pages use up its threads, and programs that map those files are stopped until the node is back. It does not make `getcwd` wait. A reserve that a node has started is not replaced if it is killed.
+
+A second review stopped a node without systemd cleanly: with a file open, with a dirty mapping, and just after a pause. Its guard and its reserve were gone within 0.1 s each time, and so was the mount.
+The reserve works in `/`, and has nothing of the data directory open. It does share the node's standard error.

@@ -18,6 +18,7 @@ use larkfs_runtime::Baton;
 use crate::caller::{belongs_to, is_process_dying_of_signal, process_of};
 use crate::calls::Server;
 use crate::descriptors::{descriptor_being_locked, has_only_others};
+use crate::glance::Glances;
 use crate::holders::{
     DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
 };
@@ -34,6 +35,7 @@ struct Ends {
     node: OnceCell<(Client, View)>,
     server: OnceCell<Rc<Server>>,
     lock_notes: OnceCell<LockNotes>,
+    glances: Glances,
 }
 
 impl Bridge {
@@ -45,6 +47,7 @@ impl Bridge {
             node: OnceCell::new(),
             server: OnceCell::new(),
             lock_notes: OnceCell::new(),
+            glances: Glances::default(),
         }))
     }
 
@@ -137,11 +140,12 @@ impl Kernel for Ends {
     }
 
     fn has_any_open(&self, process: u32, files: &BTreeSet<Ino>) -> bool {
-        let own = self.lock_notes.get().map(|notes| &notes.mount);
-        let is_ours =
-            |mount: Option<MountName>, _: &_| mount.zip(own).is_none_or(|(it, own)| it.is_of_same_node(own));
-        open_among(live_thread(process), files, DESCRIPTORS_PER_TURN_MAX, is_ours)
-            .is_none_or(|open| !open.is_empty())
+        let (own, files) = (self.lock_notes.get().map(|notes| notes.mount.clone()), files.clone());
+        let is_ours = move |mount: Option<MountName>, _: &_| {
+            mount.zip(own.as_ref()).is_none_or(|(it, own)| it.is_of_same_node(own))
+        };
+        let look = move || open_among(live_thread(process), &files, DESCRIPTORS_PER_TURN_MAX, is_ours);
+        self.glances.take(look).flatten().is_none_or(|open| !open.is_empty())
     }
 
     fn may_use_pages(&self, process: u32, ino: Ino) -> bool {

@@ -45,8 +45,7 @@ pub(crate) enum Activity {
 }
 
 pub(crate) fn activity(thread: u32) -> Activity {
-    let status = read(thread, "status").unwrap_or_default();
-    match status.lines().find_map(|line| line.strip_prefix("State:")?.trim().chars().next()) {
+    match state(thread) {
         Some('R') => match read(thread, "schedstat").and_then(|it| it.split(' ').next()?.parse().ok()) {
             Some(nanos) => Activity::Runnable { worked: Duration::from_nanos(nanos) },
             None => Activity::Blocked,
@@ -60,6 +59,20 @@ pub(crate) fn activity(thread: u32) -> Activity {
 /// False for a thread in another process namespace, which has no number here.
 pub(crate) fn is_gone(thread: u32) -> bool {
     Pid::from_raw(thread as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+}
+
+/// Whether it is stopped, by a signal, a tracer or a freezer. `/proc` then still shows the last call that it made.
+pub(crate) fn is_stopped(thread: u32) -> bool {
+    matches!(state(thread), Some('T' | 't'))
+        || read(thread, "wchan").is_some_and(|name| ["get_signal", "do_freezer_trap"].contains(&&*name))
+}
+
+pub(crate) fn has_ended(thread: u32) -> bool {
+    matches!(state(thread), None | Some('Z' | 'X'))
+}
+
+fn state(thread: u32) -> Option<char> {
+    read(thread, "status")?.lines().find_map(|line| line.strip_prefix("State:")?.trim().chars().next())
 }
 
 /// `None` until the thread has gone to sleep on its request. False if we may not look.

@@ -1,7 +1,7 @@
 //! What `/proc` says about the processes that may hold a lock.
 //!
-//! Under the node's lock only `status`, `fdinfo` and `mountinfo` are read, and the `syscall` of a thread that is waiting for
-//! a lock. Other files there wait for an `exec`, which may be waiting for us.
+//! Under the node's lock only `status` and `mountinfo` are read, and the `syscall` of a thread that is waiting for
+//! a lock. Other files there wait for an `exec`, which may be waiting for us. `fdinfo` is read through `glance`.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use zerocopy::{FromBytes, FromZeros};
 
+use crate::caller;
+
 /// A thread that has been waited for so long is hurried.
 pub(crate) const STARVED_AFTER: Duration = Duration::from_millis(250);
 /// How long a thread is real-time, and how long it is not in between.
@@ -55,6 +57,7 @@ impl Hurries {
 /// The thread gets its own priority back when this is dropped.
 struct Hurry {
     thread: u32,
+    process: u32,
     own: Scheduling,
     lent: Scheduling,
     pushed: Instant,
@@ -63,14 +66,19 @@ struct Hurry {
 impl Hurry {
     /// `None` if it cannot be done, or the thread comes first already.
     fn new(thread: u32) -> Option<Hurry> {
-        let own = scheduling_of(thread).filter(|own| {
+        let process = caller::process_of(thread)?;
+        let mut own = scheduling_of(thread).filter(|own| {
             let is_ordinary =
                 matches!(own.policy as i32, libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE);
             thread != 0 && is_ordinary && own.nice > NICE_MIN
         })?;
+        // It may be what is left of another wait's loan, which must not be given back as its own.
+        if own.flags & RESET_ON_FORK != 0 {
+            own.nice = own.nice.max(0);
+        }
         let lent =
             Scheduling { policy: libc::SCHED_OTHER as u32, flags: RESET_ON_FORK, nice: NICE_MIN, ..own };
-        schedule(thread, &lent).then(|| Hurry { thread, own, lent, pushed: Instant::now() })
+        schedule(thread, &lent).then(|| Hurry { thread, process, own, lent, pushed: Instant::now() })
     }
 
     /// The calling thread outranks the other meanwhile, so that it can end the push on any machine.
@@ -82,22 +90,37 @@ impl Hurry {
             if schedule(self.thread, &real_time(1)) {
                 std::thread::sleep(PUSH_TIME);
                 schedule(self.thread, &self.lent);
+                self.take_back_after_exec();
             }
             schedule(CALLING_THREAD, &mine);
         }
         self.pushed = Instant::now();
     }
+
+    /// A thread that calls `exec` goes on under its process's number, and keeps its priority.
+    fn take_back_after_exec(&self) {
+        if caller::has_ended(self.thread)
+            && scheduling_of(self.process).is_some_and(|it| it.flags & RESET_ON_FORK != 0)
+        {
+            self.take_back_from(self.process);
+        }
+    }
+
+    fn take_back_from(&self, thread: u32) {
+        // Any thread may lower its own priority, so it could keep all of the loan but one step.
+        let has_gained = |now: Scheduling| now.nice < self.own.nice || now.policy != self.own.policy;
+        if scheduling_of(thread).is_some_and(has_gained) {
+            // Linux leaves the nice value of an idle thread as it is, so that is put back first.
+            schedule(thread, &Scheduling { policy: libc::SCHED_OTHER as u32, ..self.own });
+            schedule(thread, &self.own);
+        }
+    }
 }
 
 impl Drop for Hurry {
     fn drop(&mut self) {
-        // Any thread may lower its own priority, so it could keep all of the loan but one step.
-        let has_gained = |now: Scheduling| now.nice < self.own.nice || now.policy != self.own.policy;
-        if scheduling_of(self.thread).is_some_and(has_gained) {
-            // Linux leaves the nice value of an idle thread as it is, so that is put back first.
-            schedule(self.thread, &Scheduling { policy: libc::SCHED_OTHER as u32, ..self.own });
-            schedule(self.thread, &self.own);
-        }
+        self.take_back_from(self.thread);
+        self.take_back_after_exec();
     }
 }
 
@@ -137,6 +160,46 @@ mod tests {
             assert_eq!(now(), Some((libc::SCHED_IDLE, 19, 0)));
             // An idle thread could take long to end on a busy host.
             schedule(me, &nicest);
+        };
+        std::thread::spawn(test).join().unwrap();
+    }
+
+    #[test]
+    fn a_thread_cannot_keep_the_loan_by_calling_exec() {
+        use std::io::{BufRead, BufReader, Write};
+        use std::process::{Command, Stdio};
+
+        const PROGRAM: &str = "import os, threading
+def run(): print(threading.get_native_id(), flush=True), input(), os.execvp('sh', ['sh', '-c', 'echo; read it'])
+threading.Thread(target=run).start()";
+        let mut python = Command::new("python3");
+        let mut child =
+            python.args(["-c", PROGRAM]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let (thread, process) = (lines.next().unwrap().parse().unwrap(), child.id());
+        let now = || scheduling_of(process).map(|it| (it.policy, it.nice, it.flags));
+        let (own, loan) = (now(), Hurry::new(thread));
+        writeln!(child.stdin.as_ref().unwrap()).unwrap();
+        lines.next().unwrap();
+        drop(loan);
+        let kept = now();
+        child.wait().unwrap();
+        assert_eq!(kept, own);
+    }
+
+    #[test]
+    fn nor_by_lowering_it_between_two_waits() {
+        let test = || {
+            let me = rustix::thread::gettid().as_raw_pid() as u32;
+            let own = scheduling_of(me).unwrap();
+            let Some(first) = Hurry::new(me) else { return };
+            assert!(schedule(me, &Scheduling { nice: NICE_MIN + 1, flags: RESET_ON_FORK, ..own }));
+            let second = Hurry::new(me).unwrap();
+            drop(first);
+            // Each push ends so.
+            schedule(me, &second.lent);
+            drop(second);
+            assert!(scheduling_of(me).unwrap().nice >= own.nice.min(0));
         };
         std::thread::spawn(test).join().unwrap();
     }

@@ -16,6 +16,7 @@ mod credentials;
 mod delivery;
 mod descriptors;
 mod errno;
+mod glance;
 mod guard;
 mod holders;
 mod hurry;

@@ -4,7 +4,7 @@
 //! deadlock, since it may need more pages of the file first. So the node reads the same bytes by itself.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::thread;
 use std::time::Duration;
@@ -13,6 +13,8 @@ use futures::channel::oneshot;
 use larkfs_base::{Bytes, Ino, Instant};
 
 use super::Server;
+use crate::caller;
+use crate::glance::Glances;
 use crate::mapped_buffers::{Runners, bytes_on_their_way, direct_readers};
 use crate::wire::abi::InHeader;
 
@@ -32,17 +34,27 @@ struct Watch {
     looks: Vec<Instant>,
 }
 
-/// By open file.
 #[derive(Default)]
-pub(super) struct ForeignReads(RefCell<BTreeMap<Ino, Watch>>);
+pub(super) struct ForeignReads {
+    /// By open file.
+    watches: RefCell<BTreeMap<Ino, Watch>>,
+    glances: Glances,
+}
 
 impl ForeignReads {
     pub fn closed(&self, ino: Ino) {
-        self.0.borrow_mut().remove(&ino);
+        self.watches.borrow_mut().remove(&ino);
     }
 
     fn with<T>(&self, ino: Ino, change: impl FnOnce(&mut Watch) -> T) -> Option<T> {
-        self.0.borrow_mut().get_mut(&ino).map(change)
+        self.watches.borrow_mut().get_mut(&ino).map(change)
+    }
+
+    /// The direct readers among the threads' processes, or all of those if they cannot be searched.
+    fn search(&self, threads: Vec<u32>) -> Vec<u32> {
+        let all = Vec::from_iter(BTreeSet::from_iter(threads.into_iter().filter_map(caller::process_of)));
+        let processes = all.clone();
+        self.glances.take(move || direct_readers(processes)).unwrap_or(all)
     }
 }
 
@@ -64,7 +76,7 @@ impl Server {
     }
 
     fn search_for_direct_readers(&self, ino: Ino) -> Vec<u32> {
-        let (mut watches, began) = (self.foreign_reads.0.borrow_mut(), larkfs_runtime::now());
+        let (mut watches, began) = (self.foreign_reads.watches.borrow_mut(), larkfs_runtime::now());
         let is_late = self.pages.dropping_since(ino).is_some_and(|it| self.host.now() > it + LOOK_TIME_MAX);
         if is_late || !self.pages.is_open(ino) {
             return Vec::new();
@@ -73,7 +85,7 @@ impl Server {
         if began < watch.next_search {
             return Vec::new();
         }
-        let found = direct_readers(self.pages.readers(ino));
+        let found = self.foreign_reads.search(self.pages.readers(ino));
         if found.is_empty() {
             watch.next_search = began + (larkfs_runtime::now() - began) * SEARCH_PAUSE_FACTOR;
         }
@@ -107,7 +119,7 @@ impl Server {
         let look = move || {
             let of_each = processes.into_iter().map(|it| bytes_on_their_way(it, file, &pages, &mut runners));
             let coming = Vec::from_iter(of_each.flatten());
-            runners.retain(|&thread, _| !crate::caller::is_gone(thread));
+            runners.retain(|&thread, _| !caller::is_gone(thread));
             baton.enter(|_, _| report.send((coming, runners)).is_ok());
         };
         let _or_nothing_is_found = thread::Builder::new().name("direct reads".into()).spawn(look);

@@ -25,11 +25,8 @@ const PINNING_TIME_MAX: Duration = Duration::from_millis(10);
 /// Of each thread that was found running: how many reads it had finished, and for how long it had worked.
 pub(crate) type Runners = BTreeMap<u32, (u64, Duration)>;
 
-/// Those of the threads' processes that have a local file open with `O_DIRECT`.
-pub(crate) fn direct_readers(threads: Vec<u32>) -> Vec<u32> {
-    let mut processes = Vec::from_iter(threads.into_iter().filter_map(caller::process_of));
-    processes.sort_unstable();
-    processes.dedup();
+/// Those of the processes that have a local file open with `O_DIRECT`. Each of them can keep this waiting.
+pub(crate) fn direct_readers(mut processes: Vec<u32>) -> Vec<u32> {
     let each = DESCRIPTORS_MAX / processes.len().max(1);
     let is_direct = |info: String| {
         let flags =
@@ -66,7 +63,14 @@ fn of_thread(
 ) -> Option<Vec<(u64, Vec<u8>)>> {
     let finished = caller::finished_reads(thread)?;
     let is_same_call = || caller::finished_reads(thread) == Some(finished);
-    let mut call = caller::read(thread, "syscall")?;
+    // A thread that is stopped has pinned nothing, and its read may be over. It must show the same call after that look.
+    let current_call = || match caller::read(thread, "syscall")? {
+        call if !is_plain_call(&call) => Some(call),
+        _ if caller::is_stopped(thread) => None,
+        call if caller::read(thread, "syscall")? == call => Some(call),
+        _ => Some("running".into()),
+    };
+    let mut call = current_call()?;
     while call.starts_with("running") {
         if let Activity::Runnable { worked } = caller::activity(thread) {
             let first = runners.get(&thread).filter(|it| it.0 == finished).map_or(worked, |it| it.1);
@@ -76,7 +80,7 @@ fn of_thread(
             }
         }
         thread::sleep(FALLING_ASLEEP_TIME);
-        call = caller::read(thread, "syscall")?;
+        call = current_call()?;
     }
     runners.remove(&thread);
     if !is_plain_call(&call) {

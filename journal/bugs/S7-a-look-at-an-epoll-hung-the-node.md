@@ -1,0 +1,16 @@
+# S7: a user could hang his machine's node with an epoll descriptor
+
+**How it showed.** In a review, with no fault. A program called `epoll_wait` with a buffer whose page did not come. It then saved a store to a mapping, or opened a file that it had locked with `flock`.
+The node answered nobody from then on.
+
+**Cause.** In both cases the node reads the `fdinfo` of each of the program's descriptors, and did so under its own lock. For an epoll descriptor that waits until the events have been copied out.
+A page of a user's own FUSE mount would do, or one that the node itself has to fill.
+
+**Fix.** Those looks run on a thread of their own (`glance.rs`), which the node gives up if it finds it asleep after 100 ms. It then takes the safe side: the program may be making a direct read, or may have the locked file open.
+
+**Tests.** `kernel/direct_readers.py`: `beside_a_held_epoll` and `lock_beside_a_held_epoll` both hung before.
+
+**Cost** (reasoned). A thread for each look. While one is stuck, all others take the safe side, so write-backs are slower, and a bystander of a lost lock can get its holder's error. No format changes.
+
+**Not tried.** A user can still keep the node for 100 ms at a time, again and again. `position` and `is_any_dying_in_call_on` each read one `fdinfo`, that of a call's own descriptor, and were left as they are.
+The search for the holders of old locks after a restart reads all of them, and such a program can presumably hold that up. Nobody else has reviewed this fix.

@@ -1,0 +1,72 @@
+"""The node looks for direct reads into a mapping whenever it is written back. That must change no byte, and stall nobody.
+
+Exits 1 if the file gets bytes that no read has put there, or if the node stops answering.
+"""
+from kernel_cases import *
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
+from asynchronous import HeldBytes
+
+SIZE, PATIENCE = 16 * MIB, 30
+
+
+def open_directly(cluster, name, data):
+    save(local := f"{cluster.home}/{name}", data)
+    return os.open(local, os.O_RDONLY | os.O_DIRECT)
+
+
+def stopped_after_its_read(cluster, a, b, c):
+    """Ctrl-Z during a read stops the program as that returns. `/proc` then still shows the call, and the position has moved on."""
+    data = os.urandom(2 * SIZE)
+    source = open_directly(cluster, "source", data)
+    save(a, b"o" * SIZE)
+    target, (hear, tell) = os.open(a, os.O_RDWR), os.pipe()
+
+    def read():
+        map = Map(target, SIZE)
+        os.write(tell, b"."), libc.read(source, ctypes.c_void_p(map.at), SIZE), map.sync(), time.sleep(PATIENCE)
+    child = in_child(read)
+    os.read(hear, 1), time.sleep(0.005), os.kill(child, signal.SIGSTOP), os.waitpid(child, os.WUNTRACED)
+    has_read = os.lseek(source, 0, os.SEEK_CUR) == SIZE
+    os.fsync(target)
+    found = contents(c, 0, SIZE)
+    os.kill(child, signal.SIGKILL), os.waitpid(child, 0), os.close(source), os.close(target)
+    wrong = sum(found[at:at + PAGE] != data[at:at + PAGE] for at in range(0, SIZE, PAGE))
+    return has_read and wrong > 0, f"{wrong} pages are wrong" if has_read else "it was stopped before its read"
+
+
+def outcome(cluster, child):
+    for _ in range(10 * PATIENCE):
+        if os.waitpid(child, os.WNOHANG)[0]:
+            return False, "the node goes on"
+        time.sleep(0.1)
+    cluster.processes[0].kill(), os.kill(child, signal.SIGKILL)
+    return True, f"the node has not answered for {PATIENCE} s"
+
+
+def hold_an_epoll():
+    """A look at an epoll descriptor waits while its events are being copied to a page that is slow to come."""
+    held, events, (_, ready) = HeldBytes(b""), select.epoll(), os.pipe()
+    events.register(ready, select.EPOLLOUT)
+    in_background(lambda: libc.epoll_wait(events.fileno(), ctypes.c_void_p(held.address), 1, -1))
+    held.await_use()
+
+
+def lock_beside_a_held_epoll(cluster, a, b, c):
+    """The node also looks at the descriptors of whoever opens a file that is locked."""
+    def open_twice():
+        fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_SH), hold_an_epoll(), os.open(a, os.O_RDONLY)
+    save(a, b"o")
+    return outcome(cluster, in_child(open_twice))
+
+
+def beside_a_held_epoll(cluster, a, b, c):
+    def store():
+        map = Map(os.open(a, os.O_RDWR), PAGE)
+        hold_an_epoll(), map.store(0, b"s"), map.sync()
+    save(a, b"o" * PAGE)
+    return outcome(cluster, in_child(store))
+
+
+main([stopped_after_its_read, beside_a_held_epoll, lock_beside_a_held_epoll])
