@@ -280,6 +280,25 @@ def moves_that_a_stopped_node_has_missed_are_found(a, b, *_):
             use(b / name)
 
 
+@root_scenario
+def a_former_ancestor_is_found_below_a_directory_though_the_kernel_cannot_move_that_for_seconds(a, b, c, *_):
+    make_tree(a, "old", "new", "old/shot", "old/shot/take", "tmp", "out")
+    held = os.open(b / "old/shot/take", os.O_PATH)
+    with down(1, by="pause"):
+        (a / "old/shot").rename(a / "new/shot")
+        (a / "old").rename(a / "new/shot/take/old")
+    # This rename keeps the kernel's lock on all moves, until the lease of a node that has listed the directory ends.
+    (b / "tmp/file").touch(), os.listdir(c / "out")
+    fault("pause", 2)
+    try:
+        mover = start((b / "tmp/file").rename, b / "out/file")
+        time.sleep(0.2)
+        equal(label("old", held), "old")
+        finish(mover)
+    finally:
+        fault("resume", 2)
+
+
 @scenario
 def a_tree_that_is_shuffled_on_all_nodes_looks_the_same_on_each(*dirs):
     choose, parents = random.Random(1).choice, {str(number): None for number in range(8)}

@@ -23,6 +23,9 @@ const COURTESY_MAX: Duration = Duration::from_millis(250);
 /// For a caller that may be holding a lock, because the node cannot see its stack.
 const BLIND_HOLD_MAX: Duration = Duration::from_secs(1);
 
+/// For a lookup that would fail without the repair. It holds a directory's lock, which a `rename` that hinders the repair may want.
+const LOOP_HOLD_MAX: Duration = Duration::from_secs(10);
+
 /// A repair that a walk should wait for.
 struct Hold {
     repaired: Ino,
@@ -75,6 +78,19 @@ impl Tree {
             Phase::Creating | Phase::Other => false,
         };
         if is_unrepaired && self.has_wrong_parent(attr) { Err(Errno::STALE.into()) } else { Ok(true) }
+    }
+
+    /// For a lookup that has `found` a directory in `dir`. If the kernel still has that above `dir`, it would fail the call
+    /// with `ELOOP`, and not try again. So this waits for the directories between them to be moved, and says if it had to.
+    pub async fn await_end_of_loop(self: &Rc<Self>, thread: u32, dir: Ino, found: Ino) -> bool {
+        let is_above = || self.table.borrow().lineage(dir).any(|(above, _)| above == found);
+        if !is_above() || self.guard.has_thread(thread) {
+            return false;
+        }
+        let limit = self.host.now() + LOOP_HOLD_MAX;
+        self.confirm_until(&self.due_from(dir), limit).await;
+        let _or_the_call_fails = self.host.until(limit, self.repair_ended.wait_until(|| !is_above())).await;
+        true
     }
 
     pub(super) fn has_wrong_parent(&self, attr: &Attr) -> bool {

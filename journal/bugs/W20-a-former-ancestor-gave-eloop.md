@@ -1,0 +1,19 @@
+# W20: A former ancestor, looked up below a directory, gave `ELOOP`
+
+## How it showed
+`moves_that_a_stopped_node_has_missed_are_found` failed once on a host with a load of over 300. A program held a directory open while its node was paused. Another machine moved that directory's parent
+elsewhere, and then its grandparent into it. Looking the former grandparent up in the held directory gave `ELOOP`.
+
+## The cause
+The kernel still had the grandparent above the directory, and refuses to make a directory its own descendant. Unlike `ESTALE`, that error is not tried again.
+A walk waited only 250 ms for the repair of a directory further up, and the repair takes longer if the host is busy or a `rename` holds the kernel's lock.
+
+## The fix
+A lookup that finds a directory which the kernel has above it waits until the directories between them have been moved (`fuse/src/tree/walks.rs`).
+It gives up after ten seconds, because it holds a directory's lock, which a `rename` that hinders the repair may be waiting for. The error is then as before.
+
+## The tests
+`a_former_ancestor_is_found_below_a_directory_though_the_kernel_cannot_move_that_for_seconds` failed in two runs of two without the fix.
+
+## The cost
+Each lookup of a moved directory walks the node's record of its ancestors (reasoned). No format changes.
