@@ -6,6 +6,8 @@
 A node that has gone cannot say that it had nothing unsaved.
 
 **What was cured.** Only `fsync` and a `rename` over another file are still refused. A clean stop leaves no mark, and nor does a job that is run again. L2's second review has those.
+A `rename` or `link` by the writer now takes it off the list too. On a nearly full cluster each write is saved at once, so that call had no commit with which to leave (`sim --heavy --seed 6090275`).
+`nor_is_one_that_its_writer_has_renamed_since_its_last_write` fails without that. It costs such a call one commit.
 
 **What remains.** `a_file_that_was_only_opened_is_not_held_back` is expected to fail. Listing a node only at its first write would cure that case. It would add a commit to every small file, and a node that is cut off
 could no longer buffer that write. It has not been tried. A synced mapping would also need its pages dropped at each `msync`, since a store makes no request.

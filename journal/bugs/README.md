@@ -27,6 +27,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [L21](L21-stand-ins-clones-and-mount-points.md): Saves went to hidden directories, to clones, and under a mount point.
 - [L22](L22-a-store-under-a-lost-lock.md): A store under a lost lock was dropped, and the unlock succeeded.
 - [L23](L23-killed-programs-stores.md): A killed program's stores landed on later saves.
+- [L24](L24-an-unseen-holder-after-a-restart.md): A holder that the node cannot see writes after a restart.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.
@@ -73,6 +74,9 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [W15](W15-zeroes-during-a-clean-stop.md): `sendfile` gave zeroes during a clean stop.
 - [W16](W16-a-cached-acl.md): `getxattr` gave an old ACL.
 - [W17](W17-what-a-hold-does-to-programs.md): What a hold does to ordinary programs.
+- [W18](W18-ring-appends-are-refused.md): Appends through io_uring are refused amid another machine's.
+- [W19](W19-half-a-file-under-a-new-name.md): A part of a file gets a new name while its writer is away.
+- [W20](W20-a-former-ancestor-gave-eloop.md): A former ancestor, looked up below a directory, gave `ELOOP`.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -98,7 +98,12 @@ impl Changes {
 
     pub(super) async fn vouch_for_file(&self, ino: Ino) -> Result<()> {
         let saved = self.save(ino).await;
-        self.files.lost.tell_naming(ino).and(saved)
+        self.files.lost.tell_naming(ino).and(saved)?;
+        // Or a crash would mark the file, which is whole, if its writes had been saved before this call.
+        if let Some(file) = self.files.file(ino) {
+            self.session.leave_list(&file).await;
+        }
+        Ok(())
     }
 
     async fn save(&self, ino: Ino) -> Result<()> {

@@ -103,6 +103,18 @@ fn a_file_that_was_only_opened_is_not_held_back() {
     assert!(job.rename("new", "scene").is_ok(), "it has been refused");
 }
 
+/// Its `rename` has no commit to make, with which the writer could leave the list.
+#[test]
+fn nor_is_one_that_its_writer_has_renamed_since_its_last_write() {
+    let job = Job::new(15);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.ws[4].open(job.ino, Access::Write);
+    job.ws[4].run(async |fs| fs.rename(ROOT, b"new", ROOT, b"done", true).await).unwrap();
+    job.lose_writer();
+    assert_eq!(job.rename("done", "scene"), Ok(()));
+}
+
 #[test]
 fn a_file_that_was_synced_closed_or_at_rest_has_lost_nothing() {
     let settle: [fn(&Job); 4] = [
