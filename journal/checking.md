@@ -725,10 +725,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   The five seeds show nothing by now, but the directed test shows both sides of the rule.
 - B2, B3: three tests have lost their marks, and are otherwise unchanged. `taking_at_most` in `saves.rs` takes a new field's default, and `lose_for_good` in `room.rs` is split in two.
   **Verdict:** stricter. The default of the new field is what the helper did before.
-  *Reviewed:* as strict as before.
 - B4: two seeds have lost their mark and moved to `seeds.rs`. The two tests of heavy seeds in `open_bugs.rs` are now one, with three more seeds.
   **Verdict:** as strict. All seven seeds still run with the same settings, and two must now pass. The other five stay under a mark that cannot fail the build, as before.
-  *Reviewed:* as strict as before. No seed was dropped, and the two that moved must now pass.
 - T1: a call that never returns is no longer excused by any later crash of its node, and the simulator judges each `ENOSPC` by how full the cluster was. Both only add conditions.
   `a_call_that_hangs_on_a_healthy_node_is_caught_though_the_node_crashes_later` has lost its mark, and has three more assertions.
   **Verdict:** stricter. No earlier rule has changed.
@@ -736,5 +734,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** sound. The tests in `greed.rs` judge what programs see, and two of them have lost their marks.
 - H6, L18, L2: the other tests that have lost their marks are unchanged. So are the cases in `lab/bugs/cases` that became `fixed`. Only the two that are named above went the other way.
   **Verdict:** stricter.
-  *Reviewed:* stricter than before. The same calls are timed, and nothing new is excused.
 - L24: `outside/child_of_a_former_holder.py` has a new shape, `orphan`, and now also checks that the lock is free once its holders have ended. Its `unprivileged` case is marked as fixed.
+  **Verdict:** stricter. The earlier shapes make the same calls and are judged as before, with one more demand.
