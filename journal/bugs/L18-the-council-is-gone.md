@@ -58,6 +58,12 @@ Where neither side knows the other's last parting, the one that kept fewer stops
 Its disks are not set aside by themselves, since that would have its saves swept. They wait as those of a fork do, and the other side's status names them until an operator takes them in.
 `accept-loss --yes --gone` now writes the nodes off even if no file needs them, or there would be no parting to count.
 
+**A rival that was named could be left out.** On a busy host, `operations/restores_and_gone_machines.py 4` once ran the command as soon as status named the smaller side. It founded nothing, and ended with `unavailable`.
+The chair names a rival at its first answer to a challenge, but a node says what it holds only once it has opened its disk. The command asked once, found no rival, and went on as for an ordinary loss.
+That run kept no logs of the nodes, so this cause is inferred: a slow disk gives the same result in the simulator. Now the command asks again every second while status names a rival, for up to a minute (`Node::refound`).
+That also covers a rival that has yet to stop, and a call that fails. Test: `a_rival_that_is_named_while_it_opens_its_disk_is_taken_in`.
+The cost (reasoned): just after a rival has been switched off, the command waits the 16 s for which it is remembered. No format changes.
+
 ## Several commands at once
 A run that had frozen some nodes and then failed left them frozen for two minutes. And a frozen seat still answered its own renewals, so the next run heard a council and did nothing.
 Now a frozen node restarts after 8 s without word from the run, and never counts as hearing a council. A run that is interrupted tries again by itself, up to five times.

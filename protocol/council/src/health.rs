@@ -1,6 +1,7 @@
 //! One verdict on the cluster, and the reasons for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use larkfs_base::NodeId;
 use larkfs_map::{ClusterMap, Member, Readability, Space, Standing, Verification};
@@ -152,7 +153,23 @@ impl Progress {
     }
 }
 
+const RIVALS: &str = "machines that were given up have run as a cluster of their own";
+
 impl Health {
+    pub(crate) fn note_rivals(&mut self, rivals: &[SocketAddr]) {
+        let rivals = Vec::from_iter(rivals.iter().map(ToString::to_string)).join(", ");
+        let concern = format!(
+            "{RIVALS}, and what was saved there is on their disks alone: {rivals}. Their logs say how to get at it, and \
+             `larkfs accept-loss` gives it up"
+        );
+        self.raise(Verdict::Unavailable, concern);
+    }
+
+    /// Whether the chair has lately heard a node of a rival.
+    pub fn names_rivals(&self) -> bool {
+        self.concerns.iter().any(|concern| concern.starts_with(RIVALS))
+    }
+
     pub(crate) fn of(map: &ClusterMap, progress: &Progress) -> Health {
         let mut health = Health::of_map(map);
         health.note_readability(

@@ -30,6 +30,8 @@ const LEAVING_TIME_MAX: Duration = Duration::from_secs(4);
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 /// Calls that were sent before the others heard of the stop are still answered.
 const LINGER_TIME: Duration = Duration::from_millis(100);
+const RIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
+const RIVAL_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -127,6 +129,26 @@ impl Node {
             health.raise(Verdict::Full, format!("the cluster is full: delete files or add nodes{advice}"));
         }
         Status::new(&self.0.view, health, self.0.membership.chair())
+    }
+
+    /// Like [`refound`], but while status names a rival it waits until that can be taken in, or is no longer heard.
+    ///
+    /// A rival is named from its first word on, and may then still be opening its disk, or have yet to stop.
+    pub async fn refound(
+        &self,
+        gone: &[String],
+        is_confirmed: bool,
+    ) -> Result<Option<Refounding>, RefoundError> {
+        let (rpc, host) = (self.0.view.rpc(), self.0.view.host());
+        let began = host.now();
+        loop {
+            let is_rival_named = self.0.membership.health().await.names_rivals();
+            let refounding = refound(rpc, gone, is_confirmed).await?;
+            if refounding.is_some() || !is_rival_named || host.now() - began >= RIVAL_WAIT_MAX {
+                return Ok(refounding);
+            }
+            host.sleep(RIVAL_PAUSE).await;
+        }
     }
 
     /// Saves what is unsaved, hands over the node's duties and gives its lease back. Unmount first.

@@ -40,7 +40,10 @@ async fn carry_out(node: Option<Node>, rpc: &Rpc, bridge: &Bridge, request: Requ
         Request::RemoveDangling(place) => json!(operator()?.remove_dangling(place).await?),
         Request::AcceptLosses => json!(operator()?.accept_losses().await),
         Request::Mendings => json!(operator()?.mendings().await),
-        Request::Refound { gone, is_confirmed } => json!(refound(rpc, &gone, is_confirmed).await?),
+        Request::Refound { gone, is_confirmed } => json!(match node() {
+            Ok(node) => node.refound(&gone, is_confirmed).await?,
+            Err(_) => refound(rpc, &gone, is_confirmed).await?,
+        }),
         Request::PrepareForSleep => json!(bridge.prepare_for_sleep().await),
         Request::Wake => json!(bridge.wake().await),
         Request::Petition(petition) => json!(operator()?.petition(&petition).await?),

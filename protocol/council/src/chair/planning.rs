@@ -271,12 +271,7 @@ impl Chair {
                     .raise(Verdict::Unavailable, format!("{count} shards have no manager: their files wait"));
             }
             if let rivals @ [_, ..] = &self.local.contacts.rivals()[..] {
-                let rivals = Vec::from_iter(rivals.iter().map(ToString::to_string)).join(", ");
-                let concern = format!(
-                    "machines that were given up have run as a cluster of their own, and what was saved there is on their \
-                     disks alone: {rivals}. Their logs say how to get at it, and `larkfs accept-loss` gives it up"
-                );
-                health.raise(Verdict::Unavailable, concern);
+                health.note_rivals(rivals);
             }
             let leases =
                 map.members.keys().filter_map(|&node| map.lease_of(node)).filter(|&lease| map.is_live(lease));

@@ -88,6 +88,36 @@ fn the_smaller_side_of_a_dead_switch_stops_keeps_its_saves_and_is_named_by_the_o
     }
 }
 
+/// A node answers challenges, and so is named, before it has opened its disk and can say what it holds.
+#[test]
+fn a_rival_that_is_named_while_it_opens_its_disk_is_taken_in() {
+    let project = Project::save(1, 4, &[KIB; 3]);
+    let studio = &project.studio;
+    studio.world.partition(&studio.computers[3..]);
+    studio.run_for(seconds(20.0));
+    go_on_without(studio, 0, &[3]);
+    go_on_without(studio, 3, &[0, 1, 2]);
+    supervise(studio, 60.0);
+    make(studio, 0, "larger");
+    studio.kill(3);
+    studio.world.heal();
+
+    studio.computers[3].set_disk_latency(seconds(5.0));
+    start(studio, 3);
+    let is_named = || studio.status(0).concerns.iter().any(|it| it.contains("a cluster of their own"));
+    assert!(studio.run_until(seconds(120.0), is_named));
+
+    let node = studio.node(0);
+    let command = studio.computers[0].spawn(async move { node.refound(&[], true).await });
+    studio.world.run_for(seconds(15.0));
+    studio.computers[3].set_disk_latency(seconds(0.001));
+    assert_eq!(studio.finish(command).unwrap().expect("the rival was left out").nodes_forked.len(), 1);
+    supervise(studio, 10.0);
+    project.accept_loss(Vec::new());
+    studio.wait_until_ok(0, seconds(120.0));
+    assert!(has(studio, 3, "larger"));
+}
+
 /// Nobody runs the command again.
 #[test]
 fn four_operators_at_once_leave_no_node_down() {
