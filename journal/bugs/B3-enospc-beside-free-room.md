@@ -40,3 +40,16 @@ In the simulator, we stopped and restarted a node under steady saves in 46 runs 
 `stranded.rs`, the overlapping rounds and `is_cut_off` were only read, and no fault was found. `is_cut_off` waits without limit only while this node has no lease, or has a bad path to a node that is up while the disks have room.
 
 The wait for a returning node's sweep was read by somebody else, who found no fault. It applies only while the live data fits, and within the cleaner's limit of time.
+
+## A bug that the fix caused
+**How it showed.** L16's `drained_replicas.py` could no longer be set up. When the eighth of its 15 nodes had shrunk to 8 MiB, status stayed at `settling`, "manager duties are moving".
+
+**Cause.** The small nodes had become the median, and so counted as usual again. The council evened the load by moving replicas back to them, also of a shard of 16 MB, which could never fit.
+
+**Fix.** To even the load, a replica is not moved to a node with less than half the capacity of the shard's smallest replica (`too_small_for` in `placement/shards.rs`).
+Repairs and drains may still use any node. The rule holds only where the shard and the heir are all in one zone, or in none, so that it never keeps a shard from spreading over zones.
+A shard that spans zones can therefore still be sent to a node that is too small for it.
+
+**Tests.** `shards_stay_on_large_disks_when_small_ones_become_the_majority`, and `drained_replicas.py`, which is unchanged.
+
+**Cost,** by reasoning. Shards that are wholly on large machines stay there when many small ones join, so the large ones do more of the managing. No format changes.

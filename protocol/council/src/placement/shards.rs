@@ -144,12 +144,23 @@ fn balance(map: &ClusterMap, spread: &mut Spread, set: &mut Vec<NodeId>) {
     for _ in majority_of(set.len())..set.len() {
         if let Some(&draining) = set.iter().find(|&&node| standing(map, node) == Standing::Draining) {
             replace(spread, set, draining, true);
-        } else if let Some((place, heir)) = spread.improve(set, &[], SLACK_PERCENT) {
+        } else if let Some((place, heir)) = spread.improve(set, &too_small_for(map, set), SLACK_PERCENT) {
             set[place] = heir;
         } else {
             break;
         }
     }
+}
+
+/// The nodes with less than half the capacity of the smallest in `set`. The shard may not fit on them, however usual their size,
+/// and an even load is not worth that. Spreading it over zones is, so this holds only within the zone that has all of `set`.
+fn too_small_for(map: &ClusterMap, set: &[NodeId]) -> Vec<NodeId> {
+    let holders: Vec<&Member> = set.iter().filter_map(|node| map.members.get(node)).collect();
+    let least_bytes = holders.iter().map(|holder| holder.capacity_bytes).min().unwrap_or(0);
+    let is_too_small = |member: &Member| {
+        member.capacity_bytes < least_bytes / 2 && holders.iter().all(|holder| holder.zone == member.zone)
+    };
+    map.members.iter().filter(|(_, member)| is_too_small(member)).map(|(&node, _)| node).collect()
 }
 
 /// Who comes first and second, so that all manage alike, and a dead manager's shards go to different nodes.

@@ -360,3 +360,18 @@ fn a_machine_that_has_come_up_with_another_disk_is_the_last_to_get_a_seat() {
     let seats = seats::choose(&map, &Absences::default());
     assert!(seats.len() == 5 && seats.iter().all(|seat| ![old, NodeId(8)].contains(&seat.node)), "{seats:?}");
 }
+
+#[test]
+fn shards_stay_on_large_disks_when_small_ones_become_the_majority() {
+    let (mut map, absences) = (cluster_of(15), Absences::default());
+    settle(&mut map, &absences, true);
+    let holders = |map: &ClusterMap| -> BTreeSet<NodeId> {
+        map.shards[0].replicas.iter().map(|replica| replica.node).collect()
+    };
+    let large = holders(&map);
+    for node in (1..=15).map(NodeId).filter(|node| !large.contains(node)) {
+        map.members.get_mut(&node).unwrap().capacity_bytes = 1;
+        settle(&mut map, &absences, true);
+        assert_eq!(holders(&map), large);
+    }
+}
