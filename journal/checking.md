@@ -518,6 +518,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** stricter. Both faults still run, and one of them must now pass. The differential is unchanged in this.
 - W11: the lab's clusters give `--risk-wrong-answers` when they lack root's privileges, as in `a_node_without_privilege_keeps_its_files_right`. `known/unseen_callers.py` is unchanged, and now ends at the node's refusal.
   **Verdict:** the option is sound, since a cluster with root's privileges never gets it. But the script passed if its node ended for any reason. Repaired: the node must give the process namespace as its reason.
+  **Verdict on the repair:** stricter. Any other ending now counts as not set up, which fails a case that is marked as fixed.
 
 - L11: the differential's `UnsavedStores` quotes a new sentence of docs/semantics.md, since pages are no longer written whole. What it allows is unchanged.
   The planted bugs `dirty-pages-dropped` and `stop-saves-nothing` were remade for the new code.
@@ -590,6 +591,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   `one_of_more_pieces_than_a_plan_holds_shows_one_version`.
   **Verdict:** stricter about short reads, and weaker about versions. The test that is expected to fail shows the limit on pieces, and not a version that has been cleaned away.
   Repaired: the former demand is back for that case too, as `a_read_whose_version_has_gone_shows_no_other`, and is expected to fail.
+  **Verdict on the repair:** stricter. Both tests make the same calls, and the one that passes has kept its assertion.
 - H13: the file in `operations/warm_sparse.py` now has 1 MiB of data in its middle, which `warm` must read. `packaging/test` joins by port 274, as the package now listens there.
   **Verdict:** stricter. An error, or a `warm` that reads nothing, now fails it too. The port is only a setting.
 - `lab/bugs/run` gave a `fixed` case three tries if it could not be set up.

@@ -86,6 +86,17 @@ The load was 70 to 160. The build of c9df891 was a release build, and that of c7
 | c70d9e9 | `gale mix` with stores and races 6, 55 | A copy stopped after a page as its node was killed |
 | c70d9e9 | `hail away` 5, 54 | W18, what is left of B9, and **[W19](bugs/W19-half-a-file-under-a-new-name.md), which is new and breaks D35:** seven files got a free name without their absent writer's unsaved half |
 
+### Repeated at e56afb0
+The commands that this check's author had prepared were run once more on a release build, at a load of about 50, by somebody who had written some of the code.
+Nine runs made 1.0 million calls under 50 faults. No `read` gave a wrong byte, no saved data was lost, and no call took over 2.6 s after one fault.
+
+| Runs | Found |
+|---|---|
+| `storm crash` 32001, `storm pause` 32002, `gale mix` 32004 (stores and races), `gale brim` 31020, `squall away` 32007, `hail power` 32009 | Nothing |
+| `gale mix` 32003, `gale guards` 32005 | W4: `getcwd` and a new owner's `fchmod`, on a node that was dead or frozen |
+| `hail away` 32008 | W18, W19 and B9 |
+| `tangle.py` 32200, for four minutes | Nothing, in 234 sets and 819,000 calls. H15 took a busier host, so this does not prove its fix |
+
 ## The third check: 54e34a5
 It repeats part of the second with new seeds, after the last fixes to mappings, locks, disks and permissions. The program was the debug build, on Linux 7.3.
 30 runs on 5 to 8 nodes made 1.5 million calls under 148 faults, four runs at a time on eight cores. The host's load was 30 to 210. `storm rollback` (seed 28006) gave 872 violations, as it must.
