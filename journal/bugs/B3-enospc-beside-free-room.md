@@ -48,7 +48,7 @@ The wait for a returning node's sweep was read by somebody else, who found no fa
 
 **Fix.** To even the load, a replica is not moved to a node with less than half the capacity of the shard's smallest replica (`too_small_for` in `placement/shards.rs`).
 Repairs and drains may still use any node. The rule holds only where the shard and the heir are all in one zone, or in none, so that it never keeps a shard from spreading over zones.
-A shard that spans zones can therefore still be sent to a node that is too small for it.
+A shard that spans zones can therefore still be sent to a node that is too small for it. `and_so_do_shards_that_span_zones` is expected to fail.
 
 **Tests.** `shards_stay_on_large_disks_when_small_ones_become_the_majority`, and `drained_replicas.py`, which is unchanged.
 

@@ -375,3 +375,20 @@ fn shards_stay_on_large_disks_when_small_ones_become_the_majority() {
         assert_eq!(holders(&map), large);
     }
 }
+
+#[larkfs_bugs::open(B3, "moved to a small disk")]
+#[test]
+fn and_so_do_shards_that_span_zones() {
+    let (mut map, absences) = (cluster_of(15), Absences::default());
+    map.members.iter_mut().for_each(|(node, member)| member.zone = Some(format!("zone {}", node.0 % 3)));
+    settle(&mut map, &absences, true);
+    let holders = |map: &ClusterMap| -> BTreeSet<NodeId> {
+        map.shards[0].replicas.iter().map(|replica| replica.node).collect()
+    };
+    let large = holders(&map);
+    for node in (1..=15).map(NodeId).filter(|node| !large.contains(node)) {
+        map.members.get_mut(&node).unwrap().capacity_bytes = 1;
+        settle(&mut map, &absences, true);
+        assert!(holders(&map) == large, "a shard has been moved to a small disk");
+    }
+}
