@@ -738,3 +738,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter.
 - L24: `outside/child_of_a_former_holder.py` has a new shape, `orphan`, and now also checks that the lock is free once its holders have ended. Its `unprivileged` case is marked as fixed.
   **Verdict:** stricter. The earlier shapes make the same calls and are judged as before, with one more demand.
+- `lab/bugs/scripts/ring.py` waits until its call's completion has been posted. If a stop ended `io_uring_enter` early, it used to take an older completion, or none, for the result.
+  **Verdict:** awaited.

@@ -46,3 +46,18 @@ Of the last two steps, with `kernel/hold_limits.py`. Three roads past the hold g
 
 Two were tried and did not show: a hundred processes with 19,500 descriptors each ahead of the program (`long_search`), and a copy beside an `exec` that waits for the node (`beside_an_exec`). Thousands of processes, and 32-bit programs, were not tried.
 What a hold does to ordinary programs is in [W17](W17-what-a-hold-does-to-programs.md).
+
+## Another mount's guard took the receiver of a descriptor
+**How it showed.** `kernel/held_copies.py sent_descriptor` gave old bytes in one run of `make test`, and then in 27 of 64 runs beside other tests. The receiver's tracer was the guard of another test's cluster.
+
+**Cause.** `/proc` does not say which files are waiting in a socket, so every guard that held anybody also traced every process with such descriptors. That included processes in other namespaces, which cannot see its mount.
+A thread has only one tracer, so the guard whose file it was came too late.
+
+**Fix.** A guard leaves such a process alone if its mount namespace has a mount of larkfs, but not the guard's own (`sees_only_other_mounts`). One that sees no mount of larkfs at all, as in a sandbox, is still held.
+
+**Test.** `kernel/held_copies.py sent_beside_another_mount` fails without the fix.
+
+**Cost** (reasoned). A process that sees only one of a machine's two mounts, and has been sent a descriptor of the other, is held only once it has taken that and the next search has found it. No format changes.
+
+**Left open.** Where a program sees both mounts, the first guard to come still has it (`held_by_another_mount`). Two cures were weighed and not built.
+To peek at the waiting descriptors, the guard would have to close its copies, which waits for their file systems. To stop the program by `SIGSTOP` would show in its shell, and would outlast a guard that is killed.

@@ -25,6 +25,9 @@ class Ring:
         self.entry[:], long = struct.pack("BBHiQQiI32x", opcode, 0, 0, -100, *arguments), ctypes.c_long
         struct.pack_into("I", self.rings, self.sent[1], self.count + 1)
         assert libc.syscall(long(426), long(self.fd), long(1), long(1), long(1), None, long(0)) == 1
+        # Any stop, as by a tracer, ends that call's wait early, and it still returns how many it has submitted.
+        while struct.unpack_from("I", self.rings, self.done[1])[0] == self.count:
+            libc.syscall(long(426), long(self.fd), long(0), long(1), long(1), None, long(0))
         result = struct.unpack_from("i", self.rings, self.done[5] + 16 * (self.count % 2) + 8)[0]
         self.count += 1
         struct.pack_into("I", self.rings, self.done[0], self.count)

@@ -13,6 +13,8 @@ use larkfs_base::Ino;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::caller::{read, siblings};
+use crate::mappings::DeviceNumber;
+use crate::mount::SUBTYPE;
 
 /// A thread with more ancestors counts as hidden.
 const GENERATIONS_MAX: usize = 256;
@@ -93,6 +95,14 @@ impl MountName {
     pub fn is_of_same_node(&self, other: &MountName) -> bool {
         self.origin == other.origin
     }
+}
+
+/// Whether a thread's mount namespace has a mount of larkfs, but not the one with this `device`.
+pub(crate) fn sees_only_other_mounts(thread: u32, (major, minor): DeviceNumber) -> bool {
+    let (table, device) = (read(thread, "mountinfo").unwrap_or_default(), format!("{major}:{minor}"));
+    let (mounts, kind) =
+        (Vec::from_iter(table.lines().filter_map(MountName::parse)), format!("fuse.{SUBTYPE}"));
+    mounts.iter().all(|it| it.device != device) && mounts.iter().any(|it| it.origin.first() == Some(&kind))
 }
 
 /// The device of one of a process's descriptors. The file system is asked nothing, but this does wait for an `exec`.

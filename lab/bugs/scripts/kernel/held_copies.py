@@ -203,6 +203,26 @@ def sent_descriptor(cluster, a, b, c):
     return copies_through_a_pause(cluster, a, b, programs)
 
 
+def sent_beside_another_mount(cluster, a, b, c):
+    """The guard of a mount that the receiver cannot see is holding programs. It must leave this one to the first mount's guard."""
+    def leave_other_mount():
+        CLONE_NEWNS, MNT_DETACH = 0x20000, 2
+        assert libc.unshare(CLONE_NEWNS) == 0 and libc.umount2(os.fsencode(cluster.mounts[2]), MNT_DETACH) == 0
+
+    def programs():
+        near, far = socket.socketpair()
+        receiver = Program(leave_other_mount, lambda _: by_sendfile(socket.recv_fds(far, 1, 1)[1][0]))
+        far.close(), socket.send_fds(near, [b"."], [fd := os.open(a, os.O_RDONLY)]), os.close(fd)
+        user = Program(lambda: os.open(c, os.O_RDONLY), id)
+        common.run("larkfs", "before-sleep", cluster.mounts[2]), user.go()
+        if state(user.pid, "TracerPid") == "0":
+            raise TimeoutError("the other mount's guard holds nobody")
+        return {"receiver": receiver}
+    outcome = copies_through_a_pause(cluster, a, b, programs)
+    common.run("larkfs", "after-sleep", cluster.mounts[2])
+    return outcome
+
+
 def debugged_program(cluster, a, b, c):
     """A thread can have only one tracer. One of the programs blocks every signal that it can."""
     def prepare(blocks_signals):
@@ -219,4 +239,4 @@ def debugged_program(cluster, a, b, c):
 
 
 main([every_road, more_programs_than_tracers, other_work_goes_on, job_control, node_is_killed, fatal_signals,
-      threads_for_many_dirty_files, waiting_read, sent_descriptor, debugged_program])
+      threads_for_many_dirty_files, waiting_read, sent_descriptor, sent_beside_another_mount, debugged_program])

@@ -15,7 +15,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use crate::caller::read;
 use crate::guard::drain::relatives;
 use crate::guard::threads::Threads;
-use crate::holders::{all_processes, live_thread};
+use crate::holders::{all_processes, live_thread, sees_only_other_mounts};
 use crate::mappings::{DeviceNumber, mappings};
 
 /// So many threads look at once, apart from those that are stuck.
@@ -179,6 +179,8 @@ fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &im
                 info.lines().any(|line| line.strip_prefix("scm_fds: ").is_some_and(|it| it != "0"));
         }
     }
+    // A thread can have only one tracer, so a mere suspicion must not take it from the guard of a mount that it does use.
+    uses.may_receive = uses.may_receive && !sees_only_other_mounts(thread, device);
     report(&uses);
     if needs_mappings {
         uses.mapped = mappings(thread).filter_map(|it| on_mount((it.device, it.ino))).collect();
