@@ -64,6 +64,14 @@ That run kept no logs of the nodes, so this cause is inferred: a slow disk gives
 That also covers a rival that has yet to stop, and a call that fails. Test: `a_rival_that_is_named_while_it_opens_its_disk_is_taken_in`.
 The cost (reasoned): just after a rival has been switched off, the command waits the 16 s for which it is remembered. No format changes.
 
+## Machines that are still starting
+On a busy host, `operations/lost_shards.py` once failed: `accept-loss --yes` said that all eight machines with new images did not answer. The script starts them, makes a dry run, and confirms.
+The dry run succeeds whoever is awaited, and the confirmed run asked each machine only once. So both could be over before the machines listened, as they can for an operator who follows the guide.
+That run kept no logs, so the cause is inferred. The script fails in the same words if those nodes start 8 s late, and did not fail in three runs on busy cores alone.
+
+Now a confirmed run takes its census again every second, for up to 45 s, while any node is awaited. Nothing is frozen meanwhile, and it ends at once if the council comes back.
+Test: `the_command_waits_for_machines_that_are_still_starting`. The cost (reasoned): the refusal for a machine that really is off comes 45 s later. A dry run still names it at once. No format changes.
+
 ## Several commands at once
 A run that had frozen some nodes and then failed left them frozen for two minutes. And a frozen seat still answered its own renewals, so the next run heard a council and did nothing.
 Now a frozen node restarts after 8 s without word from the run, and never counts as hearing a council. A run that is interrupted tries again by itself, up to five times.
@@ -146,3 +154,10 @@ Refounding on full disks and under busy mounts was only read.
 - Only read: the placeholder's numbers, rivals whose addresses all change (they find each other only through `--join`), and the argument about snapshots, which holds.
 
 A fourth review only read `twins.rs`, and found no fault. A copy is known only while one of its seats, or the node that asks, answers on both sides. If all of those are down on the real side, the copy still wins, so a trial needs another key.
+
+## Review of the wait for a rival
+- **One rival of two was still left out,** if it opened its disk later than the other. The first was reason enough to found anew, and the map had given both up, so neither was awaited.
+  Now a confirmed run also waits, for the same 45 s, for any node that answers but cannot say yet what it holds. That covers a lost node with the only copy of a shard too.
+  Test: `and_so_is_one_that_opens_its_disk_later_than_the_rest_of_its_side`. The cost (reasoned): a node that is up and cannot read its disk delays the command by 45 s.
+- Only read: a rival that is not running is left out, keeps its disk, and is named again when it starts. If a rival is still named after the minute, the command goes on as for an ordinary loss,
+  and reports `unavailable` with that concern, so it claims no success.

@@ -37,6 +37,9 @@ const REMINDER_PAUSE: Duration = Duration::from_secs(1);
 /// Runs that meet may spoil each other, so each tries again after a pause that it draws at random.
 const ATTEMPTS_MAX: usize = 5;
 const RETRY_PAUSE: Duration = Duration::from_secs(3);
+/// The operator has just been told to start every machine, and nothing tells one that is starting from one that is off.
+const STARTING_TIME_MAX: Duration = Duration::from_secs(45);
+const CENSUS_PAUSE: Duration = Duration::from_secs(1);
 
 /// What founding the council anew does, or would do. The fields' names are what `--json` prints.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -76,7 +79,7 @@ pub enum RefoundError {
 }
 
 /// `gone` are names, ids or addresses. Unless `is_confirmed`, nothing is changed. Otherwise every node that answers
-/// restarts, this one too.
+/// restarts, this one too, and nodes that may still be starting are first given some time to answer.
 ///
 /// Returns `None`, and does nothing, while any node hears a council that can do the job: that is, unless backups have left
 /// some shard without a copy that it can go on from, or nodes have come back with what the cluster had given up.
@@ -85,14 +88,14 @@ pub async fn refound(
     gone: &[String],
     is_confirmed: bool,
 ) -> Result<Option<Refounding>, RefoundError> {
-    let mut outcome = try_refounding(rpc, gone, is_confirmed).await;
+    let mut outcome = try_refounding(rpc, gone, is_confirmed, STARTING_TIME_MAX).await;
     for _ in 1..ATTEMPTS_MAX {
         if !matches!(outcome, Err(RefoundError::Interrupted(_))) {
             break;
         }
         tracing::warn!(?outcome, "founding the council anew was interrupted, and is tried again");
         rpc.host().sleep(rpc.host().jitter(RETRY_PAUSE)).await;
-        outcome = match try_refounding(rpc, gone, is_confirmed).await {
+        outcome = match try_refounding(rpc, gone, is_confirmed, Duration::ZERO).await {
             // They have answered before, so they are most likely restarting.
             Err(RefoundError::Awaited(nodes)) => Err(RefoundError::Interrupted(nodes.join(", "))),
             outcome => outcome,
@@ -105,18 +108,26 @@ async fn try_refounding(
     rpc: &Rpc,
     gone: &[String],
     is_confirmed: bool,
+    patience: Duration,
 ) -> Result<Option<Refounding>, RefoundError> {
-    let census = take_census(rpc, gone, None).await?;
-    if !census.needs_refounding() {
-        return Ok(None);
-    }
-    let outlook = census.outlook()?;
-    if !is_confirmed {
-        return Ok(Some(outlook));
-    }
-    if !outlook.nodes_awaited.is_empty() {
-        return Err(RefoundError::Awaited(outlook.nodes_awaited));
-    }
+    let began = rpc.host().now();
+    let census = loop {
+        let census = take_census(rpc, gone, None).await?;
+        if !census.needs_refounding() {
+            return Ok(None);
+        }
+        let outlook = census.outlook()?;
+        if !is_confirmed {
+            return Ok(Some(outlook));
+        }
+        let is_overdue = rpc.host().now() - began >= patience;
+        if outlook.nodes_awaited.is_empty() && (is_overdue || !census.has_unready_node) {
+            break census;
+        } else if is_overdue {
+            return Err(RefoundError::Awaited(outlook.nodes_awaited));
+        }
+        rpc.host().sleep(CENSUS_PAUSE).await;
+    };
 
     let attempt =
         Attempt { began: rpc.host().wall_clock(), tag: rpc.host().random(|random| random.random()) };
@@ -146,6 +157,7 @@ async fn keep_frozen(rpc: Rpc, attempt: Attempt, addresses: Vec<SocketAddr>) {
 async fn take_census(rpc: &Rpc, gone: &[String], freezes: Option<Attempt>) -> Result<Census, RefoundError> {
     let (mut asked, mut next) = (BTreeSet::new(), BTreeSet::from([rpc.address()]));
     let (mut held, mut emptied) = (BTreeMap::<SocketAddr, Held>::new(), Vec::new());
+    let mut has_unready_node = false;
     while !next.is_empty() {
         asked.extend(&next);
         let ask = async |address| {
@@ -160,7 +172,8 @@ async fn take_census(rpc: &Rpc, gone: &[String], freezes: Option<Attempt>) -> Re
                     held.insert(address, *it);
                 }
                 Ok(Holdings::Empty { name }) => emptied.push((address, name)),
-                Ok(Holdings::Unknown) | Err(_) => {}
+                Ok(Holdings::Unknown) => has_unready_node = true,
+                Err(_) => {}
             }
         }
     }
@@ -175,7 +188,7 @@ async fn take_census(rpc: &Rpc, gone: &[String], freezes: Option<Attempt>) -> Re
     if map.version == 0 {
         return Err(RefoundError::NoMap);
     }
-    Ok(Census::new(map, held, emptied, gone.into()))
+    Ok(Census::new(map, held, emptied, gone.into(), has_unready_node))
 }
 
 async fn hand_out(

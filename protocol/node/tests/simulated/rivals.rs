@@ -118,6 +118,32 @@ fn a_rival_that_is_named_while_it_opens_its_disk_is_taken_in() {
     assert!(has(studio, 3, "larger"));
 }
 
+/// The one that has opened its disk is reason enough to found anew, and the map does not wait for the other.
+#[test]
+fn and_so_is_one_that_opens_its_disk_later_than_the_rest_of_its_side() {
+    let project = Project::save(1, 7, &[KIB; 3]);
+    let studio = &project.studio;
+    studio.world.partition(&studio.computers[5..]);
+    studio.run_for(seconds(20.0));
+    go_on_without(studio, 0, &[5, 6]);
+    go_on_without(studio, 5, &[0, 1, 2, 3, 4]);
+    supervise(studio, 60.0);
+    [5, 6].into_iter().for_each(|index| studio.kill(index));
+    studio.world.heal();
+
+    studio.computers[6].set_disk_latency(seconds(5.0));
+    [5, 6].into_iter().for_each(|index| start(studio, index));
+    let slow = studio.computers[6].address().to_string();
+    let is_named = |it: &String| it.contains("a cluster of their own") && it.contains(&slow);
+    assert!(studio.run_until(seconds(120.0), || studio.status(0).concerns.iter().any(is_named)));
+
+    let node = studio.node(0);
+    let command = studio.computers[0].spawn(async move { node.refound(&[], true).await });
+    studio.world.run_for(seconds(15.0));
+    studio.computers[6].set_disk_latency(seconds(0.001));
+    assert_eq!(studio.finish(command).unwrap().unwrap().nodes_forked.len(), 2, "a rival was left out");
+}
+
 /// Nobody runs the command again.
 #[test]
 fn four_operators_at_once_leave_no_node_down() {
