@@ -740,3 +740,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter. The earlier shapes make the same calls and are judged as before, with one more demand.
 - `lab/bugs/scripts/ring.py` waits until its call's completion has been posted. If a stop ended `io_uring_enter` early, it used to take an older completion, or none, for the result.
   **Verdict:** awaited.
+- S7: `hold_an_epoll` in `kernel/direct_readers.py` returns what it has made, so that a new case can keep it. The older cases drop it, as before.
+  **Verdict:** awaited.

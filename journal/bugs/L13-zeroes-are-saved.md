@@ -65,4 +65,9 @@ Read in copies of Linux's source: `fuse_file_mmap` drops all pages at each `mmap
   so a write-back took the source's next bytes: 4,096 pages of 4,096 were wrong. A stopped thread is now left out (`kernel/direct_readers.py stopped_after_its_read`). Tracers and freezers count too, but were not run.
 - **Its search could hang the node** ([S7](S7-a-look-at-an-epoll-hung-the-node.md)). An `exec` with dirty pages and a direct descriptor did not.
 - Only read: the node writes to no program's memory, only to pages of a file that the reader has mapped shared and writable, and reads through the program's own descriptor. No fault was found in `pinned_pages.rs`.
-- Suspected, and not run: of two threads that `read` through one descriptor, the second waits for the position, and gets the first one's bytes meanwhile. They would stay if its own read then met the source's end.
+
+## Fourth review
+- **The cure for direct reads saved wrong bytes again.** Of two threads that `read` through one descriptor, the second waits for the position. A write-back of its buffer took the first one's bytes,
+  and they stayed when its own read met the source's end. A thread that sleeps in `fdget_pos` is now left out, and one is judged only once `/proc` names where it sleeps (`kernel/direct_readers.py behind_another_read`, which fails without that).
+  On a kernel without `CONFIG_KALLSYMS` no such name is shown, so the look lasts until the read ends, or 5 s (reasoned). No format changes.
+- Only read: a block device has no lock on its position. If two threads `read` one through the same descriptor, the node can take its bytes from another place than the kernel does. Neither thread knows where it reads, either.

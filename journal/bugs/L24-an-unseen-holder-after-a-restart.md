@@ -15,3 +15,6 @@ So the note of the lock was dropped, although its holder lived.
 
 **Open.** If the holder has ended and left a `flock` to its child, nothing that the node may read ties the child to the file. `unprivileged orphan` shows it.
 To count every hidden process would keep the lock for ever, and refuse the writes of every program whose ancestor is hidden. That was not built.
+
+## Review
+The fix was read, and its four cases were run. No fault was found in it. The search that it is part of could be stalled by any user ([S7](S7-a-look-at-an-epoll-hung-the-node.md)).

@@ -61,3 +61,4 @@ By reasoning, so can a user who has real-time programs, or who crowds his thread
 - **It could keep nice -19** by lowering itself while one wait hurried it, so that a second took that for its own (`nor_by_lowering_it_between_two_waits`). A thread that has the loan's flag is now given back nice 0 at best,
   also if it had that flag and a better value by right. One that was nicer than 0 can still reach 0 in this way.
 - Both were found by reading and shown in unit tests with the nice value, not with a push on real nodes. A child inherits nothing, since only a privileged thread can clear `SCHED_FLAG_RESET_ON_FORK`.
+- A second reviewer read these two fixes, and ran nothing new. If a hurried thread merely ends while its process's first thread has that flag by right, the first thread can be given the ended one's own priority. No loan is kept by that.

@@ -13,4 +13,10 @@ A page of a user's own FUSE mount would do, or one that the node itself has to f
 **Cost** (reasoned). A thread for each look. While one is stuck, all others take the safe side, so write-backs are slower, and a bystander of a lost lock can get its holder's error. No format changes.
 
 **Not tried.** A user can still keep the node for 100 ms at a time, again and again. `position` and `is_any_dying_in_call_on` each read one `fdinfo`, that of a call's own descriptor, and were left as they are.
-The search for the holders of old locks after a restart reads all of them, and such a program can presumably hold that up. Nobody else has reviewed this fix.
+
+## Review
+**Such a program also stalled the search for the holders of old locks after a restart,** even if it had never used the mount. A `flock` from before the restart then stayed in the way on that machine after its holder had ended.
+`open_among` in `holders.rs` now passes over a descriptor whose inode has another number, and reads the rest through an `O_PATH` descriptor of its own, whose `fdinfo` never waits.
+`kernel/direct_readers.py restart_beside_a_held_epoll` fails without that. Only a node that may not follow the links in `/proc` still reads the program's own. No format changes.
+
+Both callers of `glance.rs` were read, and both take the safe side when a look is given up. The guard does not use it.

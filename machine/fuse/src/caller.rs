@@ -142,6 +142,15 @@ pub(crate) fn waits_for_page(thread: u32) -> Option<bool> {
     Some(["folio", "page", "mapping"].iter().any(|word| name.contains(word)))
 }
 
+/// Whether the thread's whole kernel stack can be seen, and has none of these `words` in it. The stack of a thread that is
+/// on a core is empty, and only root can read any.
+pub(crate) fn is_seen_outside(thread: u32, words: &[&str]) -> bool {
+    read(thread, "stack").is_some_and(|stack| {
+        ["entry_SYSCALL", "asm_", "el0t_"].iter().any(|way_in| stack.contains(way_in))
+            && !words.iter().any(|word| stack.contains(word))
+    })
+}
+
 /// All the threads of a thread's process.
 pub(crate) fn siblings(thread: u32) -> Vec<u32> {
     let entries = fs::read_dir(format!("/proc/{thread}/task")).into_iter().flatten().flatten();

@@ -6,14 +6,16 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use larkfs_base::Ino;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
+use rustix::io::Errno;
 
 use crate::caller::{read, siblings};
-use crate::mappings::DeviceNumber;
+use crate::mappings::{DeviceNumber, identify};
 use crate::mount::SUBTYPE;
 
 /// A thread with more ancestors counts as hidden.
@@ -81,7 +83,7 @@ impl MountName {
     /// Whether a process lives, may use this mount, and has descriptors that the node may not look at.
     pub fn has_hidden_user(&self, process: u32) -> bool {
         let thread = live_thread(process);
-        let is_denied = |error: std::io::Error| error.kind() == ErrorKind::PermissionDenied;
+        let is_denied = |error: io::Error| error.kind() == ErrorKind::PermissionDenied;
         fs::read_dir(format!("/proc/{thread}/fdinfo")).is_err_and(is_denied)
             && read(thread, "status")
                 .is_some_and(|it| self.may_serve(&it, rustix::process::geteuid().as_raw()))
@@ -133,7 +135,11 @@ pub(crate) fn open_among(
         if count >= descriptors_max {
             return None;
         }
-        let Ok(info) = fs::read_to_string(entry.path()) else { continue };
+        let link = Path::new(&format!("/proc/{process}/fd")).join(entry.file_name());
+        if identify(&link).is_some_and(|(_, ino)| !files.contains(&ino)) {
+            continue;
+        }
+        let Ok(info) = info_without_waiting(&link, &entry.path()) else { continue };
         let Some(ino) = field(&info, "ino:").and_then(|it| it.parse().ok()).map(Ino) else { continue };
         if files.contains(&ino) {
             let mounts = mounts.get_or_insert_with(|| read(process, "mountinfo").unwrap_or_default());
@@ -144,6 +150,16 @@ pub(crate) fn open_among(
         }
     }
     Some(found)
+}
+
+/// The `fdinfo` of an epoll descriptor can keep its reader waiting for ever. That of an `O_PATH` descriptor for the same
+/// inode cannot, and names the same mount. A node that may not follow the `link` has only the process's `own`.
+fn info_without_waiting(link: &Path, own: &Path) -> io::Result<String> {
+    match rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+        Ok(inode) => fs::read_to_string(format!("/proc/self/fdinfo/{}", inode.as_raw_fd())),
+        Err(Errno::NOENT) => Err(ErrorKind::NotFound.into()),
+        Err(_) => fs::read_to_string(own),
+    }
 }
 
 fn field<'a>(text: &'a str, label: &str) -> Option<&'a str> {

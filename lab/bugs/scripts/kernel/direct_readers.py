@@ -2,7 +2,7 @@
 
 Exits 1 if the file gets bytes that no read has put there, or if the node stops answering.
 """
-from kernel_cases import *
+from programs import *
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
@@ -36,6 +36,20 @@ def stopped_after_its_read(cluster, a, b, c):
     return has_read and wrong > 0, f"{wrong} pages are wrong" if has_read else "it was stopped before its read"
 
 
+def behind_another_read(cluster, a, b, c):
+    """Two threads read through one descriptor. The second waits for the position, and then finds nothing left to read."""
+    source, held = open_directly(cluster, "shared", b"x" * PAGE), HeldBytes(b"")
+    save(a, b"o" * PAGE)
+    map = Map(target := os.open(a, os.O_RDWR), PAGE)
+    first = in_background(lambda: libc.read(source, ctypes.c_void_p(held.address), PAGE))
+    held.await_use(), map.store(0, b"s")
+    second = in_background(lambda: libc.read(source, ctypes.c_void_p(map.at), PAGE))
+    time.sleep(0.3), map.store(0, b"s"), map.sync(), held.release(), first.join(), second.join(), map.sync()
+    found, counts = contents(c), first.result + second.result
+    map.unmap(), os.close(source), os.close(target)
+    return (found, counts) != (b"s" + b"o" * (PAGE - 1), [PAGE, 0]), f"the reads gave {counts}, and the file begins with {found[:4]}"
+
+
 def outcome(cluster, child):
     for _ in range(10 * PATIENCE):
         if os.waitpid(child, os.WNOHANG)[0]:
@@ -51,6 +65,7 @@ def hold_an_epoll():
     events.register(ready, select.EPOLLOUT)
     in_background(lambda: libc.epoll_wait(events.fileno(), ctypes.c_void_p(held.address), 1, -1))
     held.await_use()
+    return held, events
 
 
 def lock_beside_a_held_epoll(cluster, a, b, c):
@@ -69,4 +84,18 @@ def beside_a_held_epoll(cluster, a, b, c):
     return outcome(cluster, in_child(store))
 
 
-main([stopped_after_its_read, beside_a_held_epoll, lock_beside_a_held_epoll])
+def restart_beside_a_held_epoll(cluster, a, b, c):
+    """After a restart the node looks for the holders of old locks. The lock must be free once its holder has ended."""
+    def is_free():
+        with open(a) as file:
+            return libc.flock(file.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB) == 0
+    save(a, b"o")
+    bystander, holder = Program(hold_an_epoll, id), Program(lambda: fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_EX), id)
+    cluster.stop(0), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
+    holder.go(), os.waitpid(holder.pid, 0)
+    was_freed = cluster.wait(is_free, PATIENCE)
+    bystander.go()
+    return not was_freed, f"the lock became free: {bool(was_freed)}"
+
+
+main([stopped_after_its_read, behind_another_read, restart_beside_a_held_epoll, beside_a_held_epoll, lock_beside_a_held_epoll])

@@ -4,7 +4,7 @@ That program must wait, or be given the new path. The cases that cut the node of
 """
 from programs import *
 
-import socket
+import random, socket
 
 CLONE_FS, PTRACE_SEIZE = 0x200, 0x4206
 
@@ -145,4 +145,22 @@ def path_straight_after_a_long_write(cluster, a, b, c):
     return path_after_a_long_write(cluster, a, b, c, wait=False)
 
 
-main([long_calls, busy_writer, long_write_amid_signals, path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])
+def starved_program(cluster, a, b, c):
+    """It is ready to run when the hold begins, but gets no core until its directory has been moved."""
+    def spin():
+        while not has_moved[0]:
+            pass
+
+    def look():
+        os.sched_setaffinity(0, core), os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0)), spin()
+        return os.getcwd()
+    has_moved, core = mmap.mmap(-1, 1), [random.choice(list(os.sched_getaffinity(0)))]
+    program = worker(a, look)
+    [in_child(lambda: (os.sched_setaffinity(0, core), spin())) for _ in range(2)]
+    program.go(), time.sleep(0.5), cluster.signal(0, signal.SIGSTOP), os.rename(f"{b}/wip", f"{b}/final")
+    has_moved[0] = 1
+    os.sched_setscheduler(program.pid, os.SCHED_OTHER, os.sched_param(0)), time.sleep(1), cluster.signal(0, signal.SIGCONT)
+    return "/final/shot" not in str(found := program.answer(60)), f"it was given {found}"
+
+
+main([long_calls, starved_program, busy_writer, long_write_amid_signals, path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

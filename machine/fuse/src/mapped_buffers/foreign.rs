@@ -66,9 +66,12 @@ fn of_thread(
     // A thread that is stopped has pinned nothing, and its read may be over. It must show the same call after that look.
     let current_call = || match caller::read(thread, "syscall")? {
         call if !is_plain_call(&call) => Some(call),
-        _ if caller::is_stopped(thread) => None,
-        call if caller::read(thread, "syscall")? == call => Some(call),
-        _ => Some("running".into()),
+        call => match caller::read(thread, "wchan")? {
+            // Nor has one that waits for its descriptor's position, which is still that of another thread's read.
+            name if name.contains("fdget_pos") || caller::is_stopped(thread) => None,
+            name if name != "0" && caller::read(thread, "syscall")? == call => Some(call),
+            _ => Some("running".into()),
+        },
     };
     let mut call = current_call()?;
     while call.starts_with("running") {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
-use crate::caller::read;
+use crate::caller::{is_seen_outside, read};
 use crate::system_call::as_native;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -69,6 +69,10 @@ impl Watch {
     fn is_ready(&mut self, thread: u32) -> bool {
         let Some(call) = read(thread, "syscall") else { return true };
         if call.starts_with("running") {
+            // One that is waiting for a core could call `getcwd` as soon as it got one.
+            if self.doubted_since.is_some() && is_seen_outside(thread, &["write", "send", "recv"]) {
+                return true;
+            }
             let Some((sleeps, time)) = sleeps_and_running_time(thread) else { return true };
             let (_, began) = *self.run.insert(self.run.filter(|it| it.0 == sleeps).unwrap_or((sleeps, time)));
             return time.saturating_sub(began)
