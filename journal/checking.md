@@ -741,4 +741,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - `lab/bugs/scripts/ring.py` waits until its call's completion has been posted. If a stop ended `io_uring_enter` early, it used to take an older completion, or none, for the result.
   **Verdict:** awaited.
 - S7: `hold_an_epoll` in `kernel/direct_readers.py` returns what it has made, so that a new case can keep it. The older cases drop it, as before.
+- H16: the harness in `lab/posix` gives up on a scenario that has printed nothing for eight minutes, where it waited an hour. The long runs keep the hour. `zeroes.py` has a new scenario, and one unit test has moved unchanged to `pages/tests.rs`.
   **Verdict:** awaited.

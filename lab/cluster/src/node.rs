@@ -248,7 +248,8 @@ impl Node<'_> {
         String::from_utf8_lossy(&fs::read("/proc/self/mounts").unwrap_or_default()).contains(&entry)
     }
 
-    fn unmount(&self) -> Result<()> {
+    /// For root, this also fails every request that the mount has not answered.
+    pub fn unmount(&self) -> Result<()> {
         let words: &[&str] = if rustix::process::geteuid().is_root() {
             &["umount", "--force", "--lazy", "--no-canonicalize", "--internal-only"]
         } else {

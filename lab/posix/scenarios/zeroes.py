@@ -74,6 +74,32 @@ def nor_do_appends_and_truncations_from_all_sides_show_zeroes(a, b, c, *_):
 
 
 @scenario
+def nor_do_they_hang_a_file_that_is_closed_again_and_again(a, b, c, *_):
+    def append(dir):
+        with opened(dir / "f", "ab") as file:
+            file.write(b"x" * random.randrange(1, 9000))
+
+    def send_for_a_moment():
+        (reader, writer), end = os.pipe(), 0
+        with opened(b / "f", "rb") as file:
+            limit = time.monotonic() + random.uniform(0, 0.02)
+            while time.monotonic() < limit:
+                start = max(0, end - 2000)
+                count = os.sendfile(writer, file.fileno(), start, 16384)
+                assert not count or 0 not in os.read(reader, count)
+                end = start + count
+        os.close(reader), os.close(writer)
+        time.sleep(random.uniform(0, 0.01))
+
+    (a / "f").touch()
+    resizers = [lambda: append(c), lambda: os.truncate(b / "f", 0), lambda: os.utime(b / "f")]
+    with sending(b / "f", resizers + [send_for_a_moment] * 2, senders=0):
+        for _ in for_a_while():
+            append(a)
+            os.truncate(a / "f", 0)
+
+
+@scenario
 def nor_does_a_file_that_two_machines_shorten_at_once(a, b, *_):
     (a / "f").touch()
     asked, answered = multiprocessing.Semaphore(0), multiprocessing.Semaphore(0)

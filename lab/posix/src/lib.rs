@@ -3,6 +3,8 @@
 //! The scenarios are other processes, so that they can block on a stalled mount or be killed there.
 //! They ask for faults on their standard output, and wait for a line in answer.
 
+mod evidence;
+
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -13,18 +15,29 @@ use std::time::Duration;
 use std::{env, fs, process, thread};
 
 use larkfs_cluster::{Cluster, Options, Result, Scope};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 
 const NODES: usize = 5;
 /// Longer than a lease.
 const DOWN_TIME: Duration = Duration::from_secs(3);
-/// Only turns a hang into a failure.
-const SILENCE_MAX: Duration = Duration::from_secs(3600);
+/// These only turn a hang into a failure. A file of scenarios prints a line for each, and for each fault.
+const SILENCE_MAX: Duration = Duration::from_secs(480);
+const LONG_SILENCE_MAX: Duration = Duration::from_secs(3600);
 
 /// Runs the scenarios in `scenarios/<file>.py` whose names contain `$SCENARIO`, and panics if any fails.
 pub fn run(file: &str) {
-    on_cluster(file, NODES, |cluster| drive(cluster, file));
+    run_within(file, SILENCE_MAX);
+}
+
+/// As [`run`], for scenarios that take many minutes each.
+pub fn run_long(file: &str) {
+    run_within(file, LONG_SILENCE_MAX);
+}
+
+/// As [`run`], where a scenario has hung if it prints nothing for `silence_max`.
+pub fn run_within(file: &str, silence_max: Duration) {
+    on_cluster(file, NODES, |cluster| drive(cluster, file, silence_max));
 }
 
 /// As [`run`] for each file in turn, on nodes that cannot open an inode by its number, as in a container.
@@ -33,7 +46,9 @@ pub fn run_unprivileged(files: &[&str]) {
     thread::scope(|scope| {
         scope.spawn(|| {
             let _only_root_has_it = remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH);
-            on_cluster("unprivileged", NODES, |cluster| files.iter().all(|file| drive(cluster, file)));
+            on_cluster("unprivileged", NODES, |cluster| {
+                files.iter().all(|file| drive(cluster, file, SILENCE_MAX))
+            });
         });
     });
 }
@@ -43,7 +58,7 @@ pub fn run_unprivileged(files: &[&str]) {
 pub fn run_through_failovers(file: &str) {
     on_cluster(file, NODES + 2, |cluster| {
         thread::scope(|scope| {
-            let scenarios = scope.spawn(|| drive(cluster, file));
+            let scenarios = scope.spawn(|| drive(cluster, file, LONG_SILENCE_MAX));
             for turn in (0..).take_while(|_| !scenarios.is_finished()) {
                 let (strike, mend) = [("kill-with-guard", "restart"), ("pause", "resume")][turn / 2 % 2];
                 for fault in [strike, mend, "await-health"] {
@@ -80,7 +95,7 @@ fn on_cluster(file: &str, nodes: usize, passes: impl FnOnce(&Cluster) -> bool) {
     assert!(outcome.expect("the cluster comes up"), "a scenario in {file}.py failed");
 }
 
-fn drive(cluster: &Cluster, file: &str) -> bool {
+fn drive(cluster: &Cluster, file: &str, silence_max: Duration) -> bool {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
     let tools = root.join("../../target/tools/bin");
     let mut script = Command::new("python3")
@@ -98,9 +113,11 @@ fn drive(cluster: &Cluster, file: &str) -> bool {
         BufReader::new(output).lines().map_while(|line| line.ok()).try_for_each(|line| sender.send(line))
     });
     loop {
-        let served = match lines.recv_timeout(SILENCE_MAX) {
+        let served = match lines.recv_timeout(silence_max) {
             Err(RecvTimeoutError::Disconnected) => return script.wait().is_ok_and(|status| status.success()),
-            Err(silence) => Err(silence.to_string()),
+            Err(RecvTimeoutError::Timeout) => {
+                Err(format!("{file}.py has hung: it has printed nothing for {silence_max:?}"))
+            }
             Ok(line) => serve(cluster, &line).map_err(|error| format!("{line}: {error}")),
         };
         match served {
@@ -108,11 +125,29 @@ fn drive(cluster: &Cluster, file: &str) -> bool {
             Ok(None) => {}
             Err(error) => {
                 eprintln!("{error}");
-                let _ = kill_process_group(Pid::from_child(&script), Signal::KILL);
+                abandon(cluster, script.id());
                 thread::spawn(move || script.wait());
                 return false;
             }
         }
+    }
+}
+
+/// Shows what the script and the nodes are waiting for, and ends the script with all that it has started.
+fn abandon(cluster: &Cluster, script: u32) {
+    let programs = evidence::family(script);
+    evidence::show("the scenario", &programs);
+    for node in cluster.nodes() {
+        let with_guards = node.pid().map(evidence::family).unwrap_or_default();
+        evidence::show(&format!("node {}", node.index()), &with_guards);
+    }
+    let _may_be_gone = Pid::from_raw(script.cast_signed()).map(|it| kill_process_group(it, Signal::KILL));
+    for program in programs.into_iter().filter_map(|it| Pid::from_raw(it.cast_signed())) {
+        let _may_be_gone = kill_process(program, Signal::KILL);
+    }
+    // A program or a guard that waits for a page cannot die until the mount's requests have been failed.
+    for node in cluster.nodes() {
+        let _or_it_is_tried_again = node.unmount();
     }
 }
 

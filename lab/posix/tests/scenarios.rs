@@ -1,6 +1,8 @@
 //! `make test` runs these, and `make test-long` those that are ignored.
 
-use larkfs_posix::{run, run_through_failovers, run_unprivileged};
+use std::time::Duration;
+
+use larkfs_posix::{run, run_long, run_through_failovers, run_unprivileged, run_within};
 
 #[test]
 fn names_and_attributes_are_shared_between_nodes() {
@@ -123,21 +125,27 @@ fn real_programs_work() {
 }
 
 #[test]
+#[should_panic = "a scenario in hung.py failed"]
+fn a_scenario_that_hangs_fails_and_its_cluster_comes_down() {
+    run_within("hung", Duration::from_secs(3));
+}
+
+#[test]
 #[ignore = "takes many minutes"]
 fn long_runs_pass() {
-    run("long");
+    run_long("long");
 }
 
 #[test]
 #[ignore = "takes many minutes"]
 fn directories_follow_their_moves_after_a_long_rest() {
-    run("idle");
+    run_long("idle");
 }
 
 #[test]
 #[ignore = "takes many minutes"]
 fn a_huge_directory_works() {
-    run("huge");
+    run_long("huge");
 }
 
 #[test]

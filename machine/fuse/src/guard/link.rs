@@ -102,6 +102,11 @@ impl Guard {
         }
     }
 
+    #[cfg(test)]
+    pub fn never_started(self) -> Guard {
+        Guard { next_start: Cell::new(Instant(u64::MAX)), ..self }
+    }
+
     /// Runs for ever. A guard is replaced without waiting for an order, since a node that is cut off gives none.
     pub async fn keep_alive(self: Rc<Self>) {
         loop {
