@@ -743,3 +743,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - S7: `hold_an_epoll` in `kernel/direct_readers.py` returns what it has made, so that a new case can keep it. The older cases drop it, as before.
 - H16: the harness in `lab/posix` gives up on a scenario that has printed nothing for eight minutes, where it waited an hour. The long runs keep the hour. `zeroes.py` has a new scenario, and one unit test has moved unchanged to `pages/tests.rs`.
   **Verdict:** awaited.
+- W19: a file whose writer has gone gets no new name again. So `other_writers.rs`, `rename_after_a_crash.py` and `morning_after.py` demand the refusals, where they demanded success, and then success once the loss has been reported.
+  The three allowances in `random.rs`, `lab/check` and the differential are back to what they were before 936029e: they cover `link`, a `rename` to a free name, and one of a directory above the file. That is wider, by just what B9 has grown.
+  `outside/half_a_frame.py` and L2's test of a first page have lost their marks, and are otherwise unchanged.
+  **Verdict:** awaited.

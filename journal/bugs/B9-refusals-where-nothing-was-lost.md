@@ -5,7 +5,7 @@
 **Cause.** The fix of [L2](L2-unsaved-files-replaced-saved-ones.md) lists a node as a file's writer from its `open`, for five seconds after each write, and for as long as the file has pages that could be stored to.
 A node that has gone cannot say that it had nothing unsaved.
 
-**What was cured.** Only `fsync` and a `rename` over another file are still refused. A clean stop leaves no mark, and nor does a job that is run again. L2's second review has those.
+**What was cured.** For a while only `fsync` and a `rename` over another file were refused, but that caused [W19](W19-half-a-file-under-a-new-name.md) and was undone. A clean stop leaves no mark, and nor does a job that is run again. L2's second review has those.
 A `rename` or `link` by the writer now takes it off the list too. On a nearly full cluster each write is saved at once, so that call had no commit with which to leave (`sim --heavy --seed 6090275`).
 `nor_is_one_that_its_writer_has_renamed_since_its_last_write` fails without that. It costs such a call one commit.
 

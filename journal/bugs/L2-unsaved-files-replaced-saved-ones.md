@@ -61,7 +61,6 @@ An `fsync` through a descriptor that has not written asks the manager. A crash m
 (`a_directory_above_a_file_that_has_lost_writes_is_refused_once`, `so_is_a_tree_of_hundreds_of_directories`). That costs a question for each directory, for each thousand names and for each file of another shard.
 The `rename` waits for their managers, and its machine can move no other directory meanwhile. Moving 10,000 directories took 0.22 s among five nodes on one busy host.
 
-**Left open.** A fill waits only 250 ms to be listed, because the manager may be waiting for it, so a store just after that is not covered until the manager has answered. `nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority` shows that.
 [B9](B9-refusals-where-nothing-was-lost.md) has the needless refusals.
 
 ## Second review
@@ -69,7 +68,7 @@ The `rename` waits for their managers, and its machine can move no other directo
 2. **One machine's death failed ordinary calls elsewhere:** moving its last log or frame aside, or the shot that held it. Those harm no saved version, and no `close` had told the dead program that its file was whole.
    A writer that has merely gone now stops only a `rename` over another file, under any later name, and fails one `fsync`. Writes that are known to be lost are refused as before.
    The price is that `mv scene scene.old && mv new scene` goes through after a crash, as on a local disk. A restarted node's earlier process stays on the list, so that opening the file does not turn it into a known loss.
-   Tests: `a_file_whose_writer_has_just_gone_can_be_moved_aside_but_replaces_nothing` and `a_directory_with_the_log_of_a_dead_node_in_it_can_be_moved`.
+   That price was [W19](W19-half-a-file-under-a-new-name.md), and the exception has been taken back.
 3. **A clean stop left a mark** on a log that was still being written, since each write listed the node again. It now saves them unlisted (`a_node_that_stops_cleanly_under_running_programs_leaves_no_mark`).
 4. **A job that was run again at once was refused for good.** Its truncation was applied before the dead writer's lease had ended, and so took no mark away. The manager now looks again once the truncation's recalls are over
    (`a_job_that_is_run_again_at_once_leaves_no_mark`).
@@ -79,4 +78,18 @@ The `rename` waits for their managers, and its machine can move no other directo
 `morning_after.py` shows the second to the fourth on real nodes. Hard links share their inode's list, a marked file can itself be replaced, and the list goes with the inode. That reopening and writing a file takes its mark away stays: one appended line is enough for it.
 
 A third review only read these changes. The list stays with the inode, so no chain of renames or links, such as that of `ln -f`, lets a dead writer's file replace another.
-Removing the saved version first, or moving it aside as `mv --backup` does, goes through, and is W19. So does a program that copies after any failed `rename`, as Python's `shutil.move` does.
+Removing the saved version first, or moving it aside as `mv --backup` does, went through, which was W19. A program that copies after any failed `rename`, as Python's `shutil.move` does, still puts the file in place.
+
+## The first page of a mapping
+**How it showed.** A fill waited only 250 ms for its node to be listed. If the manager was slower, a program could store to the page, and a crash then left no mark.
+
+**Cause.** The limit was there in case the manager was waiting for that very fill, to have the file's pages dropped. But a node that has lent pages of a file that is open for writing stays listed.
+So a fill that has to wait has no such pages before it, unless the limit itself has let one through.
+
+**Fix.** A fill waits until its node is listed, with no limit, and looks again if the file was opened for writing meanwhile (`client/reader/pages.rs`).
+A new manager does wait for the dirty pages of other files, which the kernel writes only if it has room for a background request. So a read ahead that has waited for 250 ms is failed, which no program sees.
+At most 64 fills of one page go on waiting, and the guard has the callers of any others repeat their loads (`fuse/calls/unlisted_fills.rs`).
+
+**Tests.** `nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority`, which was expected to fail. `writes/fills_in_a_failover.py` fails if waiting fills never give way: the shard then stands still for over 20 s, until the node loses its lease.
+
+**Cost** (reasoned). The first load from a file that is open for writing waits out a change of its manager, as a write does. No format changes.

@@ -3,8 +3,14 @@
 **How it showed.** In [the fourth check of the promises](../promise-checks.md), at c70d9e9, one node had unsaved writes to a file when it was paused, cut off or killed. Another renamed or linked the file to a free name, which succeeded,
 and read only a part of it. D35 says that a file which is renamed into place is whole, whether it was closed first or not. No saved data is lost.
 
-**Cause.** It is the price of the partial cure of [B9](B9-refusals-where-nothing-was-lost.md). At 555469e those calls gave `EIO`, but so they did for files that had lost nothing. A `rename` over another file is still refused.
+**Cause.** It is the price of the partial cure of [B9](B9-refusals-where-nothing-was-lost.md). At 555469e those calls gave `EIO`, but so they did for files that had lost nothing. A `rename` over another file was still refused.
+It had been allowed so that a dead machine's log could be rotated, on the view that a free name harms no saved version. That view was wrong. Programs remove the old version or move it aside, and then rename the new one
+to what is by then a free name. And whoever waits for a frame takes its name for the sign that it is whole.
 
-**Open.** No fix has been tried. Refusing again would bring back B9 for every name, and waiting for the writer would let one dead machine stall others.
+**Fix.** A writer that has gone now counts exactly as one that has dropped writes (`client/writer/others.rs`), so the second kind of mark is gone. A `rename` or `link` fails until the writer is back with its writes,
+an `fsync` has reported the mark, or the file has been accepted or made anew. A `rename` of a directory above it fails once. Waiting instead would let a dead machine stall others for ever.
 
-**Test.** `outside/half_a_frame.py`.
+**Tests.** `outside/half_a_frame.py`, which fails with the earlier program. In `other_writers.rs`, `a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why`,
+`nor_the_name_of_a_version_that_has_been_removed_or_moved_aside` and `so_is_a_directory_above_a_file_whose_writer_has_gone`.
+
+**Cost.** Availability: the log of a machine that has died is rotated only after `sync FILE` or `touch FILE`, and B9's needless refusals now cover every new name. No call is slower, and no format changes.

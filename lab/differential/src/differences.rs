@@ -4,7 +4,10 @@
 //! A difference is allowed for in one of three ways: other calls are made first, the call is left out, or another
 //! answer is accepted. The rules apply to replayed and shrunk traces too, so removing steps cannot cause a false alarm.
 
+use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::DirEntryExt;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::fs::{Access, FileType, Mode, OFlags};
@@ -51,7 +54,7 @@ pub enum Difference {
     DirectoryLocks,
     /// A node's locks are released before it is paused.
     LocksOfPausedNode,
-    /// No other node syncs a file, or renames it over another, that a node which is paused or only just back has open for writing.
+    /// No other node renames, links or syncs a file that a node which is paused, or only just back, has open for writing.
     WriterIsAway,
     /// A lock call is repeated while a lock that went with a `close` is still in its way.
     LockReleasedByClose,
@@ -168,12 +171,24 @@ fn vouches_for_absent_writer(state: &State, program: Program, call: &Call) -> bo
         _ if written.is_empty() => false,
         Call::Sync(fd) => written.contains(&own.descriptors[fd].inode.ino),
         Call::SyncMap(map) => written.contains(&own.mappings[map].inode.ino),
-        Call::Rename { from, to, .. } => {
-            state.resolve(program, from, false).is_some_and(|source| written.contains(&source.ino))
-                && state.resolve(program, to, false).is_some()
+        Call::Link { from, .. } | Call::Rename { from, .. } => {
+            state.resolve(program, from, false).is_some_and(|source| match state.oracle.path_of(source.ino) {
+                Some(path) if source.kind == FileType::Directory => {
+                    holds_any(&state.oracle.path().join(path.trim_start_matches('/')), &written)
+                }
+                _ => written.contains(&source.ino),
+            })
         }
         _ => false,
     }
+}
+
+/// Whether any of `files` is below a directory of the oracle.
+fn holds_any(dir: &Path, files: &[Ino]) -> bool {
+    fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| {
+        files.contains(&Ino(entry.ino()))
+            || entry.file_type().is_ok_and(|it| it.is_dir()) && holds_any(&entry.path(), files)
+    })
 }
 
 /// Why the mount may give an answer that is not the oracle's, if it may.

@@ -1,6 +1,6 @@
 """A node is stopped cleanly, and another is killed, under programs that write logs, store to mappings and use SQLite.
 
-The files of the first must be free of marks. Those of the second can be moved aside, recovered and made anew.
+The files of the first must be free of marks. Those of the second can be recovered, made anew, and moved aside once the loss has been reported.
 """
 import signal, sqlite3, subprocess, sys
 from pathlib import Path
@@ -32,7 +32,8 @@ def case(cluster):
     cluster.stop(3)
     cluster.processes[4].send_signal(signal.SIGKILL)
     [(program.kill(), program.wait()) for program in programs]
-    commands = ["echo again > killed/job && touch scene && mv killed/job scene", "mv killed/log killed/log.1", "mv killed old"]
+    commands = ["echo again > killed/job && touch scene && mv killed/job scene", "! mv killed/log killed/log.1"]
+    commands += ["! sync killed/log && mv killed/log killed/log.1", "! mv killed old && mv killed old"]
     commands += [f"sync stopped/{name} && mv stopped/{name} scene" for name in ("log", "job", "mapped")]
     outcomes = {command: run("sh", "-c", command, cwd=top) for command in commands}
     failures = {command: output for command, (status, output) in outcomes.items() if status != 0}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node is killed under two programs: one with unsaved writes, and one that has synced its file and left it open.
 
-No node may rename the first file over another, under any of its names, `sync` must say why, and the second must not be held back.
+No node may rename or link the first file into place, `sync` must say why, and the second must not be held back.
 A healthy node's log must be whole after another node has rotated it, also one that has it open and mapped.
 """
 import mmap, os, signal
@@ -20,7 +20,7 @@ def case(cluster):
     os.write(synced, b"whole"), os.fsync(synced)
     os.write(new, b"first half"), os.fsync(new), os.write(new, b"second half")
     cluster.processes[4].send_signal(signal.SIGKILL)
-    refused = [run("mv", there / "new", there / "scene")[0] == 1, run("ln", there / "new", there / "linked")[0] == 0 and run("mv", there / "linked", there / "scene")[0] == 1]
+    refused = [run("mv", there / "new", there / "scene")[0] == 1, run("ln", there / "new", there / "linked")[0] == 1]
     cluster.stop(4)
     cluster.start(4)
     assert cluster.wait(lambda: cluster.is_mounted(4))

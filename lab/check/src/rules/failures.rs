@@ -108,9 +108,9 @@ fn reports_killed_writers(history: &History, failed: &Event) -> bool {
 }
 
 /// A blank scene is created in place, and dropped with no `close`. If its node goes just then, nobody knows whether it was
-/// written, so it can replace nothing: for good after a crash, and otherwise until that node is back.
+/// written, so it cannot be moved: for good after a crash, and otherwise until that node is back.
 fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) -> bool {
-    let Call::Move { from, replace: true } = failed.call else { return false };
+    let Call::Move { from, .. } = failed.call else { return false };
     let is_refusal =
         is_io_error(fault) || matches!(fault, Fault::Other(words) if words.contains("dropped writes"));
     let is_blank = |event: &&Event| {

@@ -11,7 +11,7 @@ use larkfs_meta::{Change, Entry, Found, Kind, Name, Query, Refusal, WriterNote};
 
 use super::Changes;
 use crate::session::Order;
-use crate::writer::{Lack, Lacks};
+use crate::writer::Lack;
 use crate::{Error, Result};
 
 /// After this long, finding out which files matter is better than waiting for all of them.
@@ -46,14 +46,14 @@ impl Changes {
         // An `fsync` here may just have reported a loss.
         self.session.await_marks(&self.files.count_open(ino).file).await;
         match self.writer.gather_writes(ino).await? {
-            Lacks { possible: Lack::Nothing, .. } => Ok(None),
-            Lacks { known: Lack::Hinted | Lack::Unreported, .. } => Err(Error::WritesLost),
-            // One machine's death must not keep the others from moving its files aside, which harms no saved version.
-            _ => Ok(Some(Error::WritesLost)),
+            Lack::Nothing => Ok(None),
+            Lack::Reported => Ok(Some(Error::WritesLost)),
+            // A free name is no safer than a taken one, since programs first remove the old version or move it aside.
+            Lack::Hinted | Lack::Unreported => Err(Error::WritesLost),
         }
     }
 
-    /// The same for the files of a tree. Each known loss fails one `rename`, since the error cannot name the file.
+    /// The same for the files of a tree. Each loss fails one `rename`, since the error cannot name the file.
     async fn vouch_for_others_below(&self, top: Ino) -> Result<()> {
         let (mut pending, mut asked) = (vec![Lead::Directory(top, None)], FuturesUnordered::new());
         let mut outcome = Ok(());
@@ -83,11 +83,9 @@ impl Changes {
             },
             // This node's own record has the last word on the files that are in it.
             Lead::File(ino) if self.files.lost.error(ino).is_some() => Ok(Vec::new()),
-            Lead::File(ino) if self.writer.gather_writes(ino).await?.known < Lack::Unreported => {
-                Ok(Vec::new())
-            }
+            Lead::File(ino) if self.writer.gather_writes(ino).await? < Lack::Unreported => Ok(Vec::new()),
             Lead::File(ino) => {
-                tracing::warn!(%ino, "a directory is not moved, because this file in it lacks writes");
+                tracing::warn!(%ino, "a directory is not moved, because this file in it may lack writes");
                 let note = Change::NoteWriter { ino, note: WriterNote::RefusedPath };
                 let (session, order) = (self.session.clone(), Order::new(ino.shard(), note, Vec::new()));
                 self.session.run_detached(async move { session.submit(order).await }).await;

@@ -15,6 +15,10 @@ use crate::files::buffer::Batch;
 use crate::{Error, Handle, Result};
 
 impl Reader {
+    pub async fn prepare_to_fill(&self, handle: Handle) -> Result<impl Sized + use<>> {
+        Ok(self.session.get_listed_to_fill(self.files.opened(handle)?.file()).await)
+    }
+
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
         let opened = self.files.opened(handle)?;
         let ino = opened.file().ino;
@@ -22,9 +26,11 @@ impl Reader {
         let in_the_way = pin!(self.session.until_dropping_pages(ino).map(Ok));
         let placed = pin!(self.place_appends(opened.file(), offset.saturating_add(len as u64)));
         select(placed, in_the_way).await.factor_first().0?;
-        let _stay = self.session.get_listed_to_fill(opened.file()).await;
-        let mut was_overtaken = false;
+        let (mut stay, mut was_overtaken) = (None, false);
         loop {
+            if stay.is_none() {
+                stay = self.session.get_listed_to_fill(opened.file()).await;
+            }
             self.session.wait_for_lease().await;
             let Some(since) = self.session.pages_held_since(ino) else {
                 self.session
@@ -42,6 +48,10 @@ impl Reader {
             // A mapping that has lost stores would go back in time.
             if self.files.handles_of(opened.file()).iter().any(|handle| handle.has_lost_stores.get()) {
                 return Err(Error::LockLost);
+            }
+            // The file has been opened for writing meanwhile.
+            if stay.is_none() && self.files.may_be_mapped_for_writing(ino) {
+                continue;
             }
             if self.session.lend_pages(ino, since) {
                 let is_present =

@@ -23,8 +23,6 @@ const IDLE_TIME: Duration = Duration::from_secs(5);
 const LEAVING_PATIENCE: Duration = Duration::from_millis(500);
 /// Pages and other uses come and go unannounced, so a caller that waits to leave has the file looked at again.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a fill waits to be listed. The manager may in turn be waiting for the fill, to have its pages dropped.
-const FILL_PATIENCE: Duration = Duration::from_millis(250);
 
 /// What this node knows of its place on one file's list.
 #[derive(Default)]
@@ -87,11 +85,13 @@ impl Session {
         self.get_listed(file).await
     }
 
-    /// For a fill, whose pages can be stored to if the file is open for writing.
+    /// For a fill, whose pages can be stored to if the file is open for writing. A node that has to wait has lent no page
+    /// of the file, or it would have stayed listed. So no manager is waiting for this fill, to have pages dropped.
     pub async fn get_listed_to_fill(&self, file: &Rc<File>) -> Option<Stay> {
-        let stay = self.0.files.may_be_mapped_for_writing(file.ino).then(|| self.stay(file))?;
-        let _or_a_moment_later = self.host().timeout(FILL_PATIENCE, self.get_listed(file)).await;
-        Some(stay)
+        match self.0.files.may_be_mapped_for_writing(file.ino) {
+            true => Some(self.get_listed(file).await),
+            false => None,
+        }
     }
 
     /// The manager has listed this node as it made the file, under `lease` or a later one.

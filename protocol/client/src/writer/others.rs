@@ -1,7 +1,7 @@
 //! Finding out whether other nodes have lost writes to a file, before vouching for it.
 //!
 //! Each of the file's listed [writers](larkfs_meta::Writers) is asked to save what it has. One that has just crashed is
-//! waited for until its lease ends. One that is still listed then may have lost writes, and one that cannot save has.
+//! waited for until its lease ends. One that is still listed then counts as a loss, and so does one that cannot save.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,16 +18,7 @@ use crate::Result;
 const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Whether a file lacks writes that were accepted.
-#[derive(Default, Clone, Copy)]
-pub(crate) struct Lacks {
-    /// A writer has dropped some, or cannot save them. Its program may have ended as if all were well.
-    pub known: Lack,
-    /// That, or a writer has gone before its program had closed the file, and may have taken some with it.
-    pub possible: Lack,
-}
-
-/// Who has been told. The later, the worse.
+/// Whether a file may lack writes that were accepted, and who has been told. The later, the worse.
 #[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lack {
     #[default]
@@ -52,13 +43,13 @@ impl Lack {
 
 impl Writer {
     /// Has other nodes save the writes to the file that they accepted before this call.
-    pub async fn gather_writes(&self, ino: Ino) -> Result<Lacks> {
+    pub async fn gather_writes(&self, ino: Ino) -> Result<Lack> {
         let mut has_saved = BTreeMap::new();
         loop {
             let writers = match self.session.ask(Query::Writers { ino }).await.outcome {
                 Ok(Found::Writers(writers)) => writers,
                 // The call that needs this says so itself.
-                Err(Refusal::Stale) => return Ok(Lacks::default()),
+                Err(Refusal::Stale) => return Ok(Lack::Nothing),
                 answer => return Err(answer.err().unwrap_or(Refusal::Invalid).into()),
             };
             let others = writers.listed.iter().filter(|it| Some(it.id()) != self.session.writer_id());
@@ -70,12 +61,7 @@ impl Writer {
             let awaited = Vec::from_iter(others.clone().map(|it| it.id()).filter(is_awaited));
             if awaited.is_empty() {
                 let failed = others.filter(|it| has_saved.get(&it.id()) == Some(&Some(false)));
-                let map = self.session.view().map();
-                let present = failed.clone().filter(|it| !map.has_ended(it.lease));
-                return Ok(Lacks {
-                    known: Lack::worst(present.map(|it| it.mark).chain(writers.loss)),
-                    possible: Lack::worst(failed.map(|it| it.mark).chain(writers.loss)),
-                });
+                return Ok(Lack::worst(failed.map(|it| it.mark).chain(writers.loss)));
             }
             let replies = join_all(awaited.iter().map(|&writer| self.ask_to_save(writer, ino))).await;
             has_saved.extend(awaited.into_iter().zip(replies));

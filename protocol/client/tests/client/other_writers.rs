@@ -64,7 +64,7 @@ impl Job {
 }
 
 #[test]
-fn a_file_whose_writer_has_just_gone_can_be_moved_aside_but_replaces_nothing() {
+fn a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why() {
     let job = Job::new(1);
     job.write(4, job.handle);
     job.fsync(4, job.handle).unwrap();
@@ -72,13 +72,32 @@ fn a_file_whose_writer_has_just_gone_can_be_moved_aside_but_replaces_nothing() {
     job.lose_writer();
     let (ino, reader) = (job.ino, job.ws[2].open(job.ino, Access::Read));
     let link = || job.ws[3].run(async move |fs| fs.link(ino, ROOT, b"linked").await.map(drop));
-    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST, Ok(()), Ok(())]);
-    assert_eq!([job.rename("free", "scene"), job.rename("linked", "scene")], [LOST; 2]);
+    assert_eq!([job.rename("new", "scene"), job.rename("new", "free"), link()], [LOST; 3]);
+    assert_eq!([job.rename("new", "free"), link()], [LOST; 2]);
     assert_eq!([job.fsync(2, reader), job.fsync(2, reader)], [LOST, Ok(())]);
-    assert_eq!(job.rename("free", "scene"), LOST);
+    assert_eq!([job.rename("new", "free"), link()], [Ok(()); 2]);
+    assert_eq!([job.rename("free", "scene"), job.rename("linked", "scene")], [LOST; 2]);
     let touch = SetAttr { mtime: Some(Timestamp::default()), ..SetAttr::default() };
     job.ws[2].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
     assert_eq!(job.rename("free", "scene"), Ok(()));
+}
+
+#[test]
+fn nor_the_name_of_a_version_that_has_been_removed_or_moved_aside() {
+    let clear: [fn(&Job); 2] = [
+        |job| job.ws[1].run(async |fs| fs.unlink(ROOT, b"scene").await).unwrap(),
+        |job| job.rename("scene", "scene.bak").unwrap(),
+    ];
+    for clear in clear {
+        let job = Job::new(16);
+        job.write(4, job.handle);
+        job.lose_writer();
+        clear(&job);
+        assert_eq!(job.rename("new", "scene"), LOST);
+        job.world.heal();
+        job.world.run_for(LEASE_ENDS);
+        assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+    }
 }
 
 #[test]
@@ -222,7 +241,6 @@ fn a_mapping_counts_as_unsaved_for_as_long_as_it_has_pages() {
 }
 
 /// Once a page has been filled, a program can store to it without a word to the node.
-#[larkfs_bugs::open(L2, "a page was filled")]
 #[test]
 fn nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority() {
     let job @ Job { handle, .. } = Job::new(14);
@@ -304,10 +322,10 @@ fn so_is_a_tree_of_hundreds_of_directories() {
 }
 
 #[test]
-fn a_directory_with_the_log_of_a_dead_node_in_it_can_be_moved() {
+fn so_is_a_directory_above_a_file_whose_writer_has_gone() {
     let die = |job: &Job| {
         job.write(4, job.handle);
         job.lose_writer();
     };
-    assert_eq!(move_directory_above(die, 2, 0)[0], Ok(()));
+    assert_eq!(move_directory_above(die, 2, 0), [LOST, Ok(())]);
 }

@@ -142,10 +142,11 @@ impl Run {
         true
     }
 
-    /// Whether a station with no lease has it open for writing. Such a file may replace nothing.
+    /// Whether a station with no lease has it, or a file below it, open for writing. Nobody can vouch for such a file.
     fn is_open_on_absent(&self, ino: Ino) -> bool {
         let is_absent = |at: usize| self.stations[at].node.view().valid_lease().is_none();
         self.handles.iter().any(|&(at, open, _)| open == ino && is_absent(at))
+            || self.model.0[&ino].names.values().any(|&below| self.is_open_on_absent(below))
     }
 
     fn place(&mut self) -> (Ino, [u8; 1]) {
@@ -186,11 +187,7 @@ impl Run {
             7..10 => {
                 let renamed =
                     station.run(async move |fs| fs.rename(dir, &name, new_dir, &new_name, flag).await);
-                let replaces = flag && self.model.find(new_dir, &new_name).is_some();
-                if renamed == Err(Error::WritesLost)
-                    && replaces
-                    && found.is_some_and(|ino| self.is_open_on_absent(ino))
-                {
+                if renamed == Err(Error::WritesLost) && found.is_some_and(|ino| self.is_open_on_absent(ino)) {
                     return;
                 }
                 match (renamed, self.model.rename((dir, &name), (new_dir, &new_name), flag)) {
@@ -202,6 +199,9 @@ impl Run {
             10 => {
                 let Some(target) = found.filter(|ino| !self.model.0[ino].is_dir) else { return };
                 let linked = station.run(async move |fs| fs.link(target, new_dir, &new_name).await);
+                if matches!(linked, Err(Error::WritesLost)) && self.is_open_on_absent(target) {
+                    return;
+                }
                 assert_eq!(linked.err(), self.model.find(new_dir, &new_name).map(|_| Refusal::Exists.into()));
                 self.model.inode(new_dir).names.entry(new_name.into()).or_insert(target);
                 self.note_name(at, new_dir, &new_name, Some(target));
