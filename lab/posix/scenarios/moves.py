@@ -299,6 +299,26 @@ def a_former_ancestor_is_found_below_a_directory_though_the_kernel_cannot_move_t
         fault("resume", 2)
 
 
+@root_scenario
+def and_though_a_rename_into_that_directory_waits_for_the_lookup(a, b, c, *_):
+    make_tree(a, "old", "new", "old/shot", "old/shot/take", "tmp", "out", "in")
+    held = os.open(b / "old/shot/take", os.O_PATH)
+    with down(1, by="pause"):
+        (a / "old/shot").rename(a / "new/shot")
+        (a / "old").rename(a / "new/shot/take/old")
+    (b / "tmp/file").touch(), (b / "in/file").touch(), os.listdir(c / "out")
+    fault("pause", 2)
+    try:
+        first = start((b / "tmp/file").rename, b / "out/file")
+        time.sleep(0.2)
+        # This one takes the kernel's lock on all moves next, and keeps it while it waits for the lookup's lock.
+        second = start(lambda: os.rename(b / "in/file", "file", dst_dir_fd=held))
+        equal(label("old", held), "old")
+        finish(first), finish(second)
+    finally:
+        fault("resume", 2)
+
+
 @scenario
 def a_tree_that_is_shuffled_on_all_nodes_looks_the_same_on_each(*dirs):
     choose, parents = random.Random(1).choice, {str(number): None for number in range(8)}

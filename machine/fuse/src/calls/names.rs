@@ -31,7 +31,7 @@ impl Server {
             self.tree.give_placeholder(removed, &question.location);
             return Ok(Reply::of(&self.entry(&attr)));
         }
-        let (mut reply, mut phase, mut has_met_loop) = (Reply::default(), None, false);
+        let (mut reply, mut phase) = (Reply::default(), None);
         loop {
             let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = self.client.lookup(dir, &name).await?
             else {
@@ -66,11 +66,9 @@ impl Server {
                     continue;
                 }
             };
-            if is_directory && may_have_moved && !needs_double && !has_met_loop {
-                has_met_loop = self.tree.await_end_of_loop(thread, dir, attr.ino).await;
-                if has_met_loop {
-                    continue;
-                }
+            let may_loop = is_directory && may_have_moved && !needs_double;
+            if may_loop && self.tree.await_end_of_loop(thread, dir, attr.ino).await? {
+                continue;
             }
             let number = match needs_double {
                 true => self.number_in_rename(thread, &question.location, &attr).await,

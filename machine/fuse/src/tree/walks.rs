@@ -82,15 +82,16 @@ impl Tree {
 
     /// For a lookup that has `found` a directory in `dir`. If the kernel still has that above `dir`, it would fail the call
     /// with `ELOOP`, and not try again. So this waits for the directories between them to be moved, and says if it had to.
-    pub async fn await_end_of_loop(self: &Rc<Self>, thread: u32, dir: Ino, found: Ino) -> bool {
+    pub async fn await_end_of_loop(self: &Rc<Self>, thread: u32, dir: Ino, found: Ino) -> Result<bool> {
         let is_above = || self.table.borrow().lineage(dir).any(|(above, _)| above == found);
         if !is_above() || self.guard.has_thread(thread) {
-            return false;
+            return Ok(false);
         }
         let limit = self.host.now() + LOOP_HOLD_MAX;
         self.confirm_until(&self.due_from(dir), limit).await;
-        let _or_the_call_fails = self.host.until(limit, self.repair_ended.wait_until(|| !is_above())).await;
-        true
+        let _or_it_is_too_late = self.host.until(limit, self.repair_ended.wait_until(|| !is_above())).await;
+        // The kernel then lets go of its locks, and walks once more.
+        if is_above() { Err(Errno::STALE.into()) } else { Ok(true) }
     }
 
     pub(super) fn has_wrong_parent(&self, attr: &Attr) -> bool {
