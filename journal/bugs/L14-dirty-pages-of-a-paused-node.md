@@ -29,7 +29,7 @@ A hold must do no harm of its own:
 A traced program's system calls took 20 µs each, measured in a development build on a very busy host. No format changes.
 
 **Limits** (see the review for those that were shown).
-- The programs must be found in the 350 ms that are left of the lease. That took 0.15 ms for each process of the machine, on the same host. Those that are known to have used the file, and their descendants, come first.
+- The programs must be found in the 250 ms that are left of the lease. That took 0.15 ms for each process of the machine, on the same host. Those that are known to have used the file, and their descendants, come first.
 - A thread that two mounts' guards both need is held only for the first. A node without root can hold only its own user's programs, and only where Yama allows that.
 - These get past the hold: a descriptor that is taken by `pidfd_getfd`, or sent by a 32-bit program, for up to a second; a file that is only registered in an io_uring;
   a debugged thread that blocks every signal; and the other threads of a process that is waiting in `exec`.
@@ -61,3 +61,16 @@ A thread has only one tracer, so the guard whose file it was came too late.
 
 **Left open.** Where a program sees both mounts, the first guard to come still has it (`held_by_another_mount`). Two cures were weighed and not built.
 To peek at the waiting descriptors, the guard would have to close its copies, which waits for their file systems. To stop the program by `SIGSTOP` would show in its shell, and would outlast a guard that is killed.
+
+## On a busy machine the guard came too late
+**How it showed.** With twelve cases and six busy loops on four cores of a loaded host, `more_programs_than_tracers` gave old bytes to 9 and to 39 of its 100 programs, in two runs of four.
+
+**Cause.** The guard has nice -10. But Linux shares the cores out among sessions first, unless control groups do so, and a nice value counts only within its session. So the guard had no more claim than any terminal or service.
+
+**Fix.** The guard begins a session of its own, and gives that the same nice value (`come_first`). So does the reserve. Linux then no longer continues a stopped guard whose node has ended, so the guard asks for that signal.
+
+**Tests.** `kernel/held_copies.py guard_comes_before_other_sessions` checks the setting, since a test of the timing would fail now and then.
+By hand, the old and the new program ran `more_programs_than_tracers` side by side on four cores, with 24 busy sessions. The old one failed twelve times of twelve, and the new one never.
+
+**Cost** (reasoned). While it searches or traces, the guard takes up to nine times as much from other sessions as before. No format changes.
+The limit has moved and not gone: the programs must still be held in the 250 ms that are left of the lease.

@@ -68,6 +68,15 @@ def more_programs_than_tracers(cluster, a, b, c):
     return copies_through_a_pause(cluster, a, b, lambda: {it: Program(lambda: os.open(a, os.O_RDONLY), by_sendfile) for it in range(100)})
 
 
+def guard_comes_before_other_sessions(cluster, a, b, c):
+    """Beside busy sessions, a guard with an ordinary session's share finds the programs too late. It must outrank them."""
+    save(b, b"o"), contents(a)
+    (guard,) = guards(cluster)
+    is_favoured = lambda: not os.path.exists(path := f"/proc/{guard}/autogroup") or int(open(path).read().split()[-1]) < 0
+    comes_first = bool(cluster.wait(lambda: os.getsid(guard) == guard and is_favoured(), 30))
+    return not comes_first, f"it has a session of its own, which comes first: {comes_first}"
+
+
 def other_work_goes_on(cluster, a, b, c):
     """A program that has the file open copies another, gets a signal, and has a thread that waits in epoll_wait."""
     def prepare():
@@ -238,5 +247,5 @@ def debugged_program(cluster, a, b, c):
     return copies_through_a_pause(cluster, a, b, lambda: {it: Program(lambda: prepare(it), by_sendfile) for it in (False, True)})
 
 
-main([every_road, more_programs_than_tracers, other_work_goes_on, job_control, node_is_killed, fatal_signals,
+main([every_road, more_programs_than_tracers, guard_comes_before_other_sessions, other_work_goes_on, job_control, node_is_killed, fatal_signals,
       threads_for_many_dirty_files, waiting_read, sent_descriptor, sent_beside_another_mount, debugged_program])

@@ -14,6 +14,9 @@ use larkfs_base::{Ino, Instant, codec};
 use rustix::event::{self, PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::net::SendFlags;
+use rustix::process::{
+    Signal, getpgid, getpid, getppid, getsid, set_parent_process_death_signal, setpgid, setsid,
+};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use serde::Serialize;
 
@@ -58,6 +61,7 @@ struct Shared {
 /// The whole life of a guard process: it returns once its node has ended.
 pub fn guard() -> io::Result<()> {
     outlive_the_node();
+    leave_the_nodes_session();
     come_first();
     take_guards_name();
     let socket = io::stdout().as_fd().try_clone_to_owned()?;
@@ -83,9 +87,21 @@ fn outlive_the_node() {
     }
 }
 
+/// The guard is started as the leader of a process group, which cannot begin a session until it has joined another.
+fn leave_the_nodes_session() {
+    let _or_it_stays =
+        getpgid(getppid()).and_then(|group| setpgid(None, Some(group))).and_then(|()| setsid());
+    // A stopped guard must go on when its node ends. Linux sees to that by itself only within one session.
+    let _best_effort = set_parent_process_death_signal(Some(Signal::CONT));
+}
+
 /// A machine that is short of cores or memory is where a node stalls or is killed. Both need root.
 fn come_first() {
     let _best_effort = rustix::process::setpriority_process(None, NICE);
+    // Most kernels share the cores out among sessions first, and a thread's own priority counts only within its session.
+    if getsid(None) == Ok(getpid()) {
+        let _best_effort = fs::write("/proc/self/autogroup", NICE.to_string());
+    }
     let _best_effort = fs::write("/proc/self/oom_score_adj", "-1000");
 }
 

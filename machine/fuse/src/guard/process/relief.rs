@@ -31,9 +31,9 @@ const IDLE_TIME: Duration = Duration::from_millis(250);
 /// The whole life of a reserve guard. It knows only which files are open for reading, and not who is reading them.
 pub fn reserve_guard() -> io::Result<()> {
     outlive_the_node();
-    come_first();
     take_guards_name();
     let socket = take_connection()?;
+    come_first();
     let Some(Estate { device, number, node, register }) = await_estate(socket.as_fd())? else {
         return Ok(());
     };
