@@ -28,3 +28,13 @@ Before anything of an earlier lease is sent, the node now asks the kernel whethe
 Tests: that script, and `nothing_lands_of_a_killed_program_that_is_slow_to_end`. Cost (reasoned): one read of `/proc` for each open for writing.
 
 **Left** (reasoned). Programs on one machine share a file's pages. So a killed program's stores are kept if a live one there has opened the file for writing too.
+
+## A write that was waiting to be accepted
+**How it showed.** A trial for [B9](B9-refusals-where-nothing-was-lost.md) made every first write wait, and two tests of killed programs then failed. The same could already befall the first write after an `fsync` or five idle seconds.
+
+**Cause.** Such a write waits for its node to be [listed as a writer](L2-unsaved-files-replaced-saved-ones.md), which a node that is cut off is only under its next lease. It was then buffered as a write of that lease, so nobody asked whether its
+program had been killed meanwhile. The mount gives up the call of a killed program, but looks only every 250 ms, and not at all until that program has had a core.
+
+**Fix.** A write that has waited into another lease, for its listing or for room, fails if its program is dying (`check_author_lives`). That costs one read of `/proc` for such a write.
+
+**Test.** `nor_does_a_write_of_one_that_was_waiting_for_its_node_to_be_listed`.

@@ -55,6 +55,7 @@ No local disk does that, and many programs take it for the end of the file.
 
 A long read is now planned like any other, by a scan if the file keeps changing, and appends that come after it began are left out. It never ends early.
 Where no plan can be had, it goes on with the present version, as ext4 would: a reader that has locked its range then still gets every byte right. That remainder is in the known issues.
+Failing the later part is no way out, since `fuse_direct_io` then returns the count of the earlier parts and drops the error, which is the same short read.
 `known/short_long_read.py` had short reads in 9 of its 12 shapes, and now has none.
 
 The cost (reasoned): the extent map's windows are looked at twice, the second time from the cache. A scan that falls behind holds the file's writers back, as it does for shorter reads.

@@ -3,10 +3,12 @@
 //! The mount usually hears of a kill by itself, since the program gives up its call or closes its files. But a killed
 //! program may be slow to get that far. One that has stored to a mapping even waits for those stores to be saved.
 
+use larkfs_base::LeaseId;
+
 use super::{Author, Session};
-use crate::Handle;
 use crate::files::buffer::Batch;
 use crate::files::{File, Open, Reading};
+use crate::{Error, Handle, Result};
 
 impl Session {
     pub fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
@@ -63,6 +65,12 @@ impl Session {
     /// Whether stores that arrive now may have been left by a killed program, under a lease that has lapsed.
     pub fn may_be_left_by_killed(&self, file: &File) -> bool {
         file.had_killed_mapper.get() || self.sync_lease().is_none() && self.has_dying_mapper(file)
+    }
+
+    /// For a write that began under `lease`, and has had to wait. Once accepted it would pass for one of the present lease,
+    /// whose author nobody asks about.
+    pub fn check_author_lives(&self, lease: Option<LeaseId>) -> Result<()> {
+        if self.lease() != lease && self.is_author_dying() { Err(Error::WritesLost) } else { Ok(()) }
     }
 
     /// Whether this session's author has been killed, and has yet to give up its call.

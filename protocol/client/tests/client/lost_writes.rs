@@ -284,6 +284,29 @@ fn nothing_lands_of_a_killed_program_that_is_slow_to_end() {
     assert_eq!(ws[1].run(async |fs| fs.lookup(ROOT, b"removed").await).unwrap().ino(), Some(inos[3]));
 }
 
+/// The mount waits for that by itself, before it passes the write on.
+#[test]
+fn nor_does_a_write_of_one_that_was_waiting_for_its_node_to_be_listed() {
+    const JOB: u32 = 7;
+    let (world, ws) = cluster(11, 5);
+    let inos = ["direct", "mounted"].map(|name| ws[0].save(ROOT, name, "saved".into()));
+    let [direct, mounted] =
+        inos.map(|ino| ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap());
+    world.run_for(Duration::from_secs(6));
+    world.isolate(&ws[4].computer);
+    let fs = ws[4].node.client().by(JOB);
+    let _calls = ws[4].computer.spawn(async move {
+        let write = |handle| fs.write(handle, Place::At(0), "STALE".into());
+        futures::join!(write(direct), async {
+            write(fs.await_listing(mounted).await.map(|()| mounted)?).await
+        })
+    });
+    world.run_for(SETTLING_TIME);
+    ws[4].kernel.killed.borrow_mut().insert(JOB);
+    heal(&world);
+    assert_eq!(inos.map(|ino| contents(&ws[1], ino)), ["saved"; 2]);
+}
+
 #[test]
 fn a_new_name_for_such_a_file_is_refused_until_an_fsync_has_said_why_and_a_new_path_once() {
     let (world, ws) = cluster(4, 5);

@@ -135,6 +135,39 @@ fn nor_is_one_that_its_writer_has_renamed_since_its_last_write() {
 }
 
 #[test]
+fn a_writer_that_goes_on_after_its_own_rename_still_leaves_a_mark() {
+    let ways: [fn(&Job); 3] = [
+        |job| {
+            job.ws[4].run(async |fs| fs.rename(ROOT, b"new", ROOT, b"done", true).await).unwrap();
+            job.write(4, job.handle);
+        },
+        |&Job { ref ws, handle, .. }| {
+            let fill = || ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
+            fill();
+            // This has the pages dropped, so that the next store needs another fill.
+            ws[4].run(async |fs| fs.rename(ROOT, b"new", ROOT, b"done", true).await).unwrap();
+            fill();
+        },
+        |&Job { ref ws, handle, .. }| {
+            ws[4].run(async move |fs| {
+                let write = || fs.write(handle, Place::End, "more".into());
+                let (renamed, written) =
+                    futures::join!(fs.rename(ROOT, b"new", ROOT, b"done", true), write());
+                renamed.and(written).and(write().await).unwrap()
+            })
+        },
+    ];
+    for go_on in ways {
+        let job = Job::new(17);
+        job.write(4, job.handle);
+        job.fsync(4, job.handle).unwrap();
+        go_on(&job);
+        job.lose_writer();
+        assert_eq!(job.rename("done", "scene"), LOST);
+    }
+}
+
+#[test]
 fn a_file_that_was_synced_closed_or_at_rest_has_lost_nothing() {
     let settle: [fn(&Job); 4] = [
         |job| job.fsync(4, job.handle).unwrap(),
