@@ -13,4 +13,13 @@ an `fsync` has reported the mark, or the file has been accepted or made anew. A 
 **Tests.** `outside/half_a_frame.py`, which fails with the earlier program. In `other_writers.rs`, `a_file_whose_writer_has_just_gone_gets_no_new_name_until_an_fsync_has_said_why`,
 `nor_the_name_of_a_version_that_has_been_removed_or_moved_aside` and `so_is_a_directory_above_a_file_whose_writer_has_gone`.
 
-**Cost.** Availability: the log of a machine that has died is rotated only after `sync FILE` or `touch FILE`, and B9's needless refusals now cover every new name. No call is slower, and no format changes.
+**Cost.** Availability: the log of a machine that has died is rotated only after `sync FILE` or `touch FILE`, and B9's needless refusals now cover every new name. No call is slower.
+
+## Another file under the old name
+**How it showed.** While a `rename` waited for one file's writer, another node removed that file, made a new one of its name, and died with unsaved writes. The `rename` then put the new file in place.
+
+**Cause.** Its second try said only that the writers had been looked into, and not whose.
+
+**Fix.** It now names the file (`vouched_for`), and the manager refuses any other that has writers. The client then looks into that one. On the wire, that field takes the place of a flag in `Link` and `Rename`.
+
+**Test.** `nor_does_one_that_takes_the_old_name_while_the_rename_waits_for_another_files_writer`.

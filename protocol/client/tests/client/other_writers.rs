@@ -101,6 +101,26 @@ fn nor_the_name_of_a_version_that_has_been_removed_or_moved_aside() {
 }
 
 #[test]
+fn nor_does_one_that_takes_the_old_name_while_the_rename_waits_for_another_files_writer() {
+    let job = Job::new(18);
+    job.write(4, job.handle);
+    job.world.cut(&job.ws[1].computer, &job.ws[4].computer);
+    let fs = job.ws[1].node.client();
+    let renamed =
+        job.ws[1].computer.spawn(async move { fs.rename(ROOT, b"new", ROOT, b"scene", true).await });
+    job.world.run_for(Duration::from_millis(100));
+    job.ws[3].run(async |fs| {
+        fs.unlink(ROOT, b"new").await.unwrap();
+        let (_, handle) = fs.create(ROOT, b"new", new(Kind::File)).await.unwrap();
+        fs.write(handle, Place::End, "data".into()).await.unwrap();
+    });
+    job.world.heal();
+    job.world.isolate(&job.ws[3].computer);
+    job.world.run_for(2 * LEASE_ENDS);
+    assert_eq!(renamed.take(), Some(LOST));
+}
+
+#[test]
 fn a_file_whose_writer_has_dropped_writes_gets_no_new_name_until_an_fsync_has_said_why() {
     let job = Job::new(1);
     job.drop_writes();
