@@ -70,11 +70,11 @@ def await_progress(databases):
     eventually(lambda: all(now >= then + 5 for now, then in zip(counts(), before)))
 
 
-def torment(databases):
+def torment(databases, strikes):
     """Strikes node 0, and the programs."""
     writers = [writer for writers in databases for writer in writers]
     try:
-        for strike in "pause", "programs", "pause", "kill", "programs", "pause", "kill-with-guard":
+        for strike in strikes:
             await_progress(databases)
             if strike == "programs":
                 for writer in writers:
@@ -111,23 +111,35 @@ def create(path, mode):
         db.executescript("create table rows(number unique, writer, data); create table total as select 0 as count")
 
 
-@scenario
-def databases_keep_their_commits(a, b, c, *_):
-    # WAL mode and LMDB share memory among their programs, so they are for one machine at a time.
+def keep_commits(sqlite_dirs, lmdb_dirs, witness, strikes):
+    """Each directory stands for one writer. `sqlite_dirs` has them by journal mode."""
     sqlite = {}
-    for mode in "delete", "truncate", "persist", "wal":
-        create(a / mode, mode)
-        sqlite[mode] = [Writer(SQLITE, dir / mode, mode, "full") for dir in ((a, a) if mode == "wal" else (a, a, b))]
-    sh(f"{PYTHON} -c 'import lmdb; lmdb.open(\"lmdb\")'", cwd=a)
-    lmdb = [Writer(LMDB, a / "lmdb") for _ in range(2)]
-    torment([*sqlite.values(), lmdb])
+    for mode, dirs in sqlite_dirs.items():
+        create(dirs[0] / mode, mode)
+        sqlite[mode] = [Writer(SQLITE, dir / mode, mode, "full") for dir in dirs]
+    sh(f"{PYTHON} -c 'import lmdb; lmdb.open(\"lmdb\")'", cwd=lmdb_dirs[0])
+    lmdb = [Writer(LMDB, dir / "lmdb") for dir in lmdb_dirs]
+    torment([*sqlite.values(), lmdb], strikes)
     for mode, writers in sqlite.items():
-        with connect(c / mode) as db:
+        with connect(witness / mode) as db:
             equal(db.execute("pragma integrity_check").fetchall(), [("ok",)])
             assert_kept(writers, rows := db.execute("select number, writer from rows").fetchall(), mode)
             equal(db.execute("select count from total").fetchall(), [(len(rows),)])
-    lines = subprocess.check_output([PYTHON, "-c", READ_LMDB, c / "lmdb"], text=True).splitlines()
+    lines = subprocess.check_output([PYTHON, "-c", READ_LMDB, witness / "lmdb"], text=True).splitlines()
     assert_kept(lmdb, [(int(number), writer) for number, writer in map(str.split, lines)], "lmdb")
+
+
+@scenario
+def databases_keep_their_commits(a, b, c, *_):
+    # WAL mode and LMDB share memory among their programs, so they are for one machine at a time.
+    sqlite_dirs = {"delete": (a, a, b), "truncate": (a, a, b), "persist": (a, a, b), "wal": (a, a)}
+    keep_commits(sqlite_dirs, (a, a), c, ["pause", "programs", "pause", "kill", "programs", "pause", "kill-with-guard"])
+
+
+@scenario
+def so_do_those_that_share_memory_although_a_second_machine_keeps_trying(a, b, c, *_):
+    # It gets in whenever the first is away or has closed the database, and must be refused at all other times.
+    keep_commits({"wal": (a, a, b)}, (a, a, b), c, ["pause", "programs", "pause", "kill"])
 
 
 @scenario

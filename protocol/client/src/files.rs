@@ -19,7 +19,7 @@ use larkfs_meta::{LockOwner, Token};
 
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
-pub(crate) use self::held_locks::{Holder, Holding};
+pub(crate) use self::held_locks::{Holder, Holding, User};
 use self::lost_writes::{LossNumber, LostWrites, Untold};
 use crate::session::Listing;
 use crate::{Error, Handle, Result};
@@ -158,6 +158,8 @@ pub(crate) struct OpenFile {
     pub has_lost_stores: Cell<bool>,
     /// The last owner to have locked through it.
     pub locker: Cell<Option<LockOwner>>,
+    /// Whom its program found when it last asked whether a database that shares memory had other users.
+    pub found_user: Cell<Option<User>>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
     pub failure: Cell<Option<Error>>,
     /// Whether a program has been told of that, by a call whose result it sees. The result of a `close` is often not seen.
@@ -249,6 +251,7 @@ impl OpenFiles {
             process: Cell::new(None),
             has_lost_stores: Cell::new(false),
             locker: Cell::new(None),
+            found_user: Cell::new(None),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
             untold: Untold::default(),

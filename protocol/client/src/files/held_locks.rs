@@ -21,6 +21,15 @@ pub(crate) struct HeldLocks {
     owners: BTreeMap<LockOwner, Holding>,
 }
 
+/// Another user of a database that shares memory (see `locks/shared_memory.rs`).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum User {
+    /// A program of this machine, which held its lock under this lease.
+    Neighbour(LeaseId),
+    /// One of another machine, or one that had lost its lock.
+    Stranger,
+}
+
 /// What one owner holds.
 pub(crate) struct Holding {
     pub lease: LeaseId,

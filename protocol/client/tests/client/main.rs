@@ -4,6 +4,7 @@ mod bounded;
 mod busy_files;
 mod cluster;
 mod costs;
+mod databases;
 mod greed;
 mod holders;
 mod kernel;
