@@ -31,3 +31,6 @@ The notes have a new layout, and last only until the next boot.
 **A restarted node attached its mount, and then answered nothing for over 8 s,** which failed a drill on a busy host. Its notes had not been rewritten, and one was of a descriptor's lock whose holder had let go.
 For such a lock every descriptor of every process was searched twice before the mount was served. Among six million descriptors, which any user can open, the mount was silent for over 30 s.
 The start now waits half a second for that search. If it is late, all the old locks stay in the way on that machine until a search has ended. Test: `outside/start_during_a_long_search.py`.
+
+**A plain `fcntl` lock waited for that search too,** though only its own process can hold it. Beside three million descriptors of another program, `jobs.py` found such a lock still in the way two minutes after a restart.
+Those locks are now watched apart from the others, and the same script tests that. A lock of a descriptor still waits for the whole search.

@@ -135,15 +135,20 @@ impl LockNotes {
             lost.insert(number, client.inherit_lost_locks(*ino, claim.clone()));
         }
         by_file.into_iter().for_each(|(ino, claims)| self.write(ino, &claims));
-        let (mut kept, old, clock) = (self.kept.clone(), self.old.clone(), host.clone());
-        host.spawn(async move {
-            while !lost.is_empty() {
-                clock.sleep(LOOK_INTERVAL).await;
-                let old = old.clone();
-                kept = clock.blocking(Lane::Compute, move || still_kept(kept, &old)).await;
-                lost.retain(|number, _| kept.contains_key(number));
-            }
-        });
+        // The lock of a process has no heirs, and must not wait for the search for those, which can take minutes.
+        let kinds = self.kept.clone().into_iter().partition(|(_, it)| it.claim.is_of_process);
+        for mut kept in <[OldClaims; 2]>::from(kinds) {
+            let mut lost = BTreeMap::from_iter(kept.keys().filter_map(|number| lost.remove_entry(number)));
+            let (old, clock) = (self.old.clone(), host.clone());
+            host.spawn(async move {
+                while !lost.is_empty() {
+                    clock.sleep(LOOK_INTERVAL).await;
+                    let old = old.clone();
+                    kept = clock.blocking(Lane::Compute, move || still_kept(kept, &old)).await;
+                    lost.retain(|number, _| kept.contains_key(number));
+                }
+            });
+        }
     }
 }
 
