@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{env, fs, process, thread};
 
-use larkfs_cluster::{Cluster, Options, Result, Scope};
+use larkfs_cluster::{Cluster, Cut, Link, Options, Result, Scope};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 
@@ -37,7 +37,16 @@ pub fn run_long(file: &str) {
 
 /// As [`run`], where a scenario has hung if it prints nothing for `silence_max`.
 pub fn run_within(file: &str, silence_max: Duration) {
-    on_cluster(file, NODES, |cluster| drive(cluster, file, silence_max));
+    on_cluster(file, &roomy(NODES), |cluster| drive(cluster, file, silence_max));
+}
+
+/// As [`run`], on nodes that can be cut off, and whose disks are soon filled. It needs network namespaces, and so root.
+pub fn run_with_links(file: &str) {
+    if !Command::new("unshare").args(["--net", "true"]).output().is_ok_and(|it| it.status.success()) {
+        return larkfs_cluster::skip("network namespaces, and so root");
+    }
+    let options = Options { link: Some(Link::Uncapped), capacity: Some("64MiB".into()), ..roomy(NODES) };
+    on_cluster(file, &options, |cluster| drive(cluster, file, SILENCE_MAX));
 }
 
 /// As [`run`] for each file in turn, on nodes that cannot open an inode by its number, as in a container.
@@ -46,7 +55,7 @@ pub fn run_unprivileged(files: &[&str]) {
     thread::scope(|scope| {
         scope.spawn(|| {
             let _only_root_has_it = remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH);
-            on_cluster("unprivileged", NODES, |cluster| {
+            on_cluster("unprivileged", &roomy(NODES), |cluster| {
                 files.iter().all(|file| drive(cluster, file, SILENCE_MAX))
             });
         });
@@ -56,7 +65,7 @@ pub fn run_unprivileged(files: &[&str]) {
 /// As [`run`], while two more nodes, whose mounts are not used, are killed or paused in turn. The
 /// scenarios must ask for no faults of their own.
 pub fn run_through_failovers(file: &str) {
-    on_cluster(file, NODES + 2, |cluster| {
+    on_cluster(file, &roomy(NODES + 2), |cluster| {
         thread::scope(|scope| {
             let scenarios = scope.spawn(|| drive(cluster, file, LONG_SILENCE_MAX));
             for turn in (0..).take_while(|_| !scenarios.is_finished()) {
@@ -74,13 +83,15 @@ pub fn run_through_failovers(file: &str) {
     });
 }
 
-fn on_cluster(file: &str, nodes: usize, passes: impl FnOnce(&Cluster) -> bool) {
+fn roomy(nodes: usize) -> Options {
+    Options { nodes, capacity: Some("2GiB".into()), cache: Some("32MiB".into()), ..Options::default() }
+}
+
+fn on_cluster(file: &str, options: &Options, passes: impl FnOnce(&Cluster) -> bool) {
     static CLUSTERS: AtomicUsize = AtomicUsize::new(0);
     let name = format!("lark{}.{}", process::id(), CLUSTERS.fetch_add(1, Ordering::Relaxed));
     let dir = env::temp_dir().join(name);
-    let options =
-        Options { nodes, capacity: Some("2GiB".into()), cache: Some("32MiB".into()), ..Options::default() };
-    let outcome = Cluster::up(&dir, &options).map(|cluster| passes(&cluster));
+    let outcome = Cluster::up(&dir, options).map(|cluster| passes(&cluster));
     let cluster = Cluster::open(&dir).expect("the cluster was planned");
     if !matches!(outcome, Ok(true)) {
         for node in cluster.nodes() {
@@ -166,6 +177,8 @@ fn serve(cluster: &Cluster, line: &str) -> Result<Option<u32>> {
         "stop" => node.stop()?,
         "pause" => node.pause(Scope::NodeOnly)?,
         "resume" => node.resume()?,
+        "cut" => node.cut(&Cut::default())?,
+        "heal" => node.heal()?,
         "restart" => node.restart()?,
         "await-health" => cluster.wait_ready()?,
         "none" => {}

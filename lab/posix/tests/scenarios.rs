@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkfs_posix::{run, run_long, run_through_failovers, run_unprivileged, run_within};
+use larkfs_posix::{run, run_long, run_through_failovers, run_unprivileged, run_with_links, run_within};
 
 #[test]
 fn names_and_attributes_are_shared_between_nodes() {
@@ -57,6 +57,11 @@ fn a_lock_protects_all_that_its_holder_changes() {
 #[test]
 fn databases_keep_their_commits_through_pauses_and_kills() {
     run("databases");
+}
+
+#[test]
+fn whole_programs_are_told_the_truth_under_faults() {
+    run_with_links("jobs");
 }
 
 #[test]
