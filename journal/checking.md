@@ -238,6 +238,28 @@ In the second audit they missed three once more (the guard, the fence and the ea
 In the third, the stop that saves nothing was missed in three runs of five, because any other writer's `close` saves the whole file. With one writer a node, it is caught.
 So a short run of the drills is weak evidence about narrow races. The simulator is the better net for those.
 
+### The rules against lost data
+`lab/posix/scenarios/jobs.py` runs whole programs on two nodes that are paused, cut off and killed in turn, and on a full cluster. `make test` runs it, and none of its rules depends on time.
+It is apart from `lab/check`, whose workload must also run in the simulator, which has no processes. Each row's planted bug was seen to break the rule in that row.
+
+| Request | What must hold | Planted bug |
+|---|---|---|
+| An exit without a close, with and without threads | Another node reads the whole frame. | `exit-does-not-wait` |
+| `fsync` through another descriptor | The same, also if the node has restarted since the write. | `fsync-needs-a-writer` |
+| A lock that guards another file, whose holder or its child writes, or is killed | No two confirmed counts read the same number. | `unlock-saves-one-file`, `lost-locks-stop-nobody` |
+| Killed calls | None lands on what was saved after its node had lost its lease. | `killed-changes-are-resent` |
+| Refused writes | None lands once there is room. | `refused-writes-stay` |
+| Stores beside writes in one page | Every confirmed byte stays. | `pages-are-written-whole` |
+| Racing users | Whoever got a name in a sticky directory keeps it, and no former owner's `chmod` lands. | `managers-ignore-the-sticky-bit` |
+
+It missed `changes-name-no-caller` and `restarts-forget-locks`, in one run each, so nothing has shown that its rule about former owners can fail. Directed tests catch both.
+
+`databases.py` runs SQLite in the modes DELETE, TRUNCATE, PERSIST and WAL, and LMDB, under pauses and kills. Its second scenario, in which two machines keep trying to share memory, found [L25](bugs/L25-stale-shared-memory.md).
+The modes MEMORY and OFF are not run, since SQLite does not keep those whole through a kill on any file system.
+
+The simulator drains a node amid a seed's other faults (`sim --retire`). It restores several disks at once, and loses the council, in the seeded tests of `refounding.rs`, `restoring.rs` and `old_disks.rs`.
+Those have power cuts and crashes of their own, but not the load and the faults of `larkfs-lab sim`.
+
 ## What the histories found
 | Found on | What a program saw | Cause | Cured by |
 |---|---|---|---|
@@ -746,4 +768,11 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W19: a file whose writer has gone gets no new name again. So `other_writers.rs`, `rename_after_a_crash.py` and `morning_after.py` demand the refusals, where they demanded success, and then success once the loss has been reported.
   The three allowances in `random.rs`, `lab/check` and the differential are back to what they were before 936029e: they cover `link`, a `rename` to a free name, and one of a directory above the file. That is wider, by just what B9 has grown.
   `outside/half_a_frame.py` and L2's test of a first page have lost their marks, and are otherwise unchanged.
+  **Verdict:** awaited.
+- L25: `databases_keep_their_commits` was split into a helper and its call, so that a second scenario can share it. Its writers, faults and checks are the same.
+  **Verdict:** awaited.
+- H14: `outside/start_during_a_long_search.py` also demands that a plain `fcntl` lock on another file is free during the search.
+  **Verdict:** awaited.
+- `lab/sim/planted/run` counts a seed whose status ends as `lost` as a catch. It used to pass over it as a cluster that stayed degraded, and so called `reply-before-fsync` missed although every seed failed.
+  `guard-sleeps` did not compile, and was remade. `rights-change-under-intents` names a new test, since the races in `rights.rs` no longer caught it.
   **Verdict:** awaited.
