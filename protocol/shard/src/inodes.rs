@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::pending::Replacement;
 use crate::{Draft, Link, State, keys};
 
+/// A change time that is further ahead than this is taken to come from a wrong clock, and is not kept up.
+const OVERTAKEN_SECONDS_MAX: u64 = 600;
+
 /// Names and values together, for one inode. They travel with every view of it.
 const XATTR_BYTES_MAX: usize = 128 * KIB;
 const INODE_NUMBERS_SKIPPED: u64 = 1 << 28;
@@ -232,7 +235,7 @@ impl Draft<'_> {
     }
 
     pub(crate) fn store_attr_without_recall(&mut self, attr: &mut Attr) {
-        attr.ctime = self.now;
+        attr.ctime = next_change_time(attr.ctime, self.now);
         attr.version += 1;
         self.put(keys::inode(attr.ino), attr);
     }
@@ -366,5 +369,17 @@ pub(crate) fn check_is_file(attr: &Attr) -> Result<(), Refusal> {
         Kind::File => Ok(()),
         Kind::Directory => Err(Refusal::IsDirectory),
         _ => Err(Refusal::Invalid),
+    }
+}
+
+/// A change is stamped when it is sent, so it can be overtaken by one with a later stamp. It must still leave a new and
+/// later change time, which is how programs such as backups tell that a file has changed.
+fn next_change_time(last: Timestamp, stamp: Timestamp) -> Timestamp {
+    if stamp >= last || last.seconds.abs_diff(stamp.seconds) > OVERTAKEN_SECONDS_MAX {
+        return stamp;
+    }
+    match last.nanos {
+        ..999_999_999 => Timestamp { nanos: last.nanos + 1, ..last },
+        _ => Timestamp { seconds: last.seconds.saturating_add(1), nanos: 0 },
     }
 }

@@ -21,3 +21,4 @@ mod scale;
 mod sickness;
 mod status;
 mod studio;
+mod times;
