@@ -24,3 +24,8 @@ None of these would end the bug, since a node can always die just after it has b
 ## Review
 The change that takes a renaming writer off the list was read with intent to break it, and nothing was found. A loss is sent to the manager before the node leaves, so its mark stays. Buffered writes and a write that is under way keep the node listed,
 and end the `rename`'s wait at once. The file's pages are dropped first, and a later write or fill is listed anew before it is answered. `a_writer_that_goes_on_after_its_own_rename_still_leaves_a_mark` tries those. A writer that moves a directory above the file stays listed, which is within the five seconds above.
+A file that was made with `O_RDONLY | O_CREAT`, as `flock(1)` makes its own, had its maker listed as a writer too. Seeds 60015 and 60025 of the differential test showed it. Such a handle can no longer write, and lists nobody.
+`outside/created_for_reading.py` fails without that, and it costs nothing.
+
+**What remains.** `a_file_that_was_only_opened_is_not_held_back` is expected to fail. Listing a node only at its first write would cure that case. It would add a commit to every small file, and a node that is cut off
+could no longer buffer that write. It has not been tried. A synced mapping would also need its pages dropped at each `msync`, since a store makes no request.

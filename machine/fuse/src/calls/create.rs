@@ -27,7 +27,12 @@ impl Server {
         let (mut reply, thread, began) = (Reply::default(), request.header.pid, self.host.now());
         let client = self.client_for(request.header, &[dir], None).await?;
         let (mut attr, handle, is_new) = loop {
-            match client.create(dir, &name, new_inode(&request, Kind::File, mode, umask)).await {
+            let inode = new_inode(&request, Kind::File, mode, umask);
+            let created = match flags as i32 & libc::O_ACCMODE {
+                libc::O_RDONLY => client.create_to_read(dir, &name, inode).await,
+                _ => client.create(dir, &name, inode).await,
+            };
+            match created {
                 Ok((made, handle)) => break (made.stat.attr, handle, true),
                 Err(Error::Refused(Refusal::Exists)) if flags & libc::O_EXCL as u32 == 0 => {}
                 Err(error) => return Err(error.into()),
