@@ -472,7 +472,7 @@ zones, a real sleep or nodes that are not root. Three small fixes have landed si
 Of 29,360 simulator seeds on ea94f31, 16 failed, and none with a wrong answer:
 - Ten on full disks never became healthy: 6010265; `--sick` 6092165; `--heavy` 6022480, 6060560, 6090275, 6091521, 6092674, 6092962, 6102195 and 6111713.
 - Three on full disks had a save of 5.1 to 5.8 s, with `--lone-fault 8`: 6031486, 6032821 and 6051477.
-- Three never started again after their disks were emptied: 6081997; `--sick` 6081778; `--nodes 3 --stragglers 3000` 6092514. That looks like the loss of the council's majority, and was not traced.
+- Three never started again after their disks were emptied: 6081997; `--sick` 6081778; `--nodes 3 --stragglers 3000` 6092514. That was the loss of the council's majority ([L18](bugs/L18-the-council-is-gone.md)).
 
 Two tests were changed after the sixth audit. The author of that check, who wrote neither change, found both no weaker: the differential test keeps the time of a directory's removal when a failing call
 names it later, and `names.py` also requires that a refused `chown` leaves a program its capabilities.
@@ -775,4 +775,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - `lab/sim/planted/run` counts a seed whose status ends as `lost` as a catch. It used to pass over it as a cluster that stayed degraded, and so called `reply-before-fsync` missed although every seed failed.
   `guard-sleeps` did not compile, and was remade. `rights-change-under-intents` names a new test, since the races in `rights.rs` no longer caught it.
+- T3: every allowance of the differential test has been narrowed or removed ([the list](bugs/T3-the-differentials-allowances.md)). Its seeds, numbers of calls and rates are the same, but each seed's later calls differ, since fewer are left out.
+  Two allowances are new, each with a new sentence in docs/semantics.md: a store that changes no byte need not change the times, and `link` may turn the `ESTALE` of a removed file into `EPERM`.
+  Two old ones had no sentence, and have one now: the late release of an open-file-description lock (W22), and the modification time after two machines have written.
   **Verdict:** awaited.

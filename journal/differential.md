@@ -117,7 +117,7 @@ where Linux does nothing and succeeds. The kernel had the first name cached, so 
 which name the kernel may have kept.
 
 ## What it does not cover
-Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (they are released first), FIFOs, running programs, stores to
+Concurrent calls, killed nodes, waiting locks, locks that are lost in a pause (a rival's call is put off until the holder is back), FIFOs, running programs, stores to
 private mappings, and writes that are saved only by the passing of time. On a host so busy that a node that was not paused loses its lease,
 the node also loses its locks, and the test rightly reports the `EIO` that follows.
 
@@ -145,4 +145,7 @@ Each ran on separate machines with Linux 6.18, with 25,000 calls a seed. **None 
 In 40173 a sparse read gave zeroes for data. Its first `SEEK_DATA` gave up waiting for a commit after a second, and so called offset 0 data. By our reading, the commit then ended, and `SEEK_HOLE`
 gave 0 as well, which the reader took for the end. A handle now remembers such an answer. That has a directed test, but the seed depends on timing and was not run again.
 
-Seed 40369 is open. An `unlink` waited 3 s for a paused node, and the file's `ctime` was 2 s earlier than the oracle's. That is within the call, so the test may be at fault.
+Seed 40369 was left open. An `unlink` waited 3 s for a paused node, and the file's `ctime` was 2 s earlier than the oracle's. We blamed the test,
+but a save that had been held up could [turn that time back](bugs/T4-a-change-time-went-back.md).
+
+The allowances have since been [narrowed again](bugs/T3-the-differentials-allowances.md). That entry has the later runs.

@@ -9,6 +9,9 @@ A node that has gone cannot say that it had nothing unsaved.
 A `rename` or `link` by the writer now takes it off the list too. On a nearly full cluster each write is saved at once, so that call had no commit with which to leave (`sim --heavy --seed 6090275`).
 `nor_is_one_that_its_writer_has_renamed_since_its_last_write` fails without that. It costs such a call one commit.
 
+A file that was made with `O_RDONLY | O_CREAT`, as `flock(1)` makes its own, had its maker listed as a writer too. Seeds 60015 and 60025 of the differential test showed it. Such a handle can no longer write, and lists nobody.
+`outside/created_for_reading.py` fails without that, and it costs nothing.
+
 **What remains.** `a_file_that_was_only_opened_is_not_held_back` is expected to fail. The refusal is the price of L2, for this reason. Take any moment at which a node could accept a write or a store without first
 hearing from the manager. Let it die in one run just before it accepts one, and in another just after. The rest of the cluster has had the same messages in both, so it must give the same answer, and in the second run that must be a refusal.
 So the needless refusals can be narrowed only by narrowing those moments, which means making writes wait:
@@ -24,8 +27,3 @@ None of these would end the bug, since a node can always die just after it has b
 ## Review
 The change that takes a renaming writer off the list was read with intent to break it, and nothing was found. A loss is sent to the manager before the node leaves, so its mark stays. Buffered writes and a write that is under way keep the node listed,
 and end the `rename`'s wait at once. The file's pages are dropped first, and a later write or fill is listed anew before it is answered. `a_writer_that_goes_on_after_its_own_rename_still_leaves_a_mark` tries those. A writer that moves a directory above the file stays listed, which is within the five seconds above.
-A file that was made with `O_RDONLY | O_CREAT`, as `flock(1)` makes its own, had its maker listed as a writer too. Seeds 60015 and 60025 of the differential test showed it. Such a handle can no longer write, and lists nobody.
-`outside/created_for_reading.py` fails without that, and it costs nothing.
-
-**What remains.** `a_file_that_was_only_opened_is_not_held_back` is expected to fail. Listing a node only at its first write would cure that case. It would add a commit to every small file, and a node that is cut off
-could no longer buffer that write. It has not been tried. A synced mapping would also need its pages dropped at each `msync`, since a store makes no request.

@@ -79,6 +79,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [W18](W18-ring-appends-are-refused.md): Appends through io_uring are refused amid another machine's.
 - [W19](W19-half-a-file-under-a-new-name.md): A part of a file gets a new name while its writer is away.
 - [W20](W20-a-former-ancestor-gave-eloop.md): A former ancestor, looked up below a directory, gave `ELOOP`.
+- [W22](W22-a-lock-outlives-its-close.md): A lock outlives the `close` that gives it up.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.
@@ -94,3 +95,5 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 ## Checks
 - [T1](T1-the-simulators-excuses.md): The checks excused more than the promises do.
 - [T2](T2-false-alarms-of-the-last-stage.md): The simulator's last stage raised false alarms.
+- [T3](T3-the-differentials-allowances.md): The differential test allowed more than the documents do.
+- [T4](T4-a-change-time-went-back.md): A file's change time went back.

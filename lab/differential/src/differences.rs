@@ -1,35 +1,29 @@
 //! The only ways in which a mount may differ from the oracle, each with the sentence of `docs/semantics.md` that
 //! says so. A wrong answer is a bug in larkfs, and does not belong here.
 //!
-//! A difference is allowed for in one of three ways: other calls are made first, the call is left out, or another
-//! answer is accepted. The rules apply to replayed and shrunk traces too, so removing steps cannot cause a false alarm.
+//! A difference is allowed for in one of four ways: other calls are made too, the call is left out, it is repeated, or
+//! another answer is accepted. The rules apply to replayed and shrunk traces too, so removing steps cannot cause a false alarm.
+//!
+//! Each limit of time runs from when its cause had ended until the call in question began, so a slow test does not use it up.
 
-use std::fs;
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::os::unix::fs::DirEntryExt;
-use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::answer::{Answer, Ino, Status, Time};
-use crate::compare;
+use crate::absence::MOMENT;
+use crate::answer::{Answer, Ino, Status};
+use crate::compare::{self, Comparer};
+use crate::directories::Version;
 use crate::identity::Identity;
 use crate::oracle::Inode;
-use crate::state::{Descriptor, State, WHOLE_FILE};
-use crate::step::{Call, Fd, Location, LockKind, Node, Octal, Program, SeekTo};
+use crate::state::{Holdings, State, WHOLE_FILE};
+use crate::step::{Call, Location, LockFamily, Node, Octal, Program, SeekTo, Transfer};
 
 /// How long a removed inode that is not open must stay usable.
 const REMOVAL_GRACE: Duration = Duration::from_secs(1);
-/// The documented second, and as much again for a busy host.
-const DIRECTORY_TIMES_LAG: Duration = Duration::from_secs(2);
-/// The documented moment, on a busy host. It covers the end of a lease, in case the closing node was paused.
-const LOCK_RELEASE_TIME_MAX: Duration = Duration::from_secs(10);
-/// The documented moment after a node is back, on a busy host. It includes getting a new lease.
-pub const CATCHING_UP_TIME_MAX: Duration = Duration::from_secs(5);
-/// The length of the name under which the guard puts a directory that was moved and then removed.
-const PLACEHOLDER_BYTES: usize = 256;
 
 /// A documented difference between larkfs and a local disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,48 +31,52 @@ pub enum Difference {
     /// Writes are saved before another node's call depends on them. A file gets the time of the write that is saved
     /// last, so after two nodes have had unsaved writes at once, it may have the time of either.
     UnsavedWrites,
-    /// Stores are saved before another node's call depends on them, and before their mapping goes. The file gets the time
-    /// at which they are written, which may be after a program has set its times.
+    /// Stores are saved before another node's call depends on them, and before their mapping goes if its descriptor is still open.
+    /// The file gets the time at which they are written, which may be after a program has set its times.
     UnsavedStores,
-    /// On a node that has been paused, a descriptor's position is not used between an append and the next seek.
+    /// A descriptor is moved to the end after an append that may have gone by a size from before its node was paused.
     AppendPosition,
     /// A directory's size is compared with the oracle's number of entries.
     DirectorySize,
-    /// A directory's times and size are not compared just after it has changed.
+    /// A directory's times and size may be those that another node has replaced within the last second.
     DirectoryTimes,
-    /// Calls on an `O_PATH` descriptor of a removed file may give `ESTALE`, so none that could change anything is made.
+    /// Calls on an `O_PATH` descriptor of a file that was removed over a second ago may give `ESTALE`.
     RemovedInode,
     /// Making a name in a removed directory may fail with another error that applies too.
     ErrorInRemovedDirectory,
-    /// Directories are locked on one node only.
+    /// No lock call is made on a directory that another node may have locked.
     DirectoryLocks,
-    /// A node's locks are released before it is paused.
+    /// A call that a lock of a paused node is in the way of is made only a moment after that node is back.
     LocksOfPausedNode,
-    /// No other node renames, links or syncs a file that a node which is paused, or only just back, has open for writing.
+    /// An `fsync`, `link` or `rename` is repeated while it gives `EIO`, and a writer of that file or of one below it is away.
     WriterIsAway,
-    /// A lock call is repeated while a lock that went with a `close` is still in its way.
+    /// A lock call is repeated for a moment while a lock that went with another node's `close` may be in its way.
     LockReleasedByClose,
-    /// `getcwd` is repeated while it gives a former path, just after its node was paused.
-    WorkingDirectoryAfterPause,
-    /// A call on a descriptor that only an owner may make is repeated while it is refused, just after its node was paused.
+    /// A call that only an owner may make is repeated while it is refused on a descriptor whose file was given away
+    /// during its node's absence, until a moment after that.
     NewOwnerAfterPause,
 }
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 13] = [
+    const SENTENCES: [(Difference, &str); 15] = [
         (Difference::WriterIsAway, "or has lost its lease and is not back"),
         (
             Difference::ErrorInRemovedDirectory,
             "gives whichever other error applies too, and otherwise `ENOENT`",
         ),
-        (Difference::WorkingDirectoryAfterPause, "`getcwd` gives the path from before a move."),
         (
             Difference::NewOwnerAfterPause,
             "The new owner of an open file gets `EPERM` from `fchmod` and the like.",
         ),
         (Difference::DirectoryLocks, "A lock on a directory holds only on its own machine"),
         (Difference::UnsavedWrites, "Other machines see a write once it is saved"),
+        (Difference::UnsavedWrites, "The file's `mtime` is that of the write which was saved last."),
+        (Difference::UnsavedStores, "A store that changes no byte is not noticed"),
+        (
+            Difference::RemovedInode,
+            "In a `link` of another user's file, Linux turns that error into `EPERM`.",
+        ),
         (Difference::UnsavedStores, "Until they are saved, stores are written when the kernel chooses"),
         (
             Difference::AppendPosition,
@@ -98,7 +96,7 @@ impl Difference {
     ];
 }
 
-/// A call that is made before a step, because of a difference.
+/// A call that is made before or after another, because of a difference.
 pub struct Preparation {
     pub reason: Difference,
     pub program: Program,
@@ -108,12 +106,10 @@ pub struct Preparation {
 pub fn before_call(state: &State, program: Program, call: &Call) -> Vec<Preparation> {
     let holdings = &state.programs[&program];
     match *call {
-        Call::Unmap(map) if holdings.mappings[&map].has_unsaved_stores => {
+        Call::Unmap(map)
+            if holdings.mappings[&map].has_unsaved_stores && holdings.mappings[&map].fd.is_some() =>
+        {
             vec![Preparation { reason: Difference::UnsavedStores, program, call: Call::SyncMap(map) }]
-        }
-        // A mapping would keep the descriptor's locks, where they could not be released before a pause.
-        Call::Close(fd) if holdings.descriptors[&fd].was_mapped => {
-            unlocks(program, fd, &holdings.descriptors[&fd]).collect()
         }
         _ => {
             let needs = contents_needed(state, program, call);
@@ -122,80 +118,58 @@ pub fn before_call(state: &State, program: Program, call: &Call) -> Vec<Preparat
     }
 }
 
-pub fn before_exit(state: &State, program: Program) -> Vec<Preparation> {
-    let mappings = state.programs[&program].mappings.keys();
-    mappings.flat_map(|&map| before_call(state, program, &Call::Unmap(map))).collect()
-}
-
-pub fn before_pause(state: &State, node: Node) -> Vec<Preparation> {
-    let programs = state.programs.iter().filter(|(_, holdings)| holdings.node == node);
-    programs
-        .flat_map(|(&program, holdings)| {
-            holdings.descriptors.iter().flat_map(move |(&fd, descriptor)| unlocks(program, fd, descriptor))
-        })
-        .collect()
+/// What must follow a call that is about to be made.
+pub fn after_call(state: &State, program: Program, call: &Call) -> Vec<Preparation> {
+    let &Call::Write { fd, offset: None, via, .. } = call else { return Vec::new() };
+    let holdings = &state.programs[&program];
+    let descriptor = &holdings.descriptors[&fd];
+    let is_away = state.absences.get(&holdings.node).is_some_and(|it| it.lasts_at(Instant::now()));
+    let is_guess = descriptor.flags.contains(OFlags::APPEND)
+        && descriptor.has_missed_resize
+        && (is_away || via != Transfer::Plain);
+    let call = Call::Seek { fd, to: SeekTo::End(0) };
+    Vec::from_iter(is_guess.then_some(Preparation { reason: Difference::AppendPosition, program, call }))
 }
 
 /// Why the call must be left out, if it must.
 pub fn forbids(state: &State, program: Program, call: &Call) -> Option<Difference> {
-    let descriptors = &state.programs[&program].descriptors;
-    match call {
-        Call::Read { fd, offset: None, .. } | Call::Seek { fd, to: SeekTo::Current(_) } => {
-            let was_away = state.paused_at.contains_key(&state.programs[&program].node);
-            (descriptors[fd].has_appended && was_away).then_some(Difference::AppendPosition)
-        }
-        _ if vouches_for_absent_writer(state, program, call) => Some(Difference::WriterIsAway),
-        _ if call.only_looks() => None,
-        Call::Lock { fd, .. } | Call::TestLock { fd, .. } => {
-            let is_directory = descriptors[fd].inode.kind == FileType::Directory;
-            (is_directory && state.programs[&program].node != Node(0)).then_some(Difference::DirectoryLocks)
-        }
-        _ => removed_bases(state, program, call).next().map(|_| Difference::RemovedInode),
-    }
+    let (Call::Lock { fd, .. } | Call::TestLock { fd, .. }) = call else { return None };
+    let is_directory = state.programs[&program].descriptors[fd].inode.kind == FileType::Directory;
+    (is_directory && other_lockers(state, program, call).next().is_some())
+        .then_some(Difference::DirectoryLocks)
 }
 
-fn vouches_for_absent_writer(state: &State, program: Program, call: &Call) -> bool {
+/// Why the mount must not be asked yet, if it must not. `expected` is the oracle's answer.
+pub fn postpones(state: &State, program: Program, call: &Call, expected: &Answer) -> Option<Difference> {
+    let is_lapsed = |node| state.is_catching_up(node, Instant::now());
+    (is_blocked(expected) && other_lockers(state, program, call).any(is_lapsed))
+        .then_some(Difference::LocksOfPausedNode)
+}
+
+/// The other nodes that may hold a lock which a lock call can meet.
+fn other_lockers<'a>(state: &'a State, program: Program, call: &'a Call) -> impl Iterator<Item = Node> {
     let own = &state.programs[&program];
-    let is_away = |node| {
-        state.paused == Some(node)
-            || state.resumed_at.get(&node).is_some_and(|at| at.elapsed() < CATCHING_UP_TIME_MAX)
-    };
-    let mut written = Vec::new();
-    for holdings in state.programs.values().filter(|it| it.node != own.node && is_away(it.node)) {
-        let writable =
-            holdings.descriptors.values().filter(|it| it.flags.intersects(OFlags::WRONLY | OFlags::RDWR));
-        written
-            .extend(writable.map(|it| it.inode.ino).chain(holdings.mappings.values().map(|it| it.inode.ino)));
-    }
-    match call {
-        _ if written.is_empty() => false,
-        Call::Sync(fd) => written.contains(&own.descriptors[fd].inode.ino),
-        Call::SyncMap(map) => written.contains(&own.mappings[map].inode.ino),
-        Call::Link { from, .. } | Call::Rename { from, .. } => {
-            state.resolve(program, from, false).is_some_and(|source| match state.oracle.path_of(source.ino) {
-                Some(path) if source.kind == FileType::Directory => {
-                    holds_any(&state.oracle.path().join(path.trim_start_matches('/')), &written)
-                }
-                _ => written.contains(&source.ino),
-            })
+    let meets = move |(ino, locks): (Ino, &BTreeSet<LockFamily>)| match call {
+        Call::Lock { fd, family, .. } | Call::TestLock { fd, family, .. } => {
+            ino == own.descriptors[fd].inode.ino && locks.iter().any(|held| held.can_meet(*family))
         }
         _ => false,
-    }
+    };
+    state.programs.values().filter(move |it| it.node != own.node && it.locks().any(meets)).map(|it| it.node)
 }
 
-/// Whether any of `files` is below a directory of the oracle.
-fn holds_any(dir: &Path, files: &[Ino]) -> bool {
-    fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| {
-        files.contains(&Ino(entry.ino()))
-            || entry.file_type().is_ok_and(|it| it.is_dir()) && holds_any(&entry.path(), files)
-    })
+fn is_blocked(answer: &Answer) -> bool {
+    [Errno::AGAIN.into(), Answer::Conflict(true)].contains(answer)
 }
 
 /// Why the mount may give an answer that is not the oracle's, if it may.
 pub fn excuses(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
     let is_past_grace = |inode: &Inode| state.unlinked_at[&inode.ino].elapsed() > REMOVAL_GRACE;
-    (*actual == Errno::STALE.into() && removed_bases(state, program, call).any(is_past_grace))
-        .then_some(Difference::RemovedInode)
+    // Linux lets a user link another's file only if he may write it, and turns every failure of that check into `EPERM`.
+    let is_checked_link = matches!(call, Call::Link { from, .. } if from.descriptor().is_some())
+        && state.programs[&program].identity != Identity::ROOT;
+    let is_stale = *actual == Errno::STALE.into() || is_checked_link && *actual == Errno::PERM.into();
+    (is_stale && removed_bases(state, program, call).any(is_past_grace)).then_some(Difference::RemovedInode)
 }
 
 /// Whether `actual` is an error that applies to a call which must fail anyway, because it makes a name in a removed
@@ -249,60 +223,101 @@ pub fn is_error_in_removed_directory(
     }
 }
 
-/// Why the mount should be asked again, if it should.
-pub fn delays(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
-    let (Call::Lock { fd, .. } | Call::TestLock { fd, .. }) = call else {
-        let resumed_at = state.resumed_at.get(&state.programs[&program].node)?;
-        return lags_after_pause(state, program, call, actual)
-            .filter(|_| resumed_at.elapsed() < CATCHING_UP_TIME_MAX);
+/// Why the mount should be asked again, if it should. `subjects` are those from before the oracle got the call.
+pub fn delays(
+    state: &State,
+    program: Program,
+    call: &Call,
+    subjects: &[Ino],
+    actual: &Answer,
+    asked_at: Instant,
+) -> Option<Difference> {
+    let (own, &ino) = (&state.programs[&program], subjects.first()?);
+    let has_absent_writer = |ino| {
+        let is_away = |it: &&Holdings| it.node != own.node && state.is_catching_up(it.node, asked_at);
+        *actual == Errno::IO.into() && state.programs.values().filter(is_away).any(|it| may_write(it, ino))
     };
-    let closed_at = state.closed_locked_at.get(&state.programs[&program].descriptors[fd].inode.ino)?;
-    let is_blocked = [Errno::AGAIN.into(), Answer::Conflict(true)].contains(actual);
-    (is_blocked && closed_at.elapsed() < LOCK_RELEASE_TIME_MAX).then_some(Difference::LockReleasedByClose)
-}
-
-/// The answers that the kernel gives without asking the node. Neither changes anything.
-pub fn lags_after_pause(state: &State, program: Program, call: &Call, actual: &Answer) -> Option<Difference> {
     match call {
-        Call::WorkingDirectory => {
-            let (Answer::Text(path), holdings) = (actual, &state.programs[&program]) else { return None };
-            let (directory, paused_at) = (&holdings.working_directory, *state.paused_at.get(&holdings.node)?);
-            let ends_in_placeholder =
-                path.rsplit('/').next().is_some_and(|name| name.len() == PLACEHOLDER_BYTES);
-            (state.oracle.was_reached_by(directory.ino, path, paused_at)
-                || directory.is_removed() && ends_in_placeholder)
-                .then_some(Difference::WorkingDirectoryAfterPause)
+        Call::Sync(fd) => {
+            (!own.descriptors[fd].has_written && has_absent_writer(ino)).then_some(Difference::WriterIsAway)
+        }
+        Call::SyncMap(_) | Call::Link { .. } => has_absent_writer(ino).then_some(Difference::WriterIsAway),
+        Call::Rename { .. } => {
+            state.oracle.tree_of(ino).any(has_absent_writer).then_some(Difference::WriterIsAway)
+        }
+        Call::Lock { family, .. } | Call::TestLock { family, .. } => {
+            // Like any change, a release waits for a node that has stopped.
+            let is_recent = |closed_at: Instant| {
+                asked_at < closed_at + MOMENT
+                    || state
+                        .absences
+                        .values()
+                        .any(|it| it.began < closed_at + MOMENT && it.lingers_at(asked_at))
+            };
+            let is_in_the_way = |(&(file, node, held), &closed_at): (&(Ino, Node, LockFamily), _)| {
+                file == ino && node != own.node && held.can_meet(*family) && is_recent(closed_at)
+            };
+            (is_blocked(actual) && state.closed_locked_at.iter().any(is_in_the_way))
+                .then_some(Difference::LockReleasedByClose)
         }
         Call::ChangeMode { at, .. }
         | Call::ChangeOwner { at, .. }
         | Call::SetTimes { at, .. }
         | Call::SetXattr { at, .. }
-        | Call::RemoveXattr { at, .. } => (at.descriptor().is_some() && *actual == Errno::PERM.into())
-            .then_some(Difference::NewOwnerAfterPause),
+        | Call::RemoveXattr { at, .. } => {
+            let absence = state.absences.get(&own.node).filter(|it| it.lingers_at(asked_at))?;
+            let was_given_away = state.given_away_at.get(&ino).is_some_and(|&at| at > absence.began);
+            (was_given_away && at.descriptor().is_some() && *actual == Errno::PERM.into())
+                .then_some(Difference::NewOwnerAfterPause)
+        }
         _ => None,
     }
+}
+
+/// Whether a program has the file open for writing, or has a mapping of it that was made from such a descriptor.
+fn may_write(holdings: &Holdings, ino: Ino) -> bool {
+    holdings.descriptors.values().any(|it| it.inode.ino == ino && it.may_write())
+        || holdings.mappings.values().any(|it| it.inode.ino == ino && it.is_from_writer)
 }
 
 /// Turns the oracle's status of a file into what a mount may show. `asked_at` is from before the mount was asked.
 pub fn adjust(
     state: &State,
+    comparer: &Comparer,
+    (node, asked_at): (Node, Instant),
     inode: &Inode,
     expected: &mut Status,
     actual: &Status,
-    asked_at: Time,
 ) -> Vec<Difference> {
     let mut used = Vec::new();
-    let mut ignores_times = None;
     if inode.kind == FileType::Directory {
         expected.size = inode.count_entries();
         used.push(Difference::DirectorySize);
-        if asked_at.0 - expected.changed.0 < DIRECTORY_TIMES_LAG.as_nanos() as i64 {
-            expected.size = actual.size;
-            ignores_times = Some(Difference::DirectoryTimes);
+        let is_shown = |size, modified, changed| {
+            size == actual.size
+                && comparer.is_same_time(modified, actual.modified)
+                && comparer.is_same_time(changed, actual.changed)
+        };
+        let was_shown = |it: &&Version| is_shown(it.names.len() as u64, it.modified, it.changed);
+        if !is_shown(expected.size, expected.modified, expected.changed)
+            && let Some(former) = state.directories.lagging(node, inode.ino, asked_at).find(was_shown)
+        {
+            (expected.size, expected.modified, expected.changed) =
+                (actual.size, former.modified, former.changed);
+            used.push(Difference::DirectoryTimes);
         }
     } else if state.has_unsaved_stores(inode.ino) {
-        ignores_times = Some(Difference::UnsavedStores);
+        (expected.modified, expected.changed) = (actual.modified, actual.changed);
+        used.push(Difference::UnsavedStores);
     } else {
+        if let Some([before, after]) = state.stored_in_vain.get(&inode.ino) {
+            if expected.modified == after.0 {
+                expected.modified = before.0;
+            }
+            if expected.changed == after.1 {
+                expected.changed = before.1;
+            }
+        }
         for (since, difference) in [
             (state.stored_since.get(&inode.ino), Difference::UnsavedStores),
             (state.written_concurrently_since.get(&inode.ino), Difference::UnsavedWrites),
@@ -311,16 +326,8 @@ pub fn adjust(
             if compare::is_clock_time_since(since, actual.modified) {
                 expected.modified = actual.modified;
             }
-            if difference == Difference::UnsavedWrites && compare::is_clock_time_since(since, actual.changed)
-            {
-                expected.changed = actual.changed;
-            }
             used.push(difference);
         }
-    }
-    if let Some(difference) = ignores_times {
-        (expected.modified, expected.changed) = (actual.modified, actual.changed);
-        used.push(difference);
     }
     used
 }
@@ -391,14 +398,6 @@ fn saves(state: &State, reader: Node, ino: Ino, range: Range<u64>) -> Vec<Prepar
         }
     }
     saves
-}
-
-fn unlocks(program: Program, fd: Fd, descriptor: &Descriptor) -> impl Iterator<Item = Preparation> {
-    descriptor.locks.iter().map(move |&family| Preparation {
-        reason: Difference::LocksOfPausedNode,
-        program,
-        call: Call::Lock { fd, family, kind: LockKind::Unlock, start: 0, len: 0 },
-    })
 }
 
 #[cfg(test)]

@@ -8,9 +8,11 @@
 //! `identity`: one is confined to a directory on one of three mounts, and its twin to the `oracle`. The only ways in
 //! which the two may differ are in `differences`. A `failure` keeps its steps, which `shrink` can reduce to a few.
 
+mod absence;
 mod answer;
 mod compare;
 mod differences;
+mod directories;
 mod error;
 mod failure;
 mod generator;

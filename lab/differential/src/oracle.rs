@@ -3,17 +3,15 @@
 //! It is a fresh tmpfs, so that it behaves alike on every host, never reuses an inode number, and can have the
 //! options of a larkfs mount. Looking at it disturbs nothing in the mounts that are being tested.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::DirEntryExt;
+use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::Path;
-use std::time::Instant;
 
 use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::Errno;
 
-use crate::answer::Ino;
+use crate::answer::{Ino, Time};
 use crate::error::Result;
 use crate::tmpfs::Tmpfs;
 
@@ -23,8 +21,6 @@ pub struct Oracle {
     pub root: Inode,
     /// Every name, parents first, in an order that depends only on the names.
     pub names: Vec<Name>,
-    /// Each parent and name that a directory has had, with when the directory lost it, unless it still has it.
-    places: BTreeMap<Ino, BTreeMap<(Ino, String), Option<Instant>>>,
 }
 
 /// A file of any kind in the oracle, held so that it can be looked at even after it is removed.
@@ -44,12 +40,7 @@ pub struct Name {
 
 impl Oracle {
     pub fn mount(path: &Path) -> Result<Oracle> {
-        Ok(Oracle {
-            tmpfs: Tmpfs::mount(path)?,
-            root: Inode::open(path)?,
-            names: Vec::new(),
-            places: BTreeMap::new(),
-        })
+        Ok(Oracle { tmpfs: Tmpfs::mount(path)?, root: Inode::open(path)?, names: Vec::new() })
     }
 
     pub fn path(&self) -> &Path {
@@ -59,11 +50,8 @@ impl Oracle {
     /// Brings `names` up to date.
     pub fn survey(&mut self) -> Result<()> {
         self.names.clear();
-        for lost_at in self.places.values_mut().flat_map(BTreeMap::values_mut) {
-            lost_at.get_or_insert_with(Instant::now);
-        }
-        let mut unread = vec![(String::new(), self.root.ino)];
-        while let Some((directory, parent)) = unread.pop() {
+        let mut unread = vec![String::new()];
+        while let Some(directory) = unread.pop() {
             let first = self.names.len();
             for entry in fs::read_dir(self.path().join(directory.trim_start_matches('/')))? {
                 let entry = entry?;
@@ -75,17 +63,11 @@ impl Oracle {
                 };
                 let (name, ino) = (entry.file_name().to_string_lossy().into_owned(), Ino(entry.ino()));
                 self.names.push(Name { path: format!("{directory}/{name}"), ino, kind });
-                if kind == FileType::Directory {
-                    self.places.entry(ino).or_default().insert((parent, name), None);
-                }
             }
             let added = &mut self.names[first..];
             added.sort_by(|a, b| a.path.cmp(&b.path));
             unread.extend(
-                added
-                    .iter()
-                    .filter(|name| name.kind == FileType::Directory)
-                    .map(|it| (it.path.clone(), it.ino)),
+                added.iter().filter(|name| name.kind == FileType::Directory).map(|it| it.path.clone()),
             );
         }
         Ok(())
@@ -99,14 +81,13 @@ impl Oracle {
         }
     }
 
-    /// Whether each step of an absolute path has been right at some time after `since`, so that it leads to `directory`.
-    pub fn was_reached_by(&self, directory: Ino, path: &str, since: Instant) -> bool {
-        let Some((above, last)) = path.trim_end_matches('/').rsplit_once('/') else {
-            return directory == self.root.ino && matches!(path, "" | "/");
+    /// An inode, and all that was below it at the last survey.
+    pub fn tree_of(&self, ino: Ino) -> impl Iterator<Item = Ino> {
+        let top = self.path_of(ino);
+        let is_below = move |name: &&Name| {
+            top.and_then(|top| name.path.strip_prefix(top)).is_some_and(|it| it.starts_with('/'))
         };
-        self.places.get(&directory).into_iter().flatten().any(|((parent, name), lost_at)| {
-            name == last && lost_at.is_none_or(|at| at >= since) && self.was_reached_by(*parent, above, since)
-        })
+        self.names.iter().filter(is_below).map(|name| name.ino).chain([ino])
     }
 
     /// Whether climbing from `directory`, which may be removed, leads to `ancestor`.
@@ -167,8 +148,21 @@ impl Inode {
         Mode::from_raw_mode(self.stat().st_mode)
     }
 
+    /// The modification time and the change time.
+    pub fn times(&self) -> (Time, Time) {
+        let stat = self.stat();
+        (Time::new(stat.st_mtime, stat.st_mtime_nsec as _), Time::new(stat.st_ctime, stat.st_ctime_nsec as _))
+    }
+
     pub fn is_removed(&self) -> bool {
         self.stat().st_nlink == 0
+    }
+
+    /// Whether a file has just these bytes at that offset.
+    pub fn holds(&self, offset: u64, bytes: &[u8]) -> bool {
+        let mut found = vec![0; bytes.len()];
+        let file = fs::File::open(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
+        file.and_then(|file| file.read_exact_at(&mut found, offset)).is_ok() && found == bytes
     }
 
     /// How many names a directory has.

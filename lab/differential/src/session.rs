@@ -10,9 +10,9 @@ use std::{fmt, thread};
 use larkfs_cluster::Scope;
 use rustix::io::Errno;
 
-use crate::answer::Answer;
+use crate::answer::{Answer, Ino};
 use crate::compare::{self, Comparer};
-use crate::differences::{self, CATCHING_UP_TIME_MAX, Difference, Preparation};
+use crate::differences::{self, Difference, Preparation};
 use crate::error::{Error, Result};
 use crate::failure::{CallDetails, Event, Failure, Mismatch};
 use crate::identity::Identity;
@@ -20,7 +20,7 @@ use crate::oracle::Oracle;
 use crate::rig::Rig;
 use crate::state::State;
 use crate::step::{Call, MOUNTS, Node, Octal, Program, Step};
-use crate::worker::{Setup, Worker};
+use crate::worker::{ANSWER_TIME_MAX, Setup, Worker};
 
 /// A call on a paused node gets this long to be answered from the kernel's caches, before the node is resumed.
 const PAUSED_CALL_WAIT: Duration = Duration::from_millis(100);
@@ -43,6 +43,8 @@ pub struct Tally {
     pub idle: Duration,
     pub longest_idle: Duration,
     allowances: BTreeMap<Difference, u64>,
+    /// The longest time for which a call was repeated, for each reason.
+    longest_delays: BTreeMap<Difference, Duration>,
 }
 
 /// The two processes of a program.
@@ -130,12 +132,8 @@ impl Session<'_> {
             }
             Step::Pause(node) => {
                 self.resume()?;
-                self.prepare(differences::before_pause(&self.state, node))?;
                 self.rig.cluster.node(node.0.into())?.pause(Scope::NodeOnly)?;
-                self.state.paused = Some(node);
-                if self.state.resumed_at.get(&node).is_none_or(|at| at.elapsed() >= CATCHING_UP_TIME_MAX) {
-                    self.state.paused_at.insert(node, Instant::now());
-                }
+                self.state.pause(node);
                 self.tally.pauses += 1;
             }
             Step::Resume => return Ok(self.resume()?),
@@ -161,7 +159,6 @@ impl Session<'_> {
         if self.state.paused == Some(self.state.programs[&program].node) {
             self.resume()?;
         }
-        self.prepare(differences::before_exit(&self.state, program))?;
         if let Some(twins) = self.workers.remove(&program) {
             twins.on_oracle.end()?;
             twins.on_mount.end()?;
@@ -173,7 +170,7 @@ impl Session<'_> {
     fn resume(&mut self) -> Result<()> {
         if let Some(node) = self.state.paused.take() {
             self.rig.cluster.node(node.0.into())?.resume()?;
-            self.state.resumed_at.insert(node, Instant::now());
+            self.state.absences[&node].watch_return(&self.rig.cluster.node(node.0.into())?.mount());
             self.record(Step::Resume, None);
         }
         Ok(())
@@ -188,7 +185,9 @@ impl Session<'_> {
             return Ok(());
         }
         self.prepare(differences::before_call(&self.state, program, call))?;
-        self.call(program, call, None)
+        let sequel = differences::after_call(&self.state, program, call);
+        self.call(program, call, None)?;
+        self.prepare(sequel)
     }
 
     fn prepare(&mut self, preparations: Vec<Preparation>) -> Progress {
@@ -204,26 +203,14 @@ impl Session<'_> {
         let mut subjects = self.state.subjects(program, call);
         self.workers[&program].on_oracle.begin(call);
         let mut expected = self.workers[&program].on_oracle.answer();
-        let asked_at = compare::now();
-        let mut actual = self.ask_mount(program, call)?;
-        if actual != expected
-            && differences::lags_after_pause(&self.state, program, call, &actual).is_some()
-            && self.state.paused == Some(self.state.programs[&program].node)
-        {
-            self.resume()?;
-        }
-        while actual != expected
-            && let Some(difference) = differences::delays(&self.state, program, call, &actual)
-        {
-            self.tally.allow(difference);
-            thread::sleep(RETRY_PAUSE);
-            actual = self.ask_mount(program, call)?;
-        }
+        let (actual, asked_at) = self.final_answer(program, call, &subjects, &expected)?;
+        let node = self.state.programs[&program].node;
         if let (Call::Stat { at, follow }, Answer::Status(expected), Answer::Status(actual)) =
             (call, &mut expected, &actual)
             && let Some(inode) = self.state.resolve(program, at, *follow)
         {
-            let used = differences::adjust(&self.state, &inode, expected, actual, asked_at);
+            let used =
+                differences::adjust(&self.state, &self.comparer, (node, asked_at), &inode, expected, actual);
             used.into_iter().for_each(|difference| self.tally.allow(difference));
         }
         let ask_oracle = |call: &Call| {
@@ -242,7 +229,6 @@ impl Session<'_> {
         if !call.locations().is_empty() {
             subjects.extend(self.state.subjects(program, call));
         }
-        let node = self.state.programs[&program].node;
         self.record(
             Step::Call(program, call.clone()),
             Some(CallDetails { node, subjects, answer: actual.clone(), reason }),
@@ -256,6 +242,33 @@ impl Session<'_> {
         }
         self.tally.refused += u64::from(!expected.is_success());
         Ok(())
+    }
+
+    /// Asks the mount when it may be asked, and as often as a difference allows. Also says when the last call began.
+    fn final_answer(
+        &mut self,
+        program: Program,
+        call: &Call,
+        subjects: &[Ino],
+        expected: &Answer,
+    ) -> Result<(Answer, Instant)> {
+        let began = Instant::now();
+        loop {
+            let asked_at = Instant::now();
+            let reason = match differences::postpones(&self.state, program, call, expected) {
+                Some(reason) if asked_at < began + ANSWER_TIME_MAX => reason,
+                _ => {
+                    let actual = self.ask_mount(program, call)?;
+                    match differences::delays(&self.state, program, call, subjects, &actual, asked_at) {
+                        Some(reason) if actual != *expected && asked_at < began + ANSWER_TIME_MAX => reason,
+                        _ => return Ok((actual, asked_at)),
+                    }
+                }
+            };
+            self.tally.delay(reason, began.elapsed());
+            self.resume()?;
+            thread::sleep(RETRY_PAUSE);
+        }
     }
 
     fn ask_mount(&mut self, program: Program, call: &Call) -> Result<Answer> {
@@ -302,6 +315,12 @@ impl Tally {
         for (&difference, count) in &other.allowances {
             *self.allowances.entry(difference).or_default() += count;
         }
+        other.longest_delays.iter().for_each(|(&difference, &time)| self.delay(difference, time));
+    }
+
+    fn delay(&mut self, difference: Difference, time: Duration) {
+        let longest = self.longest_delays.entry(difference).or_default();
+        *longest = time.max(*longest);
     }
 
     fn allow(&mut self, difference: Difference) {
@@ -311,11 +330,12 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Tally { calls, refused, pauses, idle, longest_idle, allowances } = self;
+        let Tally { calls, refused, pauses, idle, longest_idle, allowances, longest_delays } = self;
         write!(out, "{calls} calls ({refused} gave errors), {pauses} pauses, ")?;
         write!(out, "{} s idle (at most {} s at a time)", idle.as_secs(), longest_idle.as_secs())?;
         if out.alternate() {
             write!(out, "\nDocumented differences that were allowed for: {allowances:?}")?;
+            write!(out, "\nThose that held calls up, and for how long at most: {longest_delays:.2?}")?;
         }
         Ok(())
     }

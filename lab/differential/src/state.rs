@@ -7,8 +7,10 @@ use std::time::Instant;
 
 use rustix::fs::OFlags;
 
+use crate::absence::Absence;
 use crate::answer::{Answer, Ino, Time};
 use crate::compare;
+use crate::directories::Directories;
 use crate::error::Result;
 use crate::identity::Identity;
 use crate::oracle::{Inode, Oracle};
@@ -25,22 +27,25 @@ pub struct State {
     pub programs: BTreeMap<Program, Holdings>,
     /// When the call began that last took a name from each inode.
     pub unlinked_at: BTreeMap<Ino, Instant>,
-    /// When a descriptor was last closed that may have held a lock on each inode.
-    pub closed_locked_at: BTreeMap<Ino, Instant>,
+    /// When each node last closed a descriptor of each inode that may have had a lock of its own, of each family.
+    pub closed_locked_at: BTreeMap<(Ino, Node, LockFamily), Instant>,
+    /// When each inode was last given an owner.
+    pub given_away_at: BTreeMap<Ino, Instant>,
     /// The node that is paused now.
     pub paused: Option<Node>,
-    /// When each node was last resumed.
-    pub resumed_at: BTreeMap<Node, Instant>,
-    /// When each node was last paused while its kernel was up to date.
-    pub paused_at: BTreeMap<Node, Instant>,
+    pub absences: BTreeMap<Node, Absence>,
+    pub directories: Directories,
     /// The files with stores that may have been written since a program last set the modification time, and when the
-    /// last such store was made.
+    /// last such store was made that changed a byte.
     pub stored_since: BTreeMap<Ino, Time>,
     /// The files whose last write was made while another node had unsaved writes, which may be saved after it, and
     /// when the earliest of those was made.
     pub written_concurrently_since: BTreeMap<Ino, Time>,
+    /// The files whose latest stores changed no byte, with their times before and after those.
+    pub stored_in_vain: BTreeMap<Ino, [(Time, Time); 2]>,
     /// When the call in progress began.
     call_began: Time,
+    call_began_at: Instant,
 }
 
 /// What one program holds.
@@ -65,14 +70,22 @@ pub struct Descriptor {
     last_written_at: Time,
     /// The kinds of lock that it may hold.
     pub locks: BTreeSet<LockFamily>,
-    /// Whether its position was last set by an append.
-    pub has_appended: bool,
-    pub was_mapped: bool,
+    /// Whether another node has resized the file while this one was away, since the last append that was checked.
+    pub has_missed_resize: bool,
+    /// The file's size after the last call.
+    size: u64,
+    pub has_written: bool,
 }
 
 /// A mapped range of a file.
 pub struct Mapping {
     pub inode: Inode,
+    /// The descriptor from which it was made, until that is closed.
+    pub fd: Option<Fd>,
+    /// Whether that descriptor was open for writing.
+    pub is_from_writer: bool,
+    /// The kinds of lock that it may have kept when that descriptor was closed.
+    locks: BTreeSet<LockFamily>,
     pub offset: u64,
     pub len: usize,
     pub sharing: Sharing,
@@ -86,12 +99,15 @@ impl State {
             programs: BTreeMap::new(),
             unlinked_at: BTreeMap::new(),
             closed_locked_at: BTreeMap::new(),
-            resumed_at: BTreeMap::new(),
+            given_away_at: BTreeMap::new(),
             paused: None,
-            paused_at: BTreeMap::new(),
+            absences: BTreeMap::new(),
+            directories: Directories::default(),
             stored_since: BTreeMap::new(),
+            stored_in_vain: BTreeMap::new(),
             written_concurrently_since: BTreeMap::new(),
             call_began: compare::now(),
+            call_began_at: Instant::now(),
         }
     }
 
@@ -106,11 +122,27 @@ impl State {
     }
 
     pub fn exit(&mut self, program: Program) {
-        for descriptor in
-            self.programs.remove(&program).into_iter().flat_map(|it| it.descriptors.into_values())
-        {
-            self.closed(&descriptor);
+        let Some(holdings) = self.programs.remove(&program) else { return };
+        holdings.locks().for_each(|(ino, locks)| self.closed(holdings.node, ino, locks));
+    }
+
+    pub fn pause(&mut self, node: Node) {
+        self.paused = Some(node);
+        self.absences.insert(node, Absence::begin(self.absences.get(&node)));
+        // These writes will be saved while the node is away.
+        let others =
+            self.programs.values().filter(|it| it.node != node).flat_map(|it| it.descriptors.values());
+        let unsaved: Vec<_> = others.filter(|it| !it.unsaved.is_empty()).map(|it| it.inode.ino).collect();
+        for holdings in self.programs.values_mut().filter(|it| it.node == node) {
+            for descriptor in holdings.descriptors.values_mut() {
+                descriptor.has_missed_resize |= unsaved.contains(&descriptor.inode.ino);
+            }
         }
+    }
+
+    /// Whether the node is away at that time, or has been back for less than a moment.
+    pub fn is_catching_up(&self, node: Node, time: Instant) -> bool {
+        self.absences.get(&node).is_some_and(|absence| absence.lingers_at(time))
     }
 
     /// Whether the program exists, holds what the call uses, and does not yet hold what the call makes.
@@ -158,7 +190,20 @@ impl State {
 
     /// Notes a call that is about to be made.
     pub fn begin(&mut self, program: Program, call: &Call) {
-        self.call_began = compare::now();
+        (self.call_began, self.call_began_at) = (compare::now(), Instant::now());
+        if let &Call::Store { map, offset, data } = call {
+            let mapping = &self.programs[&program].mappings[&map];
+            let (ino, times) = (mapping.inode.ino, mapping.inode.times());
+            let earlier = self.stored_in_vain.remove(&ino);
+            if mapping.inode.holds(mapping.offset + offset as u64, &data.bytes()) {
+                let [before, after] = earlier.unwrap_or([times; 2]);
+                let pick = |before, after, now| if now == after { before } else { now };
+                let before = (pick(before.0, after.0, times.0), pick(before.1, after.1, times.1));
+                self.stored_in_vain.insert(ino, [before, times]);
+            } else {
+                self.stored_since.insert(ino, self.call_began);
+            }
+        }
         if let Call::Unlink(at) | Call::RemoveDirectory(at) | Call::Rename { to: at, .. } = call
             && let Some(victim) = self.resolve(program, at, false)
             // A removed directory can still be named, as `.` or `..`, by a call that then fails.
@@ -170,9 +215,49 @@ impl State {
 
     /// Notes what the oracle answered to a call about `subjects`.
     pub fn finish(&mut self, program: Program, call: &Call, subjects: &[Ino], answer: &Answer) -> Result<()> {
-        let Some(holdings) = self.programs.get_mut(&program).filter(|_| answer.is_success()) else {
+        if !answer.is_success() {
             return Ok(());
-        };
+        }
+        self.note_success(program, call, subjects, answer)?;
+        let node = self.programs[&program].node;
+        self.note_sizes(node);
+        if !call.locations().is_empty() && !call.only_looks() {
+            self.directories.note_changes(&self.oracle, node)?;
+        }
+        if let (Call::List { .. }, Some(&directory)) = (call, subjects.first()) {
+            self.directories.note_seen(node, directory, |_| true);
+        }
+        for at in call.locations() {
+            let last = at.path.trim_end_matches('/').rsplit('/').next();
+            if let Some(directory) = self.resolve(program, &at.directory(), true) {
+                self.directories.note_seen(node, directory.ino, |name| Some(name) == last);
+            }
+        }
+        Ok(())
+    }
+
+    fn note_sizes(&mut self, caller: Node) {
+        for holdings in self.programs.values_mut() {
+            let absence = self.absences.get(&holdings.node).filter(|_| holdings.node != caller);
+            let is_away = absence.is_some_and(|absence| absence.lingers_at(self.call_began_at));
+            for descriptor in holdings.descriptors.values_mut().filter(|it| it.flags.contains(OFlags::APPEND))
+            {
+                let size = descriptor.inode.size();
+                descriptor.has_missed_resize |= is_away && size != descriptor.size;
+                descriptor.size = size;
+            }
+        }
+    }
+
+    fn note_success(
+        &mut self,
+        program: Program,
+        call: &Call,
+        subjects: &[Ino],
+        answer: &Answer,
+    ) -> Result<()> {
+        let Some(holdings) = self.programs.get_mut(&program) else { return Ok(()) };
+        let node = holdings.node;
         if let Some(&ino) = subjects.first().filter(|_| !call.shapes_paths()) {
             holdings.successes.push_front((call.clone(), ino));
             holdings.successes.truncate(SUCCESSES_KEPT);
@@ -188,7 +273,11 @@ impl State {
             (Call::Close(fd), _) => {
                 if let Some(descriptor) = holdings.descriptors.remove(fd) {
                     holdings.stores_saved_through(&descriptor.inode, descriptor.flags);
-                    self.closed(&descriptor);
+                    for mapping in holdings.mappings.values_mut().filter(|it| it.fd == Some(*fd)) {
+                        (mapping.fd, mapping.locks) =
+                            (None, &descriptor.locks - &[LockFamily::Process].into());
+                    }
+                    self.closed(node, descriptor.inode.ino, &descriptor.locks);
                 }
             }
             (Call::ChangeDirectory(_), _) => {
@@ -196,17 +285,25 @@ impl State {
             }
             (&Call::Map { map, fd, offset, len, sharing }, _) => {
                 let descriptor = holdings.descriptor(fd);
-                descriptor.was_mapped = true;
-                let inode = descriptor.inode.duplicate()?;
-                holdings
-                    .mappings
-                    .insert(map, Mapping { inode, offset, len, sharing, has_unsaved_stores: false });
+                let mapping = Mapping {
+                    inode: descriptor.inode.duplicate()?,
+                    fd: Some(fd),
+                    is_from_writer: descriptor.may_write(),
+                    locks: BTreeSet::new(),
+                    offset,
+                    len,
+                    sharing,
+                    has_unsaved_stores: false,
+                };
+                holdings.mappings.insert(map, mapping);
             }
             (Call::Store { map, .. } | Call::SyncMap(map), _) => {
                 let is_store = matches!(call, Call::Store { .. });
                 holdings.mappings.entry(*map).and_modify(|mapping| mapping.has_unsaved_stores = is_store);
-                self.stored_since
-                    .extend(subjects.iter().filter(|_| is_store).map(|&ino| (ino, self.call_began)));
+                let inode = &holdings.mappings[map].inode;
+                if let Some([_, after]) = self.stored_in_vain.get_mut(&inode.ino).filter(|_| is_store) {
+                    *after = inode.times();
+                }
             }
             (Call::SetTimes { modified: NewTime::At { .. } | NewTime::Now, .. }, _) => {
                 for ino in subjects {
@@ -216,19 +313,26 @@ impl State {
                     }
                 }
             }
-            (Call::Unmap(map), _) => drop(holdings.mappings.remove(map)),
+            (Call::ChangeOwner { user: Some(_), .. }, _) => {
+                self.given_away_at.extend(subjects.iter().map(|&ino| (ino, Instant::now())));
+            }
+            (Call::Unmap(map), _) => {
+                if let Some(mapping) = holdings.mappings.remove(map) {
+                    self.closed(node, mapping.inode.ino, &mapping.locks);
+                }
+            }
             (
                 &Call::Write { fd, offset, .. } | &Call::Copy { to: fd, to_offset: offset, .. },
                 &Answer::Number(len),
             ) => {
-                holdings.descriptor(fd).wrote(offset, len, self.call_began);
-                let (node, ino) = (holdings.node, holdings.descriptor(fd).inode.ino);
+                let descriptor = holdings.descriptor(fd);
+                descriptor.wrote(offset, len, self.call_began);
+                let is_back = self.absences.get(&node).is_none_or(|it| !it.lasts_at(self.call_began_at));
+                descriptor.has_missed_resize &= !(is_back && len > 0);
+                let ino = descriptor.inode.ino;
                 if len > 0 {
                     self.written(node, ino);
                 }
-            }
-            (&Call::Seek { fd, .. } | &Call::ReadSparse(fd), _) => {
-                holdings.descriptor(fd).has_appended = false
             }
             (&Call::Sync(fd), _) => {
                 let descriptor = holdings.descriptor(fd);
@@ -269,14 +373,21 @@ impl State {
         };
     }
 
-    fn closed(&mut self, descriptor: &Descriptor) {
-        if descriptor.locks.iter().any(|&family| family != LockFamily::Process) {
-            self.closed_locked_at.insert(descriptor.inode.ino, Instant::now());
+    fn closed(&mut self, node: Node, ino: Ino, locks: &BTreeSet<LockFamily>) {
+        for &family in locks.iter().filter(|&&family| family != LockFamily::Process) {
+            self.closed_locked_at.insert((ino, node, family), Instant::now());
         }
     }
 }
 
 impl Holdings {
+    /// The kinds of lock that the program may hold on each inode.
+    pub fn locks(&self) -> impl Iterator<Item = (Ino, &BTreeSet<LockFamily>)> {
+        let by_descriptor = self.descriptors.values().map(|it| (it.inode.ino, &it.locks));
+        let by_mapping = self.mappings.values().map(|it| (it.inode.ino, &it.locks));
+        by_descriptor.chain(by_mapping).filter(|(_, locks)| !locks.is_empty())
+    }
+
     fn descriptor(&mut self, fd: Fd) -> &mut Descriptor {
         self.descriptors.get_mut(&fd).expect("only permitted calls are made")
     }
@@ -293,13 +404,14 @@ impl Descriptor {
     fn new(inode: Inode, flags: OFlags) -> Descriptor {
         let (unsaved, locks) = (Vec::new(), BTreeSet::new());
         Descriptor {
+            size: inode.size(),
             inode,
             flags,
             unsaved,
             last_written_at: Time(0),
             locks,
-            has_appended: false,
-            was_mapped: false,
+            has_missed_resize: false,
+            has_written: false,
         }
     }
 
@@ -321,7 +433,7 @@ impl Descriptor {
     }
 
     fn wrote(&mut self, offset: Option<u64>, len: u64, at: Time) {
-        self.has_appended |= offset.is_none() && self.flags.contains(OFlags::APPEND);
+        self.has_written |= len > 0;
         if len > 0 && !self.flags.intersects(OFlags::SYNC) {
             self.last_written_at = at;
             self.unsaved.push(self.range_written(offset, len));

@@ -324,13 +324,13 @@ impl Call {
         }
     }
 
-    /// The descriptors that must be open for the call.
     /// Whether the call takes a path and changes nothing.
     pub(crate) fn only_looks(&self) -> bool {
         use Call::*;
         matches!(self, Stat { .. } | Access { .. } | ReadLink(_) | GetXattr { .. } | ListXattrs(_))
     }
 
+    /// The descriptors that must be open for the call.
     pub(crate) fn descriptors(&self) -> Vec<Fd> {
         match *self {
             Call::Copy { from, to, .. } => vec![from, to],
@@ -378,6 +378,13 @@ impl Call {
             }
             _ => None,
         }
+    }
+}
+
+impl LockFamily {
+    /// Whether a lock of this family can be in the way of one of the other.
+    pub(crate) fn can_meet(self, other: LockFamily) -> bool {
+        (self == LockFamily::Flock) == (other == LockFamily::Flock)
     }
 }
 

@@ -25,7 +25,7 @@ use crate::step::{Call, Octal};
 use calls::Caller;
 
 /// Far longer than any failover, so it only turns a hang into a failure.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(120);
+pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// The first message to a worker.
 #[derive(Serialize, Deserialize)]

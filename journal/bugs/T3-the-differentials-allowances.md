@@ -1,0 +1,38 @@
+# T3: the differential test allowed more than the documents do
+
+## How it showed
+Three limits of time were wider than their sentences: 2 s for "a second", and 5 s and 10 s for "a moment". Several other allowances left out more calls than their sentences cover. No run of ten million calls had passed.
+
+## The cause
+The limits were counted from the wrong instants, and padded to make up for it. A change was dated by the oracle, although the mount's call may wait for seconds, and a node's return by its `SIGCONT`.
+
+## The fix
+Each limit now runs from when its cause had ended until the call in question began, so a slow test does not use it up. A lookup beside the run tells when a resumed node is back (`absence.rs`).
+[docs/semantics.md](../../docs/semantics.md) now says that a moment is less than a second.
+
+| Allowance | Before | Now |
+|---|---|---|
+| `DirectoryTimes` | Any size and times, on any node, for 2 s after a change | Only a size and times that the directory had together, and that another node replaced under a second ago. None from before a name that the node has seen (`directories.rs`) |
+| `LockReleasedByClose` | 10 s, on any node, for any kind of lock | A moment, on other nodes, for a kind of lock that the closed one can meet. Longer only while a node is away |
+| `NewOwnerAfterPause` | Any `EPERM` through a descriptor, for 5 s after a pause | Only on a file that was given away during the absence, until a moment after it |
+| `WorkingDirectoryAfterPause` | A former path, for 5 s after a pause | Gone, since the guard now makes `getcwd` wait (W4) |
+| `LocksOfPausedNode` | All locks were released before a pause | They are kept, and must come back (L10). Only a call that they are in the way of is put off |
+| `WriterIsAway` | The calls were left out, until 5 s after a pause | They are made, and repeated while they give `EIO`, until a moment after the node is back. An `fsync` through a descriptor that has written must succeed at once |
+| `AppendPosition` | No appender's position was used on a node that had ever been paused | It is put right only after an append that may have missed another node's resize |
+| `RemovedInode` | No change was tried through an `O_PATH` descriptor of a removed file | Every call is made |
+| `DirectoryLocks` | Directories were locked on one node only | On all, unless another node may hold a lock in the way |
+| `UnsavedStores` | `msync` came before every `munmap` and exit | Only before a `munmap` whose descriptor is still open |
+| `UnsavedWrites` | After two nodes had written, `ctime` could be that of either | Only `mtime` can |
+
+Where the test cannot know a fact, it still gives the mount the benefit of the doubt. It takes every descriptor for writing on an absent node for a listed writer, although one that has been idle for five seconds and has no pages is not.
+It does not demand that the `fsync` of a lock's holder succeed meanwhile. And it knows which kinds of lock a program may hold, but not their ranges.
+
+## What that uncovered
+| Seeds | What differed | Outcome |
+|---|---|---|
+| 60015, 60025 | `fsync` and `rename` gave `EIO` for a file that a paused node had made with `O_RDONLY` | Fixed ([B9](B9-refusals-where-nothing-was-lost.md)) |
+| 60028, 60033 | An open-file-description lock outlived its `close` | Open ([W22](W22-a-lock-outlives-its-close.md)) |
+| 60026 | A store of the bytes that were there already left `mtime` alone | Now documented and allowed for. POSIX asks for a new time, but the file is unchanged, and the oracle had kept its own time too |
+| 60039 | `link` through an `O_PATH` descriptor of a long removed file gave `EPERM`, where the oracle gave `ENOENT` | Now documented and allowed for. By our reading, it is Linux's name for the documented `ESTALE` |
+
+The old seed 40369 led to [another fix](T4-a-change-time-went-back.md).
