@@ -54,8 +54,9 @@ What a hold does to ordinary programs is in [W17](W17-what-a-hold-does-to-progra
 A thread has only one tracer, so the guard whose file it was came too late.
 
 **Fix.** A guard leaves such a process alone if its mount namespace has a mount of larkfs, but not the guard's own (`sees_only_other_mounts`). One that sees no mount of larkfs at all, as in a sandbox, is still held.
+A container's systemd is left alone as the machine's is, since it always has such descriptors, and all that it starts would be traced with it. That had failed `packaging/test`.
 
-**Test.** `kernel/held_copies.py sent_beside_another_mount` fails without the fix.
+**Tests.** In `kernel/held_copies.py`, `sent_beside_another_mount` and `service_manager_of_a_container` fail without the fix.
 
 **Cost** (reasoned). A process that sees only one of a machine's two mounts, and has been sent a descriptor of the other, is held only once it has taken that and the next search has found it. No format changes.
 

@@ -232,6 +232,24 @@ def sent_beside_another_mount(cluster, a, b, c):
     return outcome
 
 
+def service_manager_of_a_container(cluster, a, b, c):
+    """It keeps descriptors in a socket for good. If it were held, no guard in the container could hold what it starts."""
+    def start():
+        CLONE_NEWPID, PR_SET_NAME = 0x20000000, 15
+        near, far = socket.socketpair()
+        assert libc.unshare(CLONE_NEWPID) == 0
+        manager = Program(lambda: libc.prctl(PR_SET_NAME, b"systemd"), id)
+        far.close(), socket.send_fds(near, [b"."], [0])
+        return manager
+    save(b, b"o")
+    container = Program(start, lambda manager: (state(manager.pid, "TracerPid"), manager.go())[0])
+    user = Program(lambda: os.open(a, os.O_RDONLY), id)
+    common.run("larkfs", "before-sleep", cluster.mounts[0]), container.go()
+    found = container.answer(), state(user.pid, "TracerPid") != "0"
+    common.run("larkfs", "after-sleep", cluster.mounts[0]), user.go()
+    return found != (repr("0"), True), f"its tracer, and whether a user of the mount was held: {found}"
+
+
 def debugged_program(cluster, a, b, c):
     """A thread can have only one tracer. One of the programs blocks every signal that it can."""
     def prepare(blocks_signals):
@@ -248,4 +266,4 @@ def debugged_program(cluster, a, b, c):
 
 
 main([every_road, more_programs_than_tracers, guard_comes_before_other_sessions, other_work_goes_on, job_control, node_is_killed, fatal_signals,
-      threads_for_many_dirty_files, waiting_read, sent_descriptor, sent_beside_another_mount, debugged_program])
+      threads_for_many_dirty_files, waiting_read, sent_descriptor, sent_beside_another_mount, service_manager_of_a_container, debugged_program])

@@ -172,20 +172,28 @@ fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &im
             continue;
         };
         uses.open.extend(on_mount(((it.stx_dev_major, it.stx_dev_minor), Ino(it.stx_ino))));
-        // The service manager keeps the reserve's descriptors in a socket. Holding it would hold all that it starts.
-        if FileType::from_raw_mode(it.stx_mode.into()).is_socket() && process != 1 {
+        if FileType::from_raw_mode(it.stx_mode.into()).is_socket() {
             let info = read(thread, &format!("fdinfo/{}", link.file_name().display())).unwrap_or_default();
             uses.may_receive |=
                 info.lines().any(|line| line.strip_prefix("scm_fds: ").is_some_and(|it| it != "0"));
         }
     }
     // A thread can have only one tracer, so a mere suspicion must not take it from the guard of a mount that it does use.
-    uses.may_receive = uses.may_receive && !sees_only_other_mounts(thread, device);
+    uses.may_receive =
+        uses.may_receive && !is_service_manager(process) && !sees_only_other_mounts(thread, device);
     report(&uses);
     if needs_mappings {
         uses.mapped = mappings(thread).filter_map(|it| on_mount((it.device, it.ino))).collect();
         report(&uses);
     }
+}
+
+/// The machine's or a container's. It keeps a reserve's descriptors in a socket, and holding it would hold all that it starts.
+fn is_service_manager(process: u32) -> bool {
+    let is_first = |line: &str| line.starts_with("NSpid:") && line.ends_with("\t1");
+    process == 1
+        || read(process, "status")
+            .is_some_and(|it| it.starts_with("Name:\tsystemd\n") && it.lines().any(is_first))
 }
 
 fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {
