@@ -768,6 +768,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W19: a file whose writer has gone gets no new name again. So `other_writers.rs`, `rename_after_a_crash.py` and `morning_after.py` demand the refusals, where they demanded success, and then success once the loss has been reported.
   The three allowances in `random.rs`, `lab/check` and the differential are back to what they were before 936029e: they cover `link`, a `rename` to a free name, and one of a directory above the file. That is wider, by just what B9 has grown.
   `outside/half_a_frame.py` and L2's test of a first page have lost their marks, and are otherwise unchanged.
+
+- B3: `and_so_do_shards_that_span_zones`, which was expected to fail, demanded that the shard never move. It failed also when the shard moved to a disk that was still large, which is right.
+  It now shrinks each disk that the shard is not on at that time, and demands after each that all its replicas are on large disks. It still fails without the fix.
   **Verdict:** awaited.
 - L25: `databases_keep_their_commits` was split into a helper and its call, so that a second scenario can share it. Its writers, faults and checks are the same.
   **Verdict:** awaited.

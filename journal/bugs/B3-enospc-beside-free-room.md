@@ -47,9 +47,11 @@ The wait for a returning node's sweep was read by somebody else, who found no fa
 **Cause.** The small nodes had become the median, and so counted as usual again. The council evened the load by moving replicas back to them, also of a shard of 16 MB, which could never fit.
 
 **Fix.** To even the load, a replica is not moved to a node with less than half the capacity of the shard's smallest replica (`too_small_for` in `placement/shards.rs`).
-Repairs and drains may still use any node. The rule holds only where the shard and the heir are all in one zone, or in none, so that it never keeps a shard from spreading over zones.
-A shard that spans zones can therefore still be sent to a node that is too small for it. `and_so_do_shards_that_span_zones` is expected to fail.
+At first that held only for a shard within one zone, and not for repairs and drains. Now such nodes are *shunned* in every move (`best_shunning` in `placement/spread.rs`).
+One gets a replica only if no other node can, or if that spreads the shard over more zones. The council does not know a shard's size, so a zone that has nothing but tiny disks can still be given a shard that does not fit.
+Status then names the replica that lags.
 
-**Tests.** `shards_stay_on_large_disks_when_small_ones_become_the_majority`, and `drained_replicas.py`, which is unchanged.
+**Tests.** `shards_stay_on_large_disks_when_small_ones_become_the_majority`, `and_so_do_shards_that_span_zones` and `the_heir_of_a_lost_or_drained_replica_has_a_large_disk_if_one_is_left` each fail without the fix.
+`a_shard_goes_to_a_small_disk_for_the_sake_of_its_zones` guards the exception. `drained_replicas.py` is unchanged.
 
 **Cost,** by reasoning. Shards that are wholly on large machines stay there when many small ones join, so the large ones do more of the managing. No format changes.

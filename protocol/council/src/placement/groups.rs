@@ -155,7 +155,7 @@ fn balance(map: &ClusterMap, absences: &Absences, spread: &mut Spread, group: &m
     }
     if let Some(place) = group.slots.iter().position(|slot| standing(map, slot.node) == Standing::Draining) {
         hand_on(map, absences, spread, group, place);
-    } else if let Some((place, node)) = spread.improve(&holders(group), barred, 0) {
+    } else if let Some((place, node)) = spread.improve(&holders(group), barred, &[], 0) {
         group.slots[place] = Slot { node, previous: Some(group.slots[place].node) };
     }
 }

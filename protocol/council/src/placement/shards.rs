@@ -58,7 +58,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope) -> Vec<Edit> {
             && set.contains(&node)
             && map.shards[usize::from(shard.0)].replicas.iter().all(|&replica| map.is_replica_up(replica))
         {
-            order.rearrange(set, |_, set| replace(&mut spread, set, node, false));
+            order.rearrange(set, |_, set| replace(map, &mut spread, set, node, false));
         }
     }
     let mut allowance = EDITS_MAX;
@@ -115,16 +115,16 @@ fn mend(map: &ClusterMap, absences: &Absences, spread: &mut Spread, set: &mut Ve
     for node in set.clone() {
         let is_lost = standing(map, node) == Standing::Lost;
         if is_lost || is_urgent && absences.noticed.contains(&node) {
-            replace(spread, set, node, is_lost);
+            replace(map, spread, set, node, is_lost);
             is_urgent = false;
         }
     }
 }
 
 /// The heir comes last in the succession, because it has yet to catch up.
-fn replace(spread: &mut Spread, set: &mut Vec<NodeId>, node: NodeId, may_shrink: bool) {
+fn replace(map: &ClusterMap, spread: &mut Spread, set: &mut Vec<NodeId>, node: NodeId, may_shrink: bool) {
     let mut others: Vec<NodeId> = set.iter().copied().filter(|&other| other != node).collect();
-    let heir = spread.take(&others, &[node]);
+    let heir = spread.take_shunning(&others, node, &too_small_for(map, &others));
     if heir.is_some() || may_shrink && others.len() >= NODES_MIN {
         spread.remove(node);
         others.extend(heir);
@@ -143,8 +143,9 @@ fn widen(spread: &mut Spread, set: &mut Vec<NodeId>, width: usize) {
 fn balance(map: &ClusterMap, spread: &mut Spread, set: &mut Vec<NodeId>) {
     for _ in majority_of(set.len())..set.len() {
         if let Some(&draining) = set.iter().find(|&&node| standing(map, node) == Standing::Draining) {
-            replace(spread, set, draining, true);
-        } else if let Some((place, heir)) = spread.improve(set, &too_small_for(map, set), SLACK_PERCENT) {
+            replace(map, spread, set, draining, true);
+        } else if let Some((place, heir)) = spread.improve(set, &[], &too_small_for(map, set), SLACK_PERCENT)
+        {
             set[place] = heir;
         } else {
             break;
@@ -153,14 +154,12 @@ fn balance(map: &ClusterMap, spread: &mut Spread, set: &mut Vec<NodeId>) {
 }
 
 /// The nodes with less than half the capacity of the smallest in `set`. The shard may not fit on them, however usual their size,
-/// and an even load is not worth that. Spreading it over zones is, so this holds only within the zone that has all of `set`.
+/// and an even load is not worth that. So it goes to one only if it would otherwise lack a replica, or a zone.
 fn too_small_for(map: &ClusterMap, set: &[NodeId]) -> Vec<NodeId> {
-    let holders: Vec<&Member> = set.iter().filter_map(|node| map.members.get(node)).collect();
-    let least_bytes = holders.iter().map(|holder| holder.capacity_bytes).min().unwrap_or(0);
-    let is_too_small = |member: &Member| {
-        member.capacity_bytes < least_bytes / 2 && holders.iter().all(|holder| holder.zone == member.zone)
-    };
-    map.members.iter().filter(|(_, member)| is_too_small(member)).map(|(&node, _)| node).collect()
+    let holders = set.iter().filter_map(|node| map.members.get(node));
+    let least_bytes = holders.map(|holder| holder.capacity_bytes).min().unwrap_or(0);
+    let small = map.members.iter().filter(|(_, member)| member.capacity_bytes < least_bytes / 2);
+    small.map(|(&node, _)| node).collect()
 }
 
 /// Who comes first and second, so that all manage alike, and a dead manager's shards go to different nodes.

@@ -76,6 +76,12 @@ impl Spread {
         self.next_for(others, barred).inspect(|&node| self.add(node))
     }
 
+    /// The same, but one of the `shunned` gets it only if no other node can, or if that spreads the zones further.
+    pub fn take_shunning(&mut self, others: &[NodeId], barred: NodeId, shunned: &[NodeId]) -> Option<NodeId> {
+        let is_barred = |node| others.contains(&node) || node == barred;
+        self.best_shunning(&self.zones_of(others), is_barred, shunned).inspect(|&node| self.add(node))
+    }
+
     /// Moves a place from one node to the other, if that evens their levels.
     pub fn shift(&mut self, from: NodeId, to: NodeId) -> bool {
         let levels = self.place_in_line(to).zip(self.bearers.get(&from));
@@ -96,11 +102,12 @@ impl Spread {
     }
 
     /// Moves one place of `set` to a better node, if that evens levels by over `slack_percent` of a share or
-    /// spreads its zones. Returns the place and its new node.
+    /// spreads its zones. It goes to one of the `shunned` only for the sake of zones. Returns the place and its new node.
     pub fn improve(
         &mut self,
         set: &[NodeId],
         barred: &[NodeId],
+        shunned: &[NodeId],
         slack_percent: u64,
     ) -> Option<(usize, NodeId)> {
         let slack = self.fair_level * slack_percent / 100;
@@ -119,11 +126,13 @@ impl Spread {
             tried_zones.push(donor.zone);
             let others: Vec<_> =
                 zones.iter().enumerate().filter(|&(at, _)| at != place).map(|(_, &z)| z).collect();
-            let heir = self.best(&others, |node| set.contains(&node) || barred.contains(&node))?;
+            let is_barred = |node| set.contains(&node) || barred.contains(&node);
+            let heir = self.best_shunning(&others, is_barred, shunned)?;
             let Bearer { level, step, zone, .. } = self.bearers[&heir];
             let is_lighter = level + step + slack < donor.level;
             let is_better = match self::crowding(&others, zone).cmp(&crowding) {
                 std::cmp::Ordering::Less => level + step <= self.level_max() || is_lighter,
+                _ if shunned.contains(&heir) => false,
                 std::cmp::Ordering::Equal => is_lighter,
                 std::cmp::Ordering::Greater => is_lighter && donor.level > self.level_max(),
             };
@@ -140,6 +149,20 @@ impl Spread {
 
     fn zones_of(&self, nodes: &[NodeId]) -> Vec<Option<usize>> {
         nodes.iter().map(|node| self.bearers.get(node).and_then(|bearer| bearer.zone)).collect()
+    }
+
+    fn best_shunning(
+        &self,
+        zones: &[Option<usize>],
+        is_barred: impl Fn(NodeId) -> bool,
+        shunned: &[NodeId],
+    ) -> Option<NodeId> {
+        let any = self.best(zones, &is_barred)?;
+        if !shunned.contains(&any) {
+            return Some(any);
+        }
+        let other = self.best(zones, |node| is_barred(node) || shunned.contains(&node));
+        other.into_iter().chain([any]).min_by_key(|node| crowding(zones, self.bearers[node].zone))
     }
 
     fn best(&self, zones: &[Option<usize>], is_barred: impl Fn(NodeId) -> bool) -> Option<NodeId> {

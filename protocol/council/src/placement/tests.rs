@@ -90,7 +90,7 @@ fn settle(map: &mut ClusterMap, absences: &Absences, holds_data: bool) -> Moves 
     }
 }
 
-fn settled(mut map: ClusterMap) -> ClusterMap {
+pub fn settled(mut map: ClusterMap) -> ClusterMap {
     settle(&mut map, &Absences::default(), false);
     map
 }
@@ -376,7 +376,6 @@ fn shards_stay_on_large_disks_when_small_ones_become_the_majority() {
     }
 }
 
-#[larkfs_bugs::open(B3, "moved to a small disk")]
 #[test]
 fn and_so_do_shards_that_span_zones() {
     let (mut map, absences) = (cluster_of(15), Absences::default());
@@ -385,10 +384,50 @@ fn and_so_do_shards_that_span_zones() {
     let holders = |map: &ClusterMap| -> BTreeSet<NodeId> {
         map.shards[0].replicas.iter().map(|replica| replica.node).collect()
     };
-    let large = holders(&map);
-    for node in (1..=15).map(NodeId).filter(|node| !large.contains(node)) {
-        map.members.get_mut(&node).unwrap().capacity_bytes = 1;
+    // The shard may move between disks that are still large.
+    for node in (1..=15).map(NodeId) {
+        if !holders(&map).contains(&node) {
+            map.members.get_mut(&node).unwrap().capacity_bytes = 1;
+        }
         settle(&mut map, &absences, true);
-        assert!(holders(&map) == large, "a shard has been moved to a small disk");
+        let is_large = |node: &NodeId| map.members[node].capacity_bytes > 1;
+        assert!(holders(&map).iter().all(is_large), "a shard has been moved to a small disk");
     }
+    assert!(map.members.values().filter(|member| member.capacity_bytes == 1).count() > 15 / 2);
+}
+
+/// Shard 0 has five of the six large disks. Returns those five, and the sixth.
+fn shrink_all_disks_but_six(map: &mut ClusterMap) -> (Vec<NodeId>, NodeId) {
+    let holders: Vec<NodeId> = map.shards[0].replicas.iter().map(|replica| replica.node).collect();
+    let mut others = map.members.iter_mut().filter(|(node, _)| !holders.contains(node));
+    let spare = *others.next().unwrap().0;
+    others.for_each(|(_, member)| member.capacity_bytes = 1);
+    (holders, spare)
+}
+
+#[test]
+fn the_heir_of_a_lost_or_drained_replica_has_a_large_disk_if_one_is_left() {
+    for standing in [Standing::Lost, Standing::Draining] {
+        let mut map = settled(cluster_of(15));
+        let (holders, spare) = shrink_all_disks_but_six(&mut map);
+        match standing {
+            Standing::Lost => take_down(&mut map, holders[0], standing),
+            _ => map.members.get_mut(&holders[0]).unwrap().standing = standing,
+        }
+        settle(&mut map, &Absences::default(), true);
+        assert!(shards::involves(&map.shards[0], spare), "{standing:?}: {:?}", map.shards[0]);
+    }
+}
+
+#[test]
+fn a_shard_goes_to_a_small_disk_for_the_sake_of_its_zones() {
+    let mut map = settled(cluster_of(15));
+    let (holders, _) = shrink_all_disks_but_six(&mut map);
+    for (node, member) in &mut map.members {
+        let zone = if holders.contains(node) { 0 } else { node.0 % 3 };
+        member.zone = Some(format!("zone {zone}"));
+    }
+    let map = settled(map);
+    let zones: BTreeSet<_> = map.shards[0].replicas.iter().map(|it| &map.members[&it.node].zone).collect();
+    assert_eq!(zones.len(), 3);
 }
