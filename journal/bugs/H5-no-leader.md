@@ -27,3 +27,18 @@ The reply to `Sound` has a new form on the wire. By the limits above, a start wi
 
 ## Review
 The change was read, and no further case was run. A late hello from a node that has since become the leader can only cause a needless doubt.
+
+## A disk from before it had the replica
+**How it showed.** In `sim --nodes 4 --seed 27001471`, two idle shards had no manager for as long as nobody used them, and status stayed `unavailable`.
+The same fault in a follower was silent: the group had one copy fewer than its leader believed, until its next write.
+
+**Cause.** Their leader's disk was wound back by two seconds, to before it had been given those replicas, and the node was back before its lease had ended.
+An idle group has no heartbeat. It learns of a restart from the restarted replica, which stands, sounds the others or says hello. Here there was no replica to do so.
+
+**Fix.** A node that the map names for a group, and that has had no replica of it for two seconds, says hello to the others (`say_hello_if_missing` in `replica/src/driver.rs`).
+A leader then finds it absent and sends a snapshot, and a follower that took it for the leader checks. A follower also checks on its leader when a replica that is no member says hello, in case the map has dropped that leader meanwhile.
+The new replica is on probation like any other, so what it has forgotten does no harm.
+
+**Tests.** `an_idle_group_notices_a_follower_that_is_wound_back_to_before_it_had_a_replica`, `and_a_leader_that_is_wound_back_so_far` and `even_if_that_leader_is_no_longer_wanted`, in `protocol/replica`. Each fails without the fix.
+
+**Cost.** A few small letters every two seconds for each replica that is awaited. No format changes.

@@ -14,7 +14,7 @@ use larkfs_host::disk::MetadataRoom;
 use larkfs_host::rpc::Rpc;
 use larkfs_host::{Host, Signal};
 
-use crate::group::{Progress, Replica};
+use crate::group::{HELLO_GAP, Progress, Replica};
 use crate::lag::Lags;
 use crate::patience::Patience;
 use crate::room::Rooms;
@@ -117,6 +117,8 @@ pub struct Node {
     /// Notified after each pass.
     pub passed: Signal,
     awaiting_sync: RefCell<BTreeSet<RaftGroup>>,
+    /// The groups that should have a replica here and have none, each with when that is next said.
+    missing: RefCell<BTreeMap<RaftGroup, Instant>>,
     outbox: RefCell<Outbox>,
 }
 
@@ -158,6 +160,7 @@ impl Node {
             laggards_changed: Signal::default(),
             passed: Signal::default(),
             awaiting_sync: RefCell::default(),
+            missing: RefCell::default(),
             outbox: RefCell::default(),
         });
         for (group, log) in node.store.held() {
@@ -235,6 +238,7 @@ impl Node {
     }
 
     fn adopt(&self, group: RaftGroup, replica: Replica) {
+        self.missing.borrow_mut().remove(&group);
         self.replicas.borrow_mut().insert(group, Rc::new(RefCell::new(replica)));
         self.agenda.wake(group);
     }
@@ -290,10 +294,22 @@ impl Node {
 
     /// Returns when the group next needs attention, if nothing else happens.
     fn advance(&self, group: RaftGroup) -> Option<Instant> {
-        let replica = self.replica(group)?;
+        let Some(replica) = self.replica(group) else { return self.say_hello_if_missing(group) };
         replica.borrow_mut().take_sync();
         self.apply(group, &replica);
         replica.borrow_mut().act()
+    }
+
+    /// A disk may have been wound back to before it had a replica. An idle group would go on counting on that replica,
+    /// perhaps as its leader. The first hello waits, since a newcomer is usually sent its snapshot unasked.
+    fn say_hello_if_missing(&self, group: RaftGroup) -> Option<Instant> {
+        let (now, mut missing) = (self.host().now(), self.missing.borrow_mut());
+        let due = missing.remove(&group).unwrap_or(now + HELLO_GAP);
+        let wanted = self.wanted.borrow().get(&group).filter(|wanted| wanted.contains(&self.me))?.clone();
+        if now >= due {
+            wanted.iter().for_each(|&peer| self.send(peer, Post::Urgent, group, Letter::Hello));
+        }
+        Some(*missing.entry(group).or_insert(if now >= due { now + HELLO_GAP } else { due }))
     }
 
     /// Subscribers are called with nothing borrowed, and see the state just after each batch.

@@ -44,7 +44,7 @@ const CHECK_BY_DATAGRAM_GAP: Duration = Duration::from_millis(150);
 const SHARE_DOUBT_AFTER: Duration = Duration::from_millis(30);
 /// A follower with unsettled entries expects to hear from its leader within this.
 const LEADER_QUIET_MAX: Duration = Duration::from_millis(700);
-const HELLO_GAP: Duration = Duration::from_secs(2);
+pub const HELLO_GAP: Duration = Duration::from_secs(2);
 
 const UNWILLING_AFTER_ABDICATING: Duration = Duration::from_secs(30);
 /// Longer than the pause between two loads of a busy render node.

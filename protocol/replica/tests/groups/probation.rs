@@ -221,3 +221,39 @@ fn a_bare_majority_starts_after_a_power_cut_though_its_links_fail_now_and_then()
     }
     assert!(cluster.terms_led() > 1);
 }
+
+/// Returns the cluster at rest, and the old disk from before it had any part in the group.
+fn take_old_disk_into_group(wanted: &[usize]) -> (Cluster, DiskImage) {
+    let mut cluster = Cluster::with_shard(5, 3);
+    let image = cluster.computers[OLD].disk().copy();
+    cluster.steer(SHARD, wanted);
+    cluster.settle(SHARD, ms(10_000));
+    cluster.assert_falls_silent();
+    (cluster, image)
+}
+
+#[test]
+fn an_idle_group_notices_a_follower_that_is_wound_back_to_before_it_had_a_replica() {
+    let (mut cluster, image) = take_old_disk_into_group(&[0, 1, OLD]);
+    wind_back(&mut cluster, &image);
+    cluster.settle(SHARD, ms(10_000));
+    cluster.assert_falls_silent();
+}
+
+#[test]
+fn and_a_leader_that_is_wound_back_so_far() {
+    let (mut cluster, image) = take_old_disk_into_group(&[OLD, 0, 1]);
+    wind_back(&mut cluster, &image);
+    cluster.settle(SHARD, ms(10_000));
+    cluster.assert_falls_silent();
+}
+
+#[test]
+fn even_if_that_leader_is_no_longer_wanted() {
+    let (mut cluster, image) = take_old_disk_into_group(&[OLD, 0, 1]);
+    cluster.computers[OLD].lose_power();
+    cluster.steer(SHARD, &[0, 1, 3]);
+    wind_back(&mut cluster, &image);
+    cluster.settle(SHARD, ms(10_000));
+    cluster.assert_falls_silent();
+}
