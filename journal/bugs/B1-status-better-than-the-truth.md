@@ -25,3 +25,16 @@ Test: `status_stays_full_after_a_flood_until_something_is_deleted`. Its seed 23 
 
 ## Review
 The third case above was found in review. The first two fixes were read, and the test of the zones was run again. Nothing else was found.
+
+## Five nodes, of which one has no duties
+**How it showed.** In `sim --retire --stragglers 1000 --seed 27002374`, five nodes were up and status said `ok`. Two were then switched off, and the rest could not start after a power cut.
+
+**Cause.** One machine had been wiped twice within seconds, and another once. That counted as three stand-ins, so the last was given no duties until an operator came, and the council stayed at four seats.
+Status named that node, but left the verdict at `ok`.
+
+**Fix.** Stand-ins are counted by their machines, since a machine can abandon only its latest disk (`chair/stand_ins.rs`). Where holding nodes back does leave fewer than five at work in a cluster of five or more,
+the verdict is `degraded` (`health.rs`).
+
+**Tests.** `a_machine_that_gets_two_empty_disks_in_a_row_counts_as_one` and `five_nodes_are_not_redundant_while_one_of_them_is_given_no_duties`. Each fails without its fix.
+
+**Cost.** None is known. No format changes.

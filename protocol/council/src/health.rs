@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::Filed;
 use crate::chair::reported_verification;
-use crate::placement::{NODES_MIN, Zones, missed};
+use crate::placement::{NODES_MIN, Zones, missed, voter_count, working_count};
 
 const NODES_NAMED_MAX: usize = 10;
 
@@ -228,10 +228,16 @@ impl Health {
         }
         if !progress.held_back.is_empty() {
             let nodes = names(map, &progress.held_back);
-            health.concerns.push(format!(
+            let concern = format!(
                 "machines that have come up with empty disks get no duties yet, in case their old disks were only \
                  not mounted: {nodes}. Mount those, or if they are gone, run `larkfs accept-loss --yes`"
-            ));
+            );
+            // Without them, the rest may be too few to keep metadata as often as a cluster of this size should.
+            let working = working_count(map);
+            match voter_count(working) < voter_count(working + progress.held_back.len()) {
+                true => health.raise(Verdict::Degraded, concern),
+                false => health.concerns.push(concern),
+            }
         }
         let left_behind: Vec<NodeId> =
             map.members.keys().copied().filter(|&node| map.is_abandoned_stand_in(node)).collect();
@@ -365,4 +371,21 @@ pub(crate) fn names(map: &ClusterMap, nodes: &[NodeId]) -> String {
     };
     let named: Vec<String> = nodes.iter().take(NODES_NAMED_MAX).map(name).collect();
     named.join(", ") + if nodes.len() > NODES_NAMED_MAX { " and more" } else { "" }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::tests::{cluster_of, settled};
+
+    #[test]
+    fn five_nodes_are_not_redundant_while_one_of_them_is_given_no_duties() {
+        let is_redundant = |nodes: u32| {
+            let (mut map, stand_in) = (cluster_of(nodes as usize), NodeId(nodes));
+            map.members.get_mut(&stand_in).unwrap().standing = Standing::Joining;
+            let map = settled(map);
+            Health::of(&map, &Progress::of(&map, &BTreeMap::new(), 0, true, vec![stand_in])).is_redundant
+        };
+        assert_eq!([4, 5, 6].map(is_redundant), [true, false, true]);
+    }
 }

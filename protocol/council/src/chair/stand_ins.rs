@@ -61,7 +61,10 @@ impl StandIns {
         self.unmounted = pairs.keys().copied().filter(|&old| is_beneath(pairs[&old], old)).collect();
 
         let beneath: BTreeSet<NodeId> = self.unmounted.iter().map(|old| pairs[old]).collect();
-        let are_too_many = stand_ins.len() > PARITY_FRAGMENTS || beneath.len() > machines_to_spare(map);
+        // A machine that gets one empty disk after another has several stand-ins, but can abandon only the latest.
+        let machine = |node: &NodeId| (map.members[node].machine_tag, map.members[node].machine());
+        let machines = BTreeSet::from_iter(stand_ins.iter().map(machine));
+        let are_too_many = machines.len() > PARITY_FRAGMENTS || beneath.len() > machines_to_spare(map);
         // Machines change back one after another, so the hold outlasts the first of them.
         let is_holding = are_too_many || self.is_holding && !pairs.is_empty();
 

@@ -75,7 +75,7 @@ fn standing(map: &ClusterMap, node: NodeId) -> Standing {
 
 /// What sets are sized for. A node that is down may never return, and a set widened for it would then lack
 /// an heir.
-fn working_count(map: &ClusterMap) -> usize {
+pub(crate) fn working_count(map: &ClusterMap) -> usize {
     map.members
         .iter()
         .filter(|&(&node, member)| member.standing == Standing::Serving && map.is_up(node))
@@ -88,7 +88,7 @@ fn replica_of(map: &ClusterMap, node: NodeId) -> ReplicaId {
 }
 
 /// The size of a Raft group among so many nodes.
-fn voter_count(nodes: usize) -> usize {
+pub(crate) fn voter_count(nodes: usize) -> usize {
     match nodes {
         0..NODES_MIN => 1,
         NODES_MIN..5 => NODES_MIN,
