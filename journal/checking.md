@@ -781,4 +781,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - T3: every allowance of the differential test has been narrowed or removed ([the list](bugs/T3-the-differentials-allowances.md)). Its seeds, numbers of calls and rates are the same, but each seed's later calls differ, since fewer are left out.
   Two allowances are new, each with a new sentence in docs/semantics.md: a store that changes no byte need not change the times, and `link` may turn the `ESTALE` of a removed file into `EPERM`.
   Two old ones had no sentence, and have one now: the late release of an open-file-description lock (W22), and the modification time after two machines have written.
+- B5: the tests in `protocol/repair/tests/stripes` pass a fresh `Seniority` to each `Log::save`, which is what every save had before.
   **Verdict:** awaited.

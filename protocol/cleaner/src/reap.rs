@@ -23,12 +23,15 @@ use larkfs_store::{Delete, slot_of};
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
+use crate::pressure::Pressure;
 
 const SEGMENTS_PER_ROUND_MAX: usize = 1024;
 /// No further round starts while so many are under way.
 const SEGMENTS_AT_ONCE_MAX: usize = 2 * SEGMENTS_PER_ROUND_MAX;
 /// Lets deaths gather into one round, and reads that are under way finish.
 const GATHERING_TIME: Duration = Duration::from_millis(100);
+/// When writers are about to wait. Each copy of the cleaner then needs the room that the last one has won.
+const DIRE_GATHERING_TIME: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const DELETE_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -62,7 +65,8 @@ impl Cleaner {
                     changed.await;
                 }
                 if next.is_none() || is_idle {
-                    host.sleep(GATHERING_TIME).await;
+                    let is_dire = Pressure::now(&self.0.view).is_dire();
+                    host.sleep(if is_dire { DIRE_GATHERING_TIME } else { GATHERING_TIME }).await;
                 }
             }
         };

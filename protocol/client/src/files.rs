@@ -15,6 +15,7 @@ use std::rc::{Rc, Weak};
 use larkfs_base::{Ino, ShardId};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
+use larkfs_log::Seniority;
 use larkfs_meta::{LockOwner, Token};
 
 use self::buffer::Buffer;
@@ -79,6 +80,7 @@ pub(crate) struct File {
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
     pub saving: Budget,
+    pub seniority: Seniority,
     pub locks: RefCell<HeldLocks>,
     /// Lets one change of locks go at a time.
     pub locking: Budget,
@@ -220,6 +222,7 @@ impl OpenFiles {
             emptyings_at_fill: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
+            seniority: Seniority::default(),
             locks: RefCell::default(),
             locking: Budget::new(1),
             lock_attempts: RefCell::default(),

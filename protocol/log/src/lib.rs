@@ -35,8 +35,8 @@ use crate::peers::Peers;
 pub use crate::place::disk_bytes_for;
 use crate::place::{OwnGroups, Unplaced};
 pub use crate::rewrite::Rewrite;
-pub use crate::space::UserSpace;
 use crate::space::Wait;
+pub use crate::space::{Seniority, UserSpace};
 use crate::spread::Abandoned;
 
 /// Data on its way out. Saves are let in by arrival, so that a file's first segments finish first.
@@ -98,8 +98,15 @@ impl Log {
 
     /// Saves 1 to [`SEGMENT_BYTES_MAX`] bytes as a segment that `shard` may point to. It waits out faults
     /// for as long as they last. If it is dropped midway, it leaves only garbage, which the cleaner clears.
-    pub async fn save(&self, shard: ShardId, data: Rope, class: Class) -> Result<Saved, SaveError> {
-        self.save_for(None, shard, data, class).await
+    /// `seniority` is shared by all the saves of one file.
+    pub async fn save(
+        &self,
+        shard: ShardId,
+        data: Rope,
+        class: Class,
+        seniority: &Seniority,
+    ) -> Result<Saved, SaveError> {
+        self.save_for(None, shard, data, class, seniority).await
     }
 
     /// The same for the cleaner, but it returns only once *all* fragments are on disk, unless it [is urgent](Rewrite::is_urgent).
@@ -111,7 +118,7 @@ impl Log {
         rewrite: &Rewrite,
         class: Class,
     ) -> Result<Saved, SaveError> {
-        self.save_for(Some(rewrite), shard, data, class).await
+        self.save_for(Some(rewrite), shard, data, class, &Seniority::default()).await
     }
 
     /// Whether a copy of so many bytes seems to fit anywhere, which is worth knowing before they are read.
@@ -135,6 +142,7 @@ impl Log {
         shard: ShardId,
         data: Rope,
         class: Class,
+        seniority: &Seniority,
     ) -> Result<Saved, SaveError> {
         assert!((1..=SEGMENT_BYTES_MAX).contains(&data.len()), "a segment of {} bytes", data.len());
         let (view, host) = (&self.0.view, self.0.view.host());
@@ -170,7 +178,7 @@ impl Log {
                     wait = wait.map(|it| it.with_new_patience(host.now()));
                 }
                 Err(Unplaced::Full) if rewrite.is_some() => return Err(SaveError::NoSpace),
-                Err(Unplaced::Full) => wait = Some(self.wait_for_room(data.len(), wait)?),
+                Err(Unplaced::Full) => wait = Some(self.wait_for_room(data.len(), wait, seniority)?),
             }
             if failures > 0 {
                 let pause_max = if wait.is_some() { space::ROOM_POLL } else { PAUSE_MAX };

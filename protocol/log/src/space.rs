@@ -3,6 +3,7 @@
 //! A save that finds no room waits, which is how writers are slowed to the cleaner's pace. Without garbage
 //! enough for that to help, it soon fails.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use larkfs_base::{Instant, SEGMENT_BYTES_MAX};
@@ -32,6 +33,8 @@ const MARGIN_BYTES_MAX: u64 = 16 << 30;
 /// By then a save that waits for the cleaner is as urgent as it gets. It is short because a program's save may
 /// wait for several segments in a row, and for a failover in between.
 const SENIORITY_TIME: Duration = Duration::from_millis(600);
+/// A file that has not had to wait for this long starts again as a newcomer. It outlasts a failover.
+const SENIORITY_MEMORY: Duration = Duration::from_secs(3);
 /// Any more, and those that have waited would all rush at the same room and be refused.
 const URGENCY_MAX: f64 = 0.9;
 /// A node that is back still holds what was deleted while it was away, and nobody counts that as garbage. Within this
@@ -45,6 +48,18 @@ const VERDICT_LIFETIME: Duration = Duration::from_secs(1);
 pub struct UserSpace {
     pub total_bytes: u64,
     pub free_bytes: u64,
+}
+
+/// How senior a file's saves have become by waiting for room, and when. On a full cluster each write is saved by itself,
+/// and a program would otherwise go to the back of the line with every one of them.
+#[derive(Default)]
+pub struct Seniority(Cell<(Duration, Instant)>);
+
+impl Seniority {
+    fn get(&self, now: Instant) -> Duration {
+        let (seniority, at) = self.0.get();
+        if now - at < SENIORITY_MEMORY { seniority } else { Duration::ZERO }
+    }
 }
 
 /// One save's wait for room.
@@ -130,7 +145,12 @@ impl Log {
     }
 
     /// For a save that has found no room, perhaps not for the first time. Fails unless it should wait for some.
-    pub(crate) fn wait_for_room(&self, bytes: usize, so_far: Option<Wait>) -> Result<Wait, SaveError> {
+    pub(crate) fn wait_for_room(
+        &self,
+        bytes: usize,
+        so_far: Option<Wait>,
+        of_file: &Seniority,
+    ) -> Result<Wait, SaveError> {
         let (host, now) = (self.0.view.host(), self.0.view.host().now());
         let mut wait = so_far.unwrap_or(Wait { began: now, ..Wait::default() }.with_new_patience(now));
         let is_cut_off = self.is_cut_off();
@@ -145,6 +165,8 @@ impl Log {
         if may_get_room || is_churning || self.free_disk_bytes() > 0 {
             wait.seniority += pause;
         }
+        wait.seniority = wait.seniority.max(of_file.get(now));
+        of_file.0.set((wait.seniority, now));
         host.meters().add("log_waits_for_space", 1);
         let patience = if is_churning { PATIENCE_WITH_CHURN } else { PATIENCE_WITH_DELETES };
         let waited = now - wait.in_touch_since;

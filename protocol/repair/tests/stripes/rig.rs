@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkfs_base::{Bytes, Incarnation, Instant, LeaseId, NodeId, ReplicaId, Segment, ShardId, Span};
 use larkfs_host::Class;
-use larkfs_log::{Log, SaveError};
+use larkfs_log::{Log, SaveError, Seniority};
 use larkfs_map::{
     ClusterMap, Council, Group, HeldLease, LeaseState, Member, Petition, Ruling, Slot, Standing, View,
 };
@@ -138,7 +138,9 @@ impl Rig {
         self.nodes[0].view.set_cluster_space(self.nodes[1..].iter().map(|node| node.store.space()).sum());
         let log = self.nodes[0].log.clone();
         let save = async move {
-            log.save(ShardId(0), contents(len).into(), Class::Save).await.map(|it| it.segment())
+            log.save(ShardId(0), contents(len).into(), Class::Save, &Seniority::default())
+                .await
+                .map(|it| it.segment())
         };
         self.nodes[0].computer.run(save)
     }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use larkfs_base::{GroupId, KIB, Layout, MIB, Segment, SegmentId, ShardId};
 use larkfs_host::Class;
-use larkfs_log::{LowestPending, Rewrite, SaveError};
+use larkfs_log::{LowestPending, Rewrite, SaveError, Seniority};
 use larkfs_map::Garbage;
 use larkfs_store::SUSPECTS_MAX;
 use larkfs_stripe::Fragment;
 use larkfs_world::DiskFaults;
 
-use crate::rig::{Rig, contents, id, seconds};
+use crate::rig::{Node, Rig, contents, id, seconds};
 
 #[test]
 fn short_segments_are_mirrored_and_long_ones_take_a_quarter_more_than_their_size() {
@@ -65,9 +65,9 @@ fn a_save_waits_while_it_could_not_survive_a_loss() {
     rig.switch_off(1);
     rig.switch_off(2);
     let log = rig.nodes[0].log.clone();
-    let save = rig.nodes[0]
-        .computer
-        .spawn(async move { log.save(ShardId(0), contents(9).into(), Class::Save).await });
+    let save = rig.nodes[0].computer.spawn(async move {
+        log.save(ShardId(0), contents(9).into(), Class::Save, &Seniority::default()).await
+    });
     rig.run_for(seconds(30));
     assert!(!save.is_ready());
     rig.switch_on(1);
@@ -113,7 +113,8 @@ fn a_writer_holds_the_fence_back_only_for_segments_that_it_may_still_commit() {
     rig.nodes[0].computer.run(async move {
         let lowest =
             async |shard| view.rpc().call(id(0), &LowestPending(shard), seconds(1)).await.unwrap().unwrap();
-        let saved = log.save(ShardId(1), contents(9).into(), Class::Save).await.unwrap();
+        let saved =
+            log.save(ShardId(1), contents(9).into(), Class::Save, &Seniority::default()).await.unwrap();
         let id = saved.segment().id;
         assert!(lowest(ShardId(1)).await == id && lowest(ShardId(0)).await > id);
         drop(saved);
@@ -391,7 +392,9 @@ fn a_writer_that_reaches_only_a_full_disk_waits_for_as_long_as_the_others_are_ou
         (2..=5).for_each(|far| rig.world.cut(&rig.nodes[near].computer, &rig.nodes[far].computer));
     }
     let log = rig.nodes[0].log.clone();
-    let save = async move { log.save(ShardId(0), contents(MIB).into(), Class::Save).await.map(drop) };
+    let save = async move {
+        log.save(ShardId(0), contents(MIB).into(), Class::Save, &Seniority::default()).await.map(drop)
+    };
     let save = rig.nodes[0].computer.spawn(save);
     rig.world.run_for(seconds(60));
     rig.world.heal();
@@ -406,4 +409,27 @@ fn small_disks_lend_enough_for_a_whole_fragment() {
     let victims = vec![rig.save(MIB)];
     (1..=3).for_each(|index| fill_behind_the_writers_back(&rig, index));
     assert!(try_copy(&rig, MIB, Rewrite { victims, ..taking_at_most(usize::MAX) }).is_some());
+}
+
+/// Found by the simulator: each of a program's writes waited for its turn anew, and together they took over five seconds.
+#[test]
+fn a_file_that_has_waited_its_turn_for_room_does_not_wait_again_with_each_write() {
+    let rig = Rig::new(3, 0, |_| 8 * MIB);
+    let Node { computer, view, log, .. } = &rig.nodes[0];
+    view.set_cluster_garbage(Garbage { bytes: 8 * MIB as u64, ..Garbage::default() });
+    let turn = Duration::from_millis(300);
+    while rig.time_save(64 * KIB) < turn {}
+    let (log, host) = (log.clone(), computer.host());
+    let times = computer.run(async move {
+        let (file, mut times) = (Seniority::default(), Vec::new());
+        for pause in [0, 0, 2, 0, 4] {
+            host.sleep(seconds(pause)).await;
+            let began = host.now();
+            log.save(ShardId(0), contents(KIB).into(), Class::Save, &file).await.unwrap();
+            times.push(host.now() - began);
+        }
+        times
+    });
+    let waited: Vec<bool> = times.iter().map(|&time| time > turn / 2).collect();
+    assert_eq!(waited, [true, false, false, false, true], "{times:?}");
 }
