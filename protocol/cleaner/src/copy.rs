@@ -15,7 +15,7 @@ use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_log::Rewrite;
 use larkfs_manager::{Failure, Manager};
 use larkfs_meta::{Redirect, Refusal};
-use larkfs_repair::{Chore, Pace, fetch_at, slices};
+use larkfs_repair::{Chore, Pace, fetch_at, fetch_urgently, slices};
 use larkfs_shard::{Move, Obstacle};
 use larkfs_stripe::{Blocks, Fragment, locate};
 use serde::{Deserialize, Serialize};
@@ -171,7 +171,10 @@ impl Cleaner {
         let share = if class == Class::Background { LINK_SHARE } else { URGENT_LINK_SHARE };
         let pace = Some(Pace { intake: self.0.repair.intake(), chore: Chore::Cleaning, share });
         stream::iter(slices)
-            .map(|(fragment, blocks)| fetch_at(&self.0.view, fragment, blocks, class, pace))
+            .map(async |(fragment, blocks)| match class {
+                Class::Background => fetch_at(&self.0.view, fragment, blocks, class, pace).await,
+                _ => fetch_urgently(&self.0.view, fragment, blocks, class, pace).await,
+            })
             .buffer_unordered(READS_AT_ONCE)
             .map_ok(|blocks| ((blocks.fragment(), blocks.range().start), blocks))
             .filter_map(async |run| run.ok())

@@ -1,9 +1,11 @@
 //! Getting blocks from the stores' disks, past all caches: from their holder, or else rebuilt from parity.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use larkfs_base::{KIB, Rope};
 use larkfs_host::{Class, Lane};
@@ -15,6 +17,7 @@ use crate::{Chore, Intake};
 
 const SLICE_BLOCKS: u32 = (64 * KIB / BLOCK_BYTES) as u32;
 const READ_TIME_MAX: Duration = Duration::from_secs(60);
+const LATE_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum FetchError {
@@ -66,11 +69,42 @@ pub async fn fetch_at(
     class: Class,
     pace: Option<Pace<'_>>,
 ) -> Result<Blocks, FetchError> {
+    match copy(view, fragment, blocks.clone(), class, pace).await {
+        Ok(copied) => Ok(copied),
+        Err(miss) => rebuild(view, fragment, blocks, class, pace, miss).await,
+    }
+}
+
+/// The same, but blocks that are late are rebuilt meanwhile. A hung disk counts as up for ten seconds, and a slow one for ever.
+pub async fn fetch_urgently(
+    view: &View,
+    fragment: Fragment,
+    blocks: Range<u32>,
+    class: Class,
+    pace: Option<Pace<'_>>,
+) -> Result<Blocks, FetchError> {
+    let from_holder = pin!(fetch_at(view, fragment, blocks.clone(), class, pace));
+    let from_parity = pin!(async {
+        view.host().sleep(LATE_AFTER).await;
+        rebuild(view, fragment, blocks, class, pace, Miss::Unheard).await
+    });
+    match select(from_holder, from_parity).await {
+        Either::Left((fetched, _)) | Either::Right((fetched @ Ok(_), _)) => fetched,
+        Either::Right((Err(_), from_holder)) => from_holder.await,
+    }
+}
+
+/// From the other fragments. `miss` is why the holder has not given the blocks.
+async fn rebuild(
+    view: &View,
+    fragment: Fragment,
+    blocks: Range<u32>,
+    class: Class,
+    pace: Option<Pace<'_>>,
+    miss: Miss,
+) -> Result<Blocks, FetchError> {
     let copy = |fragment| copy(view, fragment, blocks.clone(), class, pace);
-    let mut misses = match copy(fragment).await {
-        Ok(copied) => return Ok(copied),
-        Err(miss) => vec![miss],
-    };
+    let mut misses = vec![miss];
     let needed = fragment.segment.layout.data_fragments();
     let mut others = Fragment::all_of(fragment.segment).filter(|&other| other != fragment);
     let mut reads: FuturesUnordered<_> = others.by_ref().take(needed).map(copy).collect();

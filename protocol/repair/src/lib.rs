@@ -36,7 +36,7 @@ use larkfs_map::View;
 use larkfs_store::{Doubt, Reminders, Store};
 use larkfs_stripe::Fragment;
 
-pub use crate::fetch::{FetchError, Pace, fetch, fetch_at, slices};
+pub use crate::fetch::{FetchError, Pace, fetch, fetch_at, fetch_urgently, slices};
 pub use crate::intake::{Chore, Intake};
 pub use crate::room::Plea;
 
