@@ -1,6 +1,6 @@
 # B5: saves take over 5 s on full disks
 
-This is still open.
+This is still open, but rarer. [Three more causes](#three-more-causes) are cured.
 
 **How it showed.** In `sim --cramped --lone-fault 8` and `sim --cramped --sick --lone-fault 14`, a save on a healthy node took 5 to 6 s, also before any fault. Behind a hung disk it took up to 13 s.
 
@@ -20,3 +20,32 @@ In one of them, a single segment of 1 MiB waited 5.0 s: it needs room on eight d
 
 ## Review
 `sim --nodes 4 --seed 2809` had a run of 700 tiny saves that did not end in time. It is this bug, and no hang: the disks were above the users' limit, so each save waited 0.3 s to become senior enough, and the next began anew.
+
+## Three more causes
+| Cause | Fix | Test, which fails without it |
+|---|---|---|
+| The cleaner read from a hung disk for as long as that counted as up, which is ten seconds. All its jobs were soon stuck there, and saves waited for it (`sim --sick --lone-fault 14 --seed 27003495`). A slow disk did the same. This does not depend on the size of the disks. | When saves are about to wait, blocks that are 0.4 s late are also rebuilt from parity (`fetch_urgently` in `repair/fetch.rs`). | `a_hung_disk_among_full_ones_holds_up_no_save_for_five_seconds`, where a save took 8.6 s |
+| Each write of a program began its wait as a newcomer, and needed up to 0.6 s to be allowed the room that was there. | A file keeps its seniority for 3 s after it last waited (`Seniority` in `log/space.rs`). | `a_file_that_has_waited_its_turn_for_room_does_not_wait_again_with_each_write` |
+| On full disks each copy needs the room that the last one has won. A copy took some 10 ms, and its victims were then kept for 100 ms more. | Deaths gather for only 20 ms when saves are about to wait (`cleaner/reap.rs`). | `on_full_disks_the_room_of_a_dead_segment_comes_free_at_once` |
+
+We took the 18 worst of 121 cramped seeds from 27200000, with `--lone-fault 8`, and counted the calls on spared nodes with a patch that we did not keep. Each row is one run of each seed, and the seeds were chosen by the first row, so that row is too dark.
+
+| Change | `ENOSPC` | Other calls over 2 s | 3 s | 4 s | 5 s |
+|---|---|---|---|---|---|
+| None | 1,514 | 249 | 60 | 10 | 3 |
+| A file keeps its seniority | 1,527 | 141 | 26 | 8 | 0 |
+| Deaths gather for 20 ms | 1,194 | 177 | 30 | 3 | 0 |
+| Both (kept) | 1,445 | 132 | 24 | 6 | 1 |
+| Urgency goes on rising for 2.5 s, so that the oldest go furthest | 1,340 | 252 | 50 | 12 | 2 |
+| The same for 3 s, and more slowly at first | 1,344 | 314 | 101 | 21 | 2 |
+| A job that found no room pauses for 20 ms, not 200 | 1,760 | 205 | 43 | 9 | 1 |
+| Lone victims are preferred | 1,730 | 197 | 33 | 4 | 1 |
+| A victim's age is ignored | 1,588 | 208 | 40 | 3 | 0 |
+
+Those of the last five that we combined with the two that were kept added nothing that we could tell from chance. The seniority that was kept counts only waits for room, where the trial counted the whole of each save.
+
+**What is left.** We read four saves that still took 5.1 to 6.4 s. Each was several segments, of which the longest waited 1.8 to 2.5 s. The writers there want more than the cleaner can win.
+Only a refusal can bound that wait, and we still think a late save better than a refused one.
+
+**Cost,** by reasoning. While saves are about to wait, a late read of the cleaner pulls in up to eight times its bytes, within the cleaner's share of the link. Dead segments then take up to five times as many rounds of deletes,
+and a read that is under way has to ask again a little more often. A file that is written steadily on a full cluster stays ahead of a new one for that one's first 0.6 s. No format changes.
