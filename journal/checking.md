@@ -783,3 +783,6 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   Two old ones had no sentence, and have one now: the late release of an open-file-description lock (W22), and the modification time after two machines have written.
 - B5: the tests in `protocol/repair/tests/stripes` pass a fresh `Seniority` to each `Log::save`, which is what every save had before.
   **Verdict:** awaited.
+- L18: `files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported` needs a loss, and remnants now prevent the one that it made. So its nodes restart and sweep before the later backups are taken.
+  Its assertions are unchanged. Its old shape is now `files_that_moved_during_the_backups_come_back_from_their_remnants`, which allows no loss. `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn` has lost its mark.
+  **Verdict:** awaited.

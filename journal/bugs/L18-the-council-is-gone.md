@@ -85,13 +85,33 @@ A shard from after a move points to a new stripe, which the disks from before it
 
 In the simulator, ten rounds of running machines copied 3 s apart lost 22 of 1,200 small files without the records, and 5 with them. With half of twelve machines from before a packing, it was 63 of 120, and then 5.
 
+## Files that were whole in no backup
+Say that ten disks are copied one by one, and that a stripe of 8+2 is rewritten after the fifth. Five copies have a fragment of the old stripe, and the other five one of the new. Neither can be decoded.
+The same befell fragments that were handed from machines that were copied later to ones that were copied earlier. A node cannot see that it is being copied, so the old place must always be kept for a time.
+
+| Option | |
+|---|---|
+| The manager keeps moved segments on its dead list | They count as used, so every rule about room must learn of them, and one full disk must find the managers that could free it. Rejected |
+| **Each store leaves the fragment in its file, and counts it as free** | Only the store knows of it, and it can give the room back with its next batch. Chosen |
+
+- Such a *remnant* (`store/src/remnants.rs`) is out of the index, so nothing relies on it. A store that opens a copy of the file finds an ordinary fragment, which the rules above keep until the shard has been verified.
+- It goes after an hour, or when remnants take over 12% of the disk's room, or when the disk is 80% full with them. Saves that might need its room wait for one batch, and are never refused for it.
+- A shard notes from which segments the cleaner has moved bytes, and only those leave remnants. The sweep leaves them to the manager. Deleted files give their room back as before.
+- Scraps are packed again and again, so the record of origins now also has the earlier places of bytes that were moved within the hour, up to 16.
+- A shard may be copied between a move and the deletion. So after a start of the whole cluster, moved segments from before it stay until the shard is known to be whole, unless room is short.
+
+In the simulator, 32 rounds of 15 s to 4 min on 5, 8 and 12 running machines, with saves going on, lost 12 of 1,920 older files without remnants, and none with them.
+Tests: `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn`, which has lost its mark; `files_that_moved_during_the_backups_come_back_from_their_remnants`;
+`a_file_that_is_moved_several_times_during_the_backups_comes_back` and the two after it; and three tests of remnants in `store/tests/disk.rs`.
+
+The cost (reasoned):
+- A data directory takes up to 12% of `capacity` more for an hour after moves, though never more than `capacity`. Saves meanwhile fill holes, which is slower than writing over freed space.
+- After a restart, remnants count as used until the sweep has been through, as fragments do that were deleted while a node was away. After a power cut that also takes the verification.
+- Formats: the call `DeleteMoved`, the shard key `M`, and several entries for one offset under the key `m`.
+
 ## What stays open
-**A file that moves during the backups.** Say that ten disks are copied one by one, and that a stripe of 8+2 is rewritten after the fifth. Five copies have a fragment of the old stripe, and the other five one of the new.
-Neither can be decoded, so the bytes are in no backup. Keeping the old stripe for a time only helps rounds that are shorter than that time, and a node cannot see that it is being copied.
-So no cure exists for all rounds, short of never freeing room. Keeping every moved segment for some minutes does cure the quick ones. In a trial that deleted no dead segment for five minutes,
-ten rounds of 36 s lost none of 1,200 files, against five without it. **That fix is still to be made.** It must keep only segments that died by a move, let them go at once when room is short,
-and hold back the sweep too. The trial did none of that, and room that a move frees would come back minutes later.
-Nor is a file found whose shard is from before its move while most other disks are from after it, since only the later shard knew the new address. Those bytes are kept for as long as the file is.
+**A round that outlasts the remnants.** No cure exists for all rounds, short of never freeing room. `and_so_they_do_if_the_round_outlasts_those` is expected to fail.
+A segment of many small pieces also has room for fewer than 16 earlier places of each, and for only two if it has 2,048.
 
 **Snapshots of most seats, or of two replicas.** `machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer` starts three machines of five twice from the same images, with the other two off.
 The first time there has only been a power cut, and the cluster promises to answer with two machines down. The second time the other two have a later save. What runs has the same disks and hears the same silence,

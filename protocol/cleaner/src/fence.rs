@@ -14,7 +14,7 @@ use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_log::LowestPending;
 use larkfs_manager::Manager;
 use larkfs_meta::Redirect;
-use larkfs_shard::Fate;
+use larkfs_shard::{Fate, State};
 use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
@@ -52,7 +52,14 @@ impl Cleaner {
     ) -> Result<Vec<Fate>, Redirect> {
         let started_at = self.0.view.map().started_at;
         let summary = manager.applied(|state| state.loss_summary()).await;
-        let mut fates = self.fates(manager, segments.clone()).await?;
+        let mut fates = self.fates(manager.clone(), segments.clone()).await?;
+        // The manager is about to have those deleted in a way that leaves remnants, as the sweep would not.
+        let are_moved = |state: State<'_>| Vec::from_iter(segments.iter().map(|&id| state.is_moved_from(id)));
+        for (is_moved, fate) in manager.applied(are_moved).await.into_iter().zip(&mut fates) {
+            if is_moved && *fate == Fate::Dead {
+                *fate = Fate::Open;
+            }
+        }
         for (_, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < started_at) {
             if summary.verified_through < started_at {
                 *fate = Fate::Open;

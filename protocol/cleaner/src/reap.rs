@@ -13,13 +13,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
-use futures::future::{join, join_all, select};
+use futures::future::{join_all, join3, select};
 use futures::{StreamExt, TryStreamExt};
 use larkfs_base::{NodeId, Segment, SegmentId};
 use larkfs_host::Signal;
+use larkfs_host::rpc::Request;
 use larkfs_manager::Manager;
 use larkfs_meta::Redirect;
-use larkfs_store::{Delete, slot_of};
+use larkfs_shard::State;
+use larkfs_store::{Delete, DeleteMoved, slot_of};
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
@@ -88,7 +90,18 @@ impl Cleaner {
         let unfenced: BTreeSet<SegmentId> =
             manager.applied(|state| ids().filter(|&id| !state.is_fenced(id)).collect()).await;
         let fencing = self.fences_past(manager.shard(), unfenced.iter().copied());
-        let (undeleted, fences) = join(self.delete_everywhere(dead), fencing).await;
+        let by_cause = |state: State<'_>| dead.iter().partition(|it| state.is_moved_from(it.id));
+        let (mut moved, unmoved): (Vec<Segment>, Vec<Segment>) = manager.applied(by_cause).await;
+        let needed_before = self.restore_in_doubt(manager).await.unwrap_or(0);
+        let mut undeleted: BTreeSet<SegmentId> =
+            moved.extract_if(.., |it| it.id.writer.epoch < needed_before).map(|it| it.id).collect();
+        let (of_moved, of_unmoved, fences) = join3(
+            self.delete_everywhere(&moved, DeleteMoved),
+            self.delete_everywhere(&unmoved, Delete),
+            fencing,
+        )
+        .await;
+        undeleted.extend(of_moved.into_iter().chain(of_unmoved));
         let fence_of: BTreeMap<NodeId, SegmentId> = fences.iter().map(|&it| (it.writer.node, it)).collect();
         let is_passed = |id: &SegmentId| fence_of.get(&id.writer.node).is_some_and(|fence| id < fence);
         let is_done = |id: &SegmentId| !undeleted.contains(id) && (!unfenced.contains(id) || is_passed(id));
@@ -105,8 +118,22 @@ impl Cleaner {
         Ok(deleted.len() == dead.len())
     }
 
+    /// The map's version at the last start of the whole cluster, unless room is short or the shard is known to have come through that whole.
+    ///
+    /// A shard may have been backed up between a move and the deletion. Its files may then be whole only in the old segment.
+    async fn restore_in_doubt(&self, manager: &Manager) -> Option<u64> {
+        let summary = manager.applied(|state| state.loss_summary()).await;
+        let started_at = self.0.view.map().started_at;
+        let is_in_doubt = summary.verified_through < started_at || summary.lost + summary.unavailable > 0;
+        (is_in_doubt && Pressure::now(&self.0.view).is_easy()).then_some(started_at)
+    }
+
     /// Returns the segments that a holder who is up may still have.
-    pub(crate) async fn delete_everywhere(&self, dead: &[Segment]) -> BTreeSet<SegmentId> {
+    pub(crate) async fn delete_everywhere<R: Request>(
+        &self,
+        dead: &[Segment],
+        request: fn(Vec<Fragment>) -> R,
+    ) -> BTreeSet<SegmentId> {
         let view = &self.0.view;
         let mut by_holder: BTreeMap<NodeId, Vec<Fragment>> = BTreeMap::new();
         let mut undeleted = BTreeSet::new();
@@ -121,8 +148,11 @@ impl Cleaner {
             }
         }
         let failures = join_all(by_holder.into_iter().map(async |(holder, fragments)| {
-            let delete = Delete(fragments);
-            view.rpc().call(holder, &delete, DELETE_TIME_MAX).await.err().map(|_| delete.0)
+            view.rpc()
+                .call(holder, &request(fragments.clone()), DELETE_TIME_MAX)
+                .await
+                .err()
+                .map(|_| fragments)
         }));
         undeleted.extend(failures.await.into_iter().flatten().flatten().map(|fragment| fragment.segment.id));
         undeleted

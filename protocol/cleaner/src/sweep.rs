@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
 use larkfs_shard::Fate;
-use larkfs_store::LIST_PAGE_FRAGMENTS;
+use larkfs_store::{Delete, LIST_PAGE_FRAGMENTS};
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
@@ -129,6 +129,6 @@ impl Cleaner {
         host.meters().add("cleaner_fragments_swept", dead.len() as u64);
         // All at once, or repair would rebuild each holder's part from the others' as fast as it is swept.
         let segments: Vec<_> = dead.iter().map(|fragment| fragment.segment).collect();
-        join(self.0.store.delete(dead), self.delete_everywhere(&segments)).await;
+        join(self.0.store.delete(dead), self.delete_everywhere(&segments, Delete)).await;
     }
 }

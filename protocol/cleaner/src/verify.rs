@@ -15,7 +15,7 @@ use larkfs_log::Rewrite;
 use larkfs_manager::Manager;
 use larkfs_map::{ClusterMap, Readability, Slot};
 use larkfs_meta::{Redirect, SegmentState, Verify};
-use larkfs_shard::{Fate, Loss, LossKind, LossSummary, Move, State};
+use larkfs_shard::{Fate, Loss, LossKind, LossSummary, Move, State, earlier_places};
 use larkfs_store::{Census, Depth, Doubt, ask_holders, census, slot_of};
 use larkfs_stripe::Fragment;
 
@@ -203,18 +203,14 @@ impl Cleaner {
     /// For each of the `spans` of `segment` whose bytes can still be read where the cleaner had them from, that move.
     async fn readable_origins(&self, manager: &Manager, segment: Segment, spans: Vec<Span>) -> Vec<Move> {
         let moves = manager.applied(|state| state.moves_into(segment)).await;
-        let origin = |span: Span| {
-            let Move { from, to } =
-                *moves[..moves.partition_point(|it| it.to.offset <= span.offset)].last()?;
-            let skip = span.offset - to.offset;
-            (skip + span.len <= from.len).then(|| Move { from: from.slice(skip, span.len), to: span })
-        };
-        let mut origins = Vec::from_iter(spans.into_iter().filter_map(origin));
+        let origins_of = |to: Span| earlier_places(&moves, to).map(move |from| Move { from, to });
+        let mut origins = Vec::from_iter(spans.into_iter().flat_map(origins_of));
         let segments = Vec::from_iter(BTreeSet::from_iter(origins.iter().map(|it| it.from.segment)));
         for some in segments.chunks(Verify::SEGMENTS_MAX) {
             let census = census(&self.0.view, some, Depth::Index).await;
             origins.retain(|it| !some.contains(&it.from.segment) || census.shows_span_readable(it.from));
         }
+        origins.dedup_by_key(|it| it.to);
         origins
     }
 }

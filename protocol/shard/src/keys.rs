@@ -139,9 +139,15 @@ pub(crate) fn piece(segment: SegmentId, end: u32) -> Key<Piece> {
     Key::new(b'p').segment(segment).family().bytes(&end.to_be_bytes())
 }
 
-/// Where the cleaner had a segment's bytes from, each part with its offset in the segment.
+/// Where the cleaner had a segment's bytes from, each part with its offset in the segment. A part that it had moved
+/// shortly before has a further entry for each earlier place, latest first.
 pub(crate) fn origins(segment: SegmentId) -> Key<Vec<(u32, Span)>> {
     Key::new(b'm').segment(segment)
+}
+
+/// Present if the cleaner has moved any bytes out of the segment.
+pub(crate) fn moved_from(segment: SegmentId) -> Key<()> {
+    Key::new(b'M').segment(segment)
 }
 
 pub(crate) fn dead(segment: SegmentId) -> Key<Segment> {

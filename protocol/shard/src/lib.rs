@@ -43,4 +43,4 @@ pub use losses::{Loss, LossKind, LossSummary};
 pub use names::Step;
 pub use rights::{Right, is_sticky_for};
 pub use roll::{Enrolment, Presence, Receipt};
-pub use segments::{Fate, Move, PIECES_PER_RELOCATION_MAX, Piece, Usage};
+pub use segments::{Fate, Move, PIECES_PER_RELOCATION_MAX, Piece, Usage, earlier_places};

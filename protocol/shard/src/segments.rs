@@ -5,6 +5,8 @@
 //! stays there until its fragments are deleted and the fence for its writer has passed it. A segment
 //! that was never admitted is dead once that fence has passed it.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use larkfs_base::{Ino, Segment, SegmentId, Span, Timestamp};
 use larkfs_meta::{Data, Extent, Refusal};
@@ -14,6 +16,11 @@ use crate::{Draft, Loss, State, keys};
 
 /// Bounds the work of one [`Draft::relocate`].
 pub const PIECES_PER_RELOCATION_MAX: usize = 2048;
+/// Bounds the record of one segment's origins: for each part, and in all.
+const ORIGINS_PER_PART_MAX: usize = 16;
+const ORIGINS_MAX: usize = 2 * PIECES_PER_RELOCATION_MAX;
+/// An older segment is whole in every backup of a round that the stores' remnants cover, so its own origins are not needed.
+const YOUNG_SECONDS: u64 = 3600;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -48,6 +55,16 @@ pub enum Fate {
 pub struct Move {
     pub from: Span,
     pub to: Span,
+}
+
+/// Where the bytes of `span` were before, latest first, given the [`State::moves_into`] its segment.
+pub fn earlier_places(moves: &[Move], span: Span) -> impl Iterator<Item = Span> {
+    let before = &moves[..moves.partition_point(|it| it.to.offset <= span.offset)];
+    let of_one_part = before.chunk_by(|a, b| a.to.offset == b.to.offset).next_back().unwrap_or_default();
+    of_one_part.iter().filter_map(move |Move { from, to }| {
+        let skip = span.offset - to.offset;
+        (skip.saturating_add(span.len) <= from.len).then(|| from.slice(skip, span.len))
+    })
 }
 
 impl State<'_> {
@@ -91,9 +108,15 @@ impl State<'_> {
     }
 
     /// The moves that filled a live segment, in its order. What they came from has been deleted, except in backups.
+    /// Bytes that were moved several times in quick succession have one from each place, latest first.
     pub fn moves_into(self, segment: Segment) -> Vec<Move> {
         let origins = self.get(keys::origins(segment.id)).unwrap_or_default().into_iter();
         origins.map(|(offset, from)| Move { from, to: Span { segment, offset, len: from.len } }).collect()
+    }
+
+    /// Whether the cleaner has moved bytes out of a segment that is live or on the dead list.
+    pub fn is_moved_from(self, segment: SegmentId) -> bool {
+        self.get(keys::moved_from(segment)).is_some()
     }
 
     /// The dead list, from `from` on.
@@ -132,6 +155,7 @@ impl Draft<'_> {
         if self.state().is_fenced(segment) {
             self.delete(keys::dead(segment));
             self.delete(keys::origins(segment));
+            self.delete(keys::moved_from(segment));
         }
         self.set_loss(segment, self.state().loss(segment).filter(Loss::outlives_segment));
     }
@@ -149,11 +173,7 @@ impl Draft<'_> {
             }
             self.admit(*to)?;
         }
-        let sorted: Vec<&Move> = moves.iter().sorted_by_key(|each| each.to).collect();
-        for into_one in sorted.chunk_by(|a, b| a.to.segment == b.to.segment) {
-            let origins = into_one.iter().map(|each| (each.to.offset, each.from)).collect();
-            self.put(keys::origins(into_one[0].to.segment.id), &origins);
-        }
+        self.record_origins(moves);
         for (each, piece) in self.state().pieces_to_move(moves) {
             self.move_piece(each, piece);
         }
@@ -164,6 +184,29 @@ impl Draft<'_> {
             }
         }
         Ok(())
+    }
+
+    fn record_origins(&mut self, moves: &[Move]) {
+        let mut into_young_victims = BTreeMap::new();
+        for victim in moves.iter().map(|each| each.from.segment).sorted().dedup() {
+            if let Some(usage) = self.state().usage(victim.id) {
+                self.put(keys::moved_from(victim.id), &());
+                if self.now.seconds.abs_diff(usage.admitted.seconds) <= YOUNG_SECONDS {
+                    into_young_victims.insert(victim, self.state().moves_into(victim));
+                }
+            }
+        }
+        let places_max = (ORIGINS_MAX / moves.len().max(1)).min(ORIGINS_PER_PART_MAX);
+        let origins_of = |&&Move { from, to }: &&Move| {
+            let earlier = into_young_victims.get(&from.segment).map_or(&[][..], Vec::as_slice);
+            let places = [from].into_iter().chain(earlier_places(earlier, from));
+            places.take(places_max).map(move |place| (to.offset, place))
+        };
+        let sorted: Vec<&Move> = moves.iter().sorted_by_key(|each| each.to).collect();
+        for into_one in sorted.chunk_by(|a, b| a.to.segment == b.to.segment) {
+            let origins = into_one.iter().flat_map(origins_of).collect();
+            self.put(keys::origins(into_one[0].to.segment.id), &origins);
+        }
     }
 
     fn move_piece(&mut self, Move { from, to }: &Move, piece: Piece) {

@@ -100,6 +100,15 @@ impl Request for Delete {
     type Reply = ();
 }
 
+/// Like [`Delete`], for segments from which the cleaner has moved bytes. Their fragments are left as remnants.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct DeleteMoved(pub Vec<Fragment>);
+
+impl Request for DeleteMoved {
+    const METHOD: Method = Method(Service::Store, 8);
+    type Reply = ();
+}
+
 /// A hint to a slot's owner that this fragment is damaged or missing there, and should be mended.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Suspect(pub Fragment);

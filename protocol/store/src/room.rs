@@ -141,7 +141,7 @@ impl Room {
     pub fn warm_limit_bytes(&self, index: &Index) -> u64 {
         let space = self.space(index);
         let unused = hard_limit_bytes(space.capacity_bytes).saturating_sub(occupied_bytes(space));
-        unused.min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
+        unused.saturating_sub(index.remnants.bytes()).min(index.used_bytes() / 4).min(WARM_BYTES_MAX)
     }
 
     pub fn note_freed(&self, bytes: u64) {
@@ -152,7 +152,7 @@ impl Room {
         let Space { metadata_bytes, margin_bytes, .. } = self.space(index);
         let metadata_bytes =
             (metadata_bytes - margin_bytes).saturating_sub(self.reserved_metadata_bytes.get());
-        let ours = index.used_bytes() + index.warm_bytes() + metadata_bytes;
+        let ours = index.used_bytes() + index.warm_bytes() + index.remnants.bytes() + metadata_bytes;
         let margin = DISK_MARGIN_BYTES.min(disk.total_bytes / 32);
         self.disk_allows_bytes.set(ours.saturating_add(disk.free_bytes).saturating_sub(margin));
         let free_bytes = disk.free_bytes.saturating_sub(margin / 2);
@@ -225,6 +225,9 @@ impl Store {
             host.sleep(host.jitter(DISK_WATCH_INTERVAL)).await;
             self.0.room.freed_bytes.update(|[present, _]| [0, present]);
             self.measure_disk().await;
+            if self.has_excess_remnants() {
+                self.give_back_freed_space();
+            }
         }
     }
 

@@ -12,8 +12,8 @@ use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
 use crate::{
-    Delete, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError, PutReply, Read,
-    StaleGroup, Store, Suspect,
+    Delete, DeleteMoved, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError,
+    PutReply, Read, StaleGroup, Store, Suspect,
 };
 
 const MAP_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -51,6 +51,11 @@ impl Store {
         rpc.serve(move |_, Delete(fragments)| {
             let store = store.clone();
             async move { store.delete(fragments).await }
+        });
+        let store = self.clone();
+        rpc.serve(move |_, DeleteMoved(fragments)| {
+            store.delete_moved(&fragments);
+            std::future::ready(())
         });
         let store = self.clone();
         rpc.serve(move |_, Suspect(fragment)| {

@@ -12,6 +12,7 @@ use larkfs_host::{Lane, Work};
 
 use crate::Store;
 use crate::format::{self, CELL_BYTES, CELLS_PER_ZONE, Entry, Label, SECTOR_BYTES, TABLE_BYTES};
+use crate::index::Place;
 
 const CELLS_PER_SECTOR: u32 = (SECTOR_BYTES / CELL_BYTES) as u32;
 /// The index is searched in steps of this many fragments, so that the node's lock is never held for long.
@@ -80,21 +81,24 @@ impl Store {
         }
         // The index does not keep batch numbers. The latest will do, since all of these fragments have been synced.
         let batch = self.0.view.report().store_history.latest_batch;
+        let mut enter = |fragment, place: Place| {
+            let position = place.cell % CELLS_PER_SECTOR;
+            if let Some(sector) = sectors.get_mut(&(place.cell - position)) {
+                let cell = format::encode_cell(&Entry { fragment, offset: place.offset, batch });
+                sector[position as usize * CELL_BYTES..][..CELL_BYTES].copy_from_slice(&cell);
+            }
+        };
         let mut after = None;
         loop {
             host.give_way().await;
             let page = self.0.index.borrow().places(after, FRAGMENTS_PER_STEP);
             host.charge(Work::Items(page.len()));
-            let Some(&(last, _)) = page.last() else { return sectors };
+            let Some(&(last, _)) = page.last() else { break };
             after = Some(last);
-            for (fragment, place) in page {
-                let position = place.cell % CELLS_PER_SECTOR;
-                if let Some(sector) = sectors.get_mut(&(place.cell - position)) {
-                    let cell = format::encode_cell(&Entry { fragment, offset: place.offset, batch });
-                    sector[position as usize * CELL_BYTES..][..CELL_BYTES].copy_from_slice(&cell);
-                }
-            }
+            page.into_iter().for_each(|(fragment, place)| enter(fragment, place));
         }
+        self.0.index.borrow().remnants.iter().for_each(|(fragment, claim)| enter(fragment, claim.place));
+        sectors
     }
 }
 

@@ -1,9 +1,11 @@
 //! Shards go on from copies of different ages, or from none. Every file that any of them has must stay within reach.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use larkfs_base::{Ino, KIB, ShardId};
+use larkfs_base::{Ino, KIB, MIB, ShardId};
 use larkfs_client::{Access, Client, Kind, Lookup, NewInode, Place as WritePlace};
+use larkfs_map::Petition;
 use larkfs_node::Verdict;
 use larkfs_operator::{Condition, Place};
 use larkfs_world::DiskImage;
@@ -13,6 +15,7 @@ use crate::refounding::{
     accept_loss, ask, back_up_at_once, make_directory_apart, reimage, restore, snapshot_at_once, start,
     supervise,
 };
+use crate::retiring::petition;
 use crate::studio::{Studio, contents, empty_file, seconds};
 
 const FILE_BYTES: usize = 200;
@@ -305,19 +308,46 @@ fn what_lay_below_a_lost_shard_stays_within_reach_and_the_rest_returns_with_its_
 
 /// Small files are packed together, and half of the machines come back from before that. So the new stripe is whole in no
 /// backup, and about one file in eleven has had all its first copies on the other half.
-#[test]
-fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported() {
-    let studio = &Studio::up(2, 12);
+fn restore_half_from_before_a_packing(before_the_other_half: impl Fn(&Studio)) -> Studio {
+    let studio = Studio::up(2, 12);
     (0..120).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 30 * KIB));
     studio.run_for(seconds(3.0));
-    let earlier = back_up_at_once(studio);
+    let earlier = back_up_at_once(&studio);
     assert!(studio.run_until(seconds(60.0), || studio.count("cleaner_segments_deleted") >= 120));
     studio.run_for(seconds(3.0));
-    let (mut backups, kept) = (back_up_at_once(studio), machines_of(studio, Ino::ROOT.shard()));
+    before_the_other_half(&studio);
+    let (mut backups, kept) = (back_up_at_once(&studio), machines_of(&studio, Ino::ROOT.shard()));
     (0..12).filter(|it| !kept.contains(it)).take(6).for_each(|index| backups[index] = earlier[index].clone());
-    restore(studio, &backups, &Vec::from_iter(0..12));
-    ask(studio, 0, &[], true).unwrap();
+    restore(&studio, &backups, &Vec::from_iter(0..12));
+    ask(&studio, 0, &[], true).unwrap();
+    supervise(&studio, 60.0);
+    studio
+}
+
+/// That ends the remnants as their hour does, and takes the simulator less time.
+fn restart_and_sweep(studio: &Studio) {
+    (0..12).for_each(|index| studio.lose_power(index));
+    (0..12).for_each(|index| start(studio, index));
     supervise(studio, 60.0);
+}
+
+#[test]
+fn files_that_moved_during_the_backups_come_back_from_their_remnants() {
+    let studio = restore_half_from_before_a_packing(|_| {});
+    assert_eq!(studio.status(0).health, Verdict::Ok);
+    (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
+}
+
+#[larkfs_bugs::open(L18, "whole in no backup")]
+#[test]
+fn and_so_they_do_if_the_round_outlasts_those() {
+    let studio = restore_half_from_before_a_packing(restart_and_sweep);
+    assert!(studio.status(0).health != Verdict::Lost, "some files are whole in no backup");
+}
+
+#[test]
+fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported() {
+    let studio = &restore_half_from_before_a_packing(restart_and_sweep);
     assert_eq!(studio.status(0).health, Verdict::Lost);
     assert_eq!(studio.count("cleaner_fragments_swept"), 0);
 
@@ -330,6 +360,60 @@ fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_
     for name in (0..120).map(|number| format!("frame {number}")).filter(|it| !lost.contains(it.as_bytes())) {
         studio.assert_holds(0, &name, 30 * KIB);
     }
+}
+
+/// Scraps keep coming, so the cleaner packs the same bytes again and again. Only their first place is in all the backups.
+#[test]
+fn a_file_that_is_moved_several_times_during_the_backups_comes_back() {
+    let studio = &Studio::up(3, 12);
+    let save =
+        |numbers: Range<usize>| numbers.for_each(|it| studio.save(it % 12, &format!("frame {it}"), 20 * KIB));
+    save(0..12);
+    let earlier = snapshot_at_once(studio);
+    for batch in 1..6 {
+        studio.run_for(seconds(30.0));
+        save(batch * 12..batch * 12 + 12);
+    }
+    let (mut backups, kept) = (snapshot_at_once(studio), machines_of(studio, Ino::ROOT.shard()));
+    (0..12).filter(|it| !kept.contains(it)).for_each(|index| backups[index] = earlier[index].clone());
+    restore(studio, &backups, &Vec::from_iter(0..12));
+    ask(studio, 0, &[], true).unwrap();
+    supervise(studio, 60.0);
+    (0..12).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 20 * KIB));
+}
+
+/// The restored shard still has the old segments on its dead list.
+#[test]
+fn and_so_does_one_whose_shard_was_copied_between_the_move_and_the_deletion() {
+    let studio = &Studio::up(4, 12);
+    (0..40).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 30 * KIB));
+    let earlier = snapshot_at_once(studio);
+    assert!(studio.run_until(seconds(60.0), || studio.count("cleaner_segments_compacted") > 0));
+    assert_eq!(studio.count("cleaner_segments_deleted"), 0);
+    let (mut backups, kept) = (snapshot_at_once(studio), machines_of(studio, Ino::ROOT.shard()));
+    (0..12).filter(|it| !kept.contains(it)).for_each(|index| backups[index] = earlier[index].clone());
+    restore(studio, &backups, &Vec::from_iter(0..12));
+    ask(studio, 0, &[], true).unwrap();
+    supervise(studio, 60.0);
+    (0..40).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
+}
+
+/// The heirs are copied before they are handed their fragments, and the drained machines afterwards.
+#[test]
+fn and_so_does_one_whose_fragments_are_handed_to_other_machines() {
+    let studio = &Studio::up(5, 17);
+    (0..20).for_each(|number| studio.save(number % 17, &format!("shot {number}"), MIB));
+    studio.run_for(seconds(30.0));
+    let earlier = snapshot_at_once(studio);
+    for node in (12..17).map(|index| studio.id(index)) {
+        petition(studio, 0, Petition::Drain { node, draining: true }).unwrap();
+    }
+    studio.run_for(seconds(60.0));
+    assert!((12..17).all(|index| studio.node(index).view().report().space.used_bytes == 0));
+    restore(studio, &[&earlier[..12], &snapshot_at_once(studio)[12..]].concat(), &Vec::from_iter(0..17));
+    ask(studio, 0, &[], true).unwrap();
+    supervise(studio, 60.0);
+    (0..20).for_each(|number| studio.assert_holds(0, &format!("shot {number}"), MIB));
 }
 
 /// Three machines start twice from the same disks, and both times the other two are off. The first time that is a power

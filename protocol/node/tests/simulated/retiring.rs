@@ -8,7 +8,7 @@ use crate::studio::{LOST_AFTER, Studio, seconds};
 
 const FILES: usize = 12;
 
-fn petition(studio: &Studio, asker: usize, petition: Petition) -> Result<(), PetitionError> {
+pub fn petition(studio: &Studio, asker: usize, petition: Petition) -> Result<(), PetitionError> {
     let view = studio.node(asker).view().clone();
     studio.finish(studio.computers[asker].spawn(async move { view.petition(&petition).await }))
 }
