@@ -55,3 +55,9 @@ Status then names the replica that lags.
 `a_shard_goes_to_a_small_disk_for_the_sake_of_its_zones` guards the exception. `drained_replicas.py` is unchanged.
 
 **Cost,** by reasoning. Shards that are wholly on large machines stay there when many small ones join, so the large ones do more of the managing. No format changes.
+
+## Review
+Of the first form of that fix, within one zone. No fault was found beyond the shards that span zones.
+- Placement came to an end in 150 random histories of nodes of five sizes that joined and were drained, in up to three zones. Every shard then had five serving replicas.
+- With 510 small nodes beside 490 large ones, a plan took 46 ms, against 22 ms for 600 equal ones. Five large founders among 595 small nodes keep their 64 shards each, where the usual is 20.
+- By reading, each move is judged against the smallest replica at that time. So a shard can still go down a ladder of sizes that are each over half of the one before.
