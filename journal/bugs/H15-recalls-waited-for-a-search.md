@@ -22,3 +22,18 @@ A narrow case of W2 is open again: another program can see old pages until the s
 ## Review
 Only read, and no fault was found. A process that ends, or whose look is stuck, does not keep the recall waiting. The wait for the readers and their descendants is still bounded only by five seconds,
 so a reader with very many descriptors or children can presumably bring the long waits back. That was not run.
+
+## A reader with a crowd of children
+**How it showed.** That was then run: a reader with 300 children of 19,000 descriptors each, while two machines store to the file and truncate it, all on two or four cores of an overloaded host.
+Saves took 7 to 27 s, against 1.9 s with one child. Timers in the guard showed recalls waiting their whole five seconds for the readers, one after another. No load gave old bytes.
+
+**Causes.** One look at all those descriptors takes longer than five seconds. Also, each recall began the search again from the lowest process number, so a stream of recalls kept it from ever reaching the last processes, which were never held.
+
+**Fix, of the second cause only.** Processes that are still waiting keep their turn, and a recall does not wait for the readers of later ones (`Progress::queue_again`).
+The test is `a_later_search_takes_no_turn_from_the_processes_that_an_earlier_one_has_yet_to_reach`. No cost is known, and no gain was measured on real nodes.
+
+**Left open.** The first cause. Two cures were built and not kept, because the host was too busy to judge them.
+- Taking a reader's child with over 1,024 descriptors to have every file open brought the saves down to about 4 s. But where the guards of two mounts both traced those children, some runs stalled for over a minute, and the reason was not found.
+- Running no more looks at once than there are cores keeps the guard from starving its node. It showed no clear gain by itself, and one run with it also stalled for 80 s.
+
+The case is not among the tests, because its millions of entries in `/proc` seem to stall the whole host.

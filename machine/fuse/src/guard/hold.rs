@@ -178,14 +178,13 @@ impl Holds {
             if let (Some(last_due), Some(&device)) = (last_due, self.device.get()) {
                 if last_due > searching_for {
                     (searching_for, since) = (last_due, Instant::now());
-                    search.begin(readers);
+                    search.begin(searching_for, readers);
                 }
                 if search.go_on(&self.threads, device, is_urgent, needs_mappings) {
                     self.state().searched_for = searching_for;
                 }
-                if search.has_seen_readers() {
-                    self.state().readers_seen_for = searching_for;
-                }
+                let readers_seen_for = search.readers_seen_for();
+                self.state().readers_seen_for = readers_seen_for;
             }
             let state = self.state();
             let is_any_sparing = state.tracers.values().any(|it| it.is_sparing);

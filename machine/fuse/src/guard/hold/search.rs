@@ -50,6 +50,7 @@ impl Uses {
 pub(super) struct Search<F> {
     report: Arc<F>,
     progress: Arc<Mutex<Progress>>,
+    number: u64,
     seen: BTreeSet<u32>,
     began: Instant,
     /// When every process had first been looked at, since they were last queued.
@@ -60,11 +61,40 @@ pub(super) struct Search<F> {
 struct Progress {
     queue: VecDeque<u32>,
     /// The readers' processes and their descendants, until they have been looked at.
-    likely: BTreeSet<u32>,
+    likely: BTreeMap<u32, Queued>,
     /// When each look that is under way began.
     looks: BTreeMap<u32, Instant>,
     lookers: usize,
     needs_mappings: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Queued {
+    /// The number of the first search that is still waiting for this process.
+    search: u64,
+    at: Instant,
+}
+
+impl Progress {
+    /// Those that were still waiting keep their turn, or a stream of searches would never reach the last of them.
+    fn queue_again(&mut self, all: &BTreeSet<u32>, related: BTreeSet<u32>, now: Queued) {
+        related.into_iter().for_each(|process| _ = self.likely.entry(process).or_insert(now));
+        self.likely.retain(|process, _| all.contains(process));
+        let turns = BTreeMap::from_iter(self.queue.iter().copied().zip(0..));
+        let mut queue = Vec::from_iter(all.iter().copied());
+        queue.sort_by_cached_key(|process| {
+            let search = self.likely.get(process).map_or(u64::MAX, |it| it.search);
+            (search, turns.get(process).copied().unwrap_or(usize::MAX))
+        });
+        self.queue = queue.into();
+    }
+
+    fn first_to_await_readers(&self) -> Option<u64> {
+        let is_awaited = |&(process, queued): &(&u32, &Queued)| {
+            self.looks.get(process).is_none_or(|&began| began.max(queued.at).elapsed() <= GIVEN_UP_AFTER)
+        };
+        self.likely.iter().filter(is_awaited).map(|(_, queued)| queued.search).min()
+    }
 }
 
 impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
@@ -73,15 +103,16 @@ impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
         Search {
             report: Arc::new(report),
             progress: Arc::default(),
+            number: 0,
             seen: BTreeSet::new(),
             began: Instant::now(),
             finished: None,
         }
     }
 
-    /// The processes of the `readers`, and their descendants, are looked at first.
-    pub fn begin(&mut self, readers: Vec<u32>) {
-        self.began = Instant::now();
+    /// The processes of the `readers`, and their descendants, are looked at first. Each search has a higher `number`.
+    pub fn begin(&mut self, number: u64, readers: Vec<u32>) {
+        (self.number, self.began) = (number, Instant::now());
         lock(&self.progress).needs_mappings = true;
         self.queue_all(readers);
     }
@@ -89,18 +120,13 @@ impl<F: Fn(u32, &Uses) + Send + Sync + 'static> Search<F> {
     fn queue_all(&mut self, readers: Vec<u32>) {
         let related = relatives(BTreeSet::from_iter(readers));
         (self.seen, self.finished) = (all_processes().collect(), None);
-        let mut progress = lock(&self.progress);
-        progress.likely.extend(related);
-        progress.likely.retain(|process| self.seen.contains(process));
-        let (first, rest): (Vec<u32>, Vec<_>) = self.seen.iter().partition(|it| progress.likely.contains(it));
-        progress.queue = [first, rest].concat().into();
+        let now = Queued { search: self.number, at: Instant::now() };
+        lock(&self.progress).queue_again(&self.seen, related, now);
     }
 
-    /// Whether the processes that are looked at first have been.
-    pub fn has_seen_readers(&self) -> bool {
-        let progress = lock(&self.progress);
-        let is_given_up = |it| progress.looks.get(it).is_some_and(|began| began.elapsed() > GIVEN_UP_AFTER);
-        progress.likely.iter().all(is_given_up)
+    /// The searches up to this number have looked at their readers' processes.
+    pub fn readers_seen_for(&self) -> u64 {
+        lock(&self.progress).first_to_await_readers().map_or(self.number, |first| first - 1)
     }
 
     /// To be called every few milliseconds. Returns whether every process has been looked at.
@@ -198,4 +224,29 @@ fn is_service_manager(process: u32) -> bool {
 
 fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {
     progress.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_search_takes_no_turn_from_the_processes_that_an_earlier_one_has_yet_to_reach() {
+        let (mut progress, all) = (Progress::default(), BTreeSet::from_iter(1..=6));
+        let begin = |progress: &mut Progress, search| {
+            progress.queue_again(&all, [4, 5, 6].into(), Queued { search, at: Instant::now() })
+        };
+        let look = |progress: &mut Progress, count| {
+            let processes = Vec::from_iter(progress.queue.drain(..count));
+            progress.likely.retain(|process, _| !processes.contains(process));
+            processes
+        };
+        begin(&mut progress, 1);
+        assert_eq!(look(&mut progress, 2), [4, 5]);
+        begin(&mut progress, 2);
+        assert_eq!((look(&mut progress, 1), progress.first_to_await_readers()), (vec![6], Some(2)));
+        assert_eq!((look(&mut progress, 3), progress.first_to_await_readers()), (vec![4, 5, 1], None));
+        begin(&mut progress, 3);
+        assert_eq!(look(&mut progress, 6), [4, 5, 6, 2, 3, 1]);
+    }
 }
