@@ -16,7 +16,12 @@ A page of a user's own FUSE mount would do, or one that the node itself has to f
 
 ## Review
 **Such a program also stalled the search for the holders of old locks after a restart,** even if it had never used the mount. A `flock` from before the restart then stayed in the way on that machine after its holder had ended.
-`open_among` in `holders.rs` now passes over a descriptor whose inode has another number, and reads the rest through an `O_PATH` descriptor of its own, whose `fdinfo` never waits.
+That search now passes over a descriptor whose inode has another number, and reads the rest through an `O_PATH` descriptor of its own, whose `fdinfo` never waits.
 `kernel/direct_readers.py restart_beside_a_held_epoll` fails without that. Only a node that may not follow the links in `/proc` still reads the program's own. No format changes.
 
 Both callers of `glance.rs` were read, and both take the safe side when a look is given up. The guard does not use it.
+
+**The safe side was taken too readily.** A look that merely slept at some lock of the kernel was given up after 100 ms, and a stranger to a lost lock was then refused as its holder.
+That is the likeliest cause of one failure of `children_of_a_holder_change_nothing_after_a_restart`, on a host with eight times as much load as cores, but it was not traced.
+A look is now given up at once only if it sleeps in an `fdinfo`, and otherwise when it has been found asleep six times (`a_look_that_only_sleeps_for_a_while_is_not_given_up`).
+So the node can stand still for 0.6 s at a look that is stuck elsewhere (reasoned). Under the node's lock no link is followed, since that may wait for an `exec`; an attempt to show such a wait on Linux 7.3 failed.

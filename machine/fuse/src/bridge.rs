@@ -20,7 +20,7 @@ use crate::calls::Server;
 use crate::descriptors::{descriptor_being_locked, has_only_others};
 use crate::glance::Glances;
 use crate::holders::{
-    DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
+    Avoiding, DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
 };
 use crate::lock_notes::LockNotes;
 use crate::tree::Location;
@@ -144,7 +144,9 @@ impl Kernel for Ends {
         let is_ours = move |mount: Option<MountName>, _: &_| {
             mount.zip(own.as_ref()).is_none_or(|(it, own)| it.is_of_same_node(own))
         };
-        let look = move || open_among(live_thread(process), &files, DESCRIPTORS_PER_TURN_MAX, is_ours);
+        let look = move || {
+            open_among(live_thread(process), &files, DESCRIPTORS_PER_TURN_MAX, Avoiding::Exec, is_ours)
+        };
         self.glances.take(look).flatten().is_none_or(|open| !open.is_empty())
     }
 

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use larkfs_base::Ino;
 
 use crate::caller::read;
-use crate::holders::{live_thread, open_among};
+use crate::holders::{Avoiding, live_thread, open_among};
 
 const KCMP_FILE: libc::c_long = 0;
 
@@ -32,6 +32,7 @@ pub(crate) fn has_only_others(process: u32, ino: Ino, thread: u32, descriptor: u
         differences.borrow_mut().push(order.is_some_and(|order| order > 0));
         true
     };
-    let is_open = open_among(its_thread, &[ino].into(), usize::MAX, compare).is_some_and(|it| !it.is_empty());
+    let is_open = open_among(its_thread, &[ino].into(), usize::MAX, Avoiding::Epoll, compare)
+        .is_some_and(|it| !it.is_empty());
     is_open && differences.take().into_iter().all(|differs| differs)
 }

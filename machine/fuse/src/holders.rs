@@ -114,12 +114,22 @@ pub(crate) fn device_behind(process: u32, descriptor: &OsStr) -> Option<String> 
     Some(format!("{}:{}", status.stx_dev_major, status.stx_dev_minor))
 }
 
+/// What a look at a descriptor must not wait for. No one way of looking avoids both.
+#[derive(Clone, Copy)]
+pub(crate) enum Avoiding {
+    /// Following a descriptor's link waits for that, and it may be waiting for the node's lock.
+    Exec,
+    /// Reading its `fdinfo` waits for that, for as long as its program likes.
+    Epoll,
+}
+
 /// Which of `files` a process has open, through a descriptor that `is_ours`. A mount that has been detached has no name.
 /// `None` if the process has more than `descriptors_max`.
 pub(crate) fn open_among(
     process: u32,
     files: &BTreeSet<Ino>,
     descriptors_max: usize,
+    avoiding: Avoiding,
     is_ours: impl Fn(Option<MountName>, &OsStr) -> bool,
 ) -> Option<BTreeSet<Ino>> {
     let (mut found, mut mounts) = (BTreeSet::new(), None);
@@ -136,10 +146,12 @@ pub(crate) fn open_among(
             return None;
         }
         let link = Path::new(&format!("/proc/{process}/fd")).join(entry.file_name());
-        if identify(&link).is_some_and(|(_, ino)| !files.contains(&ino)) {
-            continue;
-        }
-        let Ok(info) = info_without_waiting(&link, &entry.path()) else { continue };
+        let info = match avoiding {
+            Avoiding::Exec => fs::read_to_string(entry.path()),
+            Avoiding::Epoll if identify(&link).is_some_and(|(_, ino)| !files.contains(&ino)) => continue,
+            Avoiding::Epoll => info_by_link(&link, &entry.path()),
+        };
+        let Ok(info) = info else { continue };
         let Some(ino) = field(&info, "ino:").and_then(|it| it.parse().ok()).map(Ino) else { continue };
         if files.contains(&ino) {
             let mounts = mounts.get_or_insert_with(|| read(process, "mountinfo").unwrap_or_default());
@@ -154,7 +166,7 @@ pub(crate) fn open_among(
 
 /// The `fdinfo` of an epoll descriptor can keep its reader waiting for ever. That of an `O_PATH` descriptor for the same
 /// inode cannot, and names the same mount. A node that may not follow the `link` has only the process's `own`.
-fn info_without_waiting(link: &Path, own: &Path) -> io::Result<String> {
+fn info_by_link(link: &Path, own: &Path) -> io::Result<String> {
     match rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
         Ok(inode) => fs::read_to_string(format!("/proc/self/fdinfo/{}", inode.as_raw_fd())),
         Err(Errno::NOENT) => Err(ErrorKind::NotFound.into()),

@@ -18,7 +18,7 @@ use larkfs_base::Ino;
 use larkfs_client::{Claim, Client, Lock, LockFamily, LockOwner};
 use larkfs_host::{Host, Lane};
 
-use crate::holders::{MountName, all_processes, device_behind, lineage, live_thread, open_among};
+use crate::holders::{Avoiding, MountName, all_processes, device_behind, lineage, live_thread, open_among};
 use crate::mappings::mappings;
 
 /// An owner with more is noted as holding the whole file.
@@ -158,7 +158,7 @@ fn open_on_old_mounts(process: u32, files: &BTreeSet<Ino>, old: &OldMounts) -> B
         Some(mount) => mount.is_of_same_node(&old.present) && mount != old.present,
         None => device_behind(thread, descriptor).is_none_or(|device| old.devices.contains(&device)),
     };
-    open_among(thread, files, usize::MAX, is_old).unwrap_or_else(|| files.clone())
+    open_among(thread, files, usize::MAX, Avoiding::Epoll, is_old).unwrap_or_else(|| files.clone())
 }
 
 /// A mapping holds its descriptor's locks after the descriptor has been closed.
