@@ -56,8 +56,8 @@ pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
 pub(crate) use self::writer_lists::{Listing, Stay};
-use crate::files::{File, OpenFiles};
-use crate::{Error, Kernel};
+use crate::files::{File, OpenFile, OpenFiles};
+use crate::{Error, Handle, Kernel};
 
 /// Each takes a thread of the mount's guard.
 const OWNERS_RENEWED_AT_ONCE: usize = 16;
@@ -249,7 +249,17 @@ impl Session {
             self.note_lost_batches(file, last.number, error);
         }
         file.changed.notify();
-        self.fail_handles(file, error);
+        let may_have_written = |handle| {
+            let sent = &file.buffer.borrow().batches;
+            self.may_have_stores(file.ino)
+                || dropped.iter().chain(sent).any(|it| it.handles.contains(&handle))
+        };
+        // A program that only waits for the lock has relied on nothing. Many a script would go on without it if that failed.
+        self.fail_handles_unless(file, error, |handle, opened| {
+            error == Error::LockLost
+                && opened.locker.get().is_some_and(|it| file.locks.borrow().has_nothing_of(it, handle))
+                && !may_have_written(handle)
+        });
     }
 
     /// For bytes that a program was told had been written, and that will never reach the buffer.
@@ -290,8 +300,14 @@ impl Session {
 
     /// Makes every handle that could have written the file report `error` from now on.
     pub fn fail_handles(&self, file: &File, error: Error) {
-        for opened in self.0.files.handles_of(file) {
-            if opened.writable || opened.locker.get().is_some() && error == Error::LockLost {
+        self.fail_handles_unless(file, error, |_, _| false)
+    }
+
+    fn fail_handles_unless(&self, file: &File, error: Error, is_spared: impl Fn(Handle, &OpenFile) -> bool) {
+        for &handle in file.handles.borrow().iter() {
+            let Ok(opened) = self.0.files.opened(handle) else { continue };
+            let is_concerned = opened.writable || opened.locker.get().is_some() && error == Error::LockLost;
+            if is_concerned && !is_spared(handle, &opened) {
                 opened.fail(error);
             }
         }

@@ -141,6 +141,11 @@ impl HeldLocks {
         self.all().filter(|(_, holding)| holding.handle == handle).map(|(owner, _)| owner).collect()
     }
 
+    /// Whether no lock belongs to `owner`, or was taken through `handle`.
+    pub fn has_nothing_of(&self, owner: LockOwner, handle: Handle) -> bool {
+        self.of(owner).is_none() && self.owners_through(handle).is_empty()
+    }
+
     pub fn has_lost(&self, owner: LockOwner) -> bool {
         self.of(owner).is_some_and(|holding| holding.is_lost)
     }

@@ -1,0 +1,18 @@
+# W21: programs that only waited for a lock failed when their neighbour lost it
+
+**How it showed.** Several jobs of one machine used `( flock 9; work ) 9>lock`, as the manual of `flock` suggests. The machine was cut off for a few seconds, and another took the lock meanwhile.
+The jobs that had been *waiting* then got `EIO` from `flock`, and since that idiom checks nothing, they did their work with no lock at all, beside the former holder. Jobs that began afterwards failed at `9>lock`.
+A program that had an SQLite-style file open between two transactions could never use that descriptor again.
+
+**Cause.** A lost lock failed every descriptor of the file that was open for writing or had ever been used to lock. A new attempt to lock also took the failure of the holder's unsaved writes for its own.
+And `9>lock` opens with `O_TRUNC`, which is refused while any lock on the file is lost.
+
+**Fix.** A descriptor is spared if it has been used to lock, its owner holds nothing, and none of the dropped writes or stores can have come through it (`Session::give_up_writes`). It is then like one that was opened just after
+the loss: it writes nothing until the lost lock has been given up, or it has a lock of its own. `O_TRUNC` of a file that is empty already only sets its time, which is refused to the holder of a lost lock and to nobody else (`Changes::empty_to_open`).
+
+**Test.** `those_who_only_wait_for_a_lock_do_not_fail_when_their_neighbour_loses_it`, in `locks.rs` of `protocol/client`.
+
+**Cost.** None that is known. No format changes.
+
+**Left as it was.** A descriptor for writing that has never been used to lock still fails, since it may be the holder's. So does `O_TRUNC` of a lock file that is not empty, which keeps a shell from running the job.
+A waiter for an `flock` has the file open, and so counts as a holder: what it has not saved in *other* files is dropped with the lock, and it is told.
