@@ -242,7 +242,7 @@ impl Session {
             batches.split_off(batches.iter().take_while(|batch| batch.sent).count()).into()
         };
         dropped.iter().for_each(|batch| batch.tell_caller(Err(error)));
-        if dropped.iter().any(|batch| batch.authors.contains(&Author::Mappers(file.ino))) {
+        if dropped.iter().any(|batch| batch.authors.contains_key(&Author::Mappers(file.ino))) {
             self.note_lost_stores(file, error);
         }
         if let Some(last) = dropped.iter().rfind(|batch| !batch.is_tentative()) {

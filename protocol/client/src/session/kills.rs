@@ -3,6 +3,8 @@
 //! The mount usually hears of a kill by itself, since the program gives up its call or closes its files. But a killed
 //! program may be slow to get that far. One that has stored to a mapping even waits for those stores to be saved.
 
+use std::collections::BTreeSet;
+
 use larkfs_base::LeaseId;
 
 use super::{Author, Session};
@@ -18,19 +20,22 @@ impl Session {
         handle
     }
 
-    /// Whether a program that has written to the batch has been killed, and is still on its way out.
-    pub fn has_dying_author(&self, file: &File, batch: &Batch) -> bool {
-        let kernel = &self.0.kernel;
-        batch.authors.iter().any(|&author| match author {
+    /// Notes which of the programs that have written to the batch have been killed, and are still on their way out.
+    pub fn note_dying_authors(&self, file: &File, batch: &mut Batch) {
+        let (kernel, has_stores) = (&self.0.kernel, batch.stores().is_some());
+        let is_dying = |author, used: &BTreeSet<Handle>| match author {
             Author::Thread(thread) if kernel.process_of(thread).is_some() => kernel.is_killed(thread),
             // Another thread of its process may be the last to end.
             Author::Thread(_) => {
-                let handles = batch.handles.iter().filter_map(|&handle| self.0.files.opened(handle).ok());
+                let handles = used.iter().filter_map(|&handle| self.0.files.opened(handle).ok());
                 handles.filter_map(|opened| opened.process.get()).any(|process| kernel.is_killed(process))
             }
             // A child may have inherited the mapping, which only the release of its handle rules out.
-            Author::Mappers(_) => batch.stores().is_none() && self.are_mappers_killed(file),
-        })
+            Author::Mappers(_) => !has_stores && self.are_mappers_killed(file),
+        };
+        for (_, used) in batch.authors.iter().filter(|&(&author, used)| is_dying(author, used)) {
+            batch.killed.get_or_insert_default().extend(used);
+        }
     }
 
     fn are_mappers_killed(&self, file: &File) -> bool {

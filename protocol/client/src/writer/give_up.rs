@@ -23,13 +23,15 @@ impl Writer {
     pub fn abandon(&self, handle: Handle) {
         let Ok(opened) = self.files.opened(handle) else { return };
         for batch in &mut opened.file().buffer.borrow_mut().batches {
-            batch.has_killed_writer |= batch.handles.contains(&handle) && batch.stores().is_none();
+            if batch.handles.contains(&handle) && batch.stores().is_none() {
+                batch.killed.get_or_insert_default().insert(handle);
+            }
         }
         opened.file().changed.notify();
     }
 
     pub(super) fn is_abandoned(file: &File, batch: &Batch) -> bool {
-        batch.has_killed_writer || batch.is_closed(&file.handles.borrow())
+        batch.killed.is_some() || batch.is_closed(&file.handles.borrow())
     }
 
     /// Whether some of the file's writes were made under a lease that is not valid at this instant.
@@ -46,7 +48,7 @@ impl Writer {
         }
         let lease = self.session.wait_for_news_of_kills().await;
         for batch in file.buffer.borrow_mut().batches.iter_mut().filter(|it| it.lease != Some(lease)) {
-            batch.has_killed_writer = batch.has_killed_writer || self.session.has_dying_author(file, batch);
+            self.session.note_dying_authors(file, batch);
             batch.has_killed_mapper |= batch.stores().is_some() && self.session.has_dying_mapper(file);
         }
         self.give_up_abandoned(file);
@@ -56,7 +58,7 @@ impl Writer {
     }
 
     /// Drops the writes that must not wait any longer. A commit that has been sent is left to its answer.
-    pub(super) fn give_up_abandoned(&self, file: &File) {
+    pub(super) fn give_up_abandoned(&self, file: &Rc<File>) {
         if file.buffer.borrow_mut().take_back_tentative() {
             file.changed.notify();
         }
@@ -71,19 +73,30 @@ impl Writer {
     }
 
     /// Later writes through the same handles go too, so that no program's output is left with a gap in it.
-    fn give_up_batches(&self, file: &File, error: Error, is_chosen: impl Fn(&Batch) -> bool) {
+    fn give_up_batches(&self, file: &Rc<File>, error: Error, is_chosen: impl Fn(&Batch) -> bool) {
         let (mut handles, mut last, mut has_stores) = (BTreeSet::new(), None, false);
-        file.buffer.borrow_mut().batches.retain(|batch| {
-            let goes = !batch.sent
-                && !batch.is_tentative()
-                && (is_chosen(batch) || batch.stores().is_none() && !batch.handles.is_disjoint(&handles));
-            if goes {
-                handles.extend(&batch.handles);
-                // A batch of stores goes only with all of its handles.
-                has_stores |= batch.has_stores() && batch.stores().is_none();
-                last = Some(batch.number);
+        file.buffer.borrow_mut().batches.retain_mut(|batch| {
+            let follows = batch.stores().is_none() && !batch.handles.is_disjoint(&handles);
+            if batch.sent || batch.is_tentative() || !follows && !is_chosen(batch) {
+                return true;
             }
-            !goes
+            last = Some(batch.number);
+            // Programs that share a log must not lose their lines with those of one that has been killed.
+            if error == Error::WritesLost && !batch.has_stores() {
+                if is_chosen(batch) {
+                    handles.extend(batch.handles.difference(&file.handles.borrow()));
+                    handles.extend(batch.killed.iter().flatten());
+                }
+                if !batch.handles.is_subset(&handles) {
+                    batch.remove_writes(&handles);
+                    self.start_saving(file, batch);
+                    return true;
+                }
+            }
+            handles.extend(&batch.handles);
+            // A batch of stores goes only with all of its handles.
+            has_stores |= batch.has_stores() && batch.stores().is_none();
+            false
         });
         let Some(last) = last else { return };
         self.session.note_lost_batches(file, last, error);

@@ -42,7 +42,7 @@ struct Comparison {
 impl Writer {
     /// If a killed program's handles go, nobody lives who could have stored, and its stores are abandoned. If they stay,
     /// a child has inherited its mapping. This waits until it is clear which.
-    pub(super) async fn await_killed_mappers(&self, file: &File) {
+    pub(super) async fn await_killed_mappers(&self, file: &Rc<File>) {
         let host = self.session.host();
         let is_suspect = |batch: &Batch| batch.has_killed_mapper && batch.lease != self.session.lease();
         let (limit, mut last_seen) = (host.now() + RELEASE_WAIT_MAX, host.now());

@@ -29,12 +29,12 @@ impl Writer {
         {
             let mut buffer = file.buffer.borrow_mut();
             for edit in edits {
-                buffer.push(edit, room.take(), revoke, host.now(), host.wall_clock());
+                buffer.push(None, edit, room.take(), revoke, host.now(), host.wall_clock());
             }
             let Some(batch) = buffer.open_batch() else { return Ok(()) };
             batch.outcome = Some(Rc::downgrade(&outcome));
             batch.lease = self.session.lease();
-            batch.authors.extend(self.session.author());
+            batch.authors.extend(self.session.author().map(|author| (author, Default::default())));
             let number = batch.number;
             buffer.flushes.push_back(number);
         }

@@ -436,6 +436,37 @@ fn a_live_program_loses_nothing_with_a_killed_one_that_wrote_before_it() {
 }
 
 #[test]
+fn nor_with_one_whose_writes_lie_between_its_own() {
+    const JOB: u32 = 7;
+    for (way, line_bytes) in [(0, 1), (1, 1), (2, 1), (0, 100 * KIB), (1, 100 * KIB), (2, 100 * KIB)] {
+        let (world, ws) = cluster(13 + way, 5);
+        let ino = ws[0].save(ROOT, "log", Bytes::new());
+        let killed = ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap();
+        let live = ws[4].open(ino, Access::Write);
+        let line = move |letter| Bytes::from(vec![letter; line_bytes]);
+        world.isolate(&ws[4].computer);
+        for letter in *b"abc" {
+            ws[4].run(async move |fs| {
+                fs.by(JOB).write(killed, Place::End, line(b'X')).await.unwrap();
+                fs.by(JOB + 1).write(live, Place::End, line(letter)).await.unwrap();
+            });
+            world.run_for(Duration::from_millis(700));
+        }
+        match way {
+            0 => ws[4].run(async move |fs| fs.release(killed)),
+            1 => ws[4].run(async move |fs| fs.abandon_writes(killed)),
+            _ => _ = ws[4].kernel.killed.borrow_mut().insert(JOB),
+        }
+        world.run_for(LEASE_ENDS);
+        heal(&world);
+        assert_eq!(ws[4].run(async move |fs| fs.flush(live, None).await), Ok(()), "way {way}");
+        assert!(contents(&ws[1], ino) == b"abc".map(line).concat(), "way {way}");
+        assert!(way == 0 || ws[4].run(async move |fs| fs.flush(killed, None).await) == LOST);
+        assert_eq!(fsync_anew(&ws[4], ino), LOST);
+    }
+}
+
+#[test]
 fn no_change_whose_caller_was_killed_is_made_when_its_node_returns() {
     let (world, ws) = cluster(6, 5);
     let inos = ["0", "1", "2", "3", "4", "5"].map(|name| ws[4].save(ROOT, name, "saved".into()));
