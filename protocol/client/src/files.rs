@@ -76,6 +76,8 @@ pub(crate) struct File {
     pub had_killed_mapper: Cell<bool>,
     /// See [`Attr::emptyings`](larkfs_meta::Attr::emptyings). No page is from a later version.
     pub emptyings_at_fill: Cell<Option<u32>>,
+    /// The same count, as of this node's latest open, commit or truncation of the file.
+    pub emptyings_seen: Cell<Option<u32>>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -220,6 +222,7 @@ impl OpenFiles {
             has_earlier_pages: Cell::new(false),
             had_killed_mapper: Cell::new(false),
             emptyings_at_fill: Cell::new(None),
+            emptyings_seen: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             seniority: Seniority::default(),
@@ -285,9 +288,13 @@ impl OpenFiles {
     /// A program that writes a file after an `fsync` has reported its loss is mending it. But while a handle that has lost
     /// writes is open, its program may still take the file for whole.
     pub fn note_write(&self, file: &File) {
-        if self.lost.was_told(file.ino) && self.handles_of(file).iter().all(|it| it.failure.get().is_none()) {
+        if self.lost.was_told(file.ino) && !self.has_failed_handle(file) {
             self.lost.forget(file.ino, self.lost.latest());
         }
+    }
+
+    pub fn has_failed_handle(&self, file: &File) -> bool {
+        self.handles_of(file).iter().any(|opened| opened.failure.get().is_some())
     }
 
     /// The file has been emptied, which makes its losses up to `through` moot.

@@ -293,7 +293,7 @@ impl Session {
     fn record_loss(&self, file: &File, error: Error) {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
-        self.0.files.lost.add(file.ino, error);
+        self.0.files.lost.add(file.ino, error, file.emptyings_seen.get());
         self.mark_loss(file);
         self.0.files.handles_of(file).iter().for_each(|opened| opened.untold.set(Some(error)));
     }

@@ -106,7 +106,23 @@ impl Changes {
 
     async fn save(&self, ino: Ino) -> Result<()> {
         self.writer.collect_stores(ino).await;
-        self.writer.commit_writes(ino).await
+        self.writer.commit_writes(ino).await?;
+        self.forget_loss_if_made_anew(ino).await;
+        Ok(())
+    }
+
+    /// A job whose writes were dropped here is usually run again elsewhere, into the same file. The file may also have been
+    /// emptied unseen before the lost writes were made, but then its manager still has their mark.
+    async fn forget_loss_if_made_anew(&self, ino: Ino) {
+        let Some(emptyings) = self.files.lost.emptyings(ino) else { return };
+        let (open, losses) = (self.files.count_open(ino), self.files.lost.latest());
+        self.session.await_marks(&open.file).await;
+        if self.metadata.getattr(ino).await.is_ok_and(|stat| stat.attr.emptyings != emptyings)
+            && self.writer.gather_writes(ino).await == Ok(Lack::Nothing)
+            && !self.files.has_failed_handle(&open.file)
+        {
+            self.files.lost.forget(ino, losses);
+        }
     }
 
     /// A file does not know its directories, so the tree is searched, but only if this node has a file in doubt.

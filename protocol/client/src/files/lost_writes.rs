@@ -12,6 +12,7 @@
 //! - A `rename` of a directory above the file fails once.
 //!
 //! The record goes when the file is emptied or removed, or is written again after an `fsync` has reported the loss.
+//! If another node has emptied it, this one finds that out when the file is next given a name or path here.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -41,6 +42,8 @@ pub(crate) struct LossNumber(u64);
 struct Loss {
     number: LossNumber,
     error: Error,
+    /// See [`File::emptyings_seen`](super::File::emptyings_seen).
+    emptyings: Option<u32>,
     untold: Untold,
     /// The thread whose `close` of its own descriptor has failed for a lost lock.
     told_thread: Option<u32>,
@@ -63,7 +66,7 @@ impl Untold {
 }
 
 impl LostWrites {
-    pub fn add(&self, ino: Ino, error: Error) {
+    pub fn add(&self, ino: Ino, error: Error, emptyings: Option<u32>) {
         self.latest.update(|LossNumber(latest)| LossNumber(latest + 1));
         let mut by_ino = self.by_ino.borrow_mut();
         if by_ino.len() >= FILES_MAX && !by_ino.contains_key(&ino) {
@@ -78,6 +81,7 @@ impl LostWrites {
             Loss {
                 number,
                 error,
+                emptyings,
                 untold,
                 told_thread: None,
                 has_refused_a_name: false,
@@ -102,6 +106,11 @@ impl LostWrites {
     /// Why the file must not replace another.
     pub fn error(&self, ino: Ino) -> Option<Error> {
         self.by_ino.borrow().get(&ino).map(|loss| loss.error).or(self.overflow.get())
+    }
+
+    /// If the file has a loss, how often it was known to have been emptied by then.
+    pub fn emptyings(&self, ino: Ino) -> Option<u32> {
+        self.by_ino.borrow().get(&ino)?.emptyings
     }
 
     /// The result of an `fsync` that reaches its program. An unlock need not repeat it.
@@ -179,9 +188,9 @@ mod tests {
     #[test]
     fn a_loss_that_does_not_fit_counts_for_every_file() {
         let (lost, other) = (LostWrites::default(), Ino(u64::MAX));
-        (1..=FILES_MAX as u64).for_each(|ino| lost.add(Ino(ino), Error::NoSpace));
+        (1..=FILES_MAX as u64).for_each(|ino| lost.add(Ino(ino), Error::NoSpace, None));
         assert!(lost.is_crowded() && lost.error(other).is_none());
-        lost.add(Ino(FILES_MAX as u64 + 1), Error::NoSpace);
+        lost.add(Ino(FILES_MAX as u64 + 1), Error::NoSpace, None);
         assert_eq!(lost.by_ino.borrow().len(), FILES_MAX);
         assert_eq!([lost.tell_naming(other), lost.tell_naming(other)], [Err(Error::NoSpace); 2]);
     }

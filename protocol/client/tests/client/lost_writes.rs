@@ -235,6 +235,48 @@ fn but_a_version_that_another_node_has_made_since_is_not_held_back() {
 }
 
 #[test]
+fn nor_on_the_node_that_dropped_the_writes() {
+    let (world, ws) = cluster(16, 5);
+    let shot = ws[0].mkdir(ROOT, "shot");
+    let [_, early, late, before] =
+        ["scene", "early", "late", "before"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let frame = ws[0].save(shot, "frame", "old".into());
+    let save = |ino, access| {
+        let handle = ws[1].open(ino, access);
+        ws[1].run(async move |fs| {
+            fs.write(handle, Place::At(0), "new".into()).await.and(fs.fsync(handle).await).unwrap()
+        })
+    };
+    save(before, Access::Truncate);
+    kill_writer(&world, &ws, &[early, late, before, frame]);
+    [early, frame].into_iter().for_each(|ino| save(ino, Access::Truncate));
+    heal(&world);
+    save(late, Access::Truncate);
+    save(before, Access::Write);
+    assert_eq!(["early", "late", "before"].map(|name| rename(&ws[4], name, "scene")), [Ok(()), Ok(()), LOST]);
+    assert_eq!(rename(&ws[4], "shot", "published"), Ok(()));
+}
+
+#[test]
+fn but_an_emptying_that_came_before_the_loss_mends_nothing() {
+    let (world, ws) = cluster(17, 5);
+    let [_, ino] = ["scene", "new"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let _kept_open = ws[4].open(ino, Access::Read);
+    let handle = ws[4].open(ino, Access::Write);
+    let other = ws[1].open(ino, Access::Truncate);
+    ws[1].run(async move |fs| fs.flush(other, None).await).unwrap();
+    world.isolate(&ws[4].computer);
+    ws[4]
+        .run(async move |fs| {
+            fs.write(handle, Place::At(0), "STALE".into()).await.map(|()| fs.release(handle))
+        })
+        .unwrap();
+    world.run_for(LEASE_ENDS);
+    heal(&world);
+    assert_eq!(rename(&ws[4], "new", "scene"), LOST);
+}
+
+#[test]
 fn nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time() {
     let (world, ws) = cluster(12, 5);
     let [_, ino] = ["scene", "restored"].map(|name| ws[0].save(ROOT, name, "old".into()));
