@@ -530,6 +530,17 @@ Two scripts in `lab/bugs/scripts/operations` follow them on 3, 4 and 12 real nod
 All six runs pass, and so does `lost_shards.py` on 12. Within a lease's time of losing the council, the command can fail with "the council has no leader", and works when run again.
 The guide said nothing of trying backups out, and doing so could [stop the real cluster](bugs/L18-the-council-is-gone.md#third-review).
 
+## Real programs and hostile reading, again
+A reviewer ran thirteen kinds of job as an ordinary user, each on three mounts of five nodes, and checked every result: `make -j` with two linkers, git, rsync, tar and `cp -a`, vim, `oiiotool`, pipelines,
+`>>` logs from three machines, `flock`, programs that run from the mount, a tree that is moved under its user, and Python's `shutil`, `logging`, `tempfile`, `multiprocessing`, `mmap` and SQLite.
+About 80 ran with no fault, 160 while another node was paused, cut off or killed, and 240 while their own was paused or cut off. Nothing was lost, wrong or hung. The only failures were four renames of a log whose writer was away, which is B9.
+
+Reading the client's and the manager's changes, and aiming at them, found [L26](bugs/L26-a-live-program-lost-writes-with-a-killed-one.md), [W21](bugs/W21-waiters-failed-with-a-neighbours-lock.md) and
+[B11](bugs/B11-a-frame-that-was-rendered-again-was-held-back.md). Each takes a second program, or a second try, beside the one that the fault hits. The checks of rights, the reclaiming of locks and the withdrawal of changes were only read, and gave no suspicion.
+
+Dropping a node's address on the loopback device is only half a cut, since the connections that it makes come from 127.0.0.1. It loses its lease, but its commits can still arrive.
+So it was for 90 of those 240 jobs and for the other node's cuts. The rest also dropped what the node's group id sent.
+
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 

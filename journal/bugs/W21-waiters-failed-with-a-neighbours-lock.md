@@ -8,9 +8,9 @@ A program that had an SQLite-style file open between two transactions could neve
 And `9>lock` opens with `O_TRUNC`, which is refused while any lock on the file is lost.
 
 **Fix.** A descriptor is spared if it has been used to lock, its owner holds nothing, and none of the dropped writes or stores can have come through it (`Session::give_up_writes`). It is then like one that was opened just after
-the loss: it writes nothing until the lost lock has been given up, or it has a lock of its own. `O_TRUNC` of a file that is empty already only sets its time, which is refused to the holder of a lost lock and to nobody else (`Changes::empty_to_open`).
+the loss: it writes nothing until the lost lock has been given up, or it has a lock of its own. `O_TRUNC` of a file that is empty already only sets its time, which is refused to the holder of a lost lock and to nobody else (`Changes::touch_if_empty`).
 
-**Test.** `those_who_only_wait_for_a_lock_do_not_fail_when_their_neighbour_loses_it`, in `locks.rs` of `protocol/client`.
+**Test.** `those_who_only_wait_for_a_lock_do_not_fail_when_their_neighbour_loses_it`, in `locks.rs` of `protocol/client`. The script `waiters_beside_a_lost_lock.py`, which also caught two mistakes in the first form of this fix.
 
 **Cost.** None that is known. No format changes.
 

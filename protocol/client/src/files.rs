@@ -70,6 +70,8 @@ pub(crate) struct File {
     /// The count of `commits` after the last that did not wait for other nodes' pages, and how far those have gone since.
     pub drops_owed: Cell<u64>,
     pub drops_done: Cell<u64>,
+    /// Whether the kernel has been told to give back pages that it was lent. Otherwise it is at most being told of a size.
+    pub has_had_pages: Cell<bool>,
     /// Whether the kernel may still have pages from an earlier lease.
     pub has_earlier_pages: Cell<bool>,
     /// Whether a program that could have stored to those had been killed when the present lease began.
@@ -219,6 +221,7 @@ impl OpenFiles {
             is_unattended: Cell::new(false),
             drops_owed: Cell::new(0),
             drops_done: Cell::new(0),
+            has_had_pages: Cell::new(false),
             has_earlier_pages: Cell::new(false),
             had_killed_mapper: Cell::new(false),
             emptyings_at_fill: Cell::new(None),

@@ -249,10 +249,11 @@ impl Session {
             self.note_lost_batches(file, last.number, error);
         }
         file.changed.notify();
+        let may_have_stores = self.may_have_stores(file.ino)
+            && (file.has_had_pages.get() || self.pages_held_since(file.ino).is_some());
         let may_have_written = |handle| {
             let sent = &file.buffer.borrow().batches;
-            self.may_have_stores(file.ino)
-                || dropped.iter().chain(sent).any(|it| it.handles.contains(&handle))
+            may_have_stores || dropped.iter().chain(sent).any(|it| it.handles.contains(&handle))
         };
         // A program that only waits for the lock has relied on nothing. Many a script would go on without it if that failed.
         self.fail_handles_unless(file, error, |handle, opened| {

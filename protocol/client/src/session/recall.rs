@@ -130,6 +130,7 @@ impl Session {
     fn take_back_loan(&self, token: &Token, held: &Held) {
         if held.lent {
             let ino = token.ino();
+            self.0.files.file(ino).inspect(|file| file.has_had_pages.set(true));
             self.0.invalidations.track(
                 ino.shard(),
                 held.serial.term,
