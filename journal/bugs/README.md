@@ -80,8 +80,8 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [W18](W18-ring-appends-are-refused.md): Appends through io_uring are refused amid another machine's.
 - [W19](W19-half-a-file-under-a-new-name.md): A part of a file gets a new name while its writer is away.
 - [W20](W20-a-former-ancestor-gave-eloop.md): A former ancestor, looked up below a directory, gave `ELOOP`.
-- [W22](W22-a-lock-outlives-its-close.md): A lock outlives the `close` that gives it up.
 - [W21](W21-waiters-failed-with-a-neighbours-lock.md): Programs that only waited for a lock failed when their neighbour lost it.
+- [W22](W22-a-lock-outlives-its-close.md): A lock outlives the `close` that gives it up.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

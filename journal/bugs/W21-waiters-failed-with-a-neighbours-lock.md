@@ -15,4 +15,7 @@ the loss: it writes nothing until the lost lock has been given up, or it has a l
 **Cost.** None that is known. No format changes.
 
 **Left as it was.** A descriptor for writing that has never been used to lock still fails, since it may be the holder's. So does `O_TRUNC` of a lock file that is not empty, which keeps a shell from running the job.
-A waiter for an `flock` has the file open, and so counts as a holder: what it has not saved in *other* files is dropped with the lock, and it is told.
+
+**Still open.** A waiter for an `flock` has the file open, and so counts as a holder (`client/session/holders.rs`): it can change no other file, and what it has not saved there is dropped with the lock. It is told.
+A program that logged while it waited died of that. The script shows it with `log`. The *bystanders* that are noted for a restart could be left out, but one of them may since have been sent the lock's descriptor,
+and would then overwrite the next holder's work in silence. A sound cure must compare descriptors, as `strangers_to_lock` does, when the holder may no longer be in a call that names its own. It has not been tried.

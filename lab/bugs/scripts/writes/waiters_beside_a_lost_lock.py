@@ -1,6 +1,7 @@
 """A node loses two locks in a pause. Its programs that only wait for them must get them in turn, and no error.
 
 One lock file is empty, and is opened with `O_TRUNC` by a shell that comes after the loss. The other has contents.
+With `log`, a program that has a lock file open, and has never held its lock, must be able to write another file.
 """
 import signal, subprocess, sys, time
 from pathlib import Path
@@ -24,6 +25,11 @@ def case(cluster):
     cluster.processes[4].send_signal(signal.SIGCONT)
     if not cluster.wait(lambda: cluster.meters(4).get("client_locks_lost_total") == 2, 30):
         return 2
+    if "log" in sys.argv:
+        status, output = run("bash", "-c", 'exec 9<"$0"; echo waiting > "$1"', here / "full", here / "log")
+        say(f"a waiter's log: status {status}, {output}")
+        holder.communicate(b"\n"), [it.wait(60) for it in waiters]
+        return status != 0
     waiters.append(subprocess.Popen(["bash", "-c", '( echo; flock 9 ) 9>"$0"', here / "empty"], **pipes))
     waiters[-1].stdout.readline()
     time.sleep(1)
