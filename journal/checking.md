@@ -238,6 +238,25 @@ In the second audit they missed three once more (the guard, the fence and the ea
 In the third, the stop that saves nothing was missed in three runs of five, because any other writer's `close` saves the whole file. With one writer a node, it is caught.
 So a short run of the drills is weak evidence about narrow races. The simulator is the better net for those.
 
+### The whole set, after the fixes since d214d2e
+There were 81 planted bugs, of which 14 were new for the rules against lost data. All were run on a very busy host, between 7cc8c47 and the commit that records this.
+To save 81 builds, they were compiled into one debug program, in which a variable of the environment chose each changed function's body. So `lab/sim/planted/run` itself was not run, nor its new `Cases`.
+The simulator was stopped at its first failure, and that seed had to pass without the bug.
+
+| Check that a patch names | Patches | Caught at once | Caught in the end |
+|---|---|---|---|
+| A Rust test | 45 | 42 | 45 |
+| The simulator | 22 | 19 | 22 |
+| The drills | 21 | 18 | 21 |
+| The differential test | 5 | 5 | 5 |
+| A scenario, or a script of `lab/bugs` | 8 | 8 | 8 |
+
+- `rights-change-under-intents` showed a hole: no test caught it. A transaction now lets go of its intents when it has to wait, so the window is very short. A unit test of the shard now holds the rule.
+- `guard-sleeps` applied but did not compile, which `make lint` cannot see. `small-files-not-emptied` sat in code that the mount does not reach, since the kernel truncates by a call of its own. Both were remade.
+- The drills missed `unlock-too-much` in 739 checks of ranges. Its header now asks for more rounds, with which they caught it 13 times.
+- The simulator caught `reply-before-fsync` and `free-without-fence` as lost data, which the script's verdict passed over. `orphans-reaped-early` was caught by seed 7, after a first run had been cut short.
+- Two new patches planted nothing at first, because a second mechanism covered for the one that they broke.
+
 ### The rules against lost data
 `lab/posix/scenarios/jobs.py` runs whole programs on two nodes that are paused, cut off and killed in turn, and on a full cluster. `make test` runs it, and none of its rules depends on time.
 It is apart from `lab/check`, whose workload must also run in the simulator, which has no processes. Each row's planted bug was seen to break the rule in that row.
@@ -788,7 +807,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - H14: `outside/start_during_a_long_search.py` also demands that a plain `fcntl` lock on another file is free during the search.
   **Verdict:** awaited.
 - `lab/sim/planted/run` counts a seed whose status ends as `lost` as a catch. It used to pass over it as a cluster that stayed degraded, and so called `reply-before-fsync` missed although every seed failed.
-  `guard-sleeps` did not compile, and was remade. `rights-change-under-intents` names a new test, since the races in `rights.rs` no longer caught it.
+  `guard-sleeps` and `small-files-not-emptied` were remade, and `unlock-too-much` has longer drills. `rights-change-under-intents` names a new test, since the races in `rights.rs` no longer caught it.
 - T3: every allowance of the differential test has been narrowed or removed ([the list](bugs/T3-the-differentials-allowances.md)). Its seeds, numbers of calls and rates are the same, but each seed's later calls differ, since fewer are left out.
   Two allowances are new, each with a new sentence in docs/semantics.md: a store that changes no byte need not change the times, and `link` may turn the `ESTALE` of a removed file into `EPERM`.
   Two old ones had no sentence, and have one now: the late release of an open-file-description lock (W22), and the modification time after two machines have written.

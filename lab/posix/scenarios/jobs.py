@@ -334,9 +334,9 @@ def programs_are_told_the_truth_through_pauses_cuts_and_kills(a, b, c, *_):
 
 @scenario
 def a_refused_write_never_lands_although_its_node_is_paused_or_cut_off(a, b, c, *_):
-    def fill():
+    def fill(size):
         with opened(c / "ballast" / str(time.time_ns()), "wb") as file:
-            file.write(bytes(1 << 20))
+            file.write(bytes(size))
             os.fsync(file.fileno())
 
     (c / "ballast").mkdir()
@@ -344,8 +344,10 @@ def a_refused_write_never_lands_although_its_node_is_paused_or_cut_off(a, b, c, 
         for node, dir in enumerate([a, b]):
             crew.add(f"writer on {node}", insist, node, dir)
         for by, node in ("pause", 0), ("cut", 1):
-            while succeeds(fill):
-                pass
+            # The last of the room must not be left to the writers, who would take long to use it up on a busy host.
+            for size in 16 << 20, 1 << 20, 100_000:
+                while succeeds(fill, size):
+                    pass
             crew.await_progress("refused 0", "refused 1")
             fault(by, node)
             time.sleep(4)
