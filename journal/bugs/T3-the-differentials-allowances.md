@@ -34,5 +34,6 @@ It does not demand that the `fsync` of a lock's holder succeed meanwhile. And it
 | 60028, 60033 | An open-file-description lock outlived its `close` | Open ([W22](W22-a-lock-outlives-its-close.md)) |
 | 60026 | A store of the bytes that were there already left `mtime` alone | Now documented and allowed for. POSIX asks for a new time, but the file is unchanged, and the oracle had kept its own time too |
 | 60039 | `link` through an `O_PATH` descriptor of a long removed file gave `EPERM`, where the oracle gave `ENOENT` | Now documented and allowed for. By our reading, it is Linux's name for the documented `ESTALE` |
+| 70013 | A lock was free 1 s after its paused holder's node was back, on a very busy host | The test's own error: no sentence says how soon a lock comes back. It now waits for a lock call of the holder, which waits for that |
 
 The old seed 40369 led to [another fix](T4-a-change-time-went-back.md).

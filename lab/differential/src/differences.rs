@@ -20,7 +20,7 @@ use crate::directories::Version;
 use crate::identity::Identity;
 use crate::oracle::Inode;
 use crate::state::{Holdings, State, WHOLE_FILE};
-use crate::step::{Call, Location, LockFamily, Node, Octal, Program, SeekTo, Transfer};
+use crate::step::{Call, Location, LockFamily, LockKind, Node, Octal, Program, SeekTo, Transfer};
 
 /// How long a removed inode that is not open must stay usable.
 const REMOVAL_GRACE: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ pub enum Difference {
     ErrorInRemovedDirectory,
     /// No lock call is made on a directory that another node may have locked.
     DirectoryLocks,
-    /// A call that a lock of a paused node is in the way of is made only a moment after that node is back.
+    /// A call that a lock of a paused node is in the way of is made only once that node is back and has asked for it again.
     LocksOfPausedNode,
     /// An `fsync`, `link` or `rename` is repeated while it gives `EIO`, and a writer of that file or of one below it is away.
     WriterIsAway,
@@ -59,7 +59,7 @@ pub enum Difference {
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 15] = [
+    const SENTENCES: [(Difference, &str); 16] = [
         (Difference::WriterIsAway, "or has lost its lease and is not back"),
         (
             Difference::ErrorInRemovedDirectory,
@@ -77,6 +77,7 @@ impl Difference {
             Difference::RemovedInode,
             "In a `link` of another user's file, Linux turns that error into `EPERM`.",
         ),
+        (Difference::LocksOfPausedNode, "Others can still take them until it has asked for them again"),
         (Difference::UnsavedStores, "Until they are saved, stores are written when the kernel chooses"),
         (
             Difference::AppendPosition,
@@ -144,6 +145,30 @@ pub fn postpones(state: &State, program: Program, call: &Call, expected: &Answer
     let is_lapsed = |node| state.is_catching_up(node, Instant::now());
     (is_blocked(expected) && other_lockers(state, program, call).any(is_lapsed))
         .then_some(Difference::LocksOfPausedNode)
+}
+
+/// Calls for the mount alone, whose answers do not matter. Each waits until a node that has been away has had its answer
+/// about the locks that are in the call's way. That can take longer than a moment, since its old pages must go first.
+pub fn await_reclaims(
+    state: &State,
+    program: Program,
+    call: &Call,
+    expected: &Answer,
+) -> Vec<(Program, Call)> {
+    let (Call::Lock { fd, .. } | Call::TestLock { fd, .. }) = call else { return Vec::new() };
+    let ino = state.programs[&program].descriptors[fd].inode.ino;
+    let was_away =
+        |node| state.absences.contains_key(&node) && other_lockers(state, program, call).any(|it| it == node);
+    let holders = state.programs.iter().filter(|(_, it)| is_blocked(expected) && was_away(it.node));
+    let question = |(&holder, holdings): (&Program, &Holdings)| {
+        let (&fd, _) =
+            holdings.descriptors.iter().find(|(_, it)| it.inode.ino == ino && !it.locks.is_empty())?;
+        Some((
+            holder,
+            Call::TestLock { fd, family: LockFamily::Process, kind: LockKind::Shared, start: 0, len: 1 },
+        ))
+    };
+    holders.filter_map(question).collect()
 }
 
 /// The other nodes that may hold a lock which a lock call can meet.

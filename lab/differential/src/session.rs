@@ -258,6 +258,13 @@ impl Session<'_> {
             let reason = match differences::postpones(&self.state, program, call, expected) {
                 Some(reason) if asked_at < began + ANSWER_TIME_MAX => reason,
                 _ => {
+                    for (holder, question) in
+                        differences::await_reclaims(&self.state, program, call, expected)
+                    {
+                        self.ask_mount(holder, &question)?;
+                        self.tally.delay(Difference::LocksOfPausedNode, began.elapsed());
+                    }
+                    let asked_at = Instant::now();
                     let actual = self.ask_mount(program, call)?;
                     match differences::delays(&self.state, program, call, subjects, &actual, asked_at) {
                         Some(reason) if actual != *expected && asked_at < began + ANSWER_TIME_MAX => reason,

@@ -134,7 +134,7 @@ impl Differential {
         let mut rigs = rigs.into_iter().collect::<Result<Vec<_>>>()?;
         let outcome = rigs[0].replay(&steps)?;
         let Some(mut failure) = outcome.failure else {
-            println!("Every answer matched: {}", outcome.tally);
+            println!("Every answer matched: {:#}", outcome.tally);
             return Ok(());
         };
         if let Some(seconds) = self.shrink {
