@@ -816,3 +816,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L18: `files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported` needs a loss, and remnants now prevent the one that it made. So its nodes restart and sweep before the later backups are taken.
   Its assertions are unchanged. Its old shape is now `files_that_moved_during_the_backups_come_back_from_their_remnants`, which allows no loss. `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn` has lost its mark.
   **Verdict:** awaited.
+- T3: before a call that a once paused node's lock is in the way of, the differential test also waits for a lock call of that holder. Its first form had demanded the lock back within a second, which no sentence promises.
+  **Verdict:** awaited.

@@ -34,6 +34,23 @@ It does not demand that the `fsync` of a lock's holder succeed meanwhile. And it
 | 60028, 60033 | An open-file-description lock outlived its `close` | Open ([W22](W22-a-lock-outlives-its-close.md)) |
 | 60026 | A store of the bytes that were there already left `mtime` alone | Now documented and allowed for. POSIX asks for a new time, but the file is unchanged, and the oracle had kept its own time too |
 | 60039 | `link` through an `O_PATH` descriptor of a long removed file gave `EPERM`, where the oracle gave `ENOENT` | Now documented and allowed for. By our reading, it is Linux's name for the documented `ESTALE` |
-| 70013 | A lock was free 1 s after its paused holder's node was back, on a very busy host | The test's own error: no sentence says how soon a lock comes back. It now waits for a lock call of the holder, which waits for that |
+| 70013 | A lock was free 1 s after its paused holder's node was back, on a very busy host | The test's own error: no sentence says how soon a lock comes back. It now waits for a lock call of the holder, which waits for that. Four replays then passed, with waits of 1.1 to 2.6 s. What took so long was not traced |
 
 The old seed 40369 led to [another fix](T4-a-change-time-went-back.md).
+
+## The runs
+All were on four cores of a very busy host, with Linux 7.3, and all but the third were stopped before their last seed. The calls and pauses are those of the seeds that passed.
+
+| Code | First seed, and calls a seed | Seeds that passed | Calls | Pauses | Seeds that failed |
+|---|---|---|---|---|---|
+| 7cc8c47, with the old allowances | 50000; 5,000 | 96 | 507,620 | 319 | None |
+| 8affb1b, with the `ctime` fix and a draft of the new allowances | 60000; 25,000 | 28 | 709,610 | 115 | The first six above |
+| 4f1bffd, with both fixes and a later draft | 61000; 3,000 | 60 | 197,520 | 397 | None |
+| c3e67e3 | 70000; 25,000 | 38 | 964,719 | 221 | 70013 |
+
+## What remains
+**No run of ten million calls has passed.** A release build made about 1,400 calls a second on those four cores, and kept them busy, so the run takes two hours there:
+
+    larkfs-lab differential --seed 80000 --runs 400 --calls 25000 --jobs 16
+
+More clusters than about four for each core gain nothing. The planted bugs were not run again under the new allowances.
