@@ -53,4 +53,4 @@ All were on four cores of a very busy host, with Linux 7.3, and all but the thir
 
     larkfs-lab differential --seed 80000 --runs 400 --calls 25000 --jobs 16
 
-More clusters than about four for each core gain nothing. The planted bugs were not run again under the new allowances.
+More clusters than about four for each core gain nothing. All five planted bugs that this test must catch are still caught at ba0770a.
