@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use larkfs_base::{SEGMENT_BYTES_MAX, Segment, SegmentId, Timestamp};
 use larkfs_host::Host;
-use larkfs_log::disk_bytes_for;
+use larkfs_log::{FRAGMENT_BYTES_MIN, disk_bytes_for};
 use larkfs_manager::Manager;
 use larkfs_shard::{PIECES_PER_RELOCATION_MAX, Usage};
 use larkfs_store::footprint;
@@ -38,7 +38,7 @@ pub struct Survey {
     /// Best first.
     victims: Vec<Victim>,
     full_width: usize,
-    /// A job has more live bytes than this only if it cannot pay otherwise.
+    /// A job has more live bytes than this only if it cannot pay otherwise, or is made of scraps.
     pub job_bytes: usize,
     pub garbage_bytes: u64,
     /// What all the shard's segments take of the disks, garbage included.
@@ -130,7 +130,14 @@ impl Survey {
         for victim in self.victims.iter().filter(free) {
             let pieces_with_it = pieces + victim.usage.live_pieces as usize;
             let with_it = live_bytes + victim.usage.live_bytes as usize;
-            if with_it <= if pays { self.job_bytes } else { SEGMENT_BYTES_MAX }
+            // A full disk lends a copy only what it has of the victims. Scraps lie on different disks, so a narrow copy of
+            // a few fits nowhere, while a wide one of many asks each disk for less than it gets back.
+            let bytes_max = match (pays, job.len()) {
+                (false, _) => SEGMENT_BYTES_MAX,
+                (true, 1) => self.job_bytes,
+                (true, _) => self.job_bytes.max(2 * self.full_width * FRAGMENT_BYTES_MIN),
+            };
+            if with_it <= bytes_max
                 && job.len() < VICTIMS_PER_JOB_MAX
                 && (pieces_with_it <= PIECES_PER_RELOCATION_MAX || job.is_empty())
             {
@@ -204,6 +211,16 @@ mod tests {
         survey.victims[..2].iter_mut().for_each(|scrap| scrap.need = 0.01);
         let score = |bytes| survey.score_to_win(bytes as u64, &BTreeSet::new(), Timestamp::default());
         assert_eq!([KIB, 2 * MIB, 8 * MIB].map(score), [99.0, 1.0, 0.0]);
+    }
+
+    /// Found by the simulator: for four seconds the cleaner tried nothing but pairs of scraps, and none fitted.
+    #[test]
+    fn jobs_shrink_to_a_lone_victim_but_not_to_a_narrow_copy_of_scraps() {
+        let job = |victim| {
+            let survey = Survey { job_bytes: 0, ..survey(&[victim; 30]) };
+            survey.job(&BTreeSet::new(), |_| true).unwrap().len()
+        };
+        assert_eq!([(10, MIB, 100 * KIB), (3, 30 * KIB, 30 * KIB)].map(job), [1, 30]);
     }
 
     #[test]

@@ -32,7 +32,7 @@ use larkfs_store::Reminders;
 use crate::ids::Ids;
 pub use crate::ids::{LowestPending, Saved};
 use crate::peers::Peers;
-pub use crate::place::disk_bytes_for;
+pub use crate::place::{FRAGMENT_BYTES_MIN, disk_bytes_for};
 use crate::place::{OwnGroups, Unplaced};
 pub use crate::rewrite::Rewrite;
 use crate::space::Wait;

@@ -20,7 +20,7 @@ use crate::space::Wait;
 use crate::{Log, Rewrite};
 
 /// A stripe is made narrower rather than have fragments shorter than this.
-const FRAGMENT_BYTES_MIN: usize = 64 * KIB;
+pub const FRAGMENT_BYTES_MIN: usize = 64 * KIB;
 const GROUPS_COMPARED: usize = 4;
 /// Groups looked at in search of one that allows a whole stripe.
 const GROUPS_TRIED_MAX: usize = 48;
