@@ -531,6 +531,32 @@ so B4 may have become more likely. `a_repair_ends_while_shards_have_no_room` kee
 
 At `54e34a5` both drills of `make test-stalls` passed once, on a host that was not quiet. The longest call took 3.8 s, and the longest of a bystander 0.17 s.
 
+## Seeds from 27,000,000
+30,000 new seeds were wanted, and **there was time for only 9,080.** They took turns, ten at a time, at twenty mixes: none (twice), `--sick`, `--heavy`, `--retire`, `--fuzz`, `--nodes 3`, `--nodes 4`, `--zones 6 --nodes 18`,
+`--stragglers` of 3 and 8 s, `--lone-fault 8`, `--sick --lone-fault 14`, `--faults BadPaths,Kill,Partition,Pause`, and six combinations of those. **None lost data or gave a wrong answer to a program.** Every failure was traced.
+
+| Code | From | Seeds | Failed |
+|---|---|---|---|
+| 7cc8c47 | 27000000 | 3,930 | 5 |
+| ca8928b, before it was rebased | 27005000 | 1,880 | 2 |
+| c02873d, before it was rebased | 27007000 | 1,340 | 0 |
+| 756d4f6 | 27009000 | 1,330 | 1 |
+| b05fa11, with wider copies of scraps | 27011000 | 600 | 1 |
+
+| Seed | What failed | Cause, and what was done |
+|---|---|---|
+| `--nodes 4` 27001471 | Two idle shards had no manager. | An old disk lacked their replicas, and told nobody. Cured ([H5](bugs/H5-no-leader.md#a-disk-from-before-it-had-the-replica)). |
+| `--retire --stragglers 1000` 27002374 | Status said `ok`, but the cluster could not do without two nodes. | One node was held back for no good reason. Cured ([B1](bugs/B1-status-better-than-the-truth.md#five-nodes-of-which-one-has-no-duties)). |
+| `--retire --stragglers 1000` 27009371 | Status stayed `degraded`, and asked for `accept-loss`. | Three machines of six came up as new nodes within 13 s, one of them after its drain. Their last two were held back, as the guide says, and the verdict is true. Nothing was changed, so such a seed still fails. |
+| `--sick --lone-fault 14` 27003495 | A save took 6.9 s. | The cleaner waited for a hung disk. Cured ([B5](bugs/B5-long-saves-on-full-disks.md#three-more-causes)). |
+| `--heavy` 27006282, and with `--sick` 27000993, 27002796 and 27011193 | The cluster stayed `full`. | Metadata had filled most disks. That is [B4](bugs/B4-repair-never-ended.md), which is open. |
+| `--stragglers 8000` 27005531 | A write had waited 24 s when its program was killed. | The rule takes a network for calm although all its connections keep stalling for 8 s. Other calls of that run returned after 22 and 31 s, so we infer that this one would have too. The rule is unchanged. |
+
+A few batches with three to five zones were begun by mistake, and are not counted. Two of their seeds failed once a whole zone of three or four nodes was down, which nothing promises to survive.
+
+**Of the failures that were never explained,** the lease that once lapsed in the test of cold metadata did not lapse on any of its seeds 5 to 404, at 756d4f6. It is not explained.
+Nor is the call of 5.1 s behind a hung disk, which was on real nodes. No other was looked at again.
+
 ## The guide's procedures on real nodes
 `operations/disks_and_retiring.py` and `operations/images_and_moves.py` follow [the guide](../docs/operations.md) step by step. Each passed at its first run on 3, 4 and 12 nodes, and no step had to be changed.
 - The first gives a machine a data disk, boots it without, mounts the disk again after a stop and under the running node, and gives machines a new image. It then adds a machine, and retires the first.

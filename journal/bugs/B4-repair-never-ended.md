@@ -25,3 +25,6 @@ and a stripe needs three. Status says `full`. `a_repair_ends_while_shards_have_n
 ## Review
 By reading only. A laggard is replaced only while all replicas of its shard are up, one at a time, and through the same change of Raft's members as any other move, so the majority is kept.
 A manager reports one laggard at a time, so several on one node are replaced in turn, each after its own wait. If every heir lags, the shard goes on moving, at up to 64 times the first interval.
+
+Four of some 900 later seeds with `--heavy` failed so. In 27002796, 27006282 and 27011193 the disks were 104% to 120% full, so only deleting could help. In 27000993 two disks had room, and a third had most of its margin.
+A rewrite that could take the margin might have ended that repair. It has still not been tried.

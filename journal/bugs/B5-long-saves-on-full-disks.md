@@ -49,3 +49,20 @@ Only a refusal can bound that wait, and we still think a late save better than a
 
 **Cost,** by reasoning. While saves are about to wait, a late read of the cleaner pulls in up to eight times its bytes, within the cleaner's share of the link. Dead segments then take up to five times as many rounds of deletes,
 and a read that is under way has to ask again a little more often. A file that is written steadily on a full cluster stays ahead of a new one for that one's first 0.6 s. No format changes.
+
+## Pairs of scraps
+With those three cured, 2 of 180 new cramped seeds from 27400000 still failed. In 27400316 a save took 7.2 s with no fault.
+
+**Cause.** Jobs shrink when one finds no room. Where the best victims were short, mirrored segments, a job shrank to two of them, whose copy is a mirror too. A full disk lends only what it holds of the victims,
+and hardly ever did three disks hold both. So the smallest jobs were those that could not fit, and for four seconds the cleaner tried little else.
+
+**Fix.** A job that needs several victims takes enough for a full stripe (`Survey::job`). Each disk then gets a small fragment, and most get more back.
+
+**Test.** `jobs_shrink_to_a_lone_victim_but_not_to_a_narrow_copy_of_scraps`, which fails without it. It tests the choice of victims, and not a whole cluster. On 37 hard seeds, one run each:
+
+| | `ENOSPC` | Other calls over 2 s | 3 s | 4 s | 5 s | Copied for each byte saved |
+|---|---|---|---|---|---|---|
+| Before | 2,549 | 227 | 48 | 17 | 2 | 1.38 |
+| After | 2,677 | 235 | 29 | 10 | 1 | 1.31 |
+
+That is a modest gain, and part of it may be chance. **The bug is still open:** 27202804 fails both before and after.

@@ -39,7 +39,7 @@ fn a_repair_ends_while_shards_have_no_room() {
 #[test]
 fn no_call_waits_over_five_seconds_for_room() {
     let lone = |seed| Scenario::draw(seed).with_lone_fault(Duration::from_secs(8));
-    hold_every_promise(STALLED, [6031486, 6032821, 6051477, 8400368, 8400540].map(lone));
+    hold_every_promise(STALLED, [6031486, 6032821, 6051477, 8400368, 8400540, 27202804].map(lone));
 }
 
 #[larkfs_bugs::race(B5, "stalled another node")]
