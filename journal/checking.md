@@ -824,6 +824,13 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W19: a file whose writer has gone gets no new name again. So `other_writers.rs`, `rename_after_a_crash.py` and `morning_after.py` demand the refusals, where they demanded success, and then success once the loss has been reported.
   The three allowances in `random.rs`, `lab/check` and the differential are back to what they were before 936029e: they cover `link`, a `rename` to a free name, and one of a directory above the file. That is wider, by just what B9 has grown.
   `outside/half_a_frame.py` and L2's test of a first page have lost their marks, and are otherwise unchanged.
+  **Verdict:** the demands are forced by the change of behaviour, and `rename_after_a_crash.py` is stricter. All three allowances were wider than docs/semantics.md. The differential's has since been rewritten (T3), and the other two are narrowed here:
+  - `lab/check` excused any move in a pair of names for good, once a blank scene had been left open there. The error now counts as a look that has found a blank scene under the old name, and as a move that has not happened.
+  - `random.rs` excused any file that an absent station had open. It now excuses only one that has been opened, changed or filled since its last `fsync` or `close`.
+    Its seed 55, which `make test` does not run, had a refusal that neither form covered. A file with pages is listed until a moment after its `close`, since the kernel's release is not waited for. That is part of B9,
+    and now has its sentence and an allowance of 100 ms. `a_file_that_was_synced_closed_or_at_rest_has_lost_nothing` demands that it is over by then.
+
+  What is still wider: `random.rs` and the differential do not count the five idle seconds, nor that a directory is refused only once. `other_writers.rs` demands both.
 
 - B3: `and_so_do_shards_that_span_zones`, which was expected to fail, demanded that the shard never move. It failed also when the shard moved to a disk that was still large, which is right.
   It now shrinks each disk that the shard is not on at that time, and demands after each that all its replicas are on large disks. It still fails without the fix.

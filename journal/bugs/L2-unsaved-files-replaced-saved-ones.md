@@ -93,3 +93,16 @@ At most 64 fills of one page go on waiting, and the guard has the callers of any
 **Tests.** `nor_does_one_whose_first_page_was_filled_just_as_its_manager_lost_its_majority`, which was expected to fail. `writes/fills_in_a_failover.py` fails if waiting fills never give way: the shard then stands still for over 20 s, until the node loses its lease.
 
 **Cost** (reasoned). The first load from a file that is open for writing waits out a change of its manager, as a write does. No format changes.
+
+### Review
+**A clean stop could hang, and lose writes.** An open during a stop lists no writer, so a file could have pages while its fills waited to be listed. If the manager changed just then, the new one waited for those pages to be dropped,
+the drop for the fill's locked page, and the fill for the manager. The shard stood still for 20 s, and the stop then gave up its unsaved writes to other files.
+Drops now go round a fill that has waited for 250 ms, so nothing rests on the argument above that it has no pages before it. `writes/fill_during_a_stop.py` hung in two runs of two without that, and lost its write in one.
+
+These were run on real nodes, and nothing else hung or failed:
+- Loads and `fsync`s in a loop on one or two nodes, beside appends, overwrites, truncations and renames of the same file. No call took over 0.3 s.
+- 250 threads that each needed a cold page during a failover of 2 s: stores, `sendfile`, `write`, `read`, `recv` and `futex`. For the first four, the node was also paused for 1.3 to 4 s.
+  With 800 threads, three to a page, stores, `futex`, `stat` and `vmsplice` all succeeded too.
+
+The guard cannot repeat some of those calls. They succeed because Linux tries a fault twice, and the guard cannot catch a thread again that it has caught already, so the second fill waits.
+A call whose first failed fill is its last try would give `EFAULT`. That is reasoned, and could not be provoked.

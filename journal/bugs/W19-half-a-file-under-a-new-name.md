@@ -23,3 +23,13 @@ an `fsync` has reported the mark, or the file has been accepted or made anew. A 
 **Fix.** It now names the file (`vouched_for`), and the manager refuses any other that has writers. The client then looks into that one. On the wire, that field takes the place of a flag in `Link` and `Rename`.
 
 **Test.** `nor_does_one_that_takes_the_old_name_while_the_rename_waits_for_another_files_writer`.
+
+## Review
+A node was killed with 18 files open, and ordinary programs then ran on another. `git commit`, `gc`, `checkout` and `branch -m`, `rsync -a` and `-ab`, `rm -rf`, rotation by copying and emptying, and rotation after a restarted service
+had appended all worked. `mv`, `git mv`, `cp -l`, `sed -i.bak` and `gio trash` of a marked file gave `EIO` and changed nothing, and `mv` did not fall back to copying. A directory with three such files was refused once, and not three times.
+
+**What remains.** The second `rename` of a directory publishes the part (`and_again_if_that_is_tried_again`, which is expected to fail). Refusing it until each file has been synced would cure that, and has not been tried.
+One dead machine's log would then keep every directory above it from being moved, with an error that names no file.
+`shutil.move` copied a marked file, and a directory with one in it, and removed the originals. So what a writer that is only away saves later goes to a file with no name (reasoned), where a `rename` to a free name used to keep it. Any error would do that.
+
+The loop of a `rename` whose file is exchanged was read, and nothing was found. A directory needs no such check, since the `rename` that puts it under the old name has searched it.

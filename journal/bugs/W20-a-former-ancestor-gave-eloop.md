@@ -24,3 +24,5 @@ It now gives `ESTALE` then. That makes the kernel let go of its locks and walk a
 A lookup also waited only once, so a second move that made a new loop gave `ELOOP` at once (read, not run). It now waits each time.
 
 That machine's moves between directories still wait for those ten seconds. If the second walk is hindered for as long, its program gets `ESTALE` (reasoned).
+`kernel/rename_beside_a_held_lookup.py` shows that wait, at 10.5 s, and it is among the known issues. A shorter limit was not tried. The kernel walks again only once, and may have done so already,
+so a repair that is merely slow would then give programs `ESTALE`.

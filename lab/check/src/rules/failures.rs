@@ -107,6 +107,14 @@ fn reports_killed_writers(history: &History, failed: &Event) -> bool {
     })
 }
 
+/// Whether only a blank scene under its old name would excuse a move's error.
+pub(super) fn claims_a_blank_scene(history: &History, event: &Event) -> bool {
+    event.fault().is_some_and(|fault| {
+        refuses_a_file_left_open(history, event, fault)
+            && !history.outages.iter().any(|it| it.node == event.node && excuses(it, event, fault))
+    })
+}
+
 /// A blank scene is created in place, and dropped with no `close`. If its node goes just then, nobody knows whether it was
 /// written, so it cannot be moved: for good after a crash, and otherwise until that node is back.
 fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) -> bool {

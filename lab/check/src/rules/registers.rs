@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::failures::claims_a_blank_scene;
 use super::orderings::{Effect, Operation, Stuck, find_order};
 use super::{Promise, Report};
 use crate::content::Mark;
@@ -132,8 +133,13 @@ pub(super) fn check(history: &History, report: &mut Report) {
         if matches!(event.call, Call::Swap { mark, .. } if !event.is_done() && !peeked.contains(&mark)) {
             continue;
         }
-        let Some((register, effect)) = interpret(event) else { continue };
-        let is_sure = event.reply.is_some() && !event.is_error();
+        let Some((register, mut effect)) = interpret(event) else { continue };
+        let mut is_sure = event.reply.is_some() && !event.is_error();
+        if let Step::Move { from, .. } = effect
+            && claims_a_blank_scene(history, event)
+        {
+            (effect, is_sure) = (Step::Holds { side: from, mark: Some(Mark::BLANK) }, true);
+        }
         let (events, operations) = registers.entry(register).or_default();
         events.push(event);
         operations.push(Operation { began: event.began, ended: is_sure.then_some(event.ended), effect });

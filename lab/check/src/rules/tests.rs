@@ -333,6 +333,10 @@ fn a_move_may_refuse_only_a_blank_file_whose_creator_has_gone() {
         broken(&[create, (0, Call::Move { from: LEFT, replace: true }, eio.clone())]).is_empty()
     };
     assert!(is_excused(DOOMED, NONE) && !is_excused(DOOMED, A) && !is_excused(1, NONE));
+    let blank = (DOOMED, Call::Publish { to: LEFT, mark: NONE, replace: false }, DONE);
+    let refused = (0, Call::Move { from: LEFT, replace: false }, eio.clone());
+    assert_eq!(broken(&[blank.clone(), publish(0, A, true, DONE), refused.clone()]), [Promise::Namespace]);
+    assert_eq!(broken(&[blank, refused, load(RIGHT, NONE)]), [Promise::Namespace]);
 }
 
 #[test]

@@ -85,8 +85,8 @@ impl Session {
         self.get_listed(file).await
     }
 
-    /// For a fill, whose pages can be stored to if the file is open for writing. A node that has to wait has lent no page
-    /// of the file, or it would have stayed listed. So no manager is waiting for this fill, to have pages dropped.
+    /// For a fill, whose pages can be stored to if the file is open for writing. The manager may be waiting for the file's
+    /// other pages to be dropped, so that must not wait for this fill.
     pub async fn get_listed_to_fill(&self, file: &Rc<File>) -> Option<Stay> {
         match self.0.files.may_be_mapped_for_writing(file.ino) {
             true => Some(self.get_listed(file).await),

@@ -189,7 +189,14 @@ fn a_writer_that_goes_on_after_its_own_rename_still_leaves_a_mark() {
 
 #[test]
 fn a_file_that_was_synced_closed_or_at_rest_has_lost_nothing() {
-    let settle: [fn(&Job); 4] = [
+    let settle: [fn(&Job); 5] = [
+        |&Job { ref world, ref ws, handle, .. }| {
+            ws[4].run(async move |fs| {
+                fs.fill_pages(handle, 0, 4096).await.unwrap();
+                fs.flush(handle, None).await.map(|()| fs.release(handle)).unwrap()
+            });
+            world.run_for(Duration::from_millis(100));
+        },
         |job| job.fsync(4, job.handle).unwrap(),
         |&Job { ref ws, handle, .. }| ws[4].run(async move |fs| fs.flush(handle, None).await).unwrap(),
         |job| job.world.run_for(Duration::from_secs(6)),
@@ -381,4 +388,15 @@ fn so_is_a_directory_above_a_file_whose_writer_has_gone() {
         job.lose_writer();
     };
     assert_eq!(move_directory_above(die, 2, 0), [LOST, Ok(())]);
+}
+
+/// Whoever waits for the directory's name takes it for the sign that its files are whole.
+#[larkfs_bugs::open(W19, "the second try")]
+#[test]
+fn and_again_if_that_is_tried_again() {
+    let die = |job: &Job| {
+        job.write(4, job.handle);
+        job.lose_writer();
+    };
+    assert_eq!(move_directory_above(die, 2, 0)[1], LOST, "the second try has moved a part of a file");
 }

@@ -16,6 +16,7 @@ use crate::cluster::{LEASE_ENDS, Workstation, cluster, new, noise};
 use crate::model::{Inode, Model};
 
 const CLIENTS: usize = 3;
+const LEAVING_TIME: Duration = Duration::from_millis(100);
 
 /// What one station has been told of, and may have cached.
 #[derive(Default)]
@@ -33,6 +34,12 @@ struct Run {
     handles: Vec<(usize, Ino, Handle)>,
     /// Files with writes that only one node is promised to see so far.
     unsaved: BTreeMap<Ino, (usize, Handle)>,
+    /// The files that each station has opened, changed or filled since it last synced or closed them.
+    listed: BTreeSet<(usize, Ino)>,
+    /// Those of which it has had pages filled. They can stay listed for as long as they are open.
+    filled: BTreeSet<(usize, Ino)>,
+    /// When those were closed. Nothing waits for their stations to leave the list then.
+    released: BTreeMap<(usize, Ino), Duration>,
     /// The station that is cut off, and for how many more steps.
     away: Option<(usize, u32)>,
 }
@@ -52,6 +59,9 @@ fn run(seed: u64, steps: usize, faults: bool) {
         seen,
         handles: Vec::new(),
         unsaved: BTreeMap::new(),
+        listed: BTreeSet::new(),
+        filled: BTreeSet::new(),
+        released: BTreeMap::new(),
         away: None,
     };
     for step in 0..steps {
@@ -77,6 +87,7 @@ impl Run {
             }
             Some((_, steps)) => *steps -= 1,
             None if self.random.u32(..60) == 0 => {
+                self.released.retain(|_, at| self.world.now() < *at + LEAVING_TIME);
                 let victim = self.random.usize(..self.stations.len());
                 self.world.isolate(&self.stations[victim].computer);
                 self.world.run_for(LEASE_ENDS.mul_f64(self.random.f64().powi(3)));
@@ -136,17 +147,20 @@ impl Run {
             Some(&(writer, handle)) if Some(writer) != at => {
                 self.stations[writer].run(async move |fs| fs.fsync(handle).await).unwrap();
                 self.unsaved.remove(&ino);
+                self.listed.remove(&(writer, ino));
             }
             _ => {}
         }
         true
     }
 
-    /// Whether a station with no lease has it, or a file below it, open for writing. Nobody can vouch for such a file.
-    fn is_open_on_absent(&self, ino: Ino) -> bool {
+    /// Whether a station with no lease is a writer of it, or of a file below it. Nobody can vouch for such a file.
+    fn has_absent_writer(&self, ino: Ino) -> bool {
         let is_absent = |at: usize| self.stations[at].node.view().valid_lease().is_none();
-        self.handles.iter().any(|&(at, open, _)| open == ino && is_absent(at))
-            || self.model.0[&ino].names.values().any(|&below| self.is_open_on_absent(below))
+        let is_listed = |at| self.listed.contains(&(at, ino)) || self.filled.contains(&(at, ino));
+        self.handles.iter().any(|&(at, open, _)| open == ino && is_absent(at) && is_listed(at))
+            || self.released.keys().any(|&(at, closed)| closed == ino && is_absent(at))
+            || self.model.0[&ino].names.values().any(|&below| self.has_absent_writer(below))
     }
 
     fn place(&mut self) -> (Ino, [u8; 1]) {
@@ -187,7 +201,7 @@ impl Run {
             7..10 => {
                 let renamed =
                     station.run(async move |fs| fs.rename(dir, &name, new_dir, &new_name, flag).await);
-                if renamed == Err(Error::WritesLost) && found.is_some_and(|ino| self.is_open_on_absent(ino)) {
+                if renamed == Err(Error::WritesLost) && found.is_some_and(|ino| self.has_absent_writer(ino)) {
                     return;
                 }
                 match (renamed, self.model.rename((dir, &name), (new_dir, &new_name), flag)) {
@@ -199,7 +213,7 @@ impl Run {
             10 => {
                 let Some(target) = found.filter(|ino| !self.model.0[ino].is_dir) else { return };
                 let linked = station.run(async move |fs| fs.link(target, new_dir, &new_name).await);
-                if matches!(linked, Err(Error::WritesLost)) && self.is_open_on_absent(target) {
+                if matches!(linked, Err(Error::WritesLost)) && self.has_absent_writer(target) {
                     return;
                 }
                 assert_eq!(linked.err(), self.model.find(new_dir, &new_name).map(|_| Refusal::Exists.into()));
@@ -244,6 +258,7 @@ impl Run {
         let mine: Vec<_> = self.handles.iter().copied().filter(|handle| handle.0 == at).collect();
         if mine.len() < 3 {
             let Some(ino) = self.random.choice(self.model.linked(false)) else { return };
+            self.listed.insert((at, ino));
             return self.handles.push((at, ino, self.stations[at].open(ino, Access::Write)));
         }
         let (_, ino, handle) = self.random.choice(mine).unwrap();
@@ -254,8 +269,12 @@ impl Run {
         let (offset, len) = (self.random.usize(..scale), self.random.usize(1..scale));
         let (station, start, flag) = (&self.stations[at], offset as u64, self.random.bool());
         let size = self.model.0[&ino].bytes.len();
-        match self.random.u32(..20) {
-            choice @ 0..7 => {
+        let choice = self.random.u32(..20);
+        if matches!(choice, 0..7 | 13 | 14) {
+            self.listed.insert((at, ino));
+        }
+        match choice {
+            0..7 => {
                 let (place, offset) =
                     if choice < 2 { (Place::End, size) } else { (Place::At(start), offset) };
                 let data = noise(self.random.u64(..), len);
@@ -268,6 +287,7 @@ impl Run {
                 assert!(read.to_bytes() == self.model.bytes(ino, start, len), "{ino} at {start}");
             }
             11..13 => {
+                self.filled.insert((at, ino));
                 let kept = station.kernel.kept.clone();
                 let filled: Bytes = station.run(async move |fs| {
                     let filled = fs.fill_pages(handle, start, len).await.unwrap().to_bytes();
@@ -322,6 +342,11 @@ impl Run {
                     .run(async move |fs| fs.flush(handle, None).await.map(|()| fs.release(handle)))
                     .unwrap();
                 self.handles.retain(|&open| open != (at, ino, handle));
+                self.listed.remove(&(at, ino));
+                let is_open = self.handles.iter().any(|open| (open.0, open.1) == (at, ino));
+                if !is_open && self.filled.remove(&(at, ino)) {
+                    self.released.insert((at, ino), self.world.now());
+                }
                 self.unsaved.remove(&ino);
             }
             _ => {
