@@ -834,7 +834,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 
 - B3: `and_so_do_shards_that_span_zones`, which was expected to fail, demanded that the shard never move. It failed also when the shard moved to a disk that was still large, which is right.
   It now shrinks each disk that the shard is not on at that time, and demands after each that all its replicas are on large disks. It still fails without the fix.
-  **Verdict:** awaited.
+  **Verdict:** sound. The old demand forbade harmless moves, and the new one is the promise itself. Its last assertion keeps it from passing with too few small disks.
 - L25: `databases_keep_their_commits` was split into a helper and its call, so that a second scenario can share it. Its writers, faults and checks are the same.
   **Verdict:** awaited.
 - H14: `outside/start_during_a_long_search.py` also demands that a plain `fcntl` lock on another file is free during the search.
@@ -845,9 +845,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   Two allowances are new, each with a new sentence in docs/semantics.md: a store that changes no byte need not change the times, and `link` may turn the `ESTALE` of a removed file into `EPERM`.
   Two old ones had no sentence, and have one now: the late release of an open-file-description lock (W22), and the modification time after two machines have written.
 - B5: the tests in `protocol/repair/tests/stripes` pass a fresh `Seniority` to each `Log::save`, which is what every save had before.
-  **Verdict:** awaited.
+  **Verdict:** as strict. The new argument forces it.
 - L18: `files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported` needs a loss, and remnants now prevent the one that it made. So its nodes restart and sweep before the later backups are taken.
   Its assertions are unchanged. Its old shape is now `files_that_moved_during_the_backups_come_back_from_their_remnants`, which allows no loss. `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn` has lost its mark.
-  **Verdict:** awaited.
+  **Verdict:** stricter. The old shape now allows no loss, and the new one still catches the two planted bugs that name it.
 - T3: before a call that a once paused node's lock is in the way of, the differential test also waits for a lock call of that holder. Its first form had demanded the lock back within a second, which no sentence promises.
   **Verdict:** awaited.

@@ -81,7 +81,7 @@ A shard from after a move points to a new stripe, which the disks from before it
 
 - A segment that the cleaner has filled now records where each part came from. If it is found to be lost, its files are copied from there, wherever that can still be read.
 - Every start of the whole cluster has all segments verified, as a founding does. So a loss is reported also where backups or snapshots start by themselves.
-- Nothing from before that start is swept from a shard until it has been verified, nor while it has an unreadable file.
+- Nothing from before that start is swept from a shard until it has been verified, nor while it has an unreadable file whose loss has not been accepted. After that, only the origins of its lost segments stay.
 
 In the simulator, ten rounds of running machines copied 3 s apart lost 22 of 1,200 small files without the records, and 5 with them. With half of twelve machines from before a packing, it was 63 of 120, and then 5.
 
@@ -98,7 +98,7 @@ The same befell fragments that were handed from machines that were copied later 
 - It goes after an hour, or when remnants take over 12% of the disk's room, or when the disk is 80% full with them. Saves that might need its room wait for one batch, and are never refused for it.
 - A shard notes from which segments the cleaner has moved bytes, and only those leave remnants. The sweep leaves them to the manager. Deleted files give their room back as before.
 - Scraps are packed again and again, so the record of origins now also has the earlier places of bytes that were moved within the hour, up to 16.
-- A shard may be copied between a move and the deletion. So after a start of the whole cluster, moved segments from before it stay until the shard is known to be whole, unless room is short.
+- A shard may be copied between a move and the deletion. So after a start of the whole cluster, moved segments from before it stay until the shard has been verified, unless room is short. The origins of what it has lost stay in any case.
 
 In the simulator, 32 rounds of 15 s to 4 min on 5, 8 and 12 running machines, with saves going on, lost 12 of 1,920 older files without remnants, and none with them.
 Tests: `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn`, which has lost its mark; `files_that_moved_during_the_backups_come_back_from_their_remnants`;
@@ -131,7 +131,7 @@ On real nodes: `known/council_gone.py`, `operations/lost_shards.py`, and `operat
 - After every cold start, all names and inodes are read twice, and the names again for any suspect, with one commit for each 512 records. The root's manager needs about 100 bytes of memory for each directory,
   for each file outside its directory's shard, and for each name in the 16 shards that it is reading, while that lasts. A new manager of the root begins again. Deleted files keep their room until it ends, and so for as long as any shard is down after a power cut.
 - One more record for each directory, and for each file outside its directory's shard. One more byte in each inode.
-- After every cold start, status says `degraded` until all segments have been verified. The cleaner's records take about 25 bytes for each piece that it has moved, for as long as the new segment lives.
+- After every cold start, status says `degraded` until all segments have been verified. The cleaner's records take about 25 bytes for each piece that it has moved, and for each earlier place of that piece, for as long as the new segment lives.
 - The fragments of a shard that was lost are never freed, unless it comes back.
 - Each chair sends a small message every 5 s to each address that was given up and is not in use, up to 1,024. A node that starts asks eight of them.
 - Formats: `names_version` in an inode; the shard keys `N` and `m`; `name` in `Step::Move` and `Newborn`; `started_at`, `names_doubted_at`, `parted_from`, `Lineage.partings` and `Shard.placeholder` in the map, and the council's keys `n`, `p` and `S`;
@@ -181,3 +181,21 @@ A fourth review only read `twins.rs`, and found no fault. A copy is known only w
   Test: `and_so_is_one_that_opens_its_disk_later_than_the_rest_of_its_side`. The cost (reasoned): a node that is up and cannot read its disk delays the command by 45 s.
 - Only read: a rival that is not running is left out, keeps its disk, and is named again when it starts. If a rival is still named after the minute, the command goes on as for an ordinary loss,
   and reports `unavailable` with that concern, so it claims no success.
+
+## Review of the remnants
+Two faults were found in the simulator. Both came from judging all of a shard's old segments by whether it had any record of a loss.
+- **Accepting a loss could destroy files that the backups had whole.** `accept-loss --yes` accepts each loss as soon as it is found, and the manager then deleted the moved segments on its dead list.
+  If the disks were slow, that came before the files had been copied back from those. Test: `even_if_its_loss_is_accepted_before_it_has_been_copied_back`.
+- **An accepted loss made remnants permanent.** Its record lasts for as long as the harmed file is kept, and nothing from before the last start was swept meanwhile. So each power cut took the room
+  of the last hour's remnants for good: 13 MB each time, beside 5 MB of new files. Test: `remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted`.
+
+Now the dead list and the sweep both keep just those segments that a lost one may be copied back from (`cleaner/src/origins.rs`), however full the disks are. Until a loss is accepted, the sweep still keeps everything old.
+The cost (reasoned): in a shard with records of losses, the manager reads those for each question about dead segments, and once a second while it keeps any on its dead list. No format changes.
+
+Also tried:
+- Clusters of 3 to 12 nodes with many remnants were given 97% of what `df` offered. No data directory outgrew its capacity, and without a restart no save was refused.
+  When the same was saved two seconds after a power cut, three clusters of four refused its last part, against one without remnants. The remnants count as used then, also in `df`, until they have been swept.
+  That takes saving a fifth of the cluster's room before the sweep is through. A shard with a loss that has not been accepted keeps them until the sweep after that, which comes within about six hours.
+- A drained node that restarted was empty again in 4 s. Draining a node twice and taking it back, and then a power cut, left the same bytes in use, and every file outlived two more nodes.
+- The planted bugs `origins-are-forgotten`, `restored-bytes-are-swept` and `remnants-go-at-once` are each caught by the test that they name.
+- Only read: a remnant has the same bytes as any other copy of its fragment, and its own cell and range, so neither can harm the other. The wait for machines that are starting was read too, and no fault was found.

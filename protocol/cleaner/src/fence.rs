@@ -44,7 +44,8 @@ impl Cleaner {
     }
 
     /// Backups of different ages may hold a file's bytes where its shard no longer has them, or does not yet. So nothing from
-    /// before the cluster last started is swept until the shard is known to have no unreadable file.
+    /// before the cluster last started is swept until the shard is known to have no unreadable file, or an operator has
+    /// accepted their loss. Such files may be kept for years, so then only what they might be copied back from stays.
     async fn fates_for_sweep(
         self,
         manager: Rc<Manager>,
@@ -52,7 +53,7 @@ impl Cleaner {
     ) -> Result<Vec<Fate>, Redirect> {
         let started_at = self.0.view.map().started_at;
         let summary = manager.applied(|state| state.loss_summary()).await;
-        let mut fates = self.fates(manager.clone(), segments.clone()).await?;
+        let mut fates = self.clone().fates(manager.clone(), segments.clone()).await?;
         // The manager is about to have those deleted in a way that leaves remnants, as the sweep would not.
         let are_moved = |state: State<'_>| Vec::from_iter(segments.iter().map(|&id| state.is_moved_from(id)));
         for (is_moved, fate) in manager.applied(are_moved).await.into_iter().zip(&mut fates) {
@@ -60,10 +61,12 @@ impl Cleaner {
                 *fate = Fate::Open;
             }
         }
-        for (_, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < started_at) {
+        let not_live = segments.iter().zip(&fates).filter(|&(_, &fate)| fate != Fate::Live);
+        let origins = self.origins_of_losses(&manager, &not_live.map(|(&id, _)| id).collect()).await;
+        for (id, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < started_at) {
             if summary.verified_through < started_at {
                 *fate = Fate::Open;
-            } else if summary.has_records() {
+            } else if summary.lost + summary.unavailable > 0 || origins.contains(id) {
                 *fate = Fate::Live;
             }
         }

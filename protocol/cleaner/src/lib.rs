@@ -8,7 +8,7 @@
 //!
 //! Because a manager knows what is live, it is also the one that can tell a lost segment from a deleted one. It
 //! verifies segments and records losses (`verify`) when repair gives up on one (`unrestorable`) or the council suspects
-//! a group (`losses`).
+//! a group (`losses`). What a lost segment may be copied back from is kept (`origins`).
 //!
 //! A fragment is deleted only on a shard's committed word that nothing points to its segment and nothing
 //! ever will. All else here is a hint, and any step may be repeated or abandoned.
@@ -17,6 +17,7 @@ mod compact;
 mod copy;
 mod fence;
 mod losses;
+mod origins;
 mod pressure;
 mod quota;
 mod reap;

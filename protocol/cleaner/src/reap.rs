@@ -92,9 +92,8 @@ impl Cleaner {
         let fencing = self.fences_past(manager.shard(), unfenced.iter().copied());
         let by_cause = |state: State<'_>| dead.iter().partition(|it| state.is_moved_from(it.id));
         let (mut moved, unmoved): (Vec<Segment>, Vec<Segment>) = manager.applied(by_cause).await;
-        let needed_before = self.restore_in_doubt(manager).await.unwrap_or(0);
-        let mut undeleted: BTreeSet<SegmentId> =
-            moved.extract_if(.., |it| it.id.writer.epoch < needed_before).map(|it| it.id).collect();
+        let mut undeleted = self.kept_for_a_restore(manager, &moved).await;
+        moved.retain(|it| !undeleted.contains(&it.id));
         let (of_moved, of_unmoved, fences) = join3(
             self.delete_everywhere(&moved, DeleteMoved),
             self.delete_everywhere(&unmoved, Delete),
@@ -118,14 +117,18 @@ impl Cleaner {
         Ok(deleted.len() == dead.len())
     }
 
-    /// The map's version at the last start of the whole cluster, unless room is short or the shard is known to have come through that whole.
-    ///
     /// A shard may have been backed up between a move and the deletion. Its files may then be whole only in the old segment.
-    async fn restore_in_doubt(&self, manager: &Manager) -> Option<u64> {
+    ///
+    /// So those of the `moved` that are from before the last start of the whole cluster stay until it is known what the shard
+    /// has lost, unless room is short. The origins of what it has lost stay in any case.
+    async fn kept_for_a_restore(&self, manager: &Manager, moved: &[Segment]) -> BTreeSet<SegmentId> {
         let summary = manager.applied(|state| state.loss_summary()).await;
         let started_at = self.0.view.map().started_at;
-        let is_in_doubt = summary.verified_through < started_at || summary.lost + summary.unavailable > 0;
-        (is_in_doubt && Pressure::now(&self.0.view).is_easy()).then_some(started_at)
+        let earlier = moved.iter().map(|it| it.id).filter(|id| id.writer.epoch < started_at).collect();
+        match summary.verified_through < started_at && Pressure::now(&self.0.view).is_easy() {
+            true => earlier,
+            false => self.origins_of_losses(manager, &earlier).await,
+        }
     }
 
     /// Returns the segments that a holder who is up may still have.

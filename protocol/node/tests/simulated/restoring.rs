@@ -10,6 +10,7 @@ use larkfs_node::Verdict;
 use larkfs_operator::{Condition, Place};
 use larkfs_world::DiskImage;
 
+use crate::cleaning::used_bytes;
 use crate::lost_data::Project;
 use crate::refounding::{
     accept_loss, ask, back_up_at_once, make_directory_apart, reimage, restore, snapshot_at_once, start,
@@ -362,6 +363,22 @@ fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_
     }
 }
 
+/// Such a file may be kept for years, and every power cut brings back the remnants of the last hour.
+#[test]
+fn remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted() {
+    let project =
+        Project { studio: restore_half_from_before_a_packing(restart_and_sweep), files: Vec::new() };
+    let studio = &project.studio;
+    assert_eq!(studio.status(0).health, Verdict::Lost);
+    project.accept_loss(Vec::new());
+    (0..120).for_each(|number| studio.save(number % 12, &format!("later {number}"), 30 * KIB));
+    studio.run_for(seconds(60.0));
+    let before = used_bytes(studio);
+    restart_and_sweep(studio);
+    assert!(used_bytes(studio) <= before, "{} bytes, and {before} before", used_bytes(studio));
+    (0..120).for_each(|number| studio.assert_holds(0, &format!("later {number}"), 30 * KIB));
+}
+
 /// Scraps keep coming, so the cleaner packs the same bytes again and again. Only their first place is in all the backups.
 #[test]
 fn a_file_that_is_moved_several_times_during_the_backups_comes_back() {
@@ -382,18 +399,42 @@ fn a_file_that_is_moved_several_times_during_the_backups_comes_back() {
     (0..12).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 20 * KIB));
 }
 
-/// The restored shard still has the old segments on its dead list.
-#[test]
-fn and_so_does_one_whose_shard_was_copied_between_the_move_and_the_deletion() {
-    let studio = &Studio::up(4, 12);
+/// The shard still has the old segments on its dead list, and the other machines lack the new one.
+fn copy_a_shard_between_a_move_and_the_deletion(studio: &Studio) -> Vec<DiskImage> {
     (0..40).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 30 * KIB));
     let earlier = snapshot_at_once(studio);
     assert!(studio.run_until(seconds(60.0), || studio.count("cleaner_segments_compacted") > 0));
     assert_eq!(studio.count("cleaner_segments_deleted"), 0);
     let (mut backups, kept) = (snapshot_at_once(studio), machines_of(studio, Ino::ROOT.shard()));
     (0..12).filter(|it| !kept.contains(it)).for_each(|index| backups[index] = earlier[index].clone());
-    restore(studio, &backups, &Vec::from_iter(0..12));
+    backups
+}
+
+#[test]
+fn and_so_does_one_whose_shard_was_copied_between_the_move_and_the_deletion() {
+    let studio = &Studio::up(4, 12);
+    restore(studio, &copy_a_shard_between_a_move_and_the_deletion(studio), &Vec::from_iter(0..12));
     ask(studio, 0, &[], true).unwrap();
+    supervise(studio, 60.0);
+    (0..40).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
+}
+
+/// The command that founds the council anew also accepts each loss as soon as it is found, and copying takes longer.
+#[test]
+fn even_if_its_loss_is_accepted_before_it_has_been_copied_back() {
+    let project = Project { studio: Studio::up(4, 12), files: Vec::new() };
+    let studio = &project.studio;
+    for (index, backup) in copy_a_shard_between_a_move_and_the_deletion(studio).iter().enumerate() {
+        studio.lose_power(index);
+        studio.computers[index].disk().restore(backup);
+    }
+    (0..12).for_each(|index| start(studio, index));
+    let is_found = || studio.running().any(|node| node.view().report().verification.lost > 0);
+    assert!(studio.run_until(seconds(60.0), is_found));
+    let kept = machines_of(studio, Ino::ROOT.shard());
+    let others = (0..12).filter(|it| !kept.contains(it));
+    others.for_each(|index| studio.computers[index].set_disk_latency(seconds(0.5)));
+    project.accept_loss(Vec::new());
     supervise(studio, 60.0);
     (0..40).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
 }
