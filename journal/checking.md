@@ -836,7 +836,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   It now shrinks each disk that the shard is not on at that time, and demands after each that all its replicas are on large disks. It still fails without the fix.
   **Verdict:** sound. The old demand forbade harmless moves, and the new one is the promise itself. Its last assertion keeps it from passing with too few small disks.
 - L25: `databases_keep_their_commits` was split into a helper and its call, so that a second scenario can share it. Its writers, faults and checks are the same.
-  **Verdict:** awaited.
+  **Verdict:** as strict. The journal modes, the machines of the writers, the order of the faults and the reading node are those that it had.
 - H14: `outside/start_during_a_long_search.py` also demands that a plain `fcntl` lock on another file is free during the search.
   **Verdict:** awaited.
 - `lab/sim/planted/run` counts a seed whose status ends as `lost` as a catch. It used to pass over it as a cluster that stayed degraded, and so called `reply-before-fsync` missed although every seed failed.

@@ -14,3 +14,15 @@ The manager's word alone would not either, since one appended line takes its mar
 **Cost** (reasoned). One or two questions, only for a file that is in the record. No format changes.
 
 **Left as it was.** If no `rename` or `link` has come first, that machine's next `fsync` of the file still fails once, since its caller may be asking about the first job.
+
+## Review
+The fix had made a loss silent. The count was that of the node's last open, commit or truncation, so an emptying elsewhere that came *before* the lost writes passed for a later one, and only the manager's mark stood in the way.
+That mark goes with one appended line, and with the emptying itself if the node is away. A log that another machine had just emptied could so lose its tail, and then be renamed and synced with no error.
+
+The count is now taken at each buffered write, and only if the node then has the inode's token under a valid lease, so that it is exact. If the last write had no such count, the node reads one after it has reported the loss to the manager.
+Either way, a change of the count proves an emptying after the lost writes. Test: `not_even_if_its_manager_has_no_mark_of_the_loss`, which fails in both of its shapes without this,
+and `a_file_that_is_made_anew_after_the_nodes_return_is_whole_whenever_the_lost_writes_were_made`. Cost (reasoned): a look at the token table for each write, and at most one question for each loss.
+
+**So a part of the old bug is back,** and is a known issue. If the last lost write had no count, and the file is made anew before the node's return, the node cannot tell which came first, and refuses.
+That is the usual case for a job that goes on writing while its machine is cut off. A wrong refusal is better than a silent loss.
+The case that first showed the bug stays cured: on real nodes, 24 frames whose writers were killed in a pause were made anew, half of them before the node's return, and all were published at the first try.

@@ -17,3 +17,6 @@ The planted bugs `stale-memory-is-trusted` and `shared-memory-spans-machines`.
 
 **Cost** (reasoned). A program is also refused if the other machine closes the database properly between its two calls. If a neighbour does so, it costs one more question to the manager.
 LMDB cannot be opened on a machine where a program still believes that it holds a lock on it which was lost. No format changes.
+
+## Review
+Read against the orders in which two newcomers, a neighbour and an absent machine can ask, lock, leave and lose their leases. None was found in which a program trusts memory that lacks stores.

@@ -15,3 +15,9 @@ Beginning a new batch at each change of handle would have been simpler, but woul
 **Cost** (reasoned). Programs of one machine that take turns at one file make an edit for each write, as scattered writes do. No format changes.
 
 **Left as it was.** Programs that share one *descriptor* lose their unsaved writes together, and it then fails for all. So do all writers of a file on a full cluster, and when the holder of a lost lock has unsaved writes to it. All are told.
+
+## Review
+On five real nodes, five programs wrote numbered lines to one file, short and long, by appending and at offsets. Their node was paused, and two were killed. In all eight rounds the live programs kept every line in order,
+no line of a killed one landed after the pause, both machines read the same bytes, and `sync` reported the loss. Reading `give_up_batches` and `remove_writes` gave no suspicion.
+
+The three cases that were left as they were break the sentence that says when accepted writes can be dropped. They are now a known issue, each with a test that is expected to fail and that also demands the error. No fix has been tried for them.

@@ -19,3 +19,12 @@ the loss: it writes nothing until the lost lock has been given up, or it has a l
 **Still open.** A waiter for an `flock` has the file open, and so counts as a holder (`client/session/holders.rs`): it can change no other file, and what it has not saved there is dropped with the lock. It is told.
 A program that logged while it waited died of that. The script shows it with `log`. The *bystanders* that are noted for a restart could be left out, but one of them may since have been sent the lock's descriptor,
 and would then overwrite the next holder's work in silence. A sound cure must compare descriptors, as `strangers_to_lock` does, when the holder may no longer be in a call that names its own. It has not been tried.
+
+## Review
+On real nodes, a holder kept a second descriptor that it had once used to lock, which is the kind that is now spared. After losing an `flock` or an `fcntl` lock it could not write, truncate, allocate or lock through it,
+nor open an empty file with `O_TRUNC`. What it stored to a mapping just before it was killed did not land.
+
+The holder of an `flock` could *read* through that descriptor, as it always could through one that had never been used to lock. That breaks D39, and is now in the known issues with a test. It gets the present bytes, and can change no file.
+No fix has been tried: every process that has the file open counts as a holder of an `flock`, so the rule for changes would refuse every reader on the machine.
+
+That `O_TRUNC` of a lock file with contents is refused breaks no promise. The documents say so, and those may be the next holder's bytes.

@@ -78,8 +78,8 @@ pub(crate) struct File {
     pub had_killed_mapper: Cell<bool>,
     /// See [`Attr::emptyings`](larkfs_meta::Attr::emptyings). No page is from a later version.
     pub emptyings_at_fill: Cell<Option<u32>>,
-    /// The same count, as of this node's latest open, commit or truncation of the file.
-    pub emptyings_seen: Cell<Option<u32>>,
+    /// The same count, as of this node's latest buffered write, if a token vouched for it then.
+    pub emptyings_at_write: Cell<Option<u32>>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
     /// once: in the buffer, or in the manager's answer.
     gate: Budget,
@@ -225,7 +225,7 @@ impl OpenFiles {
             has_earlier_pages: Cell::new(false),
             had_killed_mapper: Cell::new(false),
             emptyings_at_fill: Cell::new(None),
-            emptyings_seen: Cell::new(None),
+            emptyings_at_write: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),
             seniority: Seniority::default(),

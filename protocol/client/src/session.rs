@@ -268,6 +268,7 @@ impl Session {
         if self.1 == Some(Author::Mappers(file.ino)) {
             self.note_lost_stores(file, error);
         }
+        file.emptyings_at_write.set(None);
         self.record_loss(file, error);
         self.fail_handles(file, error);
     }
@@ -294,7 +295,7 @@ impl Session {
     fn record_loss(&self, file: &File, error: Error) {
         tracing::warn!(ino = %file.ino, "writes to a file have failed: {error}");
         self.host().meters().add("client_writes_failed", 1);
-        self.0.files.lost.add(file.ino, error, file.emptyings_seen.get());
+        self.0.files.lost.add(file.ino, error, file.emptyings_at_write.get());
         self.mark_loss(file);
         self.0.files.handles_of(file).iter().for_each(|opened| opened.untold.set(Some(error)));
     }

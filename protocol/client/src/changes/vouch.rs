@@ -111,8 +111,8 @@ impl Changes {
         Ok(())
     }
 
-    /// A job whose writes were dropped here is usually run again elsewhere, into the same file. The file may also have been
-    /// emptied unseen before the lost writes were made, but then its manager still has their mark.
+    /// A job whose writes were dropped here is usually run again elsewhere, into the same file. That run may have lost
+    /// writes too.
     async fn forget_loss_if_made_anew(&self, ino: Ino) {
         let Some(emptyings) = self.files.lost.emptyings(ino) else { return };
         let (open, losses) = (self.files.count_open(ino), self.files.lost.latest());

@@ -42,7 +42,7 @@ pub(crate) struct LossNumber(u64);
 struct Loss {
     number: LossNumber,
     error: Error,
-    /// See [`File::emptyings_seen`](super::File::emptyings_seen).
+    /// How often the file had been emptied at some moment that is no earlier than the last of the lost writes.
     emptyings: Option<u32>,
     untold: Untold,
     /// The thread whose `close` of its own descriptor has failed for a lost lock.
@@ -108,9 +108,16 @@ impl LostWrites {
         self.by_ino.borrow().get(&ino).map(|loss| loss.error).or(self.overflow.get())
     }
 
-    /// If the file has a loss, how often it was known to have been emptied by then.
+    /// If the file has a loss, a count of its emptyings that includes every one which came before the lost writes.
     pub fn emptyings(&self, ino: Ino) -> Option<u32> {
         self.by_ino.borrow().get(&ino)?.emptyings
+    }
+
+    /// Gives a loss that has no such count one which was read after the losses up to `through`.
+    pub fn note_emptyings(&self, ino: Ino, through: LossNumber, count: u32) {
+        if let Some(loss) = self.by_ino.borrow_mut().get_mut(&ino).filter(|loss| loss.number <= through) {
+            loss.emptyings.get_or_insert(count);
+        }
     }
 
     /// The result of an `fsync` that reaches its program. An unlock need not repeat it.

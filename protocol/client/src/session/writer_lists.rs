@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Instant, LeaseId};
-use larkfs_meta::{Change, Done, WriterNote};
+use larkfs_meta::{Change, Done, Purpose, Query, WriterNote};
 
-use super::{Order, Session};
+use super::{Order, Session, inode_in};
 use crate::Result;
 use crate::files::{File, Open, OpenFile};
 
@@ -193,6 +193,10 @@ impl Session {
         loop {
             let (now, kept_until) = (self.host().now(), listing.kept_until.get());
             match self.note_due(file) {
+                Some(WriterNote::Lost) => {
+                    self.send_note(file, WriterNote::Lost).await;
+                    self.count_emptyings(file).await;
+                }
                 Some(note) => self.send_note(file, note).await,
                 None if listing.lease.get().is_none() && !listing.is_changing.get() => break,
                 // Nothing says when the last page has gone.
@@ -203,6 +207,18 @@ impl Session {
             }
         }
         listing.has_task.set(false);
+    }
+
+    /// If it is not known which emptyings came before the lost writes, only those from now on make the file anew.
+    async fn count_emptyings(&self, file: &File) {
+        let (ino, lost) = (file.ino, &self.0.files.lost);
+        if lost.emptyings(ino).is_none() {
+            let losses = lost.latest();
+            let answer = self.ask(Query::Inode { ino, from: 0, purpose: Purpose::Look }).await;
+            if let Ok(view) = inode_in(answer, ino) {
+                lost.note_emptyings(ino, losses, view.attr.emptyings);
+            }
+        }
     }
 
     fn note_due(&self, file: &File) -> Option<WriterNote> {

@@ -276,6 +276,77 @@ fn but_an_emptying_that_came_before_the_loss_mends_nothing() {
     assert_eq!(rename(&ws[4], "new", "scene"), LOST);
 }
 
+/// Node 4 is cut off until its lease has ended, while a program there writes to the file.
+fn write_and_lapse(world: &World, ws: &[Workstation], handle: Handle) {
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| fs.write(handle, Place::End, "lost".into()).await).unwrap();
+    world.run_for(LEASE_ENDS);
+}
+
+fn write_and_die(ws: &Workstation, handle: Handle) {
+    ws.run(async move |fs| fs.write(handle, Place::End, "lost".into()).await.map(|()| fs.release(handle)))
+        .unwrap();
+}
+
+fn append(ws: &Workstation, ino: Ino, access: Access) {
+    let handle = ws.open(ino, access);
+    ws.run(async move |fs| {
+        fs.write(handle, Place::End, "line".into())
+            .await
+            .and(fs.fsync(handle).await)
+            .map(|()| fs.release(handle))
+    })
+    .unwrap();
+}
+
+#[test]
+fn not_even_if_its_manager_has_no_mark_of_the_loss() {
+    let outcomes = [false, true].map(|is_away| {
+        let (world, ws) = cluster(18, 5);
+        let [_, ino] = ["scene", "new"].map(|name| ws[0].save(ROOT, name, "old".into()));
+        let handle = ws[4].open(ino, Access::Write);
+        // The emptying takes away the mark of a node that is away, and otherwise a later line does.
+        if is_away {
+            write_and_lapse(&world, &ws, handle);
+            append(&ws[1], ino, Access::Truncate);
+            write_and_die(&ws[4], handle);
+        } else {
+            append(&ws[1], ino, Access::Truncate);
+            write_and_lapse(&world, &ws, handle);
+            ws[4].run(async move |fs| fs.release(handle));
+            append(&ws[1], ino, Access::Write);
+        }
+        heal(&world);
+        [rename(&ws[4], "new", "scene"), fsync_anew(&ws[4], ino)]
+    });
+    assert_eq!(outcomes, [[LOST; 2]; 2]);
+}
+
+#[test]
+fn a_file_that_is_made_anew_after_the_nodes_return_is_whole_whenever_the_lost_writes_were_made() {
+    let (world, ws) = cluster(19, 5);
+    let [_, ino] = ["scene", "new"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let handle = ws[4].open(ino, Access::Write);
+    write_and_lapse(&world, &ws, handle);
+    write_and_die(&ws[4], handle);
+    heal(&world);
+    append(&ws[1], ino, Access::Truncate);
+    assert_eq!(rename(&ws[4], "new", "scene"), Ok(()));
+}
+
+#[larkfs_bugs::open(B11, "it has been refused")]
+#[test]
+fn and_so_is_one_that_is_made_anew_before_its_return() {
+    let (world, ws) = cluster(19, 5);
+    let [_, ino] = ["scene", "new"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    let handle = ws[4].open(ino, Access::Write);
+    write_and_lapse(&world, &ws, handle);
+    write_and_die(&ws[4], handle);
+    append(&ws[1], ino, Access::Truncate);
+    heal(&world);
+    assert_eq!(rename(&ws[4], "new", "scene"), Ok(()), "it has been refused");
+}
+
 #[test]
 fn nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time() {
     let (world, ws) = cluster(12, 5);
@@ -506,6 +577,74 @@ fn nor_with_one_whose_writes_lie_between_its_own() {
         assert!(way == 0 || ws[4].run(async move |fs| fs.flush(killed, None).await) == LOST);
         assert_eq!(fsync_anew(&ws[4], ino), LOST);
     }
+}
+
+#[larkfs_bugs::open(L26, "its line has gone")]
+#[test]
+fn nor_with_one_that_shares_its_descriptor() {
+    const JOB: u32 = 7;
+    let (world, ws) = cluster(13, 5);
+    let ino = ws[0].save(ROOT, "log", Bytes::new());
+    let handle = ws[4].open(ino, Access::Write);
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| {
+        fs.by(JOB + 1).write(handle, Place::End, "live".into()).await.unwrap();
+        fs.by(JOB).write(handle, Place::End, "killed".into()).await.unwrap();
+    });
+    ws[4].kernel.killed.borrow_mut().insert(JOB);
+    world.run_for(LEASE_ENDS);
+    heal(&world);
+    assert_line_is_kept(&ws, ino, handle);
+}
+
+#[larkfs_bugs::open(L26, "its line has gone")]
+#[test]
+fn nor_with_one_that_has_lost_a_lock() {
+    const JOB: u32 = 7;
+    let (world, ws) = cluster(14, 5);
+    let [lock_file, ino] = ["lock", "log"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
+    let lock = Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, pid: JOB, ..LOCK };
+    let [locked, holders] = [lock_file, ino]
+        .map(|ino| ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap());
+    ws[4].run(async move |fs| fs.by(JOB).lock(locked, lock, false).await).unwrap();
+    let handle = ws[4].open(ino, Access::Write);
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| {
+        fs.by(JOB + 1).write(handle, Place::End, "live".into()).await.unwrap();
+        fs.by(JOB).write(holders, Place::End, "stale".into()).await.unwrap();
+    });
+    ws[1].contest_lock(lock_file, LockFamily::Fcntl);
+    heal(&world);
+    assert_line_is_kept(&ws, ino, handle);
+}
+
+#[larkfs_bugs::open(L26, "its line has gone")]
+#[test]
+fn nor_with_one_that_has_closed_the_file_on_a_full_cluster() {
+    let (world, ws) = small_cluster();
+    let ino = ws[0].save(ROOT, "log", Bytes::new());
+    let [closed, handle] = [(); 2].map(|()| ws[4].open(ino, Access::Write));
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| {
+        for bytes in [BIG, BIG, BIG, BIG, MIB] {
+            fs.write(closed, Place::End, noise(2, bytes)).await.unwrap();
+        }
+        fs.write(handle, Place::End, "live".into()).await.unwrap();
+    });
+    let filler = fill(&world, &ws);
+    heal(&world);
+    assert_eq!(ws[4].run(async move |fs| fs.flush(closed, None).await), NO_SPACE);
+    ws[4].run(async move |fs| fs.release(closed));
+    make_room(&world, &ws, filler);
+    assert_line_is_kept(&ws, ino, handle);
+}
+
+/// A program on node 4 has written "live" through `handle`. That it hears of a loss must hold already.
+fn assert_line_is_kept(ws: &[Workstation], ino: Ino, handle: Handle) {
+    let closed = ws[4].run(async move |fs| fs.flush(handle, None).await);
+    let is_kept = contents(&ws[1], ino).ends_with(b"live");
+    assert!(is_kept || closed.is_err(), "nobody has been told");
+    assert!(is_kept, "its line has gone");
 }
 
 #[test]
