@@ -817,10 +817,11 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L24: `outside/child_of_a_former_holder.py` has a new shape, `orphan`, and now also checks that the lock is free once its holders have ended. Its `unprivileged` case is marked as fixed.
   **Verdict:** stricter. The earlier shapes make the same calls and are judged as before, with one more demand.
 - `lab/bugs/scripts/ring.py` waits until its call's completion has been posted. If a stop ended `io_uring_enter` early, it used to take an older completion, or none, for the result.
-  **Verdict:** awaited.
+  **Verdict:** as strict. The same call is made, and its own result is now the one that is judged.
 - S7: `hold_an_epoll` in `kernel/direct_readers.py` returns what it has made, so that a new case can keep it. The older cases drop it, as before.
+  **Verdict:** as strict. The older cases make the same calls.
 - H16: the harness in `lab/posix` gives up on a scenario that has printed nothing for eight minutes, where it waited an hour. The long runs keep the hour. `zeroes.py` has a new scenario, and one unit test has moved unchanged to `pages/tests.rs`.
-  **Verdict:** awaited.
+  **Verdict:** stricter. Only a limit was lowered, and the test that moved is the same.
 - W19: a file whose writer has gone gets no new name again. So `other_writers.rs`, `rename_after_a_crash.py` and `morning_after.py` demand the refusals, where they demanded success, and then success once the loss has been reported.
   The three allowances in `random.rs`, `lab/check` and the differential are back to what they were before 936029e: they cover `link`, a `rename` to a free name, and one of a directory above the file. That is wider, by just what B9 has grown.
   `outside/half_a_frame.py` and L2's test of a first page have lost their marks, and are otherwise unchanged.
@@ -838,7 +839,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L25: `databases_keep_their_commits` was split into a helper and its call, so that a second scenario can share it. Its writers, faults and checks are the same.
   **Verdict:** as strict. The journal modes, the machines of the writers, the order of the faults and the reading node are those that it had.
 - H14: `outside/start_during_a_long_search.py` also demands that a plain `fcntl` lock on another file is free during the search.
-  **Verdict:** awaited.
+  **Verdict:** stricter. It also plants a link that cannot be followed, since the search would otherwise no longer read its pipe. The lock must still be kept meanwhile, which proves that the search is held up.
 - `lab/sim/planted/run` counts a seed whose status ends as `lost` as a catch. It used to pass over it as a cluster that stayed degraded, and so called `reply-before-fsync` missed although every seed failed.
   `guard-sleeps` and `small-files-not-emptied` were remade, and `unlock-too-much` has longer drills. `rights-change-under-intents` names a new test, since the races in `rights.rs` no longer caught it.
 - T3: every allowance of the differential test has been narrowed or removed ([the list](bugs/T3-the-differentials-allowances.md)). Its seeds, numbers of calls and rates are the same, but each seed's later calls differ, since fewer are left out.

@@ -27,3 +27,7 @@ and takes everything down. `hung.py` tests that.
 
 ## The cost
 None.
+
+## Review
+Every other wait that keeps an open file's record was read, in `pages.rs`, `pages/` and their callers. Each is either ended by the end of a drop, which the last `close` now brings about,
+or only cuts short another wait that ends by itself, or belongs to a request that keeps the file open. No further hang was found.

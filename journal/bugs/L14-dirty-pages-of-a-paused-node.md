@@ -75,3 +75,12 @@ By hand, the old and the new program ran `more_programs_than_tracers` side by si
 
 **Cost** (reasoned). While it searches or traces, the guard takes up to nine times as much from other sessions as before. No format changes.
 The limit has moved and not gone: the programs must still be held in the 250 ms that are left of the lease.
+
+## Review of the last two changes
+**The guard did not survive in a process namespace whose process group was begun outside it,** as under `unshare --pid --fork`. The group's number is 0 there, which `rustix` takes to be impossible.
+A development build's guard panicked at each start, and every mapping of a file hung. In a release build the behaviour was undefined. The guard now stays in its node's session there (`kernel/guard_in_a_new_namespace.py`, which fails without that).
+
+By hand, a node on a terminal was given Ctrl-C, Ctrl-\, a hang-up, and a hang-up and then `SIGKILL`. Both guards stayed for as long as it did, and then ended.
+Only read: systemd kills by control group, which has not changed, and a node without root or a kernel without automatic groups only fails the one write.
+
+The two new limits now have tests in `kernel/hold_limits.py`: `receiver_sees_only_another_mount` and `starved_guard`. Each showed in every run.

@@ -25,3 +25,16 @@ Both callers of `glance.rs` were read, and both take the safe side when a look i
 That is the likeliest cause of one failure of `children_of_a_holder_change_nothing_after_a_restart`, on a host with eight times as much load as cores, but it was not traced.
 A look is now given up at once only if it sleeps in an `fdinfo`, and otherwise when it has been found asleep six times (`a_look_that_only_sleeps_for_a_while_is_not_given_up`).
 So the node can stand still for 0.6 s at a look that is stuck elsewhere (reasoned). Under the node's lock no link is followed, since that may wait for an `exec`; an attempt to show such a wait on Linux 7.3 failed.
+
+## Second review
+**A user could still stop the node for minutes, with no fault.** The `fdinfo` of an epoll descriptor has a line for each watch, and is made anew for each copy of the descriptor. A look that never slept was never given up.
+It is now given up after 250 ms of processor time (`lock_beside_a_large_epoll`, which showed a node silent for 30 s).
+
+**Shorter looks, one after another, cost the node its lease.** With 300 threads that opened a locked file, and looks of 100 ms, the council ended the lease three times in 20 s, and another program lost its `flock`.
+After a look that has worked for over 10 ms, or has waited for an `fdinfo`, the node now rests for four times as long. Meanwhile an `open` or a write-back takes the safe side without a look. Time without a core does not count, so a busy machine causes no rest.
+`many_slow_looks` fails without that. By hand, the 300 threads then caused no lapse, with looks of 100 ms or of 15 ms.
+
+**Cost** (reasoned). A program that opens a locked file during a rest is not noted as a stranger to the lock. If that is then lost, the program can get its holder's error, and after a restart it keeps the lock in the way until it closes the file. No format changes.
+
+**Open, and only read.** The look that decides who gets a lost lock's error takes no rest, since the children of any program with a large inotify descriptor would then be refused. It is made only while a lock is lost or in doubt.
+No way was found for a user to bring about the sleep of 0.6 s. `a_look_that_only_sleeps_for_a_while_is_not_given_up` was run against the older code, and fails there.

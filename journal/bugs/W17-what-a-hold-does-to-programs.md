@@ -32,7 +32,7 @@ Beyond 64 programs, tracers are shared, and a program is stopped with one that h
 
 ## Review
 Of the sparing of threads. **It gave old paths to a program that was waiting for a core.** Such a thread never ran for 2 ms, so it was never stopped, and it called `getcwd` as soon as it got one (`kernel/old_paths.py starved_program`).
-A thread that has not been seen in a long call is now stopped at once if its kernel stack shows that it is in no write, send or receive. One that is starved inside such a call is still spared (W13), and so is any on a node without root.
+A thread that has not been seen in a long call is now stopped at once if its kernel stack shows that it is in no write, send or receive. One that is starved inside such a call is still spared (W13, `starved_in_a_write`), and so is any on a node without root.
 
 Only read: a tracer stops all its spared threads before it reports a hold for a file as done, and a signal or a fork ends the sparing as it should.
 A thread other than the first that leaves a long call and runs `exec` within 2 ms can be missed, since its number changes.

@@ -150,6 +150,10 @@ impl Kernel for Ends {
         self.glances.take(look).flatten().is_none_or(|open| !open.is_empty())
     }
 
+    fn has_time_to_look(&self) -> bool {
+        !self.glances.are_resting()
+    }
+
     fn may_use_pages(&self, process: u32, ino: Ino) -> bool {
         let readers = self.server.get().map(|server| server.pages.readers(ino)).unwrap_or_default();
         readers.into_iter().any(|thread| belongs_to(thread, process))

@@ -2,28 +2,44 @@
 //!
 //! Reading the `fdinfo` of an epoll descriptor waits while `epoll_wait` copies out its events, and so for a page that may
 //! never come, or that the node itself must fill. So each look has a thread of its own, and is given up if that sleeps.
+//! So it is if it works for too long, since the `fdinfo` of an epoll or inotify descriptor has a line for each watch.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::caller::{Activity, activity, read};
 
-const PATIENCE: Duration = Duration::from_millis(100);
+/// How often the node sees what a look is doing.
+const TICK: Duration = Duration::from_millis(20);
+/// A look is given up when it has been found waiting for an `fdinfo` so often.
+const WAITS_MAX: u32 = 5;
 /// On a busy machine a look also sleeps at locks of the kernel whose holders are waiting for a core. Giving it up can cost
 /// an innocent program an error, so one that is not known to wait for an `fdinfo` must be found asleep so often.
-const SLEEPS_MAX: u32 = 6;
+const SLEEPS_MAX: u32 = 30;
+/// Of processor time.
+const WORK_MAX: Duration = Duration::from_millis(250);
+/// After a look that a program has made slow, the node rests from looks for so many times as long as that was slow.
+const REST_FACTOR: u32 = 4;
 
-/// Holds the look that was given up, if there is one. No other begins until it has ended, which bounds their number.
 #[derive(Default)]
-pub(crate) struct Glances(RefCell<Option<JoinHandle<()>>>);
+pub(crate) struct Glances {
+    /// The look that was given up, if there is one. No other begins until it has ended, which bounds their number.
+    stuck: RefCell<Option<JoinHandle<()>>>,
+    rest_end: Cell<Option<Instant>>,
+}
 
 impl Glances {
+    /// Whether a look that can be done without should be. One slow look after another would cost the node its lease.
+    pub fn are_resting(&self) -> bool {
+        self.rest_end.get().is_some_and(|end| Instant::now() < end)
+    }
+
     /// `None` if this look, or an earlier one, is stuck.
     pub fn take<T: Send + 'static>(&self, look: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        let mut stuck = self.0.borrow_mut();
+        let mut stuck = self.stuck.borrow_mut();
         stuck.take_if(|it| it.is_finished());
         if stuck.is_some() {
             return None;
@@ -35,20 +51,28 @@ impl Glances {
             let _may_be_too_late = report.send(look());
         };
         let running = thread::Builder::new().name("glance".into()).spawn(run).ok()?;
-        // One that only waits for a core is not stuck, and the node would get none either.
-        let is_asleep = || looker.get().is_some_and(|&it| !matches!(activity(it), Activity::Runnable { .. }));
-        let is_at_fdinfo =
-            || looker.get().and_then(|&it| read(it, "wchan")).is_some_and(|it| it.contains("fdinfo"));
-        let mut sleeps = 0;
-        while sleeps < SLEEPS_MAX {
-            match found.recv_timeout(PATIENCE) {
-                Err(RecvTimeoutError::Timeout) if is_at_fdinfo() => break,
-                Err(RecvTimeoutError::Timeout) if is_asleep() => sleeps += 1,
+        let (mut waits, mut sleeps, mut work) = (0, 0, Duration::ZERO);
+        let outcome = loop {
+            match found.recv_timeout(TICK) {
                 Err(RecvTimeoutError::Timeout) => {}
-                outcome => return outcome.ok(),
+                outcome => break outcome.ok(),
             }
+            let Some(&looker) = looker.get() else { continue };
+            match activity(looker) {
+                // One that only waits for a core is not stuck, and the node would get none either.
+                Activity::Runnable { worked } => work = worked,
+                _ if read(looker, "wchan").is_some_and(|it| it.contains("fdinfo")) => waits += 1,
+                _ => sleeps += 1,
+            }
+            if waits >= WAITS_MAX || sleeps >= SLEEPS_MAX || work > WORK_MAX {
+                break found.try_recv().inspect_err(|_| *stuck = Some(running)).ok();
+            }
+        };
+        let cost = work + TICK * waits;
+        if cost > TICK / 2 {
+            self.rest_end.set(Some(Instant::now() + cost * REST_FACTOR));
         }
-        found.try_recv().inspect_err(|_| *stuck = Some(running)).ok()
+        outcome
     }
 }
 
@@ -58,7 +82,7 @@ mod tests {
 
     #[test]
     fn a_look_that_only_sleeps_for_a_while_is_not_given_up() {
-        assert_eq!(Glances::default().take(|| thread::sleep(PATIENCE * 3 / 2)), Some(()));
+        assert_eq!(Glances::default().take(|| thread::sleep(Duration::from_millis(150))), Some(()));
     }
 
     #[test]

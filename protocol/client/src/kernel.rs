@@ -92,6 +92,11 @@ pub trait Kernel {
         false
     }
 
+    /// False while [`Kernel::has_any_open`] has lately been slow, and should be asked only what must be known.
+    fn has_time_to_look(&self) -> bool {
+        true
+    }
+
     /// Whether a thread is known to be waiting for an `fcntl` lock of its process, rather than one of a descriptor.
     fn is_locking_for_process(&self, _thread: u32) -> bool {
         true

@@ -5,6 +5,8 @@ Exits 1 if the file gets bytes that no read has put there, or if the node stops 
 from programs import *
 from pathlib import Path
 
+import resource
+
 sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
 from asynchronous import HeldBytes
 
@@ -84,6 +86,48 @@ def beside_a_held_epoll(cluster, a, b, c):
     return outcome(cluster, in_child(store))
 
 
+def fill_an_epoll(files, copies):
+    """Its `fdinfo` has a line for each of a hundred numbers that each file has had, and is made anew for each copy."""
+    events = select.epoll()
+    for file in [os.eventfd(0) for _ in range(files)]:
+        for number in range(900, 1000):
+            events.register(os.dup2(file, number), select.EPOLLIN)
+    os.closerange(900, 1000)
+    return events, [os.dup(events.fileno()) for _ in range(copies)]
+
+
+def lock_beside_a_large_epoll(cluster, a, b, c):
+    """The look never sleeps, but has minutes of work to do."""
+    def prepare():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096)), fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_SH)
+        return fill_an_epoll(800, 1100)
+    save(a, b"o")
+    (program := Program(prepare, lambda _: os.open(a, os.O_RDONLY))).go()
+    return outcome(cluster, program.pid)
+
+
+def many_slow_looks(cluster, a, b, c):
+    """No one look is slow enough to be given up, but the file is opened again and again. The node must have time for other work."""
+    def prepare():
+        fcntl.flock(os.open(a, os.O_RDONLY), fcntl.LOCK_SH)
+        events, began = fill_an_epoll(20, 0)[0], time.thread_time()
+        while time.thread_time() < began + 0.1:
+            Path(f"/proc/self/fdinfo/{os.dup(events.fileno())}").read_bytes()
+        return events
+
+    def open_often(_):
+        for _ in range(100):
+            os.close(os.open(a, os.O_RDONLY))
+
+    def processor_time():
+        return sum(map(int, Path(f"/proc/{cluster.processes[0].pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+    save(a, b"o")
+    user, before, began = Program(prepare, open_often), processor_time(), time.monotonic()
+    user.go(), user.answer(120)
+    work, took = processor_time() - before, time.monotonic() - began
+    return work > 3 and work > took / 3, f"the node worked for {work:.1f} s of {took:.1f} s"
+
+
 def restart_beside_a_held_epoll(cluster, a, b, c):
     """After a restart the node looks for the holders of old locks. The lock must be free once its holder has ended."""
     def is_free():
@@ -98,4 +142,5 @@ def restart_beside_a_held_epoll(cluster, a, b, c):
     return not was_freed, f"the lock became free: {bool(was_freed)}"
 
 
-main([stopped_after_its_read, behind_another_read, restart_beside_a_held_epoll, beside_a_held_epoll, lock_beside_a_held_epoll])
+main([stopped_after_its_read, behind_another_read, restart_beside_a_held_epoll, beside_a_held_epoll, lock_beside_a_held_epoll,
+      lock_beside_a_large_epoll, many_slow_looks])

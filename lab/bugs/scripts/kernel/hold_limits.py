@@ -137,6 +137,28 @@ def held_by_another_mount(cluster, a, b, c):
     return outcome
 
 
+def receiver_sees_only_another_mount(cluster, a, b, c):
+    """It has been sent the descriptor, and takes it only during the pause."""
+    def leave_the_mount():
+        CLONE_NEWNS, MNT_DETACH = 0x20000, 2
+        assert libc.unshare(CLONE_NEWNS) == 0 and libc.umount2(os.fsencode(cluster.mounts[0]), MNT_DETACH) == 0
+    start, (near, far) = storer(a, b), socket.socketpair()
+    receiver = Program(leave_the_mount, lambda _: by_sendfile(socket.recv_fds(far, 1, 1)[1][0]))
+    far.close(), socket.send_fds(near, [b"."], [fd := os.open(a, os.O_RDONLY)]), os.close(fd)
+    return copy_through_a_pause(cluster, b, start, receiver)
+
+
+def starved_guard(cluster, a, b, c):
+    """The guard is ready to run, so the reserve does not stand in for it."""
+    start = storer(a, b)
+    program, store = Program(lambda: os.open(a, os.O_RDONLY), by_sendfile), start()
+    with starved(*guards(cluster)):
+        cluster.signal(0, signal.SIGSTOP), save(b, NEW, 2000), program.go()
+        found = program.answer(1)
+    cluster.signal(0, signal.SIGCONT), store.go()
+    return found is not None, f"during the pause the copy gave {found}"
+
+
 def long_search(cluster, a, b, c):
     """A hundred processes have as many descriptors as they may, up to 20,000 each, and are looked at before the program."""
     def hoard():
@@ -166,4 +188,4 @@ def beside_an_exec(cluster, a, b, c):
 
 
 main([waits_are_not_interrupted, handlers_still_interrupt, long_write, new_debugger, taken_descriptor, registered_file,
-      held_by_another_mount, long_search, beside_an_exec])
+      held_by_another_mount, receiver_sees_only_another_mount, starved_guard, long_search, beside_an_exec])

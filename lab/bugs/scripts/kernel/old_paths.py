@@ -163,4 +163,21 @@ def starved_program(cluster, a, b, c):
     return "/final/shot" not in str(found := program.answer(60)), f"it was given {found}"
 
 
-main([long_calls, starved_program, busy_writer, long_write_amid_signals, path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])
+def starved_in_a_write(cluster, a, b, c):
+    """It has been woken in a write to a full pipe, and gets no core until its directory has been moved."""
+    def look():
+        os.write(into, bytes(MIB))
+        return os.getcwd()
+    out, into = os.pipe()
+    program = worker(a, look)
+    program.go(), time.sleep(0.5)
+    with starved(program.pid):
+        cluster.signal(0, signal.SIGSTOP)
+        move = in_background(lambda: os.rename(f"{b}/wip", f"{b}/final"))
+        while move.is_alive():
+            select.select([out], [], [], 0)[0] and os.read(out, PAGE), time.sleep(0.05)
+    drain(out), cluster.signal(0, signal.SIGCONT)
+    return "/final/shot" not in str(found := program.answer(60)), f"it was given {found}"
+
+
+main([long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals, path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

@@ -53,6 +53,9 @@ impl ForeignReads {
     /// The direct readers among the threads' processes, or all of those if they cannot be searched.
     fn search(&self, threads: Vec<u32>) -> Vec<u32> {
         let all = Vec::from_iter(BTreeSet::from_iter(threads.into_iter().filter_map(caller::process_of)));
+        if self.glances.are_resting() {
+            return all;
+        }
         let processes = all.clone();
         self.glances.take(move || direct_readers(processes)).unwrap_or(all)
     }

@@ -14,9 +14,7 @@ use larkfs_base::{Ino, Instant, codec};
 use rustix::event::{self, PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::net::SendFlags;
-use rustix::process::{
-    Signal, getpgid, getpid, getppid, getsid, set_parent_process_death_signal, setpgid, setsid,
-};
+use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use serde::Serialize;
 
@@ -88,18 +86,23 @@ fn outlive_the_node() {
 }
 
 /// The guard is started as the leader of a process group, which cannot begin a session until it has joined another.
+/// A group or session that was begun outside this process namespace has the number 0, which `rustix` does not allow for.
+#[expect(unsafe_code)]
 fn leave_the_nodes_session() {
-    let _or_it_stays =
-        getpgid(getppid()).and_then(|group| setpgid(None, Some(group))).and_then(|()| setsid());
+    // SAFETY: these calls touch no memory.
+    unsafe { libc::setpgid(0, libc::getpgid(libc::getppid())) };
+    let _or_it_stays = setsid();
     // A stopped guard must go on when its node ends. Linux sees to that by itself only within one session.
     let _best_effort = set_parent_process_death_signal(Some(Signal::CONT));
 }
 
 /// A machine that is short of cores or memory is where a node stalls or is killed. Both need root.
+#[expect(unsafe_code)]
 fn come_first() {
     let _best_effort = rustix::process::setpriority_process(None, NICE);
     // Most kernels share the cores out among sessions first, and a thread's own priority counts only within its session.
-    if getsid(None) == Ok(getpid()) {
+    // SAFETY: these calls touch no memory.
+    if unsafe { libc::getsid(0) == libc::getpid() } {
         let _best_effort = fs::write("/proc/self/autogroup", NICE.to_string());
     }
     let _best_effort = fs::write("/proc/self/oom_score_adj", "-1000");

@@ -47,7 +47,7 @@ impl Session {
         let is_wanted = file.locks.borrow().all().any(|(_, it)| is_of_descriptor(it));
         let process = self.0.files.opened(handle).ok().and_then(|opened| opened.process.get());
         let Some(process) = process.filter(|_| is_wanted) else { return };
-        if self.0.kernel.has_any_open(process, &[file.ino].into()) {
+        if !self.0.kernel.has_time_to_look() || self.0.kernel.has_any_open(process, &[file.ino].into()) {
             return;
         }
         for holding in file.locks.borrow_mut().all_mut().filter(|it| is_of_descriptor(it)) {
