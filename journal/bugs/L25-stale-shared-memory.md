@@ -20,3 +20,16 @@ LMDB cannot be opened on a machine where a program still believes that it holds 
 
 ## Review
 Read against the orders in which two newcomers, a neighbour and an absent machine can ask, lock, leave and lose their leases. None was found in which a program trusts memory that lacks stores.
+
+## A second review
+Two more bugs of this family showed at the first try, and are fixed. Each of the five cases below fails without its fix.
+
+**A reader was shown another machine's data in its own snapshot.** Its lock is on one file, and its data in another, which it could still read after the lock was lost. LMDB's reader only follows pointers, and SQLite's reads the database with `pread`.
+Now a process that has lost a shared `fcntl` lock is refused every file that begins as such a database does, and no page of it is filled while that process has it open (`reader/snapshots.rs`).
+While the lock is in doubt, those reads wait. The tests are `programs/lmdb_reader_after_pause.py` and `programs/sqlite_reader_after_pause.py`.
+The node cannot tell which database a lock belongs to. So that process is refused its other databases too, and a neighbour that maps one of those gets `SIGBUS` until the process has closed the locked file.
+
+**SQLite lost a confirmed commit with `synchronous=NORMAL`.** The commit's writes were only buffered, and SQLite ignores the failure of the unlock that saves them.
+The write that ends a commit is now known by its shape, and is saved before it returns (`files/log_frames.rs`). The test is `programs/sqlite_unsynced_commit.py`.
+It adds no wait, since the unlock or the `fsync` made the same save: 200 commits took 12.8 s against 12.9 s, in one run of a debug build on a busy host. But a log's small writes are no longer queued, and a transaction that outgrows SQLite's cache takes one more save.
+A build of SQLite that writes its log in other pieces is not recognised.

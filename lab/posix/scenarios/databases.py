@@ -143,6 +143,26 @@ def so_do_those_that_share_memory_although_a_second_machine_keeps_trying(a, b, c
 
 
 @scenario
+def databases_with_no_journal_on_disk_are_shared_between_machines(a, b, c, *_):
+    # Nothing is killed or paused, since SQLite itself cannot recover from that in these modes.
+    def commit(dir, mode):
+        with connect(dir / mode) as db:
+            db.execute(f"pragma journal_mode={mode}")
+            for _ in range(10):
+                db.executescript(
+                    "begin immediate; insert into rows select count, '', randomblob(9000) from total;"
+                    "update total set count = count + 1; commit"
+                )
+
+    for mode in "memory", "off":
+        create(a / mode, mode)
+        together(commit, (a, a, b, c), [mode] * 4)
+        with connect(c / mode) as db:
+            equal(db.execute("pragma integrity_check").fetchall(), [("ok",)])
+            equal(sorted(number for number, in db.execute("select number from rows")), list(range(40)))
+
+
+@scenario
 def a_database_that_shares_memory_is_refused_to_a_second_machine(a, b, *_):
     create(a / "wal", "wal")
     for program, name, *arguments in (SQLITE, "wal", "wal", "normal"), (LMDB, "lmdb"):

@@ -5,6 +5,7 @@
 
 pub mod buffer;
 mod held_locks;
+mod log_frames;
 mod lost_writes;
 pub mod stores;
 
@@ -21,6 +22,7 @@ use larkfs_meta::{LockOwner, Token};
 use self::buffer::Buffer;
 use self::held_locks::HeldLocks;
 pub(crate) use self::held_locks::{Holder, Holding, User};
+use self::log_frames::LogFrames;
 use self::lost_writes::{LossNumber, LostWrites, Untold};
 use crate::session::Listing;
 use crate::{Error, Handle, Result};
@@ -166,6 +168,7 @@ pub(crate) struct OpenFile {
     pub locker: Cell<Option<LockOwner>>,
     /// Whom its program found when it last asked whether a database that shares memory had other users.
     pub found_user: Cell<Option<User>>,
+    pub log_frames: RefCell<LogFrames>,
     /// Why writes that it may have made were given up. Every later write, `fsync` and `close` fails.
     pub failure: Cell<Option<Error>>,
     /// Whether a program has been told of that, by a call whose result it sees. The result of a `close` is often not seen.
@@ -261,6 +264,7 @@ impl OpenFiles {
             has_lost_stores: Cell::new(false),
             locker: Cell::new(None),
             found_user: Cell::new(None),
+            log_frames: RefCell::default(),
             failure: Cell::new(None),
             failure_reported: Cell::new(false),
             untold: Untold::default(),

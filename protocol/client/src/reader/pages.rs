@@ -32,6 +32,7 @@ impl Reader {
                 stay = self.session.get_listed_to_fill(opened.file()).await;
             }
             self.session.wait_for_lease().await;
+            self.check_snapshot(Destination::PageCache, &opened).await?;
             let Some(since) = self.session.pages_held_since(ino) else {
                 self.session
                     .ask(Query::Inode { ino, from: offset, purpose: Purpose::FillPages })

@@ -85,7 +85,7 @@ impl Session {
     }
 
     /// The holders of those locks that are lost or in doubt and that `is_chosen`.
-    fn unsure_holders(&self, is_chosen: impl Fn(&Holding) -> bool) -> Vec<Holder> {
+    pub fn unsure_holders(&self, is_chosen: impl Fn(&Holding) -> bool) -> Vec<Holder> {
         let (mut holders, lease) = (Vec::new(), self.lease());
         self.0.unsure_files.borrow_mut().retain(|&ino| {
             let Some(file) = self.0.files.file(ino) else { return false };

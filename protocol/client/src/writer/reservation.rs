@@ -34,6 +34,9 @@ pub struct Reservation {
 impl Writer {
     pub fn reserve(&self, handle: Handle, offset: u64, bytes: usize) -> Option<Reservation> {
         let file = self.writable_unheard(handle).ok()?;
+        if self.files.opened(handle).ok()?.log_frames.borrow().may_be_log() {
+            return None;
+        }
         let room =
             self.can_write_unseen(&file, offset, bytes).then(|| self.dirty.bytes.try_take(bytes))??;
         let (_counted, _stay) = (self.dirty.reservations.try_take(1)?, self.session.stay_if_listed(&file)?);
