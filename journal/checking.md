@@ -842,13 +842,17 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter. It also plants a link that cannot be followed, since the search would otherwise no longer read its pipe. The lock must still be kept meanwhile, which proves that the search is held up.
 - `lab/sim/planted/run` counts a seed whose status ends as `lost` as a catch. It used to pass over it as a cluster that stayed degraded, and so called `reply-before-fsync` missed although every seed failed.
   `guard-sleeps` and `small-files-not-emptied` were remade, and `unlock-too-much` has longer drills. `rights-change-under-intents` names a new test, since the races in `rights.rs` no longer caught it.
+  **Verdict:** sound. Lost data is harm to a client, and the seed must still pass without the bug. `run --mounts` caught `reply-before-fsync` in the simulator, and `restarts-forget-locks` by its `Cases` line.
 - T3: every allowance of the differential test has been narrowed or removed ([the list](bugs/T3-the-differentials-allowances.md)). Its seeds, numbers of calls and rates are the same, but each seed's later calls differ, since fewer are left out.
   Two allowances are new, each with a new sentence in docs/semantics.md: a store that changes no byte need not change the times, and `link` may turn the `ESTALE` of a removed file into `EPERM`.
   Two old ones had no sentence, and have one now: the late release of an open-file-description lock (W22), and the modification time after two machines have written.
+  **Verdict:** stricter, but for two things. The store that changes no byte used to fail the test, and is a broken promise, so it is now listed as W23 with a test of its own.
+  And the limits that ran for 5 or 10 s from a resume now run for a second from when the node answers, which may be later; a call to that node always had 120 s.
+  The calls that are repeated after `EIO`, and the `link` that may give `EPERM`, were not made at all before. A repeated call must still end with the oracle's answer.
 - B5: the tests in `protocol/repair/tests/stripes` pass a fresh `Seniority` to each `Log::save`, which is what every save had before.
   **Verdict:** as strict. The new argument forces it.
 - L18: `files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported` needs a loss, and remnants now prevent the one that it made. So its nodes restart and sweep before the later backups are taken.
   Its assertions are unchanged. Its old shape is now `files_that_moved_during_the_backups_come_back_from_their_remnants`, which allows no loss. `no_file_is_lost_that_moves_while_running_machines_are_copied_in_turn` has lost its mark.
   **Verdict:** stricter. The old shape now allows no loss, and the new one still catches the two planted bugs that name it.
 - T3: before a call that a once paused node's lock is in the way of, the differential test also waits for a lock call of that holder. Its first form had demanded the lock back within a second, which no sentence promises.
-  **Verdict:** awaited.
+  **Verdict:** sound. It is looser than that first form, and stricter than the test before it, which released every lock before a pause. The holder's call takes no lock, so one that does not come back still fails the test.

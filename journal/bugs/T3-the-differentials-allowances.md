@@ -32,7 +32,7 @@ It does not demand that the `fsync` of a lock's holder succeed meanwhile. And it
 |---|---|---|
 | 60015, 60025 | `fsync` and `rename` gave `EIO` for a file that a paused node had made with `O_RDONLY` | Fixed ([B9](B9-refusals-where-nothing-was-lost.md)) |
 | 60028, 60033 | An open-file-description lock outlived its `close` | Open ([W22](W22-a-lock-outlives-its-close.md)) |
-| 60026 | A store of the bytes that were there already left `mtime` alone | Now documented and allowed for. POSIX asks for a new time, but the file is unchanged, and the oracle had kept its own time too |
+| 60026 | A store of the bytes that were there already left `mtime` alone | Open ([W23](W23-a-store-that-changes-nothing.md)), and allowed for |
 | 60039 | `link` through an `O_PATH` descriptor of a long removed file gave `EPERM`, where the oracle gave `ENOENT` | Now documented and allowed for. By our reading, it is Linux's name for the documented `ESTALE` |
 | 70013 | A lock was free 1 s after its paused holder's node was back, on a very busy host | The test's own error: no sentence says how soon a lock comes back. It now waits for a lock call of the holder, which waits for that. Four replays then passed, with waits of 1.1 to 2.6 s. What took so long was not traced |
 
@@ -54,3 +54,7 @@ All were on four cores of a very busy host, with Linux 7.3, and all but the thir
     larkfs-lab differential --seed 80000 --runs 400 --calls 25000 --jobs 16
 
 More clusters than about four for each core gain nothing. All five planted bugs that this test must catch are still caught at ba0770a.
+
+## Review
+The verdicts are in [checking.md](../checking.md). The documents had said that a lock is asked for again only once the node's old pages are gone. Nothing in the code waits for those, so that sentence was corrected, and the waits of seed 70013 stay unexplained.
+A file that was made with `O_RDONLY | O_CREAT` was locked, truncated, mapped, written through a second descriptor and from another node, and read 20 s after that node had removed it. All of that worked.

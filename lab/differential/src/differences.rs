@@ -148,7 +148,7 @@ pub fn postpones(state: &State, program: Program, call: &Call, expected: &Answer
 }
 
 /// Calls for the mount alone, whose answers do not matter. Each waits until a node that has been away has had its answer
-/// about the locks that are in the call's way. That can take longer than a moment, since its old pages must go first.
+/// about the locks that are in the call's way. That can take longer than a moment on a busy host.
 pub fn await_reclaims(
     state: &State,
     program: Program,
