@@ -82,8 +82,8 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [W20](W20-a-former-ancestor-gave-eloop.md): A former ancestor, looked up below a directory, gave `ELOOP`.
 - [W21](W21-waiters-failed-with-a-neighbours-lock.md): Programs that only waited for a lock failed when their neighbour lost it.
 - [W22](W22-a-lock-outlives-its-close.md): A lock outlives the `close` that gives it up.
-- [W24](W24-reads-under-a-lost-lock.md): The holder of a lost lock reads other files with no error.
 - [W23](W23-a-store-that-changes-nothing.md): A store that changes no byte leaves the file's times alone.
+- [W24](W24-reads-under-a-lost-lock.md): The holder of a lost lock reads other files with no error.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -7,6 +7,6 @@ D39 says that a read under a lock that was lost fails, and U8 that a pause never
 **Cause** (read in the code). After a read, `Reader::check_locks` asks only about the locks of the file that was read. [L10](L10-lost-locks-guard-nothing-else.md) made a lost lock stop its holder's changes to any file
 (`Session::check_author`), but not its reads.
 
-**Fix.** None has been tried. A `read` could ask what a change asks. The kernel does not say who loads from a mapping, so those would need more.
+**Fix.** The readers of LMDB and SQLite are now stopped ([L25](L25-stale-shared-memory.md)). For other files, none has been tried. A `read` could ask what a change asks. The kernel does not say who loads from a mapping, so those would need more.
 
 **Test.** `outside/reads_under_a_lost_lock.py`, which is expected to fail. It needs no race.
