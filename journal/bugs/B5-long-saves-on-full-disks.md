@@ -66,3 +66,8 @@ and hardly ever did three disks hold both. So the smallest jobs were those that 
 | After | 2,677 | 235 | 29 | 10 | 1 | 1.31 |
 
 That is a modest gain, and part of it may be chance. **The bug is still open:** 27202804 fails both before and after.
+
+## Review of the later fixes
+Each of their tests fails without its fix. Twelve simulated nodes that were 80% full were overwritten while every disk was slow, so that no read could gain by being rebuilt.
+At 0.5 s for each access the stores read 416 MiB, against 77 MiB without `fetch_urgently`, and the saves took 89 s against 86. At 0.1 s nothing differed.
+One of 760 further seeds, with mixed options, showed what is left: `sim --seed 42000061 --lone-fault 8` had a save of 5.4 s on cramped disks.

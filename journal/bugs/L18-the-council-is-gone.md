@@ -199,3 +199,4 @@ Also tried:
 - A drained node that restarted was empty again in 4 s. Draining a node twice and taking it back, and then a power cut, left the same bytes in use, and every file outlived two more nodes.
 - The planted bugs `origins-are-forgotten`, `restored-bytes-are-swept` and `remnants-go-at-once` are each caught by the test that they name.
 - Only read: a remnant has the same bytes as any other copy of its fragment, and its own cell and range, so neither can harm the other. The wait for machines that are starting was read too, and no fault was found.
+- With the cure above, 30 rounds of copies of 5, 8 and 12 running machines were restored onto slow disks, and each loss was accepted as soon as it showed. Seven rounds had such losses, and no file stayed lost.
