@@ -856,3 +856,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter. The old shape now allows no loss, and the new one still catches the two planted bugs that name it.
 - T3: before a call that a once paused node's lock is in the way of, the differential test also waits for a lock call of that holder. Its first form had demanded the lock back within a second, which no sentence promises.
   **Verdict:** sound. It is looser than that first form, and stricter than the test before it, which released every lock before a pause. The holder's call takes no lock, so one that does not come back still fails the test.
+- W19: the drills excuse an `EIO` from the noise that links a door, if a node has gone while its own noise was writing that very door. That refusal is W19's fix, and it failed three drills. The steps of a noise now name
+  its kind and its door, and the workload is the same. `a_link_may_refuse_only_a_door_whose_writer_has_gone` shows that no other node, door or noise is excused.
+  **Verdict:** awaited.
+- T3: the differential test finds the directories of a call's names before the call. It used to do so afterwards, and so took `chdir("d")` for a look at `d/d`, and forbade a lag that is allowed (seed 80042).
+  **Verdict:** awaited.

@@ -297,7 +297,7 @@ impl Event {
             Edit { .. } => true,
             Look { gaze, .. } => matches!(gaze, Gaze::Pages { by_copy: true, .. }),
             Read { file, .. } => matches!(file, Shared::Log(_)),
-            Step(what) => what.starts_with("write") || what == "make noise",
+            Step(what) => what.starts_with("write") || what.starts_with(crate::noise::MAKE_NOISE),
             _ => false,
         }
     }

@@ -12,6 +12,10 @@ use rustix::fs::{self, AtFlags, Mode, OFlags, StatxFlags, Timespec, Timestamps, 
 
 use crate::Fault;
 
+/// The step that ends a noise, and has its error, begins with these words.
+pub(crate) const MAKE_NOISE: &str = "make noise";
+/// The step that starts a noise on a door has these words before those of the step that ends it.
+pub(crate) const BEGIN_TO: &str = "begin to ";
 const GAP_MAX: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Clone, Copy)]
@@ -30,6 +34,11 @@ impl Noise {
         use Noise::*;
         [Stat, Open, List, Write, Times, Xattr, Link]
     };
+
+    /// The name of the step that ends this noise on `path`.
+    pub fn step(self, path: &str) -> String {
+        format!("{MAKE_NOISE} by {self:?} on {path}")
+    }
 
     /// On `path` below `top`, which is open as `file`. `guard` is it or its directory.
     fn make(self, top: &OwnedFd, path: &str, file: &File, guard: &OwnedFd) -> rustix::io::Result<()> {

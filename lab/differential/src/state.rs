@@ -46,6 +46,8 @@ pub struct State {
     /// When the call in progress began.
     call_began: Time,
     call_began_at: Instant,
+    /// The last name of each of its paths, with the directory of that name. The call itself may change where a path leads.
+    call_names: Vec<(Ino, String)>,
 }
 
 /// What one program holds.
@@ -108,6 +110,7 @@ impl State {
             written_concurrently_since: BTreeMap::new(),
             call_began: compare::now(),
             call_began_at: Instant::now(),
+            call_names: Vec::new(),
         }
     }
 
@@ -191,6 +194,11 @@ impl State {
     /// Notes a call that is about to be made.
     pub fn begin(&mut self, program: Program, call: &Call) {
         (self.call_began, self.call_began_at) = (compare::now(), Instant::now());
+        let last_name = |at: &Location| {
+            let name = at.path.trim_end_matches('/').rsplit('/').next()?.to_owned();
+            Some((self.resolve(program, &at.directory(), true)?.ino, name))
+        };
+        self.call_names = call.locations().into_iter().filter_map(last_name).collect();
         if let &Call::Store { map, offset, data } = call {
             let mapping = &self.programs[&program].mappings[&map];
             let (ino, times) = (mapping.inode.ino, mapping.inode.times());
@@ -227,11 +235,8 @@ impl State {
         if let (Call::List { .. }, Some(&directory)) = (call, subjects.first()) {
             self.directories.note_seen(node, directory, |_| true);
         }
-        for at in call.locations() {
-            let last = at.path.trim_end_matches('/').rsplit('/').next();
-            if let Some(directory) = self.resolve(program, &at.directory(), true) {
-                self.directories.note_seen(node, directory.ino, |name| Some(name) == last);
-            }
+        for (directory, last) in &self.call_names {
+            self.directories.note_seen(node, *directory, |name| name == last);
         }
         Ok(())
     }

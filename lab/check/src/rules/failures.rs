@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{Promise, Report};
 use crate::content::Mark;
 use crate::history::{Gaze, Shared};
+use crate::noise::{BEGIN_TO, Noise};
 use crate::{Call, Event, Fault, History, Nanos, Outage, OutageKind, Reply};
 
 /// How long after a node is back it may still learn that it lost a lock, or a file.
@@ -32,6 +33,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
             }
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
             Some(Reply::Failed(fault)) if is_io_error(fault) && reports_killed_writers(history, event) => {}
+            Some(Reply::Failed(fault)) if is_io_error(fault) && refuses_to_link_a_door(history, event) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
                 if event.call == Call::Audit || !outages().any(|outage| excuses(outage, event, fault)) {
@@ -128,18 +130,38 @@ fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) ->
     };
     let was_left_open = |created: &Event| {
         history.outages.iter().any(|outage| {
-            let still_counts = match outage.kind {
-                OutageKind::Crash => true,
-                OutageKind::Absence => failed.began <= outage.until.saturating_add(LOCK_NEWS_TIME),
-                _ => false,
-            };
             outage.node == created.node
                 && created.began <= outage.until
                 && outage.from <= failed.ended.min(created.ended.saturating_add(LISTED_AFTER_DROP_TIME))
-                && still_counts
+                && may_hide_writes_from(outage, failed)
         })
     };
     is_refusal && history.events.iter().filter(is_blank).any(was_left_open)
+}
+
+/// A file gets no new name if a node has gone while it was writing that file, and one kind of noise does just that.
+fn refuses_to_link_a_door(history: &History, failed: &Event) -> bool {
+    let Call::Step(step) = &failed.call else { return false };
+    let Some(path) = step.strip_prefix(&Noise::Link.step("")) else { return false };
+    let writing = Noise::Write.step(path);
+    let (begin, end) = (Call::Step(format!("{BEGIN_TO}{writing}")), Call::Step(writing));
+    let was_writing = |outage: &Outage| {
+        let events = || history.events.iter().filter(|event| event.node == outage.node);
+        let begun = events().filter(|it| it.call == begin && it.began <= outage.until.min(failed.ended));
+        let has_ended = |it: &&Event| it.ended.saturating_add(LISTED_AFTER_DROP_TIME) < outage.from;
+        begun.count() > events().filter(|it| it.call == end).filter(has_ended).count()
+    };
+    let mut outages = history.outages.iter().filter(|outage| outage.from <= failed.ended);
+    outages.any(|outage| may_hide_writes_from(outage, failed) && was_writing(outage))
+}
+
+/// After a crash that is so for good, and otherwise until the node is back.
+fn may_hide_writes_from(outage: &Outage, call: &Event) -> bool {
+    match outage.kind {
+        OutageKind::Crash => true,
+        OutageKind::Absence => call.began <= outage.until.saturating_add(LOCK_NEWS_TIME),
+        _ => false,
+    }
 }
 
 /// Reads and deletes. But a node must place its own appends before it can read past them.

@@ -4,6 +4,7 @@ use super::{Promise, check};
 use crate::content::{self, CELL_BYTES, Mark, Run};
 use crate::doors::{Door, Latch};
 use crate::history::{Edit, Gaze, Place, Shared};
+use crate::noise::{BEGIN_TO, Noise};
 use crate::{Call, Event, Fault, Grip, History, Label, Outage, OutageKind, Reply};
 
 const LEDGER: Shared = Shared::Ledger(0);
@@ -323,6 +324,20 @@ fn only_a_node_that_was_away_for_ten_minutes_may_lose_an_open_file() {
     let stale = || Reply::Failed(Fault::Refused("stale".into()));
     assert!(is_clean(601, stale()) && is_clean(601, Reply::Holds(A)));
     assert!(!is_clean(599, stale()) && !is_clean(601, Reply::Holds(NONE)));
+}
+
+#[test]
+fn a_link_may_refuse_only_a_door_whose_writer_has_gone() {
+    let eio = Some(Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string())));
+    let is_excused = |node, begun: Noise, path, refused: Noise| {
+        let begin = (node, Call::Step(format!("{BEGIN_TO}{}", begun.step(path))), DONE);
+        broken(&[begin, (0, Call::Step(refused.step("door")), eio.clone())]).is_empty()
+    };
+    assert!(is_excused(DOOMED, Noise::Write, "door", Noise::Link));
+    assert!(!is_excused(1, Noise::Write, "door", Noise::Link));
+    assert!(!is_excused(DOOMED, Noise::Times, "door", Noise::Link));
+    assert!(!is_excused(DOOMED, Noise::Write, "another", Noise::Link));
+    assert!(!is_excused(DOOMED, Noise::Write, "door", Noise::Write));
 }
 
 #[test]

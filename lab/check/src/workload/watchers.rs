@@ -16,7 +16,7 @@ use crate::content::{self, CELL_BYTES};
 use crate::doors::{Door, Latch};
 use crate::history::{Gaze, Shared};
 use crate::mapping::{MappedPage, PAGE_BYTES};
-use crate::noise::{Noise, Racket};
+use crate::noise::{BEGIN_TO, MAKE_NOISE, Noise, Racket};
 use crate::{Access, Call, Fault, Label, Line, Mount, PosixMount, Reply};
 
 /// A long watch outlasts a lease, and a short one meets more changes in the making.
@@ -133,8 +133,11 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
         let is_over = || is_over() || self.mount.now() / 1_000_000_000 > second;
         let top = self.must("find the top", async { self.mount.within(|top| rustix::io::dup(top)) }).await?;
         let (racket, watched);
+        let mut step = MAKE_NOISE.to_owned();
         if Door::can_knock() && !self.one_in(4) {
             let noise = Noise::ALL[self.below(Noise::ALL.len() as u64) as usize];
+            step = noise.step(&door.path());
+            self.must(&format!("{BEGIN_TO}{step}"), async { Ok(()) }).await?;
             racket = Racket::start(noise, top, door.path(), door.guard());
             let look =
                 async || if self.one_in(2) { self.turn_a_key(door).await } else { self.knock(door).await };
@@ -154,7 +157,7 @@ impl<N: Fn(Line)> Worker<PosixMount, N> {
                 .keep_staring(is_over, async || self.record(Call::Size { file }, end()).await.map(drop))
                 .await;
         }
-        self.must("make noise", async { racket.hush() }).await.and(watched)
+        self.must(&step, async { racket.hush() }).await.and(watched)
     }
 
     async fn keep_staring(
