@@ -38,3 +38,27 @@ After a look that has worked for over 10 ms, or has waited for an `fdinfo`, the 
 
 **Open, and only read.** The look that decides who gets a lost lock's error takes no rest, since the children of any program with a large inotify descriptor would then be refused. It is made only while a lock is lost or in doubt.
 No way was found for a user to bring about the sleep of 0.6 s. `a_look_that_only_sleeps_for_a_while_is_not_given_up` was run against the older code, and fails there.
+
+## Third review
+**How it showed.** On a host with twelve times as much load as cores, `children_of_a_holder_change_nothing_once_its_lock_is_lost` refused a stranger to a lost lock, and then that one's parent too.
+The log does not say why. Two causes give exactly that, and each was reproduced on purpose. Neither was caught by load alone.
+
+**A thread had the number of a holder that had ended.** The node asked to which process the number of the lock's opener belongs, and refused that process and all its descendants for as long as the thread lived.
+This is the likelier cause. Numbers came round every few seconds in that run, one opener had ended, and the test program, from which every scenario descends, starts threads all the time.
+The opener of a descriptor's lock is now compared as the process that it was, and a locker whose number belongs to another process's thread counts as gone.
+
+**A look that was given up counted as a yes,** and so did every other until it had ended. An epoll descriptor keeps its reader waiting also while its program merely has no core.
+No ancestor in that run is known to have had one, and in a minute with ten busy programs on each core no look was ever found asleep.
+The node now tries a second way when the first is stuck or resting: it follows the descriptors' links, which no epoll can hold up. That look outlasts 10 s of sleep at other locks of the kernel, and is given up soon only if it waits for an `exec`.
+
+A thread also counted as hidden, and so as a holder, if one of its ancestors ended while the node was reading them. The node now begins again. That was only read, and has no test.
+
+**Tests.** `outside/strangers_to_a_lost_lock.py`: `thread` and `epoll` both refused the stranger before. Both also check that the lock's heir is still refused.
+
+**The limits on processor time, and the rests** (from the second review) are sound. Time without a core counts for neither, so load alone does not bring them about.
+But they had two costs for innocent programs: a child of a program with a large epoll descriptor was refused, and whoever opened a locked file during a rest was not noted as a stranger. The second way now answers in both cases.
+Their finer tick also gave up a look after five glimpses of a wait within 100 ms, or thirty of a sleep however far apart, which is harmless now that it is not the last word.
+
+**Cost** (reasoned). A second thread can be stuck. If following a link sleeps somewhere else, as at a dead NFS mount, the node stands still once for 10 s. No format changes.
+
+**Open.** A whole process that is given the number of an ended locker or opener is still refused, with its descendants. The cure is to note when each holder was born. The README lists this and the other remaining guesses.

@@ -35,7 +35,8 @@ struct Ends {
     node: OnceCell<(Client, View)>,
     server: OnceCell<Rc<Server>>,
     lock_notes: OnceCell<LockNotes>,
-    glances: Glances,
+    /// At a process's descriptors.
+    ways_to_look: [(Avoiding, Glances); 2],
 }
 
 impl Bridge {
@@ -47,7 +48,7 @@ impl Bridge {
             node: OnceCell::new(),
             server: OnceCell::new(),
             lock_notes: OnceCell::new(),
-            glances: Glances::default(),
+            ways_to_look: [(Avoiding::Exec, Glances::default()), (Avoiding::Epoll, Glances::patient())],
         }))
     }
 
@@ -140,18 +141,23 @@ impl Kernel for Ends {
     }
 
     fn has_any_open(&self, process: u32, files: &BTreeSet<Ino>) -> bool {
-        let (own, files) = (self.lock_notes.get().map(|notes| notes.mount.clone()), files.clone());
-        let is_ours = move |mount: Option<MountName>, _: &_| {
-            mount.zip(own.as_ref()).is_none_or(|(it, own)| it.is_of_same_node(own))
-        };
-        let look = move || {
-            open_among(live_thread(process), &files, DESCRIPTORS_PER_TURN_MAX, Avoiding::Exec, is_ours)
-        };
-        self.glances.take(look).flatten().is_none_or(|open| !open.is_empty())
+        // A guess can cost an innocent program an error. So when one way of looking is held up, the other is tried.
+        let mut ways = self.ways_to_look.each_ref();
+        ways.sort_by_key(|(_, glances)| glances.are_resting());
+        let found = ways.into_iter().find_map(|&(avoiding, ref glances)| {
+            let (own, files) = (self.lock_notes.get().map(|notes| notes.mount.clone()), files.clone());
+            let is_ours = move |mount: Option<MountName>, _: &_| {
+                mount.zip(own.as_ref()).is_none_or(|(it, own)| it.is_of_same_node(own))
+            };
+            glances.take(move || {
+                open_among(live_thread(process), &files, DESCRIPTORS_PER_TURN_MAX, avoiding, is_ours)
+            })
+        });
+        found.flatten().is_none_or(|open| !open.is_empty())
     }
 
     fn has_time_to_look(&self) -> bool {
-        !self.glances.are_resting()
+        self.ways_to_look.iter().any(|(_, glances)| !glances.are_resting())
     }
 
     fn may_use_pages(&self, process: u32, ino: Ino) -> bool {

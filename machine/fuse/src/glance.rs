@@ -14,11 +14,15 @@ use crate::caller::{Activity, activity, read};
 
 /// How often the node sees what a look is doing.
 const TICK: Duration = Duration::from_millis(20);
-/// A look is given up when it has been found waiting for an `fdinfo` so often.
+/// A look is given up when it has so often been found where a program can keep it waiting.
 const WAITS_MAX: u32 = 5;
+/// Parts of the names of those functions of the kernel: at an `fdinfo`, and at a link, which waits for an `exec`.
+const PLACES_OF_WAITS: [&str; 2] = ["fdinfo", "get_link"];
 /// On a busy machine a look also sleeps at locks of the kernel whose holders are waiting for a core. Giving it up can cost
-/// an innocent program an error, so one that is not known to wait for an `fdinfo` must be found asleep so often.
+/// an innocent program an error, so one that is not known to wait for a program must be found asleep so often.
 const SLEEPS_MAX: u32 = 30;
+/// The same, for [`Glances::patient`].
+const PATIENT_SLEEPS_MAX: u32 = 500;
 /// Of processor time.
 const WORK_MAX: Duration = Duration::from_millis(250);
 /// After a look that a program has made slow, the node rests from looks for so many times as long as that was slow.
@@ -29,12 +33,19 @@ pub(crate) struct Glances {
     /// The look that was given up, if there is one. No other begins until it has ended, which bounds their number.
     stuck: RefCell<Option<JoinHandle<()>>>,
     rest_end: Cell<Option<Instant>>,
+    is_patient: bool,
 }
 
 impl Glances {
+    /// For looks that are the last resort before a program is refused. They outlast the sleeps of a busy machine.
+    pub fn patient() -> Glances {
+        Glances { is_patient: true, ..Glances::default() }
+    }
+
     /// Whether a look that can be done without should be. One slow look after another would cost the node its lease.
     pub fn are_resting(&self) -> bool {
         self.rest_end.get().is_some_and(|end| Instant::now() < end)
+            || self.stuck.borrow().as_ref().is_some_and(|it| !it.is_finished())
     }
 
     /// `None` if this look, or an earlier one, is stuck.
@@ -52,6 +63,8 @@ impl Glances {
         };
         let running = thread::Builder::new().name("glance".into()).spawn(run).ok()?;
         let (mut waits, mut sleeps, mut work) = (0, 0, Duration::ZERO);
+        let sleeps_max = if self.is_patient { PATIENT_SLEEPS_MAX } else { SLEEPS_MAX };
+        let is_wait = |place: String| PLACES_OF_WAITS.iter().any(|it| place.contains(it));
         let outcome = loop {
             match found.recv_timeout(TICK) {
                 Err(RecvTimeoutError::Timeout) => {}
@@ -61,10 +74,10 @@ impl Glances {
             match activity(looker) {
                 // One that only waits for a core is not stuck, and the node would get none either.
                 Activity::Runnable { worked } => work = worked,
-                _ if read(looker, "wchan").is_some_and(|it| it.contains("fdinfo")) => waits += 1,
+                _ if read(looker, "wchan").is_some_and(is_wait) => waits += 1,
                 _ => sleeps += 1,
             }
-            if waits >= WAITS_MAX || sleeps >= SLEEPS_MAX || work > WORK_MAX {
+            if waits >= WAITS_MAX || sleeps >= sleeps_max || work > WORK_MAX {
                 break found.try_recv().inspect_err(|_| *stuck = Some(running)).ok();
             }
         };
@@ -83,6 +96,11 @@ mod tests {
     #[test]
     fn a_look_that_only_sleeps_for_a_while_is_not_given_up() {
         assert_eq!(Glances::default().take(|| thread::sleep(Duration::from_millis(150))), Some(()));
+    }
+
+    #[test]
+    fn nor_is_a_patient_one_that_sleeps_for_much_longer() {
+        assert_eq!(Glances::patient().take(|| thread::sleep(TICK * SLEEPS_MAX * 2)), Some(()));
     }
 
     #[test]

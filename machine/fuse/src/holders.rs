@@ -1,7 +1,7 @@
 //! What `/proc` says about the processes that may hold a lock.
 //!
 //! Under the node's lock only `status` and `mountinfo` are read, and the `syscall` of a thread that is waiting for
-//! a lock. Other files there wait for an `exec`, which may be waiting for us. `fdinfo` is read through `glance`.
+//! a lock. Other files there wait for an `exec`, which may be waiting for us. Descriptors are looked at through `glance`.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -20,14 +20,22 @@ use crate::mount::SUBTYPE;
 
 /// A thread with more ancestors counts as hidden.
 const GENERATIONS_MAX: usize = 256;
+const WALKS_MAX: usize = 4;
 /// The node does nothing else while it looks. A process with more descriptors may have any file open.
 pub(crate) const DESCRIPTORS_PER_TURN_MAX: usize = 2048;
 
 /// A thread's process, and then its ancestors, other than the one from which all descend.
 pub(crate) fn lineage(thread: u32) -> Option<Vec<u32>> {
-    let (mut lineage, mut next) = (Vec::new(), thread);
+    let (mut lineage, mut next, mut walks) = (Vec::new(), thread, 1);
     while lineage.len() < GENERATIONS_MAX {
-        let status = read(next, "status")?;
+        let Some(status) = read(next, "status") else {
+            if lineage.is_empty() || walks == WALKS_MAX {
+                return None;
+            }
+            // An ancestor may have ended during the walk, and then its children have another parent.
+            (lineage, next, walks) = (Vec::new(), thread, walks + 1);
+            continue;
+        };
         lineage.push(field(&status, "Tgid:")?.parse().ok()?);
         next = field(&status, "PPid:")?.parse().ok()?;
         if next <= 1 {

@@ -53,7 +53,7 @@ pub(crate) struct Holder {
     pub is_of_process: bool,
     /// The process that took the latest of the locks.
     pub locker: u32,
-    /// For a lock of a descriptor, the process that opened the handle through which it did.
+    /// For a lock of a descriptor, the process that opened the handle through which it did. Otherwise the thread.
     pub opener: Option<u32>,
 }
 

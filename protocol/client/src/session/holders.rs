@@ -39,6 +39,10 @@ impl Session {
         if let Some(Author::Thread(thread)) = self.1 { Some(thread) } else { None }
     }
 
+    pub fn process(&self) -> Option<u32> {
+        self.0.kernel.process_of(self.thread()?)
+    }
+
     /// Whether any of `authors` may be acting for any of `holders`.
     pub fn acts_for(&self, authors: &BTreeSet<Author>, holders: &[Holder]) -> bool {
         let by_thread = |thread, with_heirs| self.thread_acts_for(thread, with_heirs, holders);
@@ -67,7 +71,8 @@ impl Session {
         let lockers: BTreeSet<u32> = holders.iter().map(|holder| holder.locker).collect();
         let mut gone = BTreeSet::new();
         for locker in lockers {
-            match kernel.lineage(locker) {
+            // The number of a process that has gone may have been given to a thread of any other.
+            match kernel.lineage(locker).filter(|its| its.first() == Some(&locker)) {
                 _ if lineage.contains(&locker) => return true,
                 Some(its) if with_heirs && lineage.first().is_some_and(|it| its.contains(it)) => return true,
                 Some(_) => {}
@@ -77,9 +82,13 @@ impl Session {
         // The children of a process that has gone have another parent by now, and are known only by what they inherited.
         let of_descriptors =
             holders.iter().filter(|holder| !holder.is_of_process || gone.contains(&holder.locker));
-        let openers: BTreeSet<u32> = of_descriptors.clone().filter_map(|holder| holder.opener).collect();
+        let openers =
+            of_descriptors.clone().filter_map(|holder| Some((holder.opener?, holder.is_of_process)));
+        let openers = BTreeSet::from_iter(openers);
         let files: BTreeSet<Ino> = of_descriptors.map(|holder| holder.ino).collect();
-        let mut opening_processes = openers.into_iter().filter_map(|it| kernel.lineage(it)?.first().copied());
+        let mut opening_processes = openers
+            .into_iter()
+            .filter_map(|(it, is_thread)| if is_thread { kernel.process_of(it) } else { Some(it) });
         opening_processes.any(|process| lineage.contains(&process))
             || !files.is_empty() && lineage.iter().any(|&process| kernel.has_any_open(process, &files))
     }

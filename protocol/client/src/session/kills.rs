@@ -15,7 +15,7 @@ use crate::{Error, Handle, Result};
 impl Session {
     pub fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
         let handle = self.0.files.add_handle(open, reading, writable, self.thread());
-        let process = self.thread().and_then(|it| self.0.kernel.process_of(it));
+        let process = self.process();
         self.0.files.opened(handle).inspect(|opened| opened.process.set(process)).ok();
         handle
     }

@@ -1,0 +1,70 @@
+"""A `flock` is lost, and the process that took it has left it to a child. A program that has nothing to do with it makes a directory.
+
+With `epoll`, the `fdinfo` of one of that program's descriptors keeps its reader waiting, as it also does when the program loses its core.
+With `thread`, one of its threads has been given the number of the process that took the lock.
+Exits 1 if that program is refused, or if the lock's heir is not.
+"""
+from programs import *
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[3] / "posix/scenarios"))
+from asynchronous import HeldBytes
+
+
+def hold_an_epoll():
+    held, events, (_, ready) = HeldBytes(b""), select.epoll(), os.pipe()
+    events.register(ready, select.EPOLLOUT)
+    in_background(lambda: libc.epoll_wait(events.fileno(), ctypes.c_void_p(held.address), 1, -1))
+    held.await_use()
+    return held, events
+
+
+def start_thread_numbered(number):
+    """The script has a process namespace of its own."""
+    for _ in range(100):
+        Path("/proc/sys/kernel/ns_last_pid").write_text(str(number - 1))
+        if in_background(signal.pause).native_id == number:
+            return
+    raise LookupError("no thread was given that number")
+
+
+def can_make(path):
+    with contextlib.suppress(OSError):
+        return os.mkdir(path) is None
+    return False
+
+
+def lose_a_lock(cluster, here, there, prepare):
+    """Returns the number of the process that took it, and a function that says whether its heir can make a directory."""
+    def lock():
+        prepared = prepare()
+        os.write(report, b"."), os.read(orders, 1), os.write(report, b"%d" % can_make(f"{here}.heirs"))
+    def leave():
+        fcntl.flock(os.open(here, os.O_RDONLY), fcntl.LOCK_EX), in_child(lock)
+    save(here, b"o")
+    (orders, order), (reports, report) = os.pipe(), os.pipe()
+    os.waitpid(locker := in_child(leave), 0), os.read(reports, 1)
+    cluster.signal(0, signal.SIGSTOP)
+    with open(there) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+    cluster.signal(0, signal.SIGCONT)
+    return locker, lambda: os.write(order, b".") and os.read(reports, 1) == b"1"
+
+
+def verdict(stranger, can_heir_make):
+    stranger.go()
+    strangers, heirs = stranger.answer(120) == "True", can_heir_make()
+    return not strangers or heirs, f"the stranger may make a directory: {strangers}; the heir may: {heirs}"
+
+
+def epoll(cluster, a, b, c):
+    _, can_heir_make = lose_a_lock(cluster, a, b, hold_an_epoll)
+    return verdict(Program(hold_an_epoll, lambda _: can_make(f"{a}.new")), can_heir_make)
+
+
+def thread(cluster, a, b, c):
+    locker, can_heir_make = lose_a_lock(cluster, a, b, list)
+    return verdict(Program(list, lambda _: start_thread_numbered(locker) or can_make(f"{a}.new")), can_heir_make)
+
+
+main([thread, epoll])
