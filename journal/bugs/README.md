@@ -85,6 +85,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [W22](W22-a-lock-outlives-its-close.md): A lock outlives the `close` that gives it up.
 - [W23](W23-a-store-that-changes-nothing.md): A store that changes no byte leaves the file's times alone.
 - [W24](W24-reads-under-a-lost-lock.md): The holder of a lost lock reads other files with no error.
+- [W25](W25-bytes-cleared-in-a-pipe.md): Appended bytes were cleared in a pipe by an earlier truncation.
 
 ## Other promises
 - [B1](B1-status-better-than-the-truth.md): Status said better than the truth.

@@ -4,14 +4,19 @@
 //! holds no lock in between, and may wait there for a core or for a fill. If the size were raised meanwhile, the caller
 //! would clear real contents, which would then be read as zeroes. So nothing raises the size until it has finished.
 //!
+//! Before the caller has set the size, readers still go by the old one, which may be larger. They would pass on the very
+//! bytes that are about to be cleared. So no fill brings such bytes until then.
+//!
 //! The node cannot see whether a blocked thread is waiting to clear a page, or has gone on to read or map that page. So
 //! only two kinds of caller may take in a new size, and both can be followed. A thread of the guard does nothing else.
 //! A caller that changes the file holds the inode's lock until it has finished.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::delivery::Delivery;
+use crate::guard::PAGE_BYTES;
 
 /// One answer whose caller may not have finished.
 struct Trim {
@@ -75,6 +80,14 @@ impl Trims {
         let is_runnable =
             |trim: &&Trim| trim.size < size && trim.delivery.is_written() && !trim.delivery.was_blocked();
         self.answers.borrow().values().filter(is_runnable).map(|trim| trim.delivery.thread()).collect()
+    }
+
+    /// The callers that may have yet to set a size which cuts a page of these `contents`. One that is blocked has set it.
+    pub fn about_to_cut(&self, contents: &Range<u64>) -> Vec<u32> {
+        let cuts = |trim: &Trim| contents.contains(&trim.size) && !trim.size.is_multiple_of(PAGE_BYTES);
+        self.forget_finished(cuts);
+        let is_pending = |trim: &&Trim| cuts(trim) && !trim.delivery.was_blocked();
+        self.answers.borrow().values().filter(is_pending).map(|trim| trim.delivery.thread()).collect()
     }
 
     /// The first offset below `size` from which a caller may still clear the file's pages.

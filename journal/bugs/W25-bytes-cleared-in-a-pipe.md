@@ -1,0 +1,16 @@
+# W25: Appended bytes were cleared in a pipe by an earlier truncation
+
+**How it showed.** With no fault, on a very busy host, `nor_do_appends_and_truncations_from_all_sides_show_zeroes` in `zeroes.py` once had two calls of `sendfile` that gave zeroes.
+That run left no trace. The same load, with random threads kept from their cores and senders that leave their bytes in the pipe for 0.2 s, gave zeroes in one of 20 runs of 10 s, and that one was traced.
+
+**Cause.** The thread that is answered with a smaller size sets that size in the kernel itself, and then clears the rest of the new last page. Until it gets a core, readers go by the old size.
+If another machine had appended meanwhile, a fill brought the new bytes, and `sendfile` put that page into a pipe. The thread then cleared it there.
+The node knew that such a page would be cleared, and dropped it before the size rose again, but it took the bytes to be out of the readers' reach until then.
+In the trace the thread waited about 40 ms for its core. No limit of time had run out, and the node's privileges play no part.
+
+**Fix.** A fill whose contents such a thread would cut is held until that thread has blocked or moved on, and so has set the size (`Pages::await_cut`). It then reads its bytes again.
+The thread needs nothing but a core to get there, and is hurried after 250 ms.
+
+**Test.** `kernel/starved_truncation.py`, where 2,192 of 12,000 spliced bytes were zeroes before.
+
+**Cost** (reasoned). Such a fill waits for that thread's turn on a core, and for up to 10 ms of its work if it never sleeps. No format changes.
