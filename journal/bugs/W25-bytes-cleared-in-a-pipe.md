@@ -14,3 +14,16 @@ The thread needs nothing but a core to get there, and is hurried after 250 ms.
 **Test.** `kernel/starved_truncation.py`, where 2,192 of 12,000 spliced bytes were zeroes before.
 
 **Cost** (reasoned). Such a fill waits for that thread's turn on a core, and for up to 10 ms of its work if it never sleeps. No format changes.
+
+## A slow drop was taken for a dirty page
+This was found by reading. Before a truncation is answered, the guard drops the page that the kernel would clear. The node gave that up after 100 ms, because a dirty page cannot go until the truncation has ended.
+So a guard that was merely slow left the page in place, and bytes that were in a pipe already were cleared.
+
+**Fix.** A file that has not been open for both reading and writing has no dirty page, so its drop is now waited for (`Pages::drop_new_last_page`).
+
+**Test.** `kernel/slow_drop_at_a_truncation.py only_reading`, where 3,000 of 4,000 bytes were zeroes before.
+
+**Cost** (reasoned). Such a truncation waits for as long as the guard is slow.
+
+**What is left.** The drop is still given up after 100 ms for a file that may be mapped for writing (`also_writing`), and after a second while a fill is unanswered, since that may wait for the truncation by way of another machine.
+No fix was tried for these. By reading, a truncation that has waited 250 ms for a notice of growth can also cut a page that was filled meanwhile. That has not been seen.
