@@ -858,6 +858,15 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** sound. It is looser than that first form, and stricter than the test before it, which released every lock before a pause. The holder's call takes no lock, so one that does not come back still fails the test.
 - W19: the drills excuse an `EIO` from the noise that links a door, if a node has gone while its own noise was writing that very door. That refusal is W19's fix, and it failed three drills. The steps of a noise now name
   its kind and its door, and the workload is the same. `a_link_may_refuse_only_a_door_whose_writer_has_gone` shows that no other node, door or noise is excused.
+  **Verdict:** sound. It is wider than the documents in one way: after a crash it lasts for good, though a later write or new time takes the mark away. The workload's other links and renames need no excuse.
+  Drafts are closed or renamed by their own writer, which ends its listing, blank scenes have their own excuse, and the moved directories hold no files. Locks are taken by another process, so a lost one drops no noise.
+  One allowed refusal was not excused, which is the next entry.
+- W19: a full cluster can drop a noise's writes at its `close`, and that marks the door too. So that noise now checks its `close`, and a link is excused once it has had `ENOSPC` on that very door (`or_one_whose_writer_has_found_no_room`).
+  This follows from docs/semantics.md, and was not seen in four drills on full disks.
   **Verdict:** awaited.
 - T3: the differential test finds the directories of a call's names before the call. It used to do so afterwards, and so took `chdir("d")` for a look at `d/d`, and forbade a lag that is allowed (seed 80042).
-  **Verdict:** awaited.
+  **Verdict:** sound. In that trace, the node had entered `/d` and never looked up `/d/d`, which was 0.2 s old. Every name that a call does look up still ends the lag, and now in the directory where it did so.
+- L18: the backups of `and_so_does_one_whose_shard_was_copied_between_the_move_and_the_deletion` are made by a helper, which a second test shares.
+  **Verdict:** as strict. Its seed, steps and assertions are the same, in the same order.
+- W19: `random.rs` lets a `rename` or `link` be refused if a station that had pages of the file closed it within 100 ms before it was cut off.
+  **Verdict:** sound. docs/semantics.md says that such a file stays listed until a moment after it is closed, and the time is simulated, so it cannot vary. The rest of that change only narrows the allowance.

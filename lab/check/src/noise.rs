@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rustix::fs::{self, AtFlags, Mode, OFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, XattrFlags};
+use rustix::io::Errno;
 
 use crate::Fault;
 
@@ -78,13 +79,17 @@ impl Racket {
         let hushed = is_hushed.clone();
         let thread = thread::spawn(move || {
             let access = if matches!(noise, Noise::Write) { OFlags::WRONLY } else { OFlags::RDONLY };
-            let file = fs::openat(&top, &path, access | OFlags::CLOEXEC, Mode::empty())?.into();
+            let file: File = fs::openat(&top, &path, access | OFlags::CLOEXEC, Mode::empty())?.into();
             let guard = fs::openat(&top, &guard, OFlags::CLOEXEC, Mode::empty())?;
             while !hushed.load(Ordering::Relaxed) {
                 noise.make(&top, &path, &file, &guard)?;
                 thread::sleep(GAP_MAX.mul_f64(fastrand::f64().powi(2)));
             }
-            Ok(())
+            // Writes for which there is no room are dropped here, and only `close` says so.
+            match noise {
+                Noise::Write => nix::unistd::close(file).map_err(|it| Errno::from_raw_os_error(it as i32)),
+                _ => Ok(()),
+            }
         });
         Racket { is_hushed, thread }
     }

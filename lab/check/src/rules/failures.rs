@@ -139,7 +139,8 @@ fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) ->
     is_refusal && history.events.iter().filter(is_blank).any(was_left_open)
 }
 
-/// A file gets no new name if a node has gone while it was writing that file, and one kind of noise does just that.
+/// A file gets no new name if a node has gone while it was writing that file, or has found no room for those writes.
+/// One kind of noise writes a door.
 fn refuses_to_link_a_door(history: &History, failed: &Event) -> bool {
     let Call::Step(step) = &failed.call else { return false };
     let Some(path) = step.strip_prefix(&Noise::Link.step("")) else { return false };
@@ -151,8 +152,10 @@ fn refuses_to_link_a_door(history: &History, failed: &Event) -> bool {
         let has_ended = |it: &&Event| it.ended.saturating_add(LISTED_AFTER_DROP_TIME) < outage.from;
         begun.count() > events().filter(|it| it.call == end).filter(has_ended).count()
     };
+    let found_no_room = |it: &Event| it.call == end && it.began <= failed.ended && it.found_no_room();
     let mut outages = history.outages.iter().filter(|outage| outage.from <= failed.ended);
     outages.any(|outage| may_hide_writes_from(outage, failed) && was_writing(outage))
+        || history.events.iter().any(found_no_room)
 }
 
 /// After a crash that is so for good, and otherwise until the node is back.

@@ -341,6 +341,33 @@ fn a_link_may_refuse_only_a_door_whose_writer_has_gone() {
 }
 
 #[test]
+fn or_one_whose_writer_has_found_no_room() {
+    let eio = Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string()));
+    let is_excused = |noise: Noise, path, reply| {
+        let steps = [
+            (1, Call::Step(noise.step(path)), reply),
+            (0, Call::Step(Noise::Link.step("door")), eio.clone()),
+            (0, Call::Audit, Reply::Done),
+        ];
+        let events = steps.into_iter().zip(1..).map(|((node, call, reply), at)| Event {
+            node,
+            call,
+            began: at,
+            ended: at,
+            reply: Some(reply),
+        });
+        check(&History { events: events.collect(), outages: Vec::new(), may_fill: true })
+            .violations
+            .is_empty()
+    };
+    let full = || Reply::Failed(Fault::NoSpace);
+    assert!(is_excused(Noise::Write, "door", full()));
+    assert!(!is_excused(Noise::Write, "door", Reply::Done));
+    assert!(!is_excused(Noise::Write, "another", full()));
+    assert!(!is_excused(Noise::Xattr, "door", full()));
+}
+
+#[test]
 fn a_move_may_refuse_only_a_blank_file_whose_creator_has_gone() {
     let eio = Some(Reply::Failed(Fault::Other(rustix::io::Errno::IO.to_string())));
     let is_excused = |creator, mark| {
