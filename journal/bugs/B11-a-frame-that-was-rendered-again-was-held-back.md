@@ -26,3 +26,6 @@ and `a_file_that_is_made_anew_after_the_nodes_return_is_whole_whenever_the_lost_
 **So a part of the old bug is back,** and is a known issue. If the last lost write had no count, and the file is made anew before the node's return, the node cannot tell which came first, and refuses.
 That is the usual case for a job that goes on writing while its machine is cut off. A wrong refusal is better than a silent loss.
 The case that first showed the bug stays cured: on real nodes, 24 frames whose writers were killed in a pause were made anew, half of them before the node's return, and all were published at the first try.
+
+A second review ran 400 random orders of writes, lapses, kills, appended lines and emptyings on three nodes, in the simulator. In 106 the file lacked a write that no emptying had followed, and each of those renames was refused.
+The same orders fail with the earlier program. They had no stores to mappings, whose path was only read.

@@ -200,3 +200,5 @@ Also tried:
 - The planted bugs `origins-are-forgotten`, `restored-bytes-are-swept` and `remnants-go-at-once` are each caught by the test that they name.
 - Only read: a remnant has the same bytes as any other copy of its fragment, and its own cell and range, so neither can harm the other. The wait for machines that are starting was read too, and no fault was found.
 - With the cure above, 30 rounds of copies of 5, 8 and 12 running machines were restored onto slow disks, and each loss was accepted as soon as it showed. Seven rounds had such losses, and no file stayed lost.
+
+The cure of those two faults was read by another reviewer, who found no order of verifying, accepting, reaping and sweeping that deletes an origin of a recorded loss.

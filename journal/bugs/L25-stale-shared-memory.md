@@ -33,3 +33,6 @@ The node cannot tell which database a lock belongs to. So that process is refuse
 The write that ends a commit is now known by its shape, and is saved before it returns (`files/log_frames.rs`). The test is `programs/sqlite_unsynced_commit.py`.
 It adds no wait, since the unlock or the `fsync` made the same save: 200 commits took 12.8 s against 12.9 s, in one run of a debug build on a busy host. But a log's small writes are no longer queued, and a transaction that outgrows SQLite's cache takes one more save.
 A build of SQLite that writes its log in other pieces is not recognised.
+
+A third review ran nine threads of one process through ten lapses of their node's lease, some with a second node paused too. They used SQLite with mappings in WAL mode and with a journal, LMDB, and a plain file whose writes
+had the shape of a commit. Nobody else took their locks. No call failed, none waited for much longer than the pause, and both SQLite databases passed their checks.
