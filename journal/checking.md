@@ -531,6 +531,14 @@ so B4 may have become more likely. `a_repair_ends_while_shards_have_no_room` kee
 
 At `54e34a5` both drills of `make test-stalls` passed once, on a host that was not quiet. The longest call took 3.8 s, and the longest of a bystander 0.17 s.
 
+## `make test` on an overloaded host
+Two runs were made while other work kept the host's load between 300 and 500, on 32 cores.
+- At `6bee3b7`, a stranger to a lost lock was refused ([S7](bugs/S7-a-look-at-an-epoll-hung-the-node.md)), `sendfile` gave zeroes on a node that was not root, and a drill did not expect the refusals of W19.
+- At `0d71a95`, two nodes of `deep_working_directories.py` lost their first leases within 0.2 s of each other. That was in the first half minute of the case, while all suites were starting, and four minutes before its tree was finished.
+  With the whole tree, its node was never held for over 0.04 s. So this is taken for B7, which is an inference from the times. The case is unchanged.
+
+`make test-package` failed once at `7cc8c47`, because the guards of other clusters on the host had traced a container's systemd, and so all its programs ([L14](bugs/L14-dirty-pages-of-a-paused-node.md)). It passed at `87f944a`, which has the fix.
+
 ## Seeds from 27,000,000
 30,000 new seeds were wanted, and **there was time for only 9,080.** They took turns, ten at a time, at twenty mixes: none (twice), `--sick`, `--heavy`, `--retire`, `--fuzz`, `--nodes 3`, `--nodes 4`, `--zones 6 --nodes 18`,
 `--stragglers` of 3 and 8 s, `--lone-fault 8`, `--sick --lone-fault 14`, `--faults BadPaths,Kill,Partition,Pause`, and six combinations of those. **None lost data or gave a wrong answer to a program.** Every failure was traced.

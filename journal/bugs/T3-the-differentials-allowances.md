@@ -47,6 +47,7 @@ All were on four cores of a very busy host, with Linux 7.3, and all but the thir
 | 8affb1b, with the `ctime` fix and a draft of the new allowances | 60000; 25,000 | 28 | 709,610 | 115 | The first six above |
 | 4f1bffd, with both fixes and a later draft | 61000; 3,000 | 60 | 197,520 | 397 | None |
 | c3e67e3 | 70000; 25,000 | 38 | 964,719 | 221 | 70013 |
+| ba0770a | 80000; 25,000 | 65 | 1,648,055 | 401 | 80042, by an error of the test that is mended ([checking.md](../checking.md)) |
 
 ## What remains
 **No run of ten million calls has passed.** A release build made about 1,400 calls a second on those four cores, and kept them busy, so the run takes two hours there:
