@@ -3,6 +3,71 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The fifth check: b05fa11 to 18bd05b
+It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `spot.py` and the new `aimed.py` from `lab/outside`. The program was the debug build, on Linux 7.3, rebuilt as fixes landed.
+64 recorded runs on 3 to 18 nodes made 3.9 million calls under 348 faults. `aimed.py` added over 450 faults, and `tangle.py` 1.9 million calls. The host had 32 cores and a load of 100 to 900.
+`storm rollback` (seeds 41009, 42004 and 43004) gave 959, 891 and 593 violations, as it must.
+
+**On nodes with all their privileges, no saved data was lost, and every call ended.** These were found.
+
+| Bug | What the record showed | Kind | Since |
+|---|---|---|---|
+| [L27](bugs/L27-unseen-appends-overwrite.md) | With `--risk-wrong-answers`, appends with `RWF_APPEND` overwrote each other, in both runs that made them. It is new | Lost data | Open at 18bd05b |
+| [W24](bugs/W24-reads-under-a-lost-lock.md) | A transaction of LMDB on a paused node saw two versions. Plain reads under a lost lock on another file do too. It is new | A wrong answer | LMDB's form did not show from 5c21663 on. The plain one is open at 18bd05b |
+| W25 | With no fault, one `sendfile` gave 2,192 zeroes, the rest of a page that its machine was truncating (`tangle.py` 41202, at d5f3d0d). That is W25's shape, and it was not traced | A wrong answer | It did not show in ten minutes at 18bd05b, which has the fix. It was too rare for that to be proof |
+| W4 | `getcwd` on a dead node, and a new owner's `fchmod` on one that is away | A wrong answer | Open |
+| W10 | Five `EFAULT` from a mapping, amid appends and truncations | An error | Open |
+| W17 | Four `EINTR` in 71,000 calls of `epoll_wait`, `recv` and `sigtimedwait` | An error | Open |
+| W18 | `EAGAIN` in every run with `rings`, and one `EINTR` on a node without privileges | An error | Open |
+| B9 | Refusals of files whose absent writer had lost nothing. Five `EIO` from an appender's `fsync`, in runs in which other writers of that log went away, are taken for it too | An error | Open |
+
+**Put down to the design.** The check reports each of these, and was not changed.
+- Late reports came in four runs. In two they ended the check's own last read. In one, the first `fsync` after a restart reported the crash.
+- A disk that is restored at a new address is refused as a clone (`moves`). Nodes that were written off or forgotten while they ran stopped, and their programs got errors (`hidden`, `operator`).
+- SQLite said "malformed" twice, on nodes that had been away. The databases were sound at the end. After a restart, LMDB gave `EIO` while a program from before it still had the database open.
+- In `storm stale` a node did not start, since the schedule had taken three of the five seats. Waiting is right then, and that run had no last read.
+
+**Missed time limits.** Six calls on other nodes took 5.1 to 8.3 s after one fault, all at loads of over 500, and none was traced. Four were `rename`, one `getcwd`, and one an append amid truncations.
+Four more stalls were of calls on the next fault's own node. The longest of the rest was 4.6 s. Once, at such a load, status took over 5 s to say `full`.
+
+### Verdicts
+"Held" means what it does in the second check.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1, U10, D1, D2, D17, D55 | Held, but for L27 | 35,000 appends; 7,800 frames of jobs; 2,486 files saved after a killed job; 121 killed callers; 30 ways to save, three times. A handled signal ended waits as stated |
+| U2, D7 | **Broken: W25** | It held for `read` and mappings: 38,000 looks at mappings that were filled amid failovers, and 90,000 by short-lived readers amid appends and truncations |
+| U3, U4, U5, U9, D3 to D6, D9 to D16, D22, D25, D26, D42 | Held | Last reads with two down; 18 kinds of damage; old and empty disks; power cuts in four runs |
+| U7, D46 | Missed six times | See the missed time limits |
+| U8, D31, D33, D39 | **Broken: W4, W24** | No write was applied under a lost lock |
+| U12, D47, D58, D59 | Held, but for one wait | No `ENOSPC` on disks 81 to 89% full; one wait of 6.3 s there. The cleaner kept within 64 MiB, and its data could be read with two down |
+| D8, D43, D45 | **Broken: B9, W10, W17, W18** | The limit of 65,000 links holds, which had not been checked. So do the other limits, and 15,960 calls beside a local directory agreed |
+| D27 to D30, D32, D34, D36 | Held | 26,100 changes of names; 300 races of each kind; 1,500 links that were followed |
+| D35 | Held | Of 2,618 drafts with unsaved writes or stores, 1,050 got a name and were whole. The rest gave `EIO`, each after a fault. Only the first try was judged, so what is left of W19 was not provoked |
+| D37 | Held | Six removed or replaced files, after a pause of 570 s. That had not been checked |
+| D38, D40, D41 | Held | 26,100 increments; 6,800 more among waiters; 1,400 commits of SQLite in WAL mode and 4,200 of LMDB |
+| D51 | Held, but on a busy host | Saves of files in one directory took at most 0.14 s beside a node's death. At a load of about 400 they took 0.5 to 2.9 s. A clean stop cost nothing |
+| D53 | Held | `tangle.py` ended every call: twice in ten minutes on end, and in four shorter runs. Ten minutes of those were at 18bd05b |
+| D20, D21 | Held | Also after all machines were restored from backups that were taken in turn, four times: every file older than the backups was right |
+| D66 | Held | Recorded traffic had no plain text, and changed nothing when it was sent again. That had not been checked |
+| D18, D19, D23, D44, D48 to D50, D52, D54, D56, D57, D60, D62 to D65, D67 to D69 | Held, lightly | `spot.py`, and the schedules below. A write clears `security.capability` |
+| U6, U11, D61 | Not checked | The host was too busy to compare throughput, and `packaging/test` was not run |
+
+A real sleep, nodes of an ordinary user and a request that crashes its manager were not checked. No case of `aimed.py` was run against an older program, so its silence means less than that of the other tools.
+
+### Runs
+Nodes had the options of the second check. Each seed is 41000 plus the number given.
+
+| Commit | Runs |
+|---|---|
+| b05fa11 | `storm`: `crash` 4, `pause` 8, `damage` 14, `net` 15, `admin` 20, `split` 21. `gale`: `mix` 2 and 6, `brim` 7, `guards` 12, `stops` 16. `squall`: `away` 3 and 19, `overfill` 5, `callers` 10, `power` 13, `moves` 17. `hail`: `away` 1, `power` 11, `few` 18. `aimed.py` 100 to 108. `tangle.py` 200 |
+| 5c21663 | `storm`: `overfill` 24, `full` 25 (void: too few nodes), `stale` 26. `squall operator` 22. `hail sleep` 23. `aimed.py` 109 to 112. `tangle.py` 201 |
+| 20216bc | `storm`: `rolling` 33, `hot` 34, `full` 39, `crash` 45. `gale`: `callers` 28, `double` 29, `keys` 35, `mix` 37, 40 and 44. `squall`: `clocks` 27, `hidden` 31, `mix` 38, `away` 42. `hail`: `paths` 30, `unequal` 32, `unprivileged` 36, 41 and 43. `aimed.py` 113 and 114 |
+| d5f3d0d | `tangle.py` 202, and this selection with seeds 42001 to 42016: `storm crash`, `pause` and `rollback`; `gale mix` twice, and `brim`; `squall away`, `power`, `overfill` and `callers`; `hail away`; `tangle.py`; seven cases of `aimed.py` |
+| 18bd05b | `tangle.py` 203, `aimed.py` 115 and 116, and the same selection with seeds 43001 to 43016 |
+
+Every case of `spot.py` ran once, between b05fa11 and 20216bc. Its case `locks` was resumed by hand, as before. The first run of `restore` was void, since it asked a node that had not mounted by its mount.
+
 ## The fourth check: 555469e
 It ran `storm`, `gale`, `rates`, `tangle.py` and `spot.py` as they were at d214d2e, and `squall` and the new `hail` from `lab/outside`. The program was a release build, on Linux 7.3.
 39 runs on 3 to 14 nodes made 3.1 million calls under 209 faults. The host had 32 cores and a load of 130 to 490. `storm rollback` (seed 31021) gave 879 violations, as it must.

@@ -8,4 +8,4 @@ is saved at once if it is at the end of the file, and only into a hole. One whos
 
 **Fix.** None has been tried. The same care for both would make every write at the end of a file wait for its save on such a node.
 
-**Test.** `outside/unseen_appends.py`, which needs a race. In three seconds of appends it lost records in three runs of eight, so it now appends for eight. With `privileged`, it lost none in one run.
+**Test.** `outside/unseen_appends.py`, which needs a race. It lost 1 to 11 of about 190 records in each of eight runs. With `privileged`, it lost none in two.
