@@ -106,3 +106,5 @@ These were run on real nodes, and nothing else hung or failed:
 
 The guard cannot repeat some of those calls. They succeed because Linux tries a fault twice, and the guard cannot catch a thread again that it has caught already, so the second fill waits.
 A call whose first failed fill is its last try would give `EFAULT`. That is reasoned, and could not be provoked.
+
+Another reviewer ran `fill_during_a_stop.py` with 9, 99 and 149 programs that stored to their pages, with and without reads ahead. Each stop ended within 2.3 s and saved the write. Only two stores were confirmed, and both were kept.

@@ -62,3 +62,5 @@ Their finer tick also gave up a look after five glimpses of a wait within 100 ms
 **Cost** (reasoned). A second thread can be stuck. If following a link sleeps somewhere else, as at a dead NFS mount, the node stands still once for 10 s. No format changes.
 
 **Open.** A whole process that is given the number of an ended locker or opener is still refused, with its descendants. The cure is to note when each holder was born. The README lists this and the other remaining guesses.
+
+Another reviewer read these changes and found no fault. Both cases passed three times on a busy host.

@@ -27,3 +27,7 @@ So a guard that was merely slow left the page in place, and bytes that were in a
 
 **What is left.** The drop is still given up after 100 ms for a file that may be mapped for writing (`also_writing`), and after a second while a fill is unanswered, since that may wait for the truncation by way of another machine.
 No fix was tried for these. By reading, a truncation that has waited 250 ms for a notice of growth can also cut a page that was filled meanwhile. That has not been seen.
+
+## Review
+Both fixes were read, and their two cases passed three times. Programs on two nodes then spliced from files that others on both nodes wrote and truncated without pause. In over 60,000 splices there were no zeroes, and no call waited for over 0.1 s.
+An earlier form of that load found zeroes in two splices of 35,000. Its truncations could also lengthen a file, which makes true zeroes, so it shows nothing either way.
