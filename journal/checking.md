@@ -530,10 +530,12 @@ Two with `--heavy` never became healthy on cramped disks, 9160107 and 9160154. T
 so B4 may have become more likely. `a_repair_ends_while_shards_have_no_room` keeps them.
 
 At `54e34a5` both drills of `make test-stalls` passed once, on a host that was not quiet. The longest call took 3.8 s, and the longest of a bystander 0.17 s.
+At `1a80fc7` all of it passed once, on a nearly quiet host and without link-time optimisation. Those figures were 3.5 s and 0.08 s, and losing a node cost readers of hot tiles 1.2/N.
 
 ## `make test` on an overloaded host
 Two runs were made while other work kept the host's load between 300 and 500, on 32 cores.
-- At `6bee3b7`, a stranger to a lost lock was refused ([S7](bugs/S7-a-look-at-an-epoll-hung-the-node.md)), `sendfile` gave zeroes on a node that was not root, and a drill did not expect the refusals of W19.
+- At `6bee3b7`, a stranger to a lost lock was refused ([S7](bugs/S7-a-look-at-an-epoll-hung-the-node.md)), `sendfile` gave zeroes (W25), and a drill did not expect the refusals of W19.
+  For the first two, races that give those very symptoms were reproduced and cured. That they were the causes is inferred.
 - At `0d71a95`, two nodes of `deep_working_directories.py` lost their first leases within 0.2 s of each other. That was in the first half minute of the case, while all suites were starting, and four minutes before its tree was finished.
   With the whole tree, its node was never held for over 0.04 s. So this is taken for B7, which is an inference from the times. The case is unchanged.
 
@@ -671,7 +673,7 @@ Each change to a test that existed before, with the verdict of somebody who did 
   **Verdict:** stricter. The earlier seed still runs, and each of the ten must hold before the mark can go.
 - L18: `restore_one_shard_from` in `refounding.rs` required that the council be founded anew. Whether it must depends on the seed's history, which a longer `Enrol` changed. It now does what `accept-loss --yes` does in either case.
   **Verdict:** as strict. Its two callers judge names and inode numbers, which must hold either way, and the tests in `restoring.rs` still require a founding.
-- H6: the test of the identity's format required an error for every truncation. It now requires the right identity if the first record's fields are whole, and an error otherwise. It has a new name, which says so.
+- H6: the test of the identity's format required an error for every truncation. It now requires the right identity if the first record's fields are whole, and an error otherwise. It was `any_one_flipped_bit_is_survived_and_no_truncation_panics`, and its new name says so.
   **Verdict:** as strict. Every length still has exactly one right outcome, which is now compared in full, and the flipped bits are judged as before. The remnant must pass its checksum, so no other identity can come of it.
 - W12: `a_read_whose_version_has_gone_ends_early` took an empty part or the old bytes. Under a new name, it takes the old bytes or the new ones, and no empty part. What it no longer forbids is expected to fail in
   `one_of_more_pieces_than_a_plan_holds_shows_one_version`.
@@ -871,7 +873,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   One allowed refusal was not excused, which is the next entry.
 - W19: a full cluster can drop a noise's writes at its `close`, and that marks the door too. So that noise now checks its `close`, and a link is excused once it has had `ENOSPC` on that very door (`or_one_whose_writer_has_found_no_room`).
   This follows from docs/semantics.md, and was not seen in four drills on full disks.
-  **Verdict:** awaited.
+  **Verdict:** sound. It takes a recorded `ENOSPC` of that door's own writer, which only a run that may fill allows. Any other error of that `close` used to go unseen, and is now judged.
 - T3: the differential test finds the directories of a call's names before the call. It used to do so afterwards, and so took `chdir("d")` for a look at `d/d`, and forbade a lag that is allowed (seed 80042).
   **Verdict:** sound. In that trace, the node had entered `/d` and never looked up `/d/d`, which was 0.2 s old. Every name that a call does look up still ends the lag, and now in the directory where it did so.
 - L18: the backups of `and_so_does_one_whose_shard_was_copied_between_the_move_and_the_deletion` are made by a helper, which a second test shares.

@@ -52,6 +52,7 @@ No ancestor in that run is known to have had one, and in a minute with ten busy 
 The node now tries a second way when the first is stuck or resting: it follows the descriptors' links, which no epoll can hold up. That look outlasts 10 s of sleep at other locks of the kernel, and is given up soon only if it waits for an `exec`.
 
 A thread also counted as hidden, and so as a holder, if one of its ancestors ended while the node was reading them. The node now begins again. That was only read, and has no test.
+Of what remains, `strangers_to_a_lost_lock.py many_descriptors` shows the limit on descriptors, and is expected to fail.
 
 **Tests.** `outside/strangers_to_a_lost_lock.py`: `thread` and `epoll` both refused the stranger before. Both also check that the lock's heir is still refused.
 

@@ -2,8 +2,10 @@
 
 With `epoll`, the `fdinfo` of one of that program's descriptors keeps its reader waiting, as it also does when the program loses its core.
 With `thread`, one of its threads has been given the number of the process that took the lock.
+With `many_descriptors`, it has more of them than the node will look at.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
+import resource
 from programs import *
 from pathlib import Path
 
@@ -67,4 +69,12 @@ def thread(cluster, a, b, c):
     return verdict(Program(list, lambda _: start_thread_numbered(locker) or can_make(f"{a}.new")), can_heir_make)
 
 
-main([thread, epoll])
+def many_descriptors(cluster, a, b, c):
+    def open_many():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))
+        return [os.open("/dev/null", os.O_RDONLY) for _ in range(3000)]
+    _, can_heir_make = lose_a_lock(cluster, a, b, list)
+    return verdict(Program(open_many, lambda _: can_make(f"{a}.new")), can_heir_make)
+
+
+main([thread, epoll, many_descriptors])
