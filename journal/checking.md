@@ -880,3 +880,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** as strict. Its seed, steps and assertions are the same, in the same order.
 - W19: `random.rs` lets a `rename` or `link` be refused if a station that had pages of the file closed it within 100 ms before it was cut off.
   **Verdict:** sound. docs/semantics.md says that such a file stays listed until a moment after it is closed, and the time is simulated, so it cannot vary. The rest of that change only narrows the allowance.
+- W25, L12: `slow_drop_at_a_truncation.py also_writing`, `exits_as_its_lease_lapses` and `exits_while_saves_stand_still` go from `race` to `fixed`. The first script also checks the file's contents afterwards, and has a new case with a dirty page.
+  **Verdict:** awaited.

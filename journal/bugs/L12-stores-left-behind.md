@@ -48,9 +48,28 @@ under way at once, and each that ended allowed new anchors, which starved the ol
 
 **Cost.** On a busy host, a small save beside one such program took about 0.4 s and not 0.1 s, and beside two about 0.8 s and not 0.2 s. The rest is reasoned. Another machine's save now waits while this machine saves its unattended stores to that file. An `msync` of such a file takes one more commit. On the wire, `Commit` has a new flag and there is `Change::AwaitDrops`.
 
-**What remains.** A hold must end, because a drop that does not costs the node its lease, and a new manager commits nothing until the drops of the old term are over. So it ends when no commit has been answered for 2 s,
+**What remained,** until the last section's fix. A hold had to end, because a drop that does not costs the node its lease, and a new manager commits nothing until the drops of the old term are over. So it ends when no commit has been answered for 2 s,
 or after 10 s (`exits_while_saves_stand_still`). A node with no lease holds on, but the manager may have changed by its return: `exits_as_its_lease_lapses` showed that in seven runs of eight. A drop gets two anchors, or a program that never stops storing would keep it from ending (reasoned). And another machine's mapping can show the old bytes for a moment after the exit (reasoned).
 
 ## Third review
 The change of `exits_as_its_lease_lapses` from `fixed` to `race` is right: it shows what remains. No cure was found for that. A hold also keeps a new manager, or another machine's save to that file, waiting for as long as it lasts:
 2 s with no commit, 3 s after a lapse, 8 s beside a killed program, and 10 s in all. The longer ones would break the bound of 5 s (read in the code, not run).
+
+## Holds that gave up
+**How it showed.** A program exited with status 0 as its file's manager stopped, and all its stores were lost with its node (`exits_as_its_manager_changes`).
+So were the last stores of one that had kept storing during a drop (`exits_after_storing_through_a_drop`). Each showed in three runs of three.
+
+**Cause.** A hold keeps a drop from ending, and a new manager commits nothing until that drop is over. So the hold was given up. And a drop was allowed only two anchors.
+
+**Fix.**
+1. A hold is no longer given up for a drop. Once the drop has lasted 2 s, the pages count as *kept*, like those of a file that is being truncated. A recall is then answered as soon as the guard holds the programs
+   that could see them ([W2](W2-old-pages-and-sizes-on-a-healthy-node.md)). That one limit replaces four, and no other machine waits for 10 s any longer.
+2. Every write-back of a drop gets an anchor. After the second, the file gets no new page until its drops are over. So a program that never stops storing waits in a page fault, and the drop ends.
+
+**Tests.** Those two. `exits_as_its_lease_lapses` and `exits_while_saves_stand_still` are now marked as fixed.
+
+**Cost.** While such a save stands still, the programs on that machine that have the file mapped are stopped, and W2's limit on the search for them applies. An `exit` waits for as long as the manager is away, as `fsync` does.
+Saves beside two programs that store without end took 1.0 to 2.9 s, against 0.8 to 3.1 s (five each, on a busy host). No format changes.
+
+## What is left
+No way is known for such an `exit` to return before its stores are durable. Another machine's mapping can show the old bytes for a moment afterwards, as docs/semantics.md says.

@@ -25,9 +25,26 @@ So a guard that was merely slow left the page in place, and bytes that were in a
 
 **Cost** (reasoned). Such a truncation waits for as long as the guard is slow.
 
-**What is left.** The drop is still given up after 100 ms for a file that may be mapped for writing (`also_writing`), and after a second while a fill is unanswered, since that may wait for the truncation by way of another machine.
-No fix was tried for these. By reading, a truncation that has waited 250 ms for a notice of growth can also cut a page that was filled meanwhile. That has not been seen.
-
 ## Review
 Both fixes were read, and their two cases passed three times. Programs on two nodes then spliced from files that others on both nodes wrote and truncated without pause. In over 60,000 splices there were no zeroes, and no call waited for over 0.1 s.
 An earlier form of that load found zeroes in two splices of 35,000. Its truncations could also lengthen a file, which makes true zeroes, so it shows nothing either way.
+
+## The limits of time
+**How it showed.** The drop was still given up after 100 ms for a file that may be mapped for writing, and after a second while a fill was unanswered (`also_writing`: 3,000 of 4,000 bytes were zeroes).
+By reading, there were three more ways. An answer that had been delayed for a second dropped no page at all. The page that was dropped was that of the file's size, while the answer may give a smaller one.
+And a fill could bring the page back between the drop and the answer, with bytes that another machine had appended.
+
+**Cause.** A timer stood for the question whether the page is dirty. But that does not matter. `invalidate_inode_pages2_range` locks a page before it waits for its write-back, and removes it before it unlocks it,
+while `truncate_inode_pages_range` must lock a page to clear it. So a drop that has merely reached the page is as good as one that has ended.
+
+**Fix** (`fuse/pages/cuts.rs`). The truncation waits until the drop has ended, or until the guard reports that it is waiting at that page. No limit of time excuses that. The drop is now the last step before the answer,
+and is for the very size that is answered. Fills that this size would cut are held from its start.
+
+**Tests.** `kernel/slow_drop_at_a_truncation.py`: `also_writing`, and `storing`, whose page is dirty. Both fail without the fix. The three ways that were only read have no test.
+
+**Cost** (reasoned). A truncation to the middle of a cached page waits for as long as the guard is slow, for any file. One whose page is dirty takes a trip to the guard more. No format changes.
+
+## What is left
+Nothing that has been seen. By reading, a third thread may hold the page's lock for all of those 100 ms, as one does that stores to a page which is already waiting to be written.
+The guard is then first in line for that lock, but Linux lets a newcomer take a free lock ahead of the line. The truncating thread would have to arrive just between that thread's unlock and the guard's turn on a core.
+No notice removes a page without its lock, so nothing can be waited for in that state: its holder waits for the truncation's answer.

@@ -224,23 +224,26 @@ impl Copies {
             (attr, since) = self.with_latest_size(attr, since).await;
             attr = self.ledger.borrow().brought_up_to_date(attr, since);
             let is_prepared = prepared_for.replace(attr.size) == Some(attr.size);
-            if (is_prepared && !(self.has_growth(ino) && may_wait())) || self.host.now() > limit {
+            let is_growing = || self.has_growth(ino) && may_wait();
+            if (!is_prepared || is_growing()) && self.host.now() <= limit {
+                self.pages.await_trims(ino, attr.size).await;
+                continue;
+            }
+            let (size, drop_began) = (self.size_to_impose(&attr, change), self.host.now());
+            if change.size.is_none() || !self.pages.would_cut_page(ino, size) {
                 break;
             }
-            if change.size.is_some() && self.pages.would_cut_page(ino, attr.size) {
-                self.pages.drop_new_last_page(ino, attr.size).await;
+            // No limit of time excuses this, and nothing is awaited between it and the answer.
+            self.pages.drop_new_last_page(ino, size).await;
+            attr = self.ledger.borrow().brought_up_to_date(attr, since);
+            let has_news = is_growing() || self.ledger.borrow().growth_since(ino, drop_began).is_some();
+            if self.size_to_impose(&attr, change) == size && (!has_news || self.host.now() > limit) {
+                break;
             }
-            self.pages.await_trims(ino, attr.size).await;
         }
         let delivery = self.deliveries.follow(thread, reply);
         self.note(&attr);
-        // Pages that disagree are newer than the answer, or else a notice will follow their drop. A truncation has
-        // begun to drop the pages from before it, and must keep its size.
-        let fit = self.pages.fit(attr.ino);
-        attr.size = match change.size {
-            Some(size) => attr.size.min(fit.max.max(size)).min(self.pages.latest_fit(ino).max),
-            None => attr.size.max(fit.min).min(fit.max),
-        };
+        attr.size = self.size_to_impose(&attr, change);
         if change.size.is_some() {
             self.pages.originals.note_end(ino, attr.size);
         }
@@ -248,6 +251,16 @@ impl Copies {
         let entry = self.note(&attr);
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
         attr
+    }
+
+    /// Pages that disagree with `attr` are newer than it, or else a notice will follow their drop. A truncation has
+    /// begun to drop the pages from before it, and must keep its size.
+    fn size_to_impose(&self, attr: &Attr, change: SetAttr) -> u64 {
+        let fit = self.pages.fit(attr.ino);
+        match change.size {
+            Some(size) => attr.size.min(fit.max.max(size)).min(self.pages.latest_fit(attr.ino).max),
+            None => attr.size.max(fit.min).min(fit.max),
+        }
     }
 
     /// Forgets an imposed answer that will not be written after all.

@@ -115,6 +115,12 @@ enum Order {
         ranges: Vec<Range<u64>>,
         readers: Vec<u32>,
     },
+    /// Done once the page at `offset` has been dropped, or its drop is waiting at it.
+    ReachPage {
+        ticket: u64,
+        ino: Ino,
+        offset: u64,
+    },
     RaiseSize {
         ticket: u64,
         ino: Ino,

@@ -69,6 +69,8 @@ pub(crate) struct File {
     pub has_shown_stores: Cell<bool>,
     /// Whether the kernel's write-backs may be held until they are saved (see `Writer::save_stores`).
     pub is_unattended: Cell<bool>,
+    /// How many of those saves have kept a drop waiting for too long.
+    pub slow_saves: Cell<u32>,
     /// The count of `commits` after the last that did not wait for other nodes' pages, and how far those have gone since.
     pub drops_owed: Cell<u64>,
     pub drops_done: Cell<u64>,
@@ -222,6 +224,7 @@ impl OpenFiles {
             listing: Listing::default(),
             has_shown_stores: Cell::new(false),
             is_unattended: Cell::new(false),
+            slow_saves: Cell::new(0),
             drops_owed: Cell::new(0),
             drops_done: Cell::new(0),
             has_had_pages: Cell::new(false),
@@ -326,6 +329,11 @@ impl OpenFiles {
 
     pub fn has_writes(&self, ino: Ino) -> bool {
         self.file(ino).is_some_and(|file| !file.buffer.borrow().batches.is_empty())
+    }
+
+    /// Whether the kernel must keep the file's pages until a change has been answered, which may be waiting for their drop.
+    pub fn keeps_pages(&self, ino: Ino) -> bool {
+        self.is_truncating(ino) || self.file(ino).is_some_and(|file| file.slow_saves.get() > 0)
     }
 
     pub fn is_truncating(&self, ino: Ino) -> bool {

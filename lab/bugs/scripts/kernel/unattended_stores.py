@@ -5,7 +5,7 @@ or if exits hang.
 """
 from kernel_cases import *
 
-import random, socket
+import glob, json, random, socket
 
 
 def only_mapped(path, size, offset=0):
@@ -79,6 +79,47 @@ def exits_as_its_lease_lapses(cluster, a, b, c, others=(1, 2)):
 def exits_while_saves_stand_still(cluster, a, b, c):
     """Its node keeps its lease, and the file's manager may be the one that is stopped."""
     return exits_as_its_lease_lapses(cluster, a, b, c, others=(1,))
+
+
+def exits_as_its_manager_changes(cluster, *paths):
+    """The manager stops just before a drop takes the program's pages. The next one commits nothing until they have gone."""
+    def fill():
+        only_mapped(paths[here], size).store(0, b"s" * size)
+        yield
+        os.read(hear, 1)
+    size, (hear, tell) = MIB, os.pipe()
+    save(paths[0], b"\0", size)
+    manager = int(json.loads(common.run("larkfs", "where", "--json", paths[0])[1])["manager"].split()[0].split("-")[1])
+    here, there = {0, 1, 2} - {manager}
+    child, = together(fill())
+    guards = [int(it) for path in glob.glob(f"/proc/{cluster.processes[here].pid}/task/*/children") for it in open(path).read().split()]
+    [os.kill(guard, signal.SIGSTOP) for guard in guards]
+    saver = in_background(lambda: save(paths[there], b"x", size + PAGE))
+    time.sleep(0.2), cluster.signal(manager, signal.SIGSTOP), [os.kill(guard, signal.SIGCONT) for guard in guards]
+    os.write(tell, b"."), os.waitpid(child, 0), cluster.signal(here, signal.SIGKILL), cluster.signal(manager, signal.SIGCONT)
+    saver.join()
+    missing = size - contents(paths[there], 0, size).count(b"s")
+    return missing, f"{missing} bytes of the stores of a program that had exited were lost"
+
+
+def exits_after_storing_through_a_drop(cluster, a, b, c):
+    """Whenever a drop has taken a program's pages, it stores to further ones. After the third time it exits, and its node is killed at once."""
+    def fill():
+        map, has_page = only_mapped(a, size), ctypes.c_ubyte()
+        for end in range(step, size + 1, step):
+            map.store(end - step, b"s" * step)
+            if end == step:
+                yield
+            limit, last = time.time() + 1, ctypes.c_void_p(map.at + end - PAGE)
+            while time.time() < limit and libc.mincore(last, PAGE, ctypes.byref(has_page)) == 0 and has_page.value & 1:
+                time.sleep(0.0005)
+    size, step = 3 * MIB, MIB
+    save(b, b"\0", size)
+    child, = together(fill())
+    saver = in_background(lambda: save(b, b"x", size + PAGE))
+    os.waitpid(child, 0), cluster.signal(0, signal.SIGKILL), saver.join()
+    missing = size - contents(c, 0, size).count(b"s")
+    return missing, f"{missing} bytes of the stores of a program that had exited were lost"
 
 
 def saves_beside_endless_stores(cluster, a, b, c):
@@ -277,7 +318,8 @@ def counter_of_short_jobs(_, a, b, c):
     return count != 100, f"100 jobs counted to {count}"
 
 
-main([exits_side_by_side, exits_just_after_a_drop, saves_beside_endless_stores, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
+main([exits_side_by_side, exits_just_after_a_drop, exits_as_its_manager_changes, exits_after_storing_through_a_drop,
+      saves_beside_endless_stores, exits_as_its_lease_lapses, exits_while_saves_stand_still, crossed_files, killed_during_a_pause, killed_with_only_a_mapping, killed_with_many_pages,
       killed_with_many_pages_and_its_descriptor, killed_with_many_files, killed_worker, exits_during_a_pause,
       exits_with_many_pages, killed_beside_a_live_mapper, worker_outlives_its_killed_parent, passed_descriptor,
       counter_of_short_jobs])

@@ -57,17 +57,6 @@ impl Server {
                 }
             }
             Anchoring::Answer => {}
-            Anchoring::Refused => self.save_after_drop(ino),
-        }
-    }
-
-    fn save_after_drop(&self, ino: Ino) {
-        if let Some(dropped) = self.pages.first_to_await_end_of_drop(ino) {
-            let client = self.client.clone();
-            self.host.spawn(async move {
-                dropped.await;
-                client.save_stores(ino, std::future::pending()).await;
-            });
         }
     }
 

@@ -292,6 +292,11 @@ impl Guard {
         .await;
     }
 
+    /// Begins to drop the page at `offset`, and ends once it has gone or the drop is waiting at it.
+    pub async fn reach_page(&self, ino: Ino, offset: u64) {
+        self.see_done(|ticket| Order::ReachPage { ticket, ino, offset }).await;
+    }
+
     pub async fn raise_size(&self, ino: Ino, size: u64) {
         self.see_done_in_turn(|ticket| Order::RaiseSize { ticket, ino, size }).await;
     }

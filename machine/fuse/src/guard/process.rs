@@ -24,6 +24,7 @@ use super::directories::{held_unopened, walk, working_directories};
 use super::drain::await_readers;
 use super::handles::Handles;
 use super::hold::{Exposed, Exposure, Files, Holds, take_guards_name};
+use super::notice::Notice;
 use super::register::Marks;
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
 use super::repetition::repeat_after_failure;
@@ -265,6 +266,13 @@ impl Shared {
                     ranges.into_iter().for_each(|range| device.drop_pages(ino, range));
                     await_readers(readers, Duration::MAX);
                 }),
+                Order::ReachPage { ticket, ino, offset } => {
+                    let (shared, dropper) = (self.clone(), self.clone());
+                    let drop_page = move || dropper.device.drop_pages(ino, offset..offset + 1);
+                    self.carry_out(ticket, move |_| {
+                        Notice::start(&shared.threads, drop_page).await_end_or_page()
+                    })
+                }
                 Order::RaiseSize { ticket, ino, size } => {
                     let shared = self.clone();
                     self.carry_out(ticket, move |_| shared.raise_sizes(&[ino], size))

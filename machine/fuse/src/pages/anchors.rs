@@ -14,7 +14,8 @@ use super::Pages;
 use crate::guard::WHOLE_FILE;
 
 /// A program that never stops storing would give a drop a new anchor after each save, and keep it from ending.
-const ANCHORS_PER_DROP_MAX: u32 = 2;
+/// So from this many on, the file gets no new page until its drops are over.
+const ANCHORS_BEFORE_DELAYING_FILLS: u32 = 2;
 /// A `close`, an `fsync` or a truncation stops the kernel from writing further pages until the anchor has been answered.
 const QUIET_TIME_MAX: Duration = Duration::from_millis(250);
 
@@ -28,14 +29,18 @@ pub(super) struct Anchors {
     pub count: Cell<u32>,
 }
 
+impl Anchors {
+    pub fn are_too_many(&self) -> bool {
+        self.count.get() >= ANCHORS_BEFORE_DELAYING_FILLS
+    }
+}
+
 /// What is to become of a write-back that may be part of a drop.
 pub(crate) enum Anchoring {
     /// The pages behind it have been gathered, and it must be held until they are saved.
     Hold,
     /// An anchor stands for it.
     Answer,
-    /// The drop must not wait any longer.
-    Refused,
 }
 
 impl Pages {
@@ -50,7 +55,6 @@ impl Pages {
             }
             // A program that is already waiting may have passed the page of a later request.
             Some(_) => return Anchoring::Hold,
-            None if anchors.count.get() >= ANCHORS_PER_DROP_MAX => return Anchoring::Refused,
             None => anchors.count.update(|count| count + 1),
         }
         anchors.gathering.set(Some(request));

@@ -87,6 +87,7 @@ impl PendingInvalidations {
     /// While the kernel truncates a file, it writes none of that file's dirty pages and so cannot drop them. It drops
     /// them all by itself once the truncation has been answered. That may be waiting for another node's truncation, and
     /// that one for us. So after `patience`, programs are kept from such a file's pages instead, until those have gone.
+    /// The same goes for a page whose write-back is held for a slow save (`Writer::save_stores`).
     pub async fn wait(
         &self,
         shard: ShardId,
@@ -96,7 +97,7 @@ impl PendingInvalidations {
         let before = self.0.next.get();
         self.wait_while(patience, |patient| {
             self.any(shard, before, |term, pages| {
-                matters(term, pages) && (patient || !pages.is_some_and(|ino| self.0.files.is_truncating(ino)))
+                matters(term, pages) && (patient || !pages.is_some_and(|ino| self.0.files.keeps_pages(ino)))
             })
         })
         .await;
@@ -126,7 +127,7 @@ impl PendingInvalidations {
         self.0.changed.wait_until(|| !self.has_pages_before(ino, before)).await;
     }
 
-    /// `is_pending` is told whether files that are being truncated still count.
+    /// `is_pending` is told whether files that keep their pages still count.
     async fn wait_while(&self, patience: Duration, is_pending: impl Fn(bool) -> bool) {
         let mut patient = true;
         loop {
