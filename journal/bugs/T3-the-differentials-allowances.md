@@ -32,7 +32,7 @@ It does not demand that the `fsync` of a lock's holder succeed meanwhile. And it
 |---|---|---|
 | 60015, 60025 | `fsync` and `rename` gave `EIO` for a file that a paused node had made with `O_RDONLY` | Fixed ([B9](B9-refusals-where-nothing-was-lost.md)) |
 | 60028, 60033 | An open-file-description lock outlived its `close` | Open ([W22](W22-a-lock-outlives-its-close.md)) |
-| 60026 | A store of the bytes that were there already left `mtime` alone | Open ([W23](W23-a-store-that-changes-nothing.md)), and allowed for |
+| 60026 | A store of the bytes that were there already left `mtime` alone | Fixed ([W23](W23-a-store-that-changes-nothing.md)) |
 | 60039 | `link` through an `O_PATH` descriptor of a long removed file gave `EPERM`, where the oracle gave `ENOENT` | Now documented and allowed for. By our reading, it is Linux's name for the documented `ESTALE` |
 | 70013 | A lock was free 1 s after its paused holder's node was back, on a very busy host | The test's own error: no sentence says how soon a lock comes back. It now waits for a lock call of the holder, which waits for that. Four replays then passed, with waits of 1.1 to 2.6 s. What took so long was not traced |
 

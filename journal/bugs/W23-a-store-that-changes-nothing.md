@@ -4,7 +4,9 @@
 
 **Cause.** The kernel hands over whole pages, and only the bytes that differ from what the node had filled them with are written. With none, there is no change to stamp.
 
-**Not fixed, and no fix has been tried.** An unchanged page could be saved as a change of times alone. That would be a new kind of buffered write, which the rules for lost leases and killed programs would have to cover.
-The file's contents are right, so no backup or build misses anything.
+**Fix.** Such a write-back is counted, and whatever next saves the file's writes makes a commit with no bytes, unless a later write has brought a time of its own (`Writer::stamp`).
+It is no buffered write, so a lapse or a kill has nothing to drop and nothing to report. A program that sets the file's times gets that commit first, and so keeps the times that it has set.
 
-**Test.** `outside/store_of_the_same_bytes.py`, which is expected to fail. The differential test allows for this bug.
+**Tests.** `outside/store_of_the_same_bytes.py`. The differential test no longer allows for this.
+
+**Cost** (reasoned). An `msync` or `close` after such a store takes one commit, and other machines then fill that file's pages again. No format changes.

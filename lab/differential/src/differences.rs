@@ -59,7 +59,7 @@ pub enum Difference {
 
 impl Difference {
     #[cfg(test)]
-    const SENTENCES: [(Difference, &str); 16] = [
+    const SENTENCES: [(Difference, &str); 15] = [
         (Difference::WriterIsAway, "or has lost its lease and is not back"),
         (
             Difference::ErrorInRemovedDirectory,
@@ -72,7 +72,6 @@ impl Difference {
         (Difference::DirectoryLocks, "A lock on a directory holds only on its own machine"),
         (Difference::UnsavedWrites, "Other machines see a write once it is saved"),
         (Difference::UnsavedWrites, "The file's `mtime` is that of the write which was saved last."),
-        (Difference::UnsavedStores, "A store that changes no byte is not noticed"),
         (
             Difference::RemovedInode,
             "In a `link` of another user's file, Linux turns that error into `EPERM`.",
@@ -335,14 +334,6 @@ pub fn adjust(
         (expected.modified, expected.changed) = (actual.modified, actual.changed);
         used.push(Difference::UnsavedStores);
     } else {
-        if let Some([before, after]) = state.stored_in_vain.get(&inode.ino) {
-            if expected.modified == after.0 {
-                expected.modified = before.0;
-            }
-            if expected.changed == after.1 {
-                expected.changed = before.1;
-            }
-        }
         for (since, difference) in [
             (state.stored_since.get(&inode.ino), Difference::UnsavedStores),
             (state.written_concurrently_since.get(&inode.ino), Difference::UnsavedWrites),

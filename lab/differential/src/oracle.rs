@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::{DirEntryExt, FileExt};
+use std::os::unix::fs::DirEntryExt;
 use std::path::Path;
 
 use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, Stat};
@@ -156,13 +156,6 @@ impl Inode {
 
     pub fn is_removed(&self) -> bool {
         self.stat().st_nlink == 0
-    }
-
-    /// Whether a file has just these bytes at that offset.
-    pub fn holds(&self, offset: u64, bytes: &[u8]) -> bool {
-        let mut found = vec![0; bytes.len()];
-        let file = fs::File::open(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
-        file.and_then(|file| file.read_exact_at(&mut found, offset)).is_ok() && found == bytes
     }
 
     /// How many names a directory has.

@@ -36,13 +36,11 @@ pub struct State {
     pub absences: BTreeMap<Node, Absence>,
     pub directories: Directories,
     /// The files with stores that may have been written since a program last set the modification time, and when the
-    /// last such store was made that changed a byte.
+    /// last such store was made.
     pub stored_since: BTreeMap<Ino, Time>,
     /// The files whose last write was made while another node had unsaved writes, which may be saved after it, and
     /// when the earliest of those was made.
     pub written_concurrently_since: BTreeMap<Ino, Time>,
-    /// The files whose latest stores changed no byte, with their times before and after those.
-    pub stored_in_vain: BTreeMap<Ino, [(Time, Time); 2]>,
     /// When the call in progress began.
     call_began: Time,
     call_began_at: Instant,
@@ -106,7 +104,6 @@ impl State {
             absences: BTreeMap::new(),
             directories: Directories::default(),
             stored_since: BTreeMap::new(),
-            stored_in_vain: BTreeMap::new(),
             written_concurrently_since: BTreeMap::new(),
             call_began: compare::now(),
             call_began_at: Instant::now(),
@@ -199,18 +196,8 @@ impl State {
             Some((self.resolve(program, &at.directory(), true)?.ino, name))
         };
         self.call_names = call.locations().into_iter().filter_map(last_name).collect();
-        if let &Call::Store { map, offset, data } = call {
-            let mapping = &self.programs[&program].mappings[&map];
-            let (ino, times) = (mapping.inode.ino, mapping.inode.times());
-            let earlier = self.stored_in_vain.remove(&ino);
-            if mapping.inode.holds(mapping.offset + offset as u64, &data.bytes()) {
-                let [before, after] = earlier.unwrap_or([times; 2]);
-                let pick = |before, after, now| if now == after { before } else { now };
-                let before = (pick(before.0, after.0, times.0), pick(before.1, after.1, times.1));
-                self.stored_in_vain.insert(ino, [before, times]);
-            } else {
-                self.stored_since.insert(ino, self.call_began);
-            }
+        if let Call::Store { map, .. } = call {
+            self.stored_since.insert(self.programs[&program].mappings[map].inode.ino, self.call_began);
         }
         if let Call::Unlink(at) | Call::RemoveDirectory(at) | Call::Rename { to: at, .. } = call
             && let Some(victim) = self.resolve(program, at, false)
@@ -305,10 +292,6 @@ impl State {
             (Call::Store { map, .. } | Call::SyncMap(map), _) => {
                 let is_store = matches!(call, Call::Store { .. });
                 holdings.mappings.entry(*map).and_modify(|mapping| mapping.has_unsaved_stores = is_store);
-                let inode = &holdings.mappings[map].inode;
-                if let Some([_, after]) = self.stored_in_vain.get_mut(&inode.ino).filter(|_| is_store) {
-                    *after = inode.times();
-                }
             }
             (Call::SetTimes { modified: NewTime::At { .. } | NewTime::Now, .. }, _) => {
                 for ino in subjects {

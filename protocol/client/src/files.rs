@@ -74,6 +74,9 @@ pub(crate) struct File {
     /// The count of `commits` after the last that did not wait for other nodes' pages, and how far those have gone since.
     pub drops_owed: Cell<u64>,
     pub drops_done: Cell<u64>,
+    /// How many write-backs have changed no byte, and for how many of those the file has been given new times since.
+    pub stamps_owed: Cell<u64>,
+    pub stamps_done: Cell<u64>,
     /// Whether the kernel has been told to give back pages that it was lent. Otherwise it is at most being told of a size.
     pub has_had_pages: Cell<bool>,
     /// Whether the kernel may still have pages from an earlier lease.
@@ -111,6 +114,10 @@ impl File {
     /// The whole gate, for a commit.
     pub async fn take_turn(&self) -> Permit {
         self.gate.take(LOOKS_AT_ONCE_MAX).await
+    }
+
+    pub fn owes_stamp(&self) -> bool {
+        self.stamps_owed.get() > self.stamps_done.get()
     }
 
     /// Refuses a change to the contents that might be relying on a lost lock. `locker` is the last owner to have
@@ -227,6 +234,8 @@ impl OpenFiles {
             slow_saves: Cell::new(0),
             drops_owed: Cell::new(0),
             drops_done: Cell::new(0),
+            stamps_owed: Cell::new(0),
+            stamps_done: Cell::new(0),
             has_had_pages: Cell::new(false),
             has_earlier_pages: Cell::new(false),
             had_killed_mapper: Cell::new(false),
