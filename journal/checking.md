@@ -883,4 +883,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W25, L12: `slow_drop_at_a_truncation.py also_writing`, `exits_as_its_lease_lapses` and `exits_while_saves_stand_still` go from `race` to `fixed`. The first script also checks the file's contents afterwards, and has a new case with a dirty page.
   **Verdict:** awaited.
 - W23: `outside/store_of_the_same_bytes.py` is marked as fixed, looks from another machine, and also checks that times which are set after such a store stay. The differential test's allowance for it is gone.
+- L27: `outside/unseen_appends.py` is unchanged, and its mark went from `race` to `fixed`.
   **Verdict:** awaited.

@@ -6,6 +6,22 @@ had appended with `RWF_APPEND` through io_uring within 20 ms of each other. Both
 **Cause** (read in the code). The kernel does not pass that flag on, so the node reads it from `/proc` (`fuse/src/calls/placement.rs`). A write whose flags are out of sight for another reason (`SystemCall::Other`)
 is saved at once if it is at the end of the file, and only into a hole. One whose thread may not be looked at (`SystemCall::Hidden`) gets no such care, and is buffered as a write in place.
 
-**Fix.** None has been tried. The same care for both would make every write at the end of a file wait for its save on such a node.
+**Fix.** Both now get the same care. A hidden write at a place that the kernel may have taken for the end of the file is saved before it returns, and only into a hole. One past the end is saved at once too,
+and neither is ever answered early (`fuse/readers.rs`). If the place is taken, nothing is written, the kernel is given the true size, and the call fails. A second try is then right whether or not it appends.
+The error is `EINTR`, and not `EAGAIN` as for io_uring, since the call is most likely a plain `write`. Python, Rust, Go, SQLite and coreutils repeat that by themselves. The guard cannot, since it may not trace the program.
 
-**Test.** `outside/unseen_appends.py`, which needs a race. It lost 1 to 11 of about 190 records in each of eight runs. With `privileged`, it lost none in two.
+The check needs the kernel's size of the file, and the ledger used to forget that after 8,192 other files. It now keeps it while the file is open for writing (`fuse/copies/ledger.rs`).
+That closes the same gap for io_uring on nodes with all privileges, which [L8](L8-append-flags.md)'s review had noted.
+
+**Tests.** `outside/unseen_appends.py` lost 166 of 552 records without the fix, and none with it. `outside/unseen_writes.py` needs no race, and also checks that plain writes of two machines that take turns never fail.
+`the_size_of_a_file_that_is_open_for_writing_is_not_crowded_out` covers the ledger. `hail unprivileged` with seed 41036 no longer damages a record.
+
+**Cost.** Only for programs that the node may not trace, which includes all of an ordinary user's where Yama's `ptrace_scope` is 1.
+- Each write that extends a file waits for a save. With the node denied `/proc/PID/syscall` and run by an ordinary user, the scenarios `data`, `streams`, `appends`, `corners`, `programs` and `databases` all passed.
+  On an overloaded host, those that stream small writes took up to 19 times as long, git and the databases up to 1.3 times, and `rsync` no longer.
+- A write at the end of a file gives `EINTR` if another machine saves to that very place at the same time, or resized the file or wrote there while this node was away. C's `stdio` does not repeat it, and reports an error.
+
+No format changes.
+
+## What is left
+Nothing is lost. The flags are still unknown to such a node, so `RWF_NOAPPEND` can append, and `RWF_APPEND` can land in a hole that another machine has left at the old end. Those are the wrong answers that the option names.

@@ -80,10 +80,7 @@ impl Readers {
     fn write_behind(&self, request: &Request) -> bool {
         // The logic asks this of any write that it gets, and then need not wait for the caller to go to sleep.
         let is_plain_write = request.header.opcode == op::WRITE
-            && matches!(
-                SystemCall::soon_of(request.header.pid),
-                Some(SystemCall::Write(_) | SystemCall::Hidden)
-            );
+            && matches!(SystemCall::soon_of(request.header.pid), Some(SystemCall::Write(_)));
         let Some(accepted) = is_plain_write.then(|| self.windows.accept(request)).flatten() else {
             return false;
         };

@@ -24,6 +24,8 @@ pub(super) enum Caution {
     SaveIntoHole {
         size_min: u64,
         size_max: u64,
+        /// The answer if it does not. Nothing has been written then, and a second try is placed by the true size.
+        refusal: Errno,
     },
 }
 
@@ -57,8 +59,10 @@ impl Server {
             }
             return Err(self.refuse_inflated_write(caller, write.size, may_append, call).await.into());
         }
+        // A hidden call is most likely a plain `write`, and far more programs repeat that after `EINTR`.
+        let refusal = if call == SystemCall::Hidden { Errno::INTR } else { Errno::AGAIN };
         // If the file ends just there, an append and a write in place come to the same.
-        let at_end_only = Caution::SaveIntoHole { size_min: offset, size_max: offset };
+        let at_end_only = Caution::SaveIntoHole { size_min: offset, size_max: offset, refusal };
         let in_place = |caution| Ok(Placement { place: Place::At(offset), caution, vectors: None });
         let place = match call {
             SystemCall::Append(_) => Place::End,
@@ -72,12 +76,14 @@ impl Server {
             }
             _ if has_append_flag => Place::End,
             SystemCall::Other if may_be_append && sources.has_append => return in_place(at_end_only),
-            SystemCall::Other if is_at_kernels_end => {
+            SystemCall::Other | SystemCall::Hidden if is_at_kernels_end => {
                 // After another machine's truncation, only a write that is meant for this place may leave a hole.
                 let size_min = if sources.has_write_in_place { 0 } else { offset };
-                return in_place(Caution::SaveIntoHole { size_min, size_max: u64::MAX });
+                return in_place(Caution::SaveIntoHole { size_min, size_max: u64::MAX, refusal });
             }
-            SystemCall::Other if shown_size < Some(offset) => return in_place(Caution::SaveAtOnce),
+            SystemCall::Other | SystemCall::Hidden if shown_size < Some(offset) => {
+                return in_place(Caution::SaveAtOnce);
+            }
             _ => Place::At(offset),
         };
         let vectors = call.vectors().filter(|_| matches!(place, Place::End));

@@ -1,5 +1,7 @@
 //! What the kernel has been shown of each inode, and from that, what its copy must hold.
 
+use std::collections::BTreeMap;
+
 use larkfs_base::{Ino, Instant};
 use larkfs_client::{Attr, Kind};
 
@@ -82,13 +84,24 @@ pub(super) struct Ledger {
     /// Apart from the files, which would crowd them out. A directory that is unsure needs a renewal.
     directories: Recent<Ino, Entry>,
     files: Recent<Ino, Entry>,
+    /// These are never crowded out, since only the kernel's size tells which of their writes may be appends.
+    open_for_writing: BTreeMap<Ino, Option<Entry>>,
     /// The last notice of growth.
     grown: Recent<Ino, (Instant, u64)>,
 }
 
 impl Ledger {
     pub fn get(&self, ino: Ino) -> Option<Entry> {
-        self.files.get(&ino).or_else(|| self.directories.get(&ino))
+        let kept = self.open_for_writing.get(&ino).copied().flatten();
+        self.files.get(&ino).or(kept).or_else(|| self.directories.get(&ino))
+    }
+
+    pub fn keep_until_closed(&mut self, ino: Ino) {
+        self.open_for_writing.insert(ino, self.get(ino));
+    }
+
+    pub fn closed(&mut self, ino: Ino) {
+        self.open_for_writing.remove(&ino);
     }
 
     /// The answer that brings an inode `is_new` to the kernel is always kept.
@@ -185,6 +198,7 @@ impl Ledger {
     }
 
     fn put(&mut self, ino: Ino, entry: Entry) {
+        self.open_for_writing.entry(ino).and_modify(|kept| *kept = Some(entry));
         match entry.is_directory {
             true => self.directories.insert(ino, entry),
             false => self.files.insert(ino, entry),
@@ -218,6 +232,19 @@ mod tests {
     fn nothing_is_sure_of_an_inode_that_the_kernel_had_before() {
         let entry = Ledger::default().show(&version(1, 0o755, 9), || false);
         assert!(!entry.rights.is_sure && !entry.size.is_sure && entry.size_max == u64::MAX);
+    }
+
+    #[test]
+    fn the_size_of_a_file_that_is_open_for_writing_is_not_crowded_out() {
+        let (mut ledger, log, other) = (Ledger::default(), file(2), file(3));
+        [log, other].iter().for_each(|attr| _ = ledger.show(attr, || true));
+        ledger.keep_until_closed(log.ino);
+        ledger.extend(log.ino, 9);
+        (4..1_000_000).for_each(|number| _ = ledger.show(&file(number), || true));
+        assert!(ledger.get(other.ino).is_none());
+        assert_eq!(ledger.get(log.ino).map(|it| it.size.last_shown), Some(9));
+        ledger.closed(log.ino);
+        assert!(ledger.get(log.ino).is_none());
     }
 
     #[test]
