@@ -885,3 +885,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W23: `outside/store_of_the_same_bytes.py` is marked as fixed, looks from another machine, and also checks that times which are set after such a store stay. The differential test's allowance for it is gone.
 - L27: `outside/unseen_appends.py` is unchanged, and its mark went from `race` to `fixed`.
   **Verdict:** awaited.
+- L24: `outside/child_of_a_former_holder.py unprivileged orphan` is unchanged, and its mark went from `open` to `fixed`.
+  **Verdict:** awaited.

@@ -13,8 +13,26 @@ So the note of the lock was dropped, although its holder lived.
 
 **Cost** (reasoned). On such a node the old lock stays in the way until the holder ends, even if it closes the file. If the holder's number has gone to another hidden process that may use the mount, it stays until that one ends. No format changes.
 
-**Open.** If the holder has ended and left a `flock` to its child, nothing that the node may read ties the child to the file. `unprivileged orphan` shows it.
-To count every hidden process would keep the lock for ever, and refuse the writes of every program whose ancestor is hidden. That was not built.
-
 ## Review
 The fix was read, and its four cases were run. No fault was found in it. The search that it is part of could be stalled by any user ([S7](S7-a-look-at-an-epoll-hung-the-node.md)).
+
+## Orphans
+**How it showed.** If the holder had ended and left a `flock` to its child, the child's write still landed on another machine's save. That needed no restart: a pause in which the lock was lost did the same.
+
+**Cause.** Such a child is known only by its descriptors, and a process that may not be looked at counted as having none, both in the search after a restart and in the check of each change (`has_any_open`).
+
+**Fix.** Anybody may read when a process began, and one that is older than the opening of the file has inherited no descriptor of it. So on a node that lacks privileges, every hidden process that is younger counts as a holder (`fuse/hidden_heirs.rs`).
+That spares the login session's hidden ancestors, which would otherwise make every program a holder. The time is kept in the lock's note.
+After a restart nobody can be seen to close the file, so these processes keep the lock until the old mount has no user at all. Linux removes its directory in `/sys/class/bdi` then.
+The one question for which the safe side is the other one, whether an `fsync` need not ask about other machines' losses, does not count them.
+
+**Tests.** `outside/child_of_a_former_holder.py unprivileged orphan`, and `outside/unseen_orphan.py` with `pause` and `restart`. All three fail without the fix. The last two also check that an older program can write, and that the lock ends.
+
+**Cost** (reasoned). On such a node, while a lock is lost, every hidden program that began after its file was opened gets `EIO` from its changes, and its unsaved writes are dropped. It waits while the lock is in doubt.
+After a restart that lasts until no program has a file or its working directory on the old mount. Without sysfs it lasts until the lock's note, under `larkfs-locks`, is removed and the node restarted.
+Each change then reads a few files of `/proc`, and so does each unlock while there are unsaved writes. Nodes with all privileges do none of this. No released format changes.
+
+## What is left
+A hidden process that is older than the opening, and has been *sent* the descriptor, is not counted (`outside/unseen_orphan.py pause sent`). This is forced for a node that serves any program at all meanwhile.
+Linux sends no request when a descriptor is passed, and `proc_fd_access_allowed` denies every look at it, so nothing tells that process from any other.
+The only other choice is to refuse every program with a hidden ancestor. For an ordinary user's node that is every program of a login by `ssh`, whenever any lock is lost. That was not built.

@@ -19,10 +19,12 @@ use crate::caller::{belongs_to, is_process_dying_of_signal, process_of};
 use crate::calls::Server;
 use crate::descriptors::{descriptor_being_locked, has_only_others};
 use crate::glance::Glances;
+use crate::hidden_heirs::{Ticks, may_be_hidden_heir};
 use crate::holders::{
     Avoiding, DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
 };
 use crate::lock_notes::LockNotes;
+use crate::needs::has_all_privileges;
 use crate::tree::Location;
 use crate::wire::Device;
 
@@ -37,6 +39,8 @@ struct Ends {
     lock_notes: OnceCell<LockNotes>,
     /// At a process's descriptors.
     ways_to_look: [(Avoiding, Glances); 2],
+    /// At the ages of hidden processes. A node with all privileges has no need of them.
+    looks_at_ages: Option<Glances>,
 }
 
 impl Bridge {
@@ -49,6 +53,7 @@ impl Bridge {
             server: OnceCell::new(),
             lock_notes: OnceCell::new(),
             ways_to_look: [(Avoiding::Exec, Glances::default()), (Avoiding::Epoll, Glances::patient())],
+            looks_at_ages: (!has_all_privileges()).then(Glances::default),
         }))
     }
 
@@ -89,6 +94,10 @@ impl Bridge {
 }
 
 impl Ends {
+    fn first_open(&self, ino: Ino) -> Option<Ticks> {
+        self.server.get()?.first_opens.of(ino)
+    }
+
     /// With no mount, the kernel has nothing to forget.
     fn if_mounted(&self, forget: impl AsyncFnOnce(&Server) + 'static) -> Forgetting {
         let server = self.server.get().cloned();
@@ -156,6 +165,18 @@ impl Kernel for Ends {
         found.flatten().is_none_or(|open| !open.is_empty())
     }
 
+    fn may_have_inherited_unseen(&self, processes: &[u32], files: &BTreeSet<Ino>) -> bool {
+        let Some((glances, notes)) = self.looks_at_ages.as_ref().zip(self.lock_notes.get()) else {
+            return false;
+        };
+        let opened = files.iter().filter_map(|&ino| notes.earliest_open(ino, self.first_open(ino))).min();
+        let (mount, processes) = (notes.mount.clone(), processes.to_vec());
+        opened.is_some_and(|opened| {
+            let look = move || processes.into_iter().any(|it| may_be_hidden_heir(&mount, it, opened));
+            glances.take(look).unwrap_or(true)
+        })
+    }
+
     fn has_time_to_look(&self) -> bool {
         self.ways_to_look.iter().any(|(_, glances)| !glances.are_resting())
     }
@@ -187,7 +208,7 @@ impl Kernel for Ends {
     }
 
     fn note_locks(&self, ino: Ino, claims: &[Claim]) {
-        self.lock_notes.get().inspect(|notes| notes.write(ino, claims));
+        self.lock_notes.get().inspect(|notes| notes.write(ino, claims, self.first_open(ino)));
     }
 
     fn grow(&self, ino: Ino, size: u64) -> Forgetting {

@@ -18,6 +18,7 @@ mod descriptors;
 mod errno;
 mod glance;
 mod guard;
+mod hidden_heirs;
 mod holders;
 mod hurry;
 mod lapses;

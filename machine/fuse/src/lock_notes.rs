@@ -5,6 +5,7 @@
 //! that may hold them has the file open on the old mount. The notes need not survive a boot, which ends the programs too.
 //! They are kept in memory, under `/run`, so that a lock never waits for a disk.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder};
 use std::os::unix::ffi::OsStrExt;
@@ -18,8 +19,10 @@ use larkfs_base::Ino;
 use larkfs_client::{Claim, Client, Lock, LockFamily, LockOwner};
 use larkfs_host::{Host, Lane};
 
+use crate::hidden_heirs::{Ticks, is_in_use, may_be_hidden_heir, tenancy};
 use crate::holders::{Avoiding, MountName, all_processes, device_behind, lineage, live_thread, open_among};
 use crate::mappings::mappings;
+use crate::needs::has_all_privileges;
 
 /// An owner with more is noted as holding the whole file.
 const LOCKS_PER_OWNER_MAX: usize = 16;
@@ -34,6 +37,29 @@ struct OldClaim {
     claim: Claim,
     /// A process that may still believe that it holds them.
     keeper: Option<u32>,
+    opens: Option<Opens>,
+}
+
+/// Since when a locked file has been open, and on which mounts. Only this tells who may be a hidden heir of its locks.
+#[derive(Clone)]
+struct Opens {
+    earliest: Ticks,
+    /// See [`tenancy`].
+    mounts: BTreeSet<String>,
+}
+
+impl Opens {
+    fn line(&self) -> String {
+        format!("opened {} {}\n", self.earliest.0, Vec::from_iter(self.mounts.iter().cloned()).join(" "))
+    }
+
+    fn parse(line: &str) -> Option<Opens> {
+        let mut words = line.strip_prefix("opened ")?.split_whitespace();
+        Some(Opens {
+            earliest: Ticks(words.next()?.parse().ok()?),
+            mounts: words.map(str::to_owned).collect(),
+        })
+    }
 }
 
 /// Numbered, so that those that have gone can be told.
@@ -46,7 +72,8 @@ struct OldMounts {
     devices: BTreeSet<String>,
 }
 
-/// The notes of one mount point. Each has a line of the devices on which its locks may be held, and a line for each owner.
+/// The notes of one mount point. Each has a line of the devices on which its locks may be held, a line for each owner,
+/// and one for its [`Opens`].
 pub(crate) struct LockNotes {
     /// Shared with this user's other nodes.
     dir: PathBuf,
@@ -56,6 +83,10 @@ pub(crate) struct LockNotes {
     old: OldMounts,
     /// What earlier processes have noted, and somebody may still hold.
     kept: OldClaims,
+    /// The [`tenancy`] of the mount.
+    tenancy: String,
+    /// On earlier mounts, of the files that still have locks.
+    old_opens: RefCell<BTreeMap<Ino, Opens>>,
 }
 
 impl LockNotes {
@@ -82,32 +113,57 @@ impl LockNotes {
         });
         let mount = MountName::at(mount_point).unwrap_or_default();
         let old = OldMounts { present: mount.clone(), devices: BTreeSet::new() };
-        let mut notes =
-            LockNotes { dir, prefix: format!("{hash:016x}-"), mount, old, kept: OldClaims::new() };
+        let (prefix, tenancy) = (format!("{hash:016x}-"), tenancy(&mount.device));
+        let mut notes = LockNotes {
+            dir,
+            prefix,
+            mount,
+            old,
+            kept: OldClaims::new(),
+            tenancy,
+            old_opens: RefCell::default(),
+        };
         let found = notes.read_all();
         let devices = found.values().flat_map(|text| text.lines().next().unwrap_or_default().split(' '));
         notes.old.devices = devices.map(str::to_owned).collect();
         let claims = found.iter().flat_map(|(&ino, text)| {
-            text.lines().skip(1).filter_map(parse).map(move |claim| OldClaim { ino, claim, keeper: None })
+            let opens = text.lines().find_map(Opens::parse);
+            let claims = text.lines().skip(1).filter_map(parse);
+            claims.map(move |claim| OldClaim { ino, claim, keeper: None, opens: opens.clone() })
         });
         notes.kept = kept_at_first_look(claims.enumerate().collect(), &notes.old);
         if notes.kept.is_empty() {
             notes.old.devices.clear();
         }
+        *notes.old_opens.get_mut() =
+            notes.kept.values().filter_map(|it| Some((it.ino, it.opens.clone()?))).collect();
         Ok(notes)
+    }
+
+    /// Since when the file has been open, on an earlier mount or, as `here` says, on this one.
+    pub fn earliest_open(&self, ino: Ino, here: Option<Ticks>) -> Option<Ticks> {
+        self.old_opens.borrow().get(&ino).map(|it| it.earliest).or(here)
     }
 
     fn path(&self, suffix: impl std::fmt::Display) -> PathBuf {
         self.dir.join(format!("{}{suffix}", self.prefix))
     }
 
-    /// Replaces the file's note.
-    pub fn write(&self, ino: Ino, claims: &[Claim]) {
+    /// Replaces the file's note. If it is open on this mount, it has been `opened` since then.
+    pub fn write(&self, ino: Ino, claims: &[Claim], opened: Option<Ticks>) {
         let mut text = self.mount.device.clone();
         self.old.devices.iter().for_each(|device| text += &format!(" {device}"));
         text.push('\n');
         text.extend(claims.iter().filter_map(line_of));
+        if let Some(earliest) = self.earliest_open(ino, opened) {
+            let mut mounts =
+                self.old_opens.borrow().get(&ino).map(|it| it.mounts.clone()).unwrap_or_default();
+            mounts.retain(|it| is_in_use(it));
+            mounts.extend(opened.map(|_| self.tenancy.clone()));
+            text += &Opens { earliest, mounts }.line();
+        }
         if claims.is_empty() {
+            self.old_opens.borrow_mut().remove(&ino);
             let _there_may_be_none = fs::remove_file(self.path(ino.0));
         } else if let Err(error) =
             fs::write(self.path("new"), text).and_then(|()| fs::rename(self.path("new"), self.path(ino.0)))
@@ -129,12 +185,12 @@ impl LockNotes {
     pub fn inherit(&self, host: &Host, client: &Client) {
         let mut by_file: BTreeMap<_, _> = self.read_all().into_keys().map(|ino| (ino, Vec::new())).collect();
         let mut lost = BTreeMap::new();
-        for (&number, OldClaim { ino, claim, keeper }) in &self.kept {
+        for (&number, OldClaim { ino, claim, keeper, .. }) in &self.kept {
             tracing::warn!(%ino, process = keeper, "a lock from before the restart stays in the way until its holder is known to have closed its file");
             by_file.entry(*ino).or_default().push(claim.clone());
             lost.insert(number, client.inherit_lost_locks(*ino, claim.clone()));
         }
-        by_file.into_iter().for_each(|(ino, claims)| self.write(ino, &claims));
+        by_file.into_iter().for_each(|(ino, claims)| self.write(ino, &claims, None));
         // The lock of a process has no heirs, and must not wait for the search for those, which can take minutes.
         let kinds = self.kept.clone().into_iter().partition(|(_, it)| it.claim.is_of_process);
         for mut kept in <[OldClaims; 2]>::from(kinds) {
@@ -177,6 +233,15 @@ fn may_hold(process: u32, claim: &Claim) -> bool {
     lineage.find(|it| is_holder(*it) || claim.bystanders.contains(it)).is_none_or(is_holder)
 }
 
+/// One that may be counts until nobody at all uses the old mounts.
+fn is_hidden_heir(process: u32, claim: &Claim, opens: Option<&Opens>, old: &OldMounts) -> bool {
+    opens.filter(|_| !claim.is_of_process && !has_all_privileges()).is_some_and(
+        |Opens { earliest, mounts }| {
+            may_be_hidden_heir(&old.present, process, *earliest) && mounts.iter().any(|it| is_in_use(it))
+        },
+    )
+}
+
 /// If the search is late, all of the claims count as kept, until a later one has ended.
 fn kept_at_first_look(claims: OldClaims, old: &OldMounts) -> OldClaims {
     let (sender, found) = mpsc::channel();
@@ -190,13 +255,14 @@ fn kept_at_first_look(claims: OldClaims, old: &OldMounts) -> OldClaims {
 fn still_kept(mut claims: OldClaims, old: &OldMounts) -> OldClaims {
     let files = claims.values().map(|it| it.ino).collect();
     let mut open = BTreeMap::new();
-    for OldClaim { ino, claim, keeper } in claims.values_mut() {
+    for OldClaim { ino, claim, keeper, opens } in claims.values_mut() {
         let mut suspects = keeper.iter().copied().chain([claim.locker]).chain(claim.opener);
         *keeper = suspects.find(|&process| {
             open.entry(process).or_insert_with(|| open_on_old_mounts(process, &files, old)).contains(ino)
                 || !claim.is_of_process && has_old_mapping(process, *ino, old)
                 // It cannot be seen to close the file, so it keeps the lock until it ends.
-                || old.present.has_hidden_user(process)
+                || (process == claim.locker || Some(process) == claim.opener) && old.present.has_hidden_user(process)
+                || is_hidden_heir(process, claim, opens.as_ref(), old)
         });
     }
     let mut wanted =
@@ -208,7 +274,10 @@ fn still_kept(mut claims: OldClaims, old: &OldMounts) -> OldClaims {
             break;
         }
         let open = open_on_old_mounts(process, &files, old);
-        let found = wanted.extract_if(.., |it| open.contains(&it.ino) && may_hold(process, &it.claim));
+        let found = wanted.extract_if(.., |it| {
+            open.contains(&it.ino) && may_hold(process, &it.claim)
+                || is_hidden_heir(process, &it.claim, it.opens.as_ref(), old)
+        });
         found.for_each(|it| it.keeper = Some(process));
     }
     claims.retain(|_, it| it.keeper.is_some());

@@ -29,9 +29,13 @@ pub enum Lack {
     Linux(String),
 }
 
+pub(crate) fn has_all_privileges() -> bool {
+    rustix::process::geteuid().is_root()
+        && capabilities(None).is_ok_and(|ours| ours.effective.contains(CAPABILITIES))
+}
+
 pub(crate) fn lacks() -> Vec<Lack> {
-    let is_privileged = rustix::process::geteuid().is_root()
-        && capabilities(None).is_ok_and(|ours| ours.effective.contains(CAPABILITIES));
+    let is_privileged = has_all_privileges();
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     let lacks = [
         (!is_privileged).then_some(Lack::Privilege),

@@ -92,6 +92,11 @@ pub trait Kernel {
         false
     }
 
+    /// Whether any of these processes cannot be looked at, and may have inherited a descriptor of any of the files.
+    fn may_have_inherited_unseen(&self, _processes: &[u32], _files: &BTreeSet<Ino>) -> bool {
+        false
+    }
+
     /// False while [`Kernel::has_any_open`] has lately been slow, and should be asked only what must be known.
     fn has_time_to_look(&self) -> bool {
         true

@@ -25,6 +25,13 @@ pub(crate) enum Author {
     Mappers(Ino),
 }
 
+/// What to assume of a process whose descriptors cannot be looked at. The safe side depends on the question.
+#[derive(Clone, Copy, PartialEq)]
+enum Unseen {
+    MayHold,
+    HoldsNone,
+}
+
 impl Session {
     /// The same session, for changes that `author` makes.
     pub fn by(&self, author: Option<Author>) -> Session {
@@ -45,7 +52,11 @@ impl Session {
 
     /// Whether any of `authors` may be acting for any of `holders`.
     pub fn acts_for(&self, authors: &BTreeSet<Author>, holders: &[Holder]) -> bool {
-        let by_thread = |thread, with_heirs| self.thread_acts_for(thread, with_heirs, holders);
+        self.any_acts_for(authors, holders, Unseen::MayHold)
+    }
+
+    fn any_acts_for(&self, authors: &BTreeSet<Author>, holders: &[Holder], unseen: Unseen) -> bool {
+        let by_thread = |thread, with_heirs| self.thread_acts_for(thread, with_heirs, holders, unseen);
         !holders.is_empty()
             && authors.iter().any(|&author| match author {
                 Author::Thread(thread) => by_thread(thread, false),
@@ -64,7 +75,7 @@ impl Session {
     }
 
     /// `with_heirs` also counts the processes that may have inherited something from the thread.
-    fn thread_acts_for(&self, thread: u32, with_heirs: bool, holders: &[Holder]) -> bool {
+    fn thread_acts_for(&self, thread: u32, with_heirs: bool, holders: &[Holder], unseen: Unseen) -> bool {
         let kernel = &self.0.kernel;
         let Some(lineage) = kernel.lineage(thread) else { return true };
         // One process may hold thousands of locks.
@@ -91,6 +102,7 @@ impl Session {
             .filter_map(|(it, is_thread)| if is_thread { kernel.process_of(it) } else { Some(it) });
         opening_processes.any(|process| lineage.contains(&process))
             || !files.is_empty() && lineage.iter().any(|&process| kernel.has_any_open(process, &files))
+            || unseen == Unseen::MayHold && kernel.may_have_inherited_unseen(&lineage, &files)
     }
 
     /// The holders of those locks that are lost or in doubt and that `is_chosen`.
@@ -118,7 +130,7 @@ impl Session {
     pub fn is_under_a_lock(&self) -> bool {
         let holders_of = |file: &File| Vec::from_iter(file.locks.borrow().all().map(|(_, it)| it.holder));
         let holders = Vec::from_iter(self.0.files.all().iter().flat_map(|file| holders_of(file)));
-        self.acts_for(&self.1.into_iter().collect(), &holders)
+        self.any_acts_for(&self.1.into_iter().collect(), &holders, Unseen::HoldsNone)
     }
 
     pub fn has_locks_in_doubt(&self, file: &File) -> bool {

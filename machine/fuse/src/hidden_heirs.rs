@@ -1,0 +1,70 @@
+//! Processes that may have inherited a lock's descriptor, on a node that may not look at their descriptors.
+//!
+//! An orphan has no ancestor that ties it to the lock. But anybody may read when a process began, and one that began
+//! before the file was opened has inherited no descriptor of it. So every later one counts as a holder. After a restart
+//! none of them can be seen to close the file, but sysfs shows when the last user of the old mount has let go.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use larkfs_base::Ino;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::caller::read;
+use crate::holders::MountName;
+
+/// Linux gives programs this unit on every processor that it still supports, other than the Alpha.
+const TICKS_PER_SECOND: u64 = 100;
+/// In `/proc/PID/stat`, counted from the first field after the command's name.
+const START_FIELD: usize = 19;
+
+/// A time since the boot, in the unit in which `/proc` gives the start of a process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticks(pub u64);
+
+impl Ticks {
+    fn now() -> Ticks {
+        let now = clock_gettime(ClockId::Boottime);
+        Ticks(now.tv_sec as u64 * TICKS_PER_SECOND + now.tv_nsec as u64 * TICKS_PER_SECOND / 1_000_000_000)
+    }
+}
+
+/// Since when each open file has been open.
+#[derive(Default)]
+pub(crate) struct FirstOpens(RefCell<BTreeMap<Ino, Ticks>>);
+
+impl FirstOpens {
+    pub fn opened(&self, ino: Ino) {
+        self.0.borrow_mut().entry(ino).or_insert_with(Ticks::now);
+    }
+
+    /// After the file's last handle has been closed.
+    pub fn closed(&self, ino: Ino) {
+        self.0.borrow_mut().remove(&ino);
+    }
+
+    pub fn of(&self, ino: Ino) -> Option<Ticks> {
+        self.0.borrow().get(&ino).copied()
+    }
+}
+
+/// Whether a hidden process may have inherited a descriptor that was `opened` then. This waits for an `exec`.
+pub(crate) fn may_be_hidden_heir(mount: &MountName, process: u32, opened: Ticks) -> bool {
+    let start =
+        || read(process, "stat")?.rsplit_once(')')?.1.split_whitespace().nth(START_FIELD)?.parse().ok();
+    mount.has_hidden_user(process) && start().is_some_and(|start| Ticks(start) >= opened)
+}
+
+/// A name for the file system that has `device` now. The device is given to another once nothing uses this one, but
+/// the number of its directory in sysfs is not. Without sysfs the name never changes, so the mount never counts as gone.
+pub(crate) fn tenancy(device: &str) -> String {
+    let number = fs::metadata(format!("/sys/class/bdi/{device}")).map_or(0, |it| it.ino());
+    format!("{device}@{number}")
+}
+
+/// Whether a file system that had this [`tenancy`] may still have a user.
+pub(crate) fn is_in_use(name: &str) -> bool {
+    name.split_once('@').is_some_and(|(device, _)| tenancy(device) == name)
+}
