@@ -887,3 +887,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - L24: `outside/child_of_a_former_holder.py unprivileged orphan` is unchanged, and its mark went from `open` to `fixed`.
   **Verdict:** awaited.
+- W18 and W3: the marks of `outside/ring_appends_are_refused.py` and `position_of_a_synchronous_append_during_a_pause` went from `race` to `fixed`. `position_beside_a_pause` takes its call as an argument, which is `write` as before unless given.
+  **Verdict:** awaited.

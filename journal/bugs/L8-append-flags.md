@@ -28,11 +28,8 @@ When a file grows, each other machine that has it open for writing without `O_AP
 The tests are `a_write_goes_where_its_flags_say_or_nowhere_after_a_resize` and `an_append_leaves_no_hole_though_its_entry_has_left_the_ring` in `appends.py`, and `writes/async_flags_after_resize.py ring_write`.
 It costs a thread and a look at the caller's mappings and rings for each write through io_uring at the end of a file. The format of the wire has the new `Write::ExpectSize`.
 
-**Left open.** `RWF_NOAPPEND` through io_uring appends, if its offset is a size that the kernel may have had, the file has been resized since, and its entry has been overwritten (`writes/noappend_entry_reused.py`).
-`generic_write_checks_count` in `fs/read_write.c` gives a plain append that same offset, and `fuse_write_flags` in `fs/fuse/file.c` sends the descriptor's flags for both. So the two requests are equal in every bit.
-Refusing both would fail ordinary appenders to a shared log, whenever their ring is busy. Only a program loaded into the kernel could tell them apart, by private structures that change between versions.
-With its entry overwritten, `RWF_APPEND` can also land in a hole at the old end, if the file grew while its node was away. It overwrites nothing, and racing plain writers need that place to be allowed.
-A node that cannot see its callers knows neither flag (W11).
+**A hole that was made while the node was away.** With its entry overwritten, `RWF_APPEND` landed at the old end if another machine had lengthened the file by a hole. Now a descriptor's first write at the end under a new lease,
+unless it is seen to be plain, is committed only if the file ends just there. `nor_does_it_land_in_one_that_was_made_while_its_node_was_away` fails without that. A plain write whose entry has gone gets `EAGAIN` once in that case.
 
 ## Review
 The first cure remembered a replaced size for two seconds, and until the next `open`. It had been added after `nor_on_a_save_that_its_paused_node_has_missed` lost a save once, on a busy host.
@@ -54,3 +51,13 @@ Two machines wrote 400 alternate records each past the end of one file: by `pwri
   `writes/async_appends_in_a_pause.py` fails without this. The appends of a 32-bit or traced program still get `EINTR` then (read, not run).
 - The open case was read again, and no cure was found. A stale or forged entry only chooses the condition of a commit, so it cannot move a write.
 - The two scenarios of `appends.py` for hidden flags were seen to fail at `93debf7`. Node.js, with libuv's io_uring turned on, appended to one log from two machines, and saved, read and renamed files, with no error and no lost line.
+
+## What is left
+Both forms need an entry of the ring that has been used again while its write is under way. `generic_write_checks_count` in `fs/read_write.c` puts the size in the place of an append's offset, and `fuse_write_flags` in `fs/fuse/file.c`
+sends the descriptor's flags alone. So the two readings give requests that are equal in every bit, and no wait tells them apart. Only a program loaded into the kernel could, by private structures that change between versions.
+[W18](W18-ring-appends-are-refused.md) says why the kernel's size cannot be made right beforehand.
+- **`RWF_NOAPPEND` appends** if its offset is no less than the smallest size that the kernel may have had (`writes/noappend_entry_reused.py`). Where the offset is such a size, that is forced:
+  to refuse it would fail ordinary `O_APPEND` writers of a shared log whenever their ring is busy. Other offsets could be refused if the node knew every size exactly. That was not tried, since each mistake would fail an ordinary append.
+- **`RWF_APPEND` lands in a hole at the old end** if another machine makes that hole at the same moment. It overwrites nothing. To refuse it would fail machines that fill separate parts of one file through busy rings.
+
+A node that cannot see its callers knows neither flag, and loses nothing by that ([L27](L27-unseen-appends-overwrite.md)).

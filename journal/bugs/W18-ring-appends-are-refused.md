@@ -6,14 +6,28 @@ had 137 of 400 refused, at 555469e and at 93debf7. D45 says that calls wait and 
 **Cause.** It is the price of [L8](L8-append-flags.md). The kernel does not pass the flag on, and the ring's entry may have been used again, so the node cannot be sure that the write is an append.
 It commits the write only where both readings agree, and refuses it if the file has grown.
 
-**Open.** Every cure that was found would trade this error for a write in the wrong place. These steps are from Linux's source, and were not tried:
+**Fix.** The node now believes the ring if the ring leaves no reasonable doubt: it has no plain write that could cover the place, and has an append to this file whose buffer holds exactly the request's bytes (`fuse/calls/submissions.rs`).
+A buffer must stay as it is until its write has ended, so it is better evidence than the entry alone. Such a write is then buffered and placed like any other append. All other writes are treated as before.
+
+**Tests.** `outside/ring_appends_are_refused.py` had 156 of 400 appends refused without the fix, and none with it. `writes/overtaken_ring_append.py` needs no race. It also checks that a plain write is not moved
+because the ring has an older append of its length. The `EINTR` that the same check found after a pause is fixed, and is in L8's entry.
+
+**Cost** (reasoned). The node reads the buffers of the ring's appends of that length, until one matches. In return such an append no longer waits for a save. If it uses its descriptor's position, that can now be wrong in a race,
+as after `pwritev2` ([W3](W3-the-guards-work-outlasts-the-lease.md)). No format changes.
+
+## What is left
+**An append that the ring does not show is still refused** (`writes/overtaken_ring_append.py entry_reused`). That is forced, by Linux's source:
 1. Two kernels can both place an append at the same end before either node hears of it, since `fuse_direct_write_iter` sends no request before `generic_write_checks`. So one of the two must go elsewhere, or fail.
-2. That request equals, in every bit, a plain write that was aimed at the end of the file ([L8](L8-append-flags.md)). Such a write must not go elsewhere.
+2. That request equals, in every bit, a plain write that was aimed at the end of the file ([L8](L8-append-flags.md)). Such a write must not go elsewhere, so waiting does not help, and the error is the safe side.
 3. The kernel cannot be made to place it again. A write that extends its file is waited for by its worker (`io->blocking` in `fuse_direct_IO`). `io_rw_should_reissue` repeats nothing that ends in a worker,
    and `io_wq_submit_work` takes `EAGAIN` for final. Both make an exception only for polled rings, which a FUSE file cannot use. Nor can the guard trace a worker, as it does a thread whose call it repeats.
-4. Only the ring can tell the two apart, and a program may overwrite an entry once it has been submitted. The node could move the write if the ring has an append of the very same bytes, and no other write to that file.
-   That would be right for nearly every program. But it would misplace a plain write whose entry has been reused to append those bytes, and would still refuse an append whose entry has gone. A clear error is better than that guess.
 
-Undoing L8's cure would be worse, since those appends then overwrote each other's saves.
+Two cures that need no flags were thought through, and not built.
+- One machine at a time could hold a right to the file's size. But the only thing that precedes `generic_write_checks` is the inode's lock, so every other machine's guard would have to hold that lock all the time.
+  Linux does not say when somebody waits for it, so no node would know when to ask for the right. The waiters could not be killed, and would include `fsync`, `chmod` and `lseek`.
+- The other machines' kernels could keep an inflated size, so that an append shows itself by its offset. But every `fstat` and `lseek` must give the kernel the true size, so the race remains, and `ulimit -f` would refuse appends.
 
-**Test.** `outside/ring_appends_are_refused.py`. The `EINTR` that the same check found after a pause is fixed, and is in L8's entry.
+Records of over 512 KiB are not compared, since the kernel may split them, and they are not promised to stay whole.
+
+**The ring can mislead.** A plain write at the very end of a file is appended if its entry has been used again while it is under way, no other entry covers its place, and the ring has an append of the same bytes to the same file.
+It then follows another machine's save that it would have overwritten, so nothing is lost. No program is known to write so, whereas every program that shared a log in this way had a third of its appends refused. No test shows it.

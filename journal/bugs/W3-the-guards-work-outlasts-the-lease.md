@@ -34,7 +34,18 @@ The first is partly cured. A descriptor's first `write` that appends under a new
 That includes one that has waited for the node to return, as the first after an `fsync` does. It costs one question for each such descriptor and lease (reasoned).
 Test: `position_after_an_append_during_a_pause` in `kernel/appends.py`, which failed before.
 
-An append that the node takes before it has a lease again is not checked, and `ulimit -f` is not cured. Both are known issues: `position_of_a_synchronous_append_during_a_pause` and `size_limit_in_a_pause`.
+Later that check was extended to `writev` and `pwritev2`, and to a synchronous append that comes before the node has a lease again. Its save would wait for that lease anyway.
+`position_after_a_writev_during_a_pause` and `position_of_a_synchronous_append_during_a_pause` fail without this.
 
 ## Review of the pages
 The three cases were run again on a busy host, and passed. The bound is now the search for programs, whose limits are under [L14](L14-dirty-pages-of-a-paused-node.md).
+
+## What is left
+The kernel sets the position to its own size of the file plus the count in the reply (`fuse_direct_io`), and a reply has no field for an offset. So a position is right only if the append lands where the kernel placed it, or is made again.
+- **Another machine resizes the file before the append is saved** (`position_after_an_append_that_overtakes_a_buffered_one`), or did while this node was away and the append is buffered before its return. This is not forced, and no cure was tried.
+  Every append would have to be saved before it returns, on the condition that the file ends there, and be repeated by `ptrace` if it does not. Each line of each log would then wait for a save, and for a node that is away.
+  A busy log could starve one of its machines, and a program that cannot be traced would get `EINTR`.
+- **Appends through io_uring and from 32-bit programs, and later parts of a long one,** cannot be made again by the guard ([W18](W18-ring-appends-are-refused.md)). The only other answer is an error or a short count for an append that could be carried out.
+- **`ulimit -f`** (`size_limit_in_a_pause`). `generic_write_check_limits` refuses the append before any request is sent, and `fcntl` and `RWF_APPEND` send none that would warn the node. Any size that is large enough to make copies ask can be over a limit.
+  Only the inode's lock could stop it, on every file that is open for reading and writing, at a thread each and with waits that cannot be killed. That was not built.
+- **`lseek`** reads the kernel's size some time after the node's answer, and nothing bounds that time for a thread without a core. The guard must inflate the file within the lease, or copies would stop at an old end. No cure was tried.

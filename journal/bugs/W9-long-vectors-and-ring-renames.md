@@ -27,3 +27,10 @@ The limit was first 2,304, which no write of 1 MiB can exceed. But `fuse_direct_
 That made 36 KiB, and Linux lets an allocation of over 32 KiB fail when memory is fragmented. So a plain `read` of over 8 MiB could have given `ENOMEM`. Both functions were read, and the failure was not provoked.
 The limit is now 2,048. To exceed it, an append needs over 890 parts, nearly all of which cross the edge of a page. That is in the known issue.
 `fuse_conn_init` copies the limit, as the fix assumes. Nodes that mount at once take turns by a lock, and a read-only `/proc/sys` is the case `old_kernel`.
+
+## What is left
+Each form needs a call that the kernel splits: before Linux 6.13, or with parts that touch over 2,048 pages.
+- **A synchronous append through io_uring** is forced. Each part must be saved before it is answered, since it may be the last, and the next is sent only after that answer. So waiting does not help, and refusing would have to refuse whole appends too.
+  The ring's table of parts may be used again as soon as it has been submitted, so to append what it points to could save bytes that were never written.
+- **One that is not synchronous** could be kept in the buffer until somebody is seen to hold the inode's lock. That was not tried. Every recall and every full buffer would then wait for the guard and for the program.
+- **A 32-bit program's `writev`, and one of several appends in an `io_submit`,** are not forced. The first needs a narrower table to be read, and the second needs the node to follow the call from request to request. Neither was tried.

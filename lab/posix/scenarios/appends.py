@@ -245,6 +245,22 @@ def an_append_leaves_no_hole_though_its_entry_has_left_the_ring(a, b, *_):
 
 
 @root_scenario
+def nor_does_it_land_in_one_that_was_made_while_its_node_was_away(a, b, *_):
+    for _ in range(ring_write in ASYNCHRONOUS_WRITES):
+        with descriptor(b / "f") as file:
+            os.write(file, b"one "), os.fsync(file)
+            ring = LastingRing()
+            with down(1, by="pause"):
+                os.truncate(a / "f", 8)
+                ring.begin_write(file, b"two", 0, os.RWF_APPEND), ring.erase_entries()
+            try:
+                ring.result()
+            except BlockingIOError:
+                ring_write(file, b"two", 0, os.RWF_APPEND)
+        equal((a / "f").read_bytes(), b"one \0\0\0\0two")
+
+
+@root_scenario
 def appends_by_flag_that_race_are_all_kept(a, b, c, *_):
     def append_lines(directory, letter):
         with descriptor(directory / "f") as file:

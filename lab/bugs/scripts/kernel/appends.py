@@ -94,7 +94,7 @@ def positions_of_many_logs(cluster, a, b, c):
     return positions_in_a_pause(cluster, [os.open(f"{a}/{it}", os.O_RDWR | os.O_APPEND | os.O_CREAT) for it in range(400)])
 
 
-def position_beside_a_pause(cluster, a, b, c, flags=0, change=lambda it: save(it, b"2" * 1000, 10), waits=False):
+def position_beside_a_pause(cluster, a, b, c, flags=0, change=lambda it: save(it, b"2" * 1000, 10), waits=False, write=libc.write):
     """The file is open only for writing, so it is not inflated. The other node's change has returned before the append begins."""
     fd = os.open(a, os.O_WRONLY | os.O_APPEND | os.O_CREAT | flags)
     os.write(fd, b"1" * 10), os.fsync(fd)
@@ -103,7 +103,7 @@ def position_beside_a_pause(cluster, a, b, c, flags=0, change=lambda it: save(it
     if waits:
         cluster.signal(0, signal.SIGCONT), time.sleep(2)
     # Python's own call would repeat itself after EINTR.
-    appending = in_background(lambda: (libc.write(fd, b"3" * 10, 10), os.fsync(fd), os.lseek(fd, 0, os.SEEK_CUR)))
+    appending = in_background(lambda: (write(fd, b"3" * 10, 10), os.fsync(fd), os.lseek(fd, 0, os.SEEK_CUR)))
     time.sleep(1)
     cluster.signal(0, signal.SIGCONT)
     appending.join()
@@ -124,6 +124,23 @@ def position_of_a_synchronous_append_during_a_pause(*it):
     return position_beside_a_pause(*it, flags=os.O_DSYNC)
 
 
+def position_after_a_writev_during_a_pause(*it):
+    def write(fd, data, count):
+        buffer = ctypes.create_string_buffer(data)
+        return libc.writev(fd, struct.pack("4Q", ctypes.addressof(buffer), 4, ctypes.addressof(buffer) + 4, count - 4), 2)
+    return position_beside_a_pause(*it, write=write)
+
+
+def position_after_an_append_that_overtakes_a_buffered_one(_, a, b, c):
+    """There is no fault. The first append has returned, and is not saved yet."""
+    fd = os.open(a, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    os.write(fd, b"1" * 10)
+    other = os.open(b, os.O_WRONLY | os.O_APPEND)
+    os.write(other, b"2" * 1000), os.close(other), os.fsync(fd)
+    position, end = os.lseek(fd, 0, os.SEEK_CUR), contents(c).find(b"1") + 10
+    return position != end, f"the record ends at {end}, and the position is {position}"
+
+
 def size_limit_in_a_pause(cluster, a, b, c):
     """One byte is appended to an empty file, under a limit of 1 GiB."""
     fd, limits = os.open(a, os.O_RDWR | os.O_CREAT), resource.getrlimit(resource.RLIMIT_FSIZE)
@@ -140,4 +157,5 @@ def size_limit_in_a_pause(cluster, a, b, c):
 
 main([long_asynchronous_append, writev_of_400_pieces, rwf_append, position_after_another_nodes_append,
       position_after_fcntl, positions_of_many_logs, position_after_an_append_during_a_pause, position_after_a_truncation_during_a_pause,
-      position_of_a_synchronous_append_during_a_pause, size_limit_in_a_pause])
+      position_of_a_synchronous_append_during_a_pause, position_after_a_writev_during_a_pause,
+      position_after_an_append_that_overtakes_a_buffered_one, size_limit_in_a_pause])

@@ -11,6 +11,7 @@ use rustix::io::Errno;
 
 use super::Server;
 use crate::errno::Result;
+use crate::system_call::Vectors;
 use crate::wire::abi::InHeader;
 
 /// Longer appends are not promised to stay whole.
@@ -51,12 +52,21 @@ pub(super) fn words(bytes: &[u8]) -> Vec<u64> {
     bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect()
 }
 
+/// The start and the length of each part in a thread's table.
+pub(super) fn parts_of(thread: u32, Vectors { address, count }: Vectors) -> Option<Vec<(u64, u64)>> {
+    let table = read_memory(thread, &[(address, count.checked_mul(size_of::<libc::iovec>() as u64)?)])?;
+    Some(words(&table).as_chunks().0.iter().map(|&[start, len]| (start, len)).collect())
+}
+
+pub(super) fn total_length(ranges: &[(u64, u64)]) -> Option<u64> {
+    ranges.iter().try_fold(0u64, |total, (_, len)| total.checked_add(*len))
+}
+
 /// Joins ranges of a thread's memory, each given by its start and its length. Unlike `/proc/TID/mem`, this reads only
 /// what the thread could read itself.
 #[expect(unsafe_code)]
 pub(super) fn read_memory(thread: u32, ranges: &[(u64, u64)]) -> Option<Vec<u8>> {
-    let total = ranges.iter().try_fold(0u64, |total, (_, len)| total.checked_add(*len));
-    let mut bytes = vec![0; total.filter(|&total| total <= READ_BYTES_MAX)? as usize];
+    let mut bytes = vec![0; total_length(ranges).filter(|&total| total <= READ_BYTES_MAX)? as usize];
     let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
     let theirs =
         ranges.iter().map(|&(start, len)| libc::iovec { iov_base: start as _, iov_len: len as usize });

@@ -11,7 +11,7 @@ use larkfs_base::Bytes;
 use larkfs_client::Handle;
 
 use super::Server;
-use super::caller_memory::{read_memory, words};
+use super::caller_memory::{parts_of, read_memory};
 use crate::errno::Result;
 use crate::guard::PAGE_BYTES;
 use crate::system_call::Vectors;
@@ -69,12 +69,9 @@ impl Server {
             it.count <= VECTORS_MAX && (2 * it.count * PAGE_BYTES) as usize + data.len() >= WRITE_BYTES_MAX
         };
         let Some(vectors) = vectors.filter(may_be_split) else { return Ok(data) };
-        let record = self.read_from_caller(caller, move |thread| read_record(thread, vectors)).await?;
+        let record = self
+            .read_from_caller(caller, move |thread| read_memory(thread, &parts_of(thread, vectors)?))
+            .await?;
         Ok(record.filter(|record| record.starts_with(&data)).map_or(data, Bytes::from))
     }
-}
-
-fn read_record(thread: u32, Vectors { address, count }: Vectors) -> Option<Vec<u8>> {
-    let table = read_memory(thread, &[(address, count * size_of::<libc::iovec>() as u64)])?;
-    read_memory(thread, &Vec::from_iter(words(&table).as_chunks().0.iter().map(|&[start, len]| (start, len))))
 }

@@ -3,7 +3,7 @@
 //! The kernel turns an append into a write at its own size of the file, and after a failed asynchronous write it
 //! truncates the file to that size. Another machine may have saved more by then, so neither request is taken at its word.
 
-use larkfs_base::Ino;
+use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Handle, Place};
 use rustix::io::Errno;
 
@@ -38,7 +38,7 @@ pub(super) struct Placement {
 
 impl Server {
     /// Must be called before the write is noted anywhere else.
-    pub(super) async fn place(&self, caller: InHeader, write: WriteIn) -> Result<Placement> {
+    pub(super) async fn place(&self, caller: InHeader, write: WriteIn, data: &Bytes) -> Result<Placement> {
         let (ino, WriteIn { offset, flags, .. }) = (Ino(caller.nodeid), write);
         let has_append_flag = flags & libc::O_APPEND as u32 != 0;
         let (is_at_kernels_end, shown_size) =
@@ -49,7 +49,7 @@ impl Server {
         let sought = Sought { file: self.device_number.map(|it| (it, ino)), offset, has_append_flag };
         let is_inflated_end = self.lapses.is_inflated_end(offset);
         let may_be_append = is_at_kernels_end || is_inflated_end || shown_size.is_none() || has_append_flag;
-        let (call, sources) = self.look_for_flags(caller, sought, may_be_append).await?;
+        let (call, sources) = self.look_for_flags(caller, sought, data, may_be_append).await?;
         if is_inflated_end {
             let may_append =
                 has_append_flag || !matches!(call, SystemCall::Write(_) | SystemCall::WriteInPlace);
@@ -74,8 +74,16 @@ impl Server {
             SystemCall::Other if has_append_flag && sources.has_write_in_place => {
                 return if is_at_kernels_end { in_place(at_end_only) } else { Err(Errno::OPNOTSUPP.into()) };
             }
-            _ if has_append_flag => Place::End,
+            _ if has_append_flag || sources.has_same_append => Place::End,
             SystemCall::Other if may_be_append && sources.has_append => return in_place(at_end_only),
+            // The file may have grown long before this write began, so an append must not land in a hole at its old end.
+            SystemCall::Other
+                if is_at_kernels_end
+                    && !sources.has_write_in_place
+                    && self.positions.take_doubt(Handle(write.fh)) =>
+            {
+                return in_place(at_end_only);
+            }
             SystemCall::Other | SystemCall::Hidden if is_at_kernels_end => {
                 // After another machine's truncation, only a write that is meant for this place may leave a hole.
                 let size_min = if sources.has_write_in_place { 0 } else { offset };
@@ -95,6 +103,7 @@ impl Server {
         &self,
         caller: InHeader,
         sought: Sought,
+        data: &Bytes,
         may_be_append: bool,
     ) -> Result<(SystemCall, Sources)> {
         Ok(match SystemCall::of(&self.host, caller.pid).await {
@@ -105,7 +114,9 @@ impl Server {
             // It writes a page at a time, and would wait for a save after each.
             SystemCall::Other if is_dumping_core(caller.pid) => (SystemCall::Write(None), Sources::default()),
             SystemCall::Other if may_be_append => {
-                let sources = self.read_from_caller(caller, move |thread| Some(sought.in_rings(thread)));
+                let data = data.clone();
+                let sources =
+                    self.read_from_caller(caller, move |thread| Some(sought.in_rings(thread, &data)));
                 (SystemCall::Other, sources.await?.unwrap_or_default())
             }
             call => (call, Sources::default()),

@@ -13,8 +13,10 @@ use larkfs_map::View;
 use rustix::io::Errno;
 
 use super::Server;
+use super::caller_memory::{parts_of, total_length};
 use super::make_way::is_in_call;
 use crate::errno::Result;
+use crate::system_call::Vectors;
 use crate::wire::abi::{InHeader, WriteIn};
 
 /// For each handle that may write, the lease under which it was opened or last checked.
@@ -36,6 +38,15 @@ impl Positions {
         self.leases.borrow_mut().remove(&handle);
     }
 
+    /// Whether the kernel may have missed a change of size. The caller must then check that size, or have it renewed.
+    pub fn take_doubt(&self, handle: Handle) -> bool {
+        self.view.valid_lease().is_none() || self.needs_check(handle)
+    }
+
+    async fn await_lease(&self) {
+        self.view.lease_changed().wait_until(|| self.view.valid_lease().is_some()).await;
+    }
+
     /// True once for each new lease. A node that is still away cannot check anything.
     fn needs_check(&self, handle: Handle) -> bool {
         let (lease, mut leases) = (self.view.valid_lease(), self.leases.borrow_mut());
@@ -45,10 +56,19 @@ impl Positions {
 
 impl Server {
     /// Must be called before the append has done anything. One that cannot be made again keeps its guess.
-    pub(super) async fn check_position(&self, caller: InHeader, write: WriteIn) -> Result<()> {
+    pub(super) async fn check_position(
+        &self,
+        caller: InHeader,
+        write: WriteIn,
+        vectors: Option<Vectors>,
+    ) -> Result<()> {
         let ino = Ino(caller.nodeid);
+        if write.flags & libc::O_DSYNC as u32 != 0 {
+            // Its save would wait for that anyway.
+            self.before_write(caller, write.size, self.positions.await_lease()).await?;
+        }
         if !self.positions.needs_check(Handle(write.fh))
-            || !is_in_call(caller.pid, &[libc::SYS_write], Some(write.size))
+            || !self.is_whole_call(caller, write, vectors).await?
         {
             return Ok(());
         }
@@ -62,5 +82,20 @@ impl Server {
             Err(Errno::INTR)?;
         }
         Ok(())
+    }
+
+    /// Whether the request is all of a call that can be made again. Failing a later part would cut the call short.
+    async fn is_whole_call(
+        &self,
+        caller: InHeader,
+        write: WriteIn,
+        vectors: Option<Vectors>,
+    ) -> Result<bool> {
+        let Some(vectors) = vectors else {
+            return Ok(is_in_call(caller.pid, &[libc::SYS_write], Some(write.size)));
+        };
+        let length = move |thread| total_length(&parts_of(thread, vectors)?);
+        Ok(is_in_call(caller.pid, &[libc::SYS_writev, libc::SYS_pwritev2], None)
+            && self.read_from_caller(caller, length).await? == Some(write.size.into()))
     }
 }

@@ -1,11 +1,12 @@
 //! The flags of a write through AIO or io_uring, which are in its caller's memory.
 //!
 //! Nothing says which entry a request comes from. An `io_submit` still has all of its control blocks, so the flags are
-//! known if those that could be the source agree. A ring may have lost the entry, so it can only raise or lower suspicion.
+//! known if those that could be the source agree. A ring may have lost the entry, so as a rule it only raises or
+//! lowers suspicion. It is believed if it has an append of the request's very bytes, and no other write to that place.
 
-use larkfs_base::Ino;
+use larkfs_base::{Ino, MIB};
 
-use super::caller_memory::{read_memory, words};
+use super::caller_memory::{parts_of, read_memory, total_length, words};
 use crate::mappings::DeviceNumber;
 use crate::ring_entries::{Entry, of_file, ring_entries};
 use crate::system_call::{Submission, SystemCall, Vectors};
@@ -14,6 +15,8 @@ use crate::system_call::{Submission, SystemCall, Vectors};
 const BLOCKS_MAX: u64 = 4096;
 /// The part of a `struct iocb` that has the flags, the command, the descriptor, the buffer, its length and the offset.
 const BLOCK_BYTES: u64 = 48;
+/// Bounds the bytes that are compared with one request's.
+const COMPARED_BYTES_MAX: usize = 256 * MIB;
 const WRITE_COMMAND: u16 = 1;
 const WRITE_VECTORS_COMMAND: u16 = 8;
 
@@ -32,11 +35,14 @@ pub(super) struct Sources {
     pub has_write_in_place: bool,
     /// One of them moves its descriptor's position.
     pub has_position: bool,
+    /// All of them append, and one has exactly the write's bytes.
+    pub has_same_append: bool,
 }
 
 impl Sources {
     /// For AIO, which never uses the position.
-    pub const ANY: Sources = Sources { has_append: true, has_write_in_place: true, has_position: false };
+    pub const ANY: Sources =
+        Sources { has_append: true, has_write_in_place: true, has_position: false, has_same_append: false };
 }
 
 impl Sought {
@@ -59,8 +65,19 @@ impl Sought {
         }
     }
 
-    pub fn in_rings(self, thread: u32) -> Sources {
-        self.kinds(&self.sources(thread, ring_entries(thread)))
+    pub fn in_rings(self, thread: u32, data: &[u8]) -> Sources {
+        let sources = self.sources(thread, ring_entries(thread));
+        let kinds = self.kinds(&sources);
+        let mut of_same_length = sources
+            .iter()
+            .filter_map(|entry| buffer_of(thread, entry))
+            .filter(|parts| total_length(parts) == Some(data.len() as u64))
+            .take(COMPARED_BYTES_MAX / data.len().max(1));
+        // With `O_APPEND` the write is taken for an append in any case.
+        let has_same_append = !self.has_append_flag
+            && !kinds.has_write_in_place
+            && of_same_length.any(|parts| read_memory(thread, &parts).is_some_and(|bytes| bytes == data));
+        Sources { has_same_append, ..kinds }
     }
 
     fn sources(self, thread: u32, entries: Vec<Entry>) -> Vec<Entry> {
@@ -77,11 +94,22 @@ impl Sought {
             has_append: sources.iter().any(|it| self.appends(it)),
             has_write_in_place: sources.iter().any(|it| !self.appends(it)),
             has_position: sources.iter().any(|it| it.offset.is_none()),
+            has_same_append: false,
         }
     }
 
     fn appends(self, entry: &Entry) -> bool {
         entry.flags & libc::RWF_APPEND != 0 || self.has_append_flag && entry.flags & libc::RWF_NOAPPEND == 0
+    }
+}
+
+/// The start and the length of each part.
+fn buffer_of(thread: u32, entry: &Entry) -> Option<Vec<(u64, u64)>> {
+    let (address, count) = (entry.address?, entry.count);
+    if entry.is_vectored {
+        parts_of(thread, Vectors { address, count })
+    } else {
+        Some(vec![(address, count)])
     }
 }
 
