@@ -14,11 +14,12 @@ The check needs the kernel's size of the file, and the ledger used to forget tha
 That closes the same gap for io_uring on nodes with all privileges, which [L8](L8-append-flags.md)'s review had noted.
 
 **Tests.** `outside/unseen_appends.py` lost 166 of 552 records without the fix, and none with it. `outside/unseen_writes.py` needs no race, and also checks that plain writes of two machines that take turns never fail.
-`the_size_of_a_file_that_is_open_for_writing_is_not_crowded_out` covers the ledger. `hail unprivileged` with seed 41036 no longer damages a record.
+`the_size_of_a_file_that_is_open_for_writing_is_not_crowded_out` covers the ledger. `hail unprivileged` showed no loss with the seeds 41036, 41041, 41043 and 44001. It reports the `EINTR` of about one append in forty through io_uring.
 
 **Cost.** Only for programs that the node may not trace, which includes all of an ordinary user's where Yama's `ptrace_scope` is 1.
 - Each write that extends a file waits for a save. With the node denied `/proc/PID/syscall` and run by an ordinary user, the scenarios `data`, `streams`, `appends`, `corners`, `programs` and `databases` all passed.
   On an overloaded host, those that stream small writes took up to 19 times as long, git and the databases up to 1.3 times, and `rsync` no longer.
+  The demo passed too, but a save of 2 MB in calls of 4 KiB took 23 s. So `larkfs-lab bench` now lets its user's processes trace it (`PR_SET_PTRACER`). That was not run on a kernel that has Yama.
 - A write at the end of a file gives `EINTR` if another machine saves to that very place at the same time, or resized the file or wrote there while this node was away. C's `stdio` does not repeat it, and reports an error.
 
 No format changes.

@@ -27,6 +27,8 @@ pub struct Bench {
 
 impl Bench {
     pub fn run(self) -> Result<()> {
+        // Under Yama, an ordinary user's node may not see this program's calls unasked, and would save after each write.
+        let _or_there_is_no_yama = rustix::process::set_ptracer(rustix::process::PTracer::Any);
         if env::var_os(WORKER).is_some() {
             let result = self.workload.run().map_err(|error| error.to_string());
             println!("{}", serde_json::to_string(&result)?);
