@@ -31,6 +31,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [L25](L25-stale-shared-memory.md): SQLite and LMDB trusted the shared memory of a machine that had just gone away.
 - [L26](L26-a-live-program-lost-writes-with-a-killed-one.md): A live program's writes were dropped with those of a killed one.
 - [L27](L27-unseen-appends-overwrite.md): Appends of programs that the node cannot see overwrite each other.
+- [L28](L28-a-killed-job-landed-on-its-second-run.md): With no fault, a killed job's writes landed on its second run.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.

@@ -61,6 +61,8 @@ pub(crate) struct File {
     pub changed: Signal,
     /// How many commits have been answered.
     pub commits: Cell<u64>,
+    /// A commit that has been sent is withdrawn once this is replaced.
+    pub commit_waiter: RefCell<Rc<()>>,
     pub truncations: Cell<u32>,
     /// How many writes it has been given. Its creation and its truncations count too.
     pub writes: Cell<u64>,
@@ -226,6 +228,7 @@ impl OpenFiles {
             buffer: RefCell::default(),
             changed: Signal::default(),
             commits: Cell::new(0),
+            commit_waiter: RefCell::default(),
             truncations: Cell::new(0),
             writes: Cell::new(0),
             listing: Listing::default(),

@@ -8,6 +8,7 @@ mod databases;
 mod greed;
 mod holders;
 mod kernel;
+mod killed;
 mod late_stores;
 mod locks;
 mod long_reads;
