@@ -21,18 +21,21 @@ The fix was read, and its four cases were run. No fault was found in it. The sea
 
 **Cause.** Such a child is known only by its descriptors, and a process that may not be looked at counted as having none, both in the search after a restart and in the check of each change (`has_any_open`).
 
-**Fix.** Anybody may read when a process began, and one that is older than the opening of the file has inherited no descriptor of it. So on a node that lacks privileges, every hidden process that is younger counts as a holder (`fuse/hidden_heirs.rs`).
-That spares the login session's hidden ancestors, which would otherwise make every program a holder. The time is kept in the lock's note.
+**Fix.** Anybody may read when a process began, its parent and its session. On a node that lacks privileges, every hidden orphan that began after the file was opened counts as a holder, and so do its descendants (`fuse/hidden_heirs.rs`).
+An orphan is a child of the first process, or a process that is neither in its parent's session nor the founder of its own. The time of the opening is kept in the lock's note.
 After a restart nobody can be seen to close the file, so these processes keep the lock until the old mount has no user at all. Linux removes its directory in `/sys/class/bdi` then.
 The one question for which the safe side is the other one, whether an `fsync` need not ask about other machines' losses, does not count them.
 
-**Tests.** `outside/child_of_a_former_holder.py unprivileged orphan`, and `outside/unseen_orphan.py` with `pause` and `restart`. All three fail without the fix. The last two also check that an older program can write, and that the lock ends.
+**Tests.** `outside/child_of_a_former_holder.py unprivileged orphan`, and `outside/unseen_orphan.py` with `pause` and `restart`, fail without the fix. The latter also checks that other programs can write, and that the lock ends.
 
-**Cost** (reasoned). On such a node, while a lock is lost, every hidden program that began after its file was opened gets `EIO` from its changes, and its unsaved writes are dropped. It waits while the lock is in doubt.
-After a restart that lasts until no program has a file or its working directory on the old mount. Without sysfs it lasts until the lock's note, under `larkfs-locks`, is removed and the node restarted.
+**A first cure did harm.** It counted every hidden process that was younger than the opening, orphan or not. In `hail unprivileged` with the roles of `squall` (seed 44002), a program kept the old mount in use after a restart.
+So all new programs got `EIO` until the run ended, two waited for a lock for good, and one's store to a mapping was dropped although its job succeeded. `unseen_orphan.py` now has such a newcomer.
+
+**Cost** (reasoned). On such a node, while a lock is lost, an orphan or a service that began after its file was opened gets `EIO` from its changes, and its unsaved writes and stores are dropped, though it may have nothing to do with the lock.
+After a restart that lasts until those have ended, or no program has a file or its working directory on the old mount.
 Each change then reads a few files of `/proc`, and so does each unlock while there are unsaved writes. Nodes with all privileges do none of this. No released format changes.
 
 ## What is left
-A hidden process that is older than the opening, and has been *sent* the descriptor, is not counted (`outside/unseen_orphan.py pause sent`). This is forced for a node that serves any program at all meanwhile.
-Linux sends no request when a descriptor is passed, and `proc_fd_access_allowed` denies every look at it, so nothing tells that process from any other.
-The only other choice is to refuse every program with a hidden ancestor. For an ordinary user's node that is every program of a login by `ssh`, whenever any lock is lost. That was not built.
+Two kinds of hidden holder are not counted. One has been *sent* the descriptor (`outside/unseen_orphan.py pause sent`). The other is an orphan that has gone to a process which asks for orphans, and is in that one's session or has founded its own.
+Linux sends no request when a descriptor is passed or inherited, and denies the node every look at it. So the only safe side is to count every hidden process. That was tried for the younger ones, as above, and was worse than the bug.
+The second kind could be found by listing a process's children when its `close` arrives, since that comes before they are orphaned. That was not tried, and would not work on a mount whose node has ended.

@@ -1,8 +1,8 @@
 //! Processes that may have inherited a lock's descriptor, on a node that may not look at their descriptors.
 //!
-//! An orphan has no ancestor that ties it to the lock. But anybody may read when a process began, and one that began
-//! before the file was opened has inherited no descriptor of it. So every later one counts as a holder. After a restart
-//! none of them can be seen to close the file, but sysfs shows when the last user of the old mount has let go.
+//! An orphan has no ancestor that ties it to the lock. But anybody may read when a process began and who its parent is.
+//! So every orphan that began after the file was opened counts as a holder. After a restart none of them can be seen to
+//! close the file, but sysfs shows when the last user of the old mount has let go.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,6 +18,8 @@ use crate::holders::MountName;
 /// Linux gives programs this unit on every processor that it still supports, other than the Alpha.
 const TICKS_PER_SECOND: u64 = 100;
 /// In `/proc/PID/stat`, counted from the first field after the command's name.
+const PARENT_FIELD: usize = 1;
+const SESSION_FIELD: usize = 3;
 const START_FIELD: usize = 19;
 
 /// A time since the boot, in the unit in which `/proc` gives the start of a process.
@@ -50,11 +52,37 @@ impl FirstOpens {
     }
 }
 
-/// Whether a hidden process may have inherited a descriptor that was `opened` then. This waits for an `exec`.
+/// What anybody may read of a process.
+struct Origin {
+    parent: u32,
+    session: u32,
+    start: Ticks,
+}
+
+impl Origin {
+    /// This waits for an `exec`.
+    fn of(process: u32) -> Option<Origin> {
+        let line = read(process, "stat")?;
+        let fields = Vec::from_iter(line.rsplit_once(')')?.1.split_whitespace());
+        Some(Origin {
+            parent: fields.get(PARENT_FIELD)?.parse().ok()?,
+            session: fields.get(SESSION_FIELD)?.parse().ok()?,
+            start: Ticks(fields.get(START_FIELD)?.parse().ok()?),
+        })
+    }
+
+    /// An orphan goes to the first process, or to one that has asked for orphans, which `/proc` does not show. But a
+    /// process stays in the session of the one that made it, unless it founds its own.
+    fn is_orphan(&self, process: u32) -> bool {
+        self.parent == 1
+            || self.session != process && Origin::of(self.parent).is_some_and(|it| it.session != self.session)
+    }
+}
+
+/// Whether a process is a hidden orphan, and may have inherited a descriptor that was `opened` then.
 pub(crate) fn may_be_hidden_heir(mount: &MountName, process: u32, opened: Ticks) -> bool {
-    let start =
-        || read(process, "stat")?.rsplit_once(')')?.1.split_whitespace().nth(START_FIELD)?.parse().ok();
-    mount.has_hidden_user(process) && start().is_some_and(|start| Ticks(start) >= opened)
+    mount.has_hidden_user(process)
+        && Origin::of(process).is_some_and(|it| it.start >= opened && it.is_orphan(process))
 }
 
 /// A name for the file system that has `device` now. The device is given to another once nothing uses this one, but

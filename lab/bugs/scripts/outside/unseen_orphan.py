@@ -1,14 +1,16 @@
 """A node may not look into its programs. One of them takes a `flock` and leaves it to an orphan. The node is then paused, or restarted twice.
 
-Another machine takes the lock and saves. The orphan's write must not land on that save, and a program that is older than the lock must not be refused.
+Another machine takes the lock and saves. The orphan's write must not land on that save, and other programs, old or new, must not be refused.
 Once the orphan has ended, the lock must be free and new programs must be able to write.
-With `sent`, the descriptor goes over a socket to that older program instead, and it is that which writes.
-unseen_orphan.py pause|restart [sent]. Exits 1 if any of that is not so, 0 if it is, 2 if the case could not be set up.
+With `sent`, the descriptor goes over a socket to an older program instead, and it is that which writes.
+With `reaper`, the orphan goes to a process of another session that has asked for orphans, as on a desktop.
+unseen_orphan.py pause|restart [sent] [reaper]. Exits 1 if any of that is not so, 0 if it is, 2 if the case could not be set up.
 """
-import contextlib, fcntl, signal, socket, subprocess, sys
+import contextlib, ctypes, fcntl, signal, socket, subprocess, sys
 from pathlib import Path
 from common import judge, run, say
 
+PR_SET_CHILD_SUBREAPER = 36
 HOLDER = """
 import fcntl, os, socket, sys
 fcntl.flock(lock := os.open(sys.argv[1] + ".lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
@@ -33,9 +35,10 @@ def case(c):
     restart(c)
     here, there = (f"{c.mounts[node]}/count" for node in (0, 1))
     Path(here).write_bytes(b"---")
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, int("reaper" in sys.argv), 0, 0, 0)
     ours, theirs = socket.socketpair()
     holder = subprocess.Popen([sys.executable, "-c", HOLDER, here, str(theirs.fileno()), *sys.argv[1:]], pass_fds=[theirs.fileno()],
-                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True)
     assert holder.stdout.readline() and holder.wait() == 0
     if "sent" in sys.argv:
         socket.recv_fds(ours, 1, 1)
@@ -53,6 +56,7 @@ def case(c):
             Path(here).write_bytes(b"old")
         return Path(there).read_bytes() != b"new"
     Path(f"{here}.bystander").write_bytes(b"fine")
+    subprocess.run(["touch", f"{here}.newcomer"], check=True)
     holder.communicate(b"\n")
     found = Path(there).read_bytes()
     is_free = c.wait(lambda: run("flock", "-n", f"{here}.lock", "touch", f"{here}.later")[0] == 0, 30)
