@@ -24,5 +24,16 @@ That closes the same gap for io_uring on nodes with all privileges, which [L8](L
 
 No format changes.
 
+## The kernel's own truncation
+**How it showed.** [L7](L7-asynchronous-writes.md) had left a second loss on such a node. An asynchronous write that failed on a bad buffer, or by a kill, made the kernel truncate the file to its own old size, and another machine's save was cut off.
+
+**Cause.** That request equals `ftruncate`'s, and a hidden one was refused only after a write that the node itself had failed.
+
+**Fix.** A hidden truncation to a size that the kernel may have had now never shortens the file (`check_unseen_truncation`). If the file has just that size, only its times are set. If it is longer, the kernel is given the true size
+and the call gets `EINTR`. The kernel ignores that for its own truncation, and a program's second try is to another size than the kernel's.
+
+**Test.** `outside/unseen_truncations.py` fails without this. **Cost** (reasoned). Such an `ftruncate` asks for the file's size, and gives `EINTR` once if another machine has just lengthened the file.
+
 ## What is left
-Nothing is lost. The flags are still unknown to such a node, so `RWF_NOAPPEND` can append, and `RWF_APPEND` can land in a hole that another machine has left at the old end. Those are the wrong answers that the option names.
+No way to lose a save is known, but for one race that was only reasoned: the kernel's truncation can still lengthen a file that another machine has shortened unheard, and would cut off what a third save had put beyond the old size just then.
+The flags are still unknown to such a node, so `RWF_NOAPPEND` can append, and `RWF_APPEND` can land in a hole that another machine has left at the old end. Those are the wrong answers that the option names.

@@ -16,7 +16,7 @@ which the kernel could have. `ASYNC_DIO` is no longer offered, so the parts of a
 
 **Cost** (reasoned). `io_submit` waits for each request, so AIO has a depth of one for each thread. No format changes.
 
-**Left.** On a node that cannot see its callers, a write that fails without a request, as with a bad buffer, can still truncate to an old size. That belongs to W11.
+**Left.** On a node that cannot see its callers, a write that fails without a request, as with a bad buffer, could still truncate to an old size. [L27](L27-unseen-appends-overwrite.md) has the cure.
 
 ## Review
 The code was read against each way in which a truncation with a handle can arrive, and the scenarios and scripts were run again, with AIO's flags now being read. Nothing was found.

@@ -3,6 +3,9 @@
 //! The kernel turns an append into a write at its own size of the file, and after a failed asynchronous write it
 //! truncates the file to that size. Another machine may have saved more by then, so neither request is taken at its word.
 
+use std::time::Duration;
+
+use futures::channel::oneshot;
 use larkfs_base::{Bytes, Ino};
 use larkfs_client::{Handle, Place};
 use rustix::io::Errno;
@@ -12,6 +15,8 @@ use super::submissions::{Sought, Sources};
 use crate::errno::Result;
 use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes, is_dumping_core};
 use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
+
+const NOTICE_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// A write whose flags cannot be seen may be an append that the kernel has given a fixed place.
 #[derive(Clone, Copy, PartialEq)]
@@ -131,22 +136,43 @@ impl Server {
     }
 
     /// Refuses the kernel's own truncation, whose outcome it ignores. No `WRITE` need have come before it: a bad buffer
-    /// or a fatal signal fails a write too.
-    pub(super) async fn require_truncation_is_asked_for(
-        &self,
-        caller: InHeader,
-        given: &SetattrIn,
-    ) -> Result<()> {
-        if given.valid & set::SIZE == 0 || given.valid & set::FH == 0 {
-            return Ok(());
+    /// or a fatal signal fails a write too. Returns whether the file's size is to be set.
+    pub(super) async fn check_truncation(&self, caller: InHeader, given: &SetattrIn) -> Result<bool> {
+        let (ino, has_size) = (Ino(caller.nodeid), given.valid & set::SIZE != 0);
+        if !has_size || given.valid & set::FH == 0 {
+            return Ok(has_size);
         }
         let follows_failure = self.failed_writers.borrow_mut().remove(&Handle(given.fh));
-        let may_be_kernels_size = self.copies.possible_sizes(Ino(caller.nodeid)).contains(&given.size);
+        let may_be_kernels_size = self.copies.possible_sizes(ino).contains(&given.size);
+        let is_kernels_end = self.copies.may_be_end(ino, given.size);
         let is_asked_for = match SystemCall::of(&self.host, caller.pid).await {
             SystemCall::Truncate => true,
-            SystemCall::Hidden => !(follows_failure && may_be_kernels_size),
+            SystemCall::Hidden if follows_failure && may_be_kernels_size => false,
+            SystemCall::Hidden if is_kernels_end => {
+                return self.check_unseen_truncation(ino, given.size).await;
+            }
+            SystemCall::Hidden => true,
             _ => is_asked_to_set_attributes(caller.pid),
         };
-        if is_asked_for { Ok(()) } else { Err(Errno::IO.into()) }
+        if is_asked_for { Ok(true) } else { Err(Errno::IO.into()) }
+    }
+
+    /// For a truncation to the kernel's own size, which may be the kernel's or a program's. It must cut nothing off.
+    async fn check_unseen_truncation(&self, ino: Ino, size: u64) -> Result<bool> {
+        let true_size = self.client.getattr(ino).await?.attr.size;
+        if true_size <= size {
+            // If the sizes agree, to set one could only undo a save that comes meanwhile.
+            return Ok(true_size < size);
+        }
+        // A program's second try is then to another size than the kernel's. The notice may be waiting for this call.
+        let copies = self.copies.clone();
+        let (running, ended) = oneshot::channel::<()>();
+        self.host.spawn(async move {
+            copies.grow(ino, true_size).await;
+            drop(running);
+        });
+        let _or_it_ends_later = self.host.timeout(NOTICE_TIME_MAX, ended).await;
+        self.copies.note_locked_call(ino);
+        Err(Errno::INTR.into())
     }
 }
