@@ -889,3 +889,5 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - W18 and W3: the marks of `outside/ring_appends_are_refused.py` and `position_of_a_synchronous_append_during_a_pause` went from `race` to `fixed`. `position_beside_a_pause` takes its call as an argument, which is `write` as before unless given.
   **Verdict:** awaited.
+- W2, H15: `amid_ftruncate_on_both` takes two new arguments, whose defaults are as before. The set-up of `a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes` is now shared with two expected failures.
+  **Verdict:** awaited.

@@ -36,4 +36,8 @@ The test is `a_later_search_takes_no_turn_from_the_processes_that_an_earlier_one
 - Taking a reader's child with over 1,024 descriptors to have every file open brought the saves down to about 4 s. But where the guards of two mounts both traced those children, some runs stalled for over a minute, and the reason was not found.
 - Running no more looks at once than there are cores keeps the guard from starving its node. It showed no clear gain by itself, and one run with it also stalled for 80 s.
 
-The case is not among the tests, because its millions of entries in `/proc` seem to stall the whole host.
+That case is not among the tests, because its millions of entries in `/proc` seem to stall the whole host.
+
+## What is left
+A recall still waits up to five seconds for the look at the readers. `but_a_slow_look_at_a_reader_keeps_no_other_machine_waiting` shows that with a search that never ends, and is expected to fail.
+Besides the two cures above, the wait could be cut short, now that most mappings need no search ([W2](W2-old-pages-and-sizes-on-a-healthy-node.md)). But a reader's `sendfile` would then give old bytes on any busy machine, which is worse than a wait.

@@ -71,3 +71,10 @@ Read in copies of Linux's source: `fuse_file_mmap` drops all pages at each `mmap
   and they stayed when its own read met the source's end. A thread that sleeps in `fdget_pos` is now left out, and one is judged only once `/proc` names where it sleeps (`kernel/direct_readers.py behind_another_read`, which fails without that).
   On a kernel without `CONFIG_KALLSYMS` no such name is shown, so the look lasts until the read ends, or 5 s (reasoned). No format changes.
 - Only read: a block device has no lock on its position. If two threads `read` one through the same descriptor, the node can take its bytes from another place than the kernel does. Neither thread knows where it reads, either.
+
+## What is left
+- *An asynchronous direct read of another file system, or a direct read of one with no disk.* Linux forces this. It drops pinned pages at every `mmap`, asks nobody, and shows the pin to nobody (see "Left open").
+  Waiting does not help, since nothing says when the read has ended. Nor does keeping the dropped page in a pipe, the one cure that was left: the program hears of its read's end first, and its next load finds a new page without the bytes.
+  Refusing does not help either, since pinning a page that is present sends no request. Only refusing every shared mapping for writing would.
+- *A look that takes over 5 s.* The look can wait for an `mmap` that is waiting for this very write-back, so it must end. Failing the write-back does not stop the drop. Reporting a loss each time that a look is given up has not been tried.
+- *A read through io_uring whose entry shows another buffer.* The kernel's copy of the entry cannot be read. Refusing every such read after any write-back of its process's mappings has not been tried, since it would give `EAGAIN` to reads into ordinary memory.

@@ -22,5 +22,10 @@ Others were buffered in time, but by their commit the program had gone while the
 **Cost** (reasoned). Buffered stores keep their earlier bytes, so they count three times their size and not twice. Late stores are read back before they are written. Every inode has a new field, `emptyings`, on disk and on the wire.
 Two live programs that store to the same byte on two machines, across a lapse, now cost the earlier one its other stores to that page, and if there are any an `EIO`.
 
-**What remains.** Beside a live program, a killed one's stores land if nobody has changed the bytes under them, as they would on a local disk. A save in place that has written the same bytes again cannot be told from that
+## What is left
+Beside a live program, a killed one's stores land if nobody has changed the bytes under them, as they would on a local disk. A save in place that has written the same bytes again cannot be told from that
 (`nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them`). Comparing extents would not tell either: the cleaner moves them, and another machine's stores rewrite whole pages. It would drop a live program's stores for those.
+
+Some store must be judged wrongly here, because a write-back names no process, and the same bytes arrive whether the killed program stored them or the live one.
+Dropping them all beside any killed program was the first fix, and lost a live child's stores. What could still be done is to drop them, with an error, only where the extents under them have changed.
+That needs the extents as they were at each fill, kept up to date with the node's own commits. It has not been tried.

@@ -44,3 +44,9 @@ A thread that is caught for a read ahead of one page may be in another call by t
 [The fourth check of the promises](../promise-checks.md) wrote 6,000 bytes from such a mapping to a local file, on a healthy node, and the `write` returned 4,096. `outside/write_from_a_mapping.py` shows that within a few hundred writes,
 also at 93debf7. The call has done part of its work when the fill fails, so it has no error that the guard could turn into a restart.
 That cause was read and not traced, and no fix has been tried. `tangle.py` also got `EFAULT` from a `pread` into such a mapping, in 2 of 513 sets, before the guard restarted that call too.
+
+## What is left
+The fill must fail, as "Is the failure of that fill forced?" shows: waiting is for ever, and an answer would give `sendfile` zeroes. What is left is who sees the failure.
+- *A program that is being debugged, and a worker of io_uring.* Linux forces this. No error number makes it ask again, a thread can have only one tracer, and such a worker never returns to where a tracer could restart it.
+- *A read from a socket.* Forced too, since the bytes may have been thrown away when the copy failed.
+- *Calls of 32-bit programs and on other processors, and a `write` that ends early.* The guard could restart or finish these. That has not been tried. Each gives an error or a short count, and no wrong byte.

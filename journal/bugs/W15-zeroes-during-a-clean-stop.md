@@ -26,3 +26,8 @@ Reading the state of 10,000 threads took 0.7 s, where the append takes 6 ms. Loo
 The unbounded wait let a user stall other machines. [S2](S2-kernel-timeouts.md#a-starved-reader) has the cure, and what is left.
 The unrelated sender is not cured. It now has a test, `kernel/unrelated_sender.py`, which showed nothing in some 400 rounds: that kernel ran with `preempt=none`, so no thread lost its core at that place.
 A look at every thread before each append would cure it, and was not built. Two other ways to zeroes were found and cured: see [W10](W10-failed-fills.md#review).
+
+## What is left
+- *The unrelated sender.* `filemap_splice_read` takes a reference to the page and then reads the size, with no lock and no request. So the node can neither refuse that call nor hear of it.
+  Filling the padding first is impossible too, since `NOTIFY_STORE` raises the size before it copies. Only a look at every thread of the machine before each append is left, at 0.7 s for 10,000 threads. It has not been tried.
+- *A sender that gets no core at a lapse.* The size must be raised before the lease ends, or other copies would stop short, so that wait cannot be longer.

@@ -10,7 +10,7 @@ A recall that does not come of a truncation is seldom part of such a circle, so 
 
 **Tests.** `kernel/live_mappings.py`: `amid_ftruncate` and `amid_ftruncate_on_both`. Before, 3.2 and 2.4 million of 6.9 million loads were old. Now none is.
 
-**What is left.** The recall waits only 250 ms for programs that are not among the file's latest readers. [H15](H15-recalls-waited-for-a-search.md) says why. `on_a_crowded_machine` aims at that, and has not yet shown it.
+**What was left.** The recall waits only 250 ms for programs that are not among the file's latest readers. [H15](H15-recalls-waited-for-a-search.md) says why. `on_a_crowded_machine` aims at that, and has not yet shown it.
 
 ## `FIONREAD` and an appender's position
 **How it showed.** A second after another machine had cut a file to 10 bytes, `FIONREAD` gave 1,000. An append's position went by the same old size.
@@ -32,3 +32,24 @@ The wire format changes: `Recall` has `is_truncation`.
 ## Review
 The renewal after each truncation made an older way to zeroes much likelier. It is cured: see [W10](W10-failed-fills.md#review). The position that is left is now among the known issues, under W3.
 Three machines stored to one file and truncated it for 30 s, beside an appender, two senders and a mapping. No byte was wrong and no call failed, but only 51 truncations returned, and the slowest took 5.8 s.
+
+## Programs that the search has not found
+**How it showed.** A program that no guard holds stands for one that a slow search has yet to reach. Amid truncations on two machines, 1.3 of its 5.8 million loads were old.
+
+**Cause.** The drop stuck at the first dirty page, and left all the clean ones behind it mapped. So everything rested on the search.
+
+**Fix.** Before the recall is answered, the guard goes round the dirty pages (`guard/kept.rs`). It splits each range whose drop sticks, until every page has gone, or is locked and unmapped by a notice of its own.
+That needs no search and has no limit of time. The hold stays, for what is left.
+
+**Test.** `kernel/live_mappings.py never_found`.
+
+**Cost** (reasoned). Up to 256 threads of the guard while such a truncation lasts, and about 2 ms of the recall's time for each. No format changes.
+
+## What is left
+Each of these needs the search, for which a recall waits only 250 ms.
+- *`sendfile` from a dirty page, or by an old size.* `filemap_splice_read` takes a page that is up to date without its lock. The page cannot go, since `fuse_do_setattr` sends no write-back until it is answered.
+  The size cannot fall, since the kernel keeps no answer meanwhile. Waiting for the whole search was tried, and cost healthy nodes their leases ([H15](H15-recalls-waited-for-a-search.md)).
+- *Mappings of a file with many dirty pages.* Each takes two or more threads, so only the first few dozen are locked. The same goes, by reading, for a page that had been filled before the change, if its reader got no core until after the recall.
+
+One cure would remove the search for most programs, and was not built. The truncation could be failed and repeated, as in `guard/repetition.rs`, with its thread kept back until the pages have gone.
+But the change may be under way by then, so the repeated call would have to take it over, after other calls have had the inode's lock. Every rule about the kernel's size assumes that they have not.

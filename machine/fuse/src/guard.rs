@@ -11,6 +11,7 @@ mod dirty;
 mod drain;
 mod handles;
 mod hold;
+mod kept;
 mod lapse;
 mod link;
 mod notice;
@@ -149,6 +150,8 @@ enum Order {
         ticket: u64,
         number: u64,
         ino: Ino,
+        /// Where the contents of its pages end.
+        end: u64,
         readers: Vec<u32>,
     },
     LetUsersGo {

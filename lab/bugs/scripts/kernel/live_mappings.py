@@ -8,6 +8,7 @@ from kernel_cases import *
 import random, resource, signal, termios
 SIZE = 64 * PAGE
 LAST = SIZE - 8
+PR_SET_NAME = 15
 
 
 def watch(path, other_path, meanwhile):
@@ -56,13 +57,14 @@ def amid_ftruncate(_, a, b, c):
     return watch(a, b, grow)
 
 
-def amid_ftruncate_on_both(_, a, b, c):
+def amid_ftruncate_on_both(_, a, b, c, prepare=lambda: None, seconds=15):
     """As before, but the other node cuts its number off again. Once that has returned, no load may find the number."""
     save(b, bytes(SIZE))
     words = memoryview(mmap.mmap(-1, PAGE)).cast("Q")  # The last number that was cut off, loads, old ones, stop.
 
     def load():
         map = Map(os.open(a, os.O_RDONLY), SIZE, mmap.PROT_READ)
+        prepare()
         while not words[3]:
             cut_off = words[0]
             words[1], words[2] = words[1] + 1, words[2] + (0 < struct.unpack("Q", map.load(LAST, 8))[0] <= cut_off)
@@ -82,10 +84,15 @@ def amid_ftruncate_on_both(_, a, b, c):
         words[0] += 1
         time.sleep(0.02)
     children = [in_child(it) for it in (load, lambda: resize(a, grow), lambda: resize(b, save_and_cut))]
-    time.sleep(15)
+    time.sleep(seconds)
     words[3] = 1
     [os.waitpid(it, 0) for it in children]
     return words[2], f"{words[2]} of {words[1]} loads were old, amid {words[0]} truncations"
+
+
+def never_found(cluster, a, b, c):
+    """The program that loads takes the name of a guard, which no guard holds. It stands for one that a slow search has yet to reach."""
+    return amid_ftruncate_on_both(cluster, a, b, c, lambda: libc.prctl(PR_SET_NAME, b"lark-guard"), seconds=5)
 
 
 def on_a_crowded_machine(cluster, a, b, c):
@@ -143,4 +150,4 @@ def clean_stop(cluster, a, b, c):
     return outcome
 
 
-main([at_rest, amid_ftruncate, amid_ftruncate_on_both, on_a_crowded_machine, fionread, clean_stop])
+main([at_rest, amid_ftruncate, amid_ftruncate_on_both, never_found, on_a_crowded_machine, fionread, clean_stop])

@@ -357,24 +357,41 @@ mod tests {
     use super::*;
 
     /// Nothing is searched here, since the mount's device is not known. So the search for all processes never ends.
-    #[test]
-    fn a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes() {
+    fn exposure_with_an_endless_search() -> Exposure {
         let (holds, file) = (Arc::<Holds>::default(), || Files::These([Ino(7)].into()));
         let (readers, due) = (Vec::new(), larkfs_base::Instant::default());
-        let exposure = holds.expose(Exposed {
-            to_mappings: file(),
-            to_copies: file(),
-            to_paths: Files::NONE,
-            readers,
-            due,
-        });
-        let runs_out = |patience| {
-            let began = Instant::now();
-            exposure.await_hold_of_readers(Duration::ZERO, patience);
-            began.elapsed() >= patience
-        };
-        assert!(runs_out(Duration::from_millis(50)));
-        holds.state().readers_seen_for = exposure.number;
-        assert!(!runs_out(Duration::from_secs(60)));
+        holds.expose(Exposed { to_mappings: file(), to_copies: file(), to_paths: Files::NONE, readers, due })
+    }
+
+    fn runs_out(exposure: &Exposure, patience: Duration) -> bool {
+        let began = Instant::now();
+        exposure.await_hold_of_readers(Duration::ZERO, patience);
+        began.elapsed() >= patience
+    }
+
+    #[test]
+    fn a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes() {
+        let exposure = exposure_with_an_endless_search();
+        assert!(runs_out(&exposure, Duration::from_millis(50)));
+        exposure.holds.state().readers_seen_for = exposure.number;
+        assert!(!runs_out(&exposure, Duration::from_secs(60)));
+    }
+
+    #[larkfs_bugs::open(H15, "another machine waited for the look")]
+    #[test]
+    fn but_a_slow_look_at_a_reader_keeps_no_other_machine_waiting() {
+        let has_waited = runs_out(&exposure_with_an_endless_search(), Duration::from_secs(1));
+        assert!(!has_waited, "another machine waited for the look for as long as it may");
+    }
+
+    #[larkfs_bugs::open(W2, "before every program was found")]
+    #[test]
+    fn nor_is_a_recall_answered_while_a_stranger_may_be_copying() {
+        let exposure = exposure_with_an_endless_search();
+        exposure.holds.state().readers_seen_for = exposure.number;
+        assert!(
+            runs_out(&exposure, Duration::from_secs(1)),
+            "it was answered before every program was found"
+        );
     }
 }

@@ -321,13 +321,15 @@ impl Guard {
     pub async fn hold_users(
         &self,
         ino: Ino,
+        end: u64,
         readers: Vec<u32>,
         when_held: impl FnOnce(),
         until: impl Future<Output = ()>,
     ) {
         let number = self.next_ticket.replace(self.next_ticket.get() + 1);
         let hold = async {
-            self.see_done(|ticket| Order::HoldUsers { ticket, number, ino, readers: readers.clone() }).await;
+            self.see_done(|ticket| Order::HoldUsers { ticket, number, ino, end, readers: readers.clone() })
+                .await;
             when_held();
             future::pending::<()>().await
         };

@@ -24,12 +24,13 @@ use super::directories::{held_unopened, walk, working_directories};
 use super::drain::await_readers;
 use super::handles::Handles;
 use super::hold::{Exposed, Exposure, Files, Holds, take_guards_name};
+use super::kept::drop_or_lock;
 use super::notice::Notice;
 use super::register::Marks;
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
 use super::repetition::repeat_after_failure;
 use super::threads::Threads;
-use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, WHOLE_FILE, Watch, register};
+use super::{INFLATED_BYTES, ORDER_BYTES_MAX, Order, PAGE_BYTES, WHOLE_FILE, Watch, register};
 use crate::wire::Device;
 
 const NICE: i32 = -10;
@@ -227,7 +228,7 @@ impl Shared {
                 Order::LetPathsGo { number } => self.let_paths_go(number),
                 Order::TrustPaths { since } => self.trust_paths(since),
                 Order::LetAllGo => total = None,
-                Order::HoldUsers { ticket, number, ino, readers } => {
+                Order::HoldUsers { ticket, number, ino, end, readers } => {
                     let (file, due) = (|| Files::These([ino].into()), Instant::default());
                     let exposed = Exposed {
                         to_mappings: file(),
@@ -238,7 +239,14 @@ impl Shared {
                     };
                     let exposure = Arc::new(self.holds.expose(exposed));
                     of_one_file.insert(number, (ino, exposure.clone()));
+                    let (shared, dropper) = (self.clone(), self.clone());
                     self.carry_out(ticket, move |_| {
+                        let drop_pages = move |range| dropper.device.drop_pages(ino, range);
+                        drop_or_lock(
+                            &shared.page_keepers,
+                            0..end.max(1).next_multiple_of(PAGE_BYTES),
+                            drop_pages,
+                        );
                         exposure.await_hold_of_readers(RECALL_SEARCH_TIME, HOLDING_TIME_MAX)
                     });
                 }
