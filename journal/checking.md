@@ -596,6 +596,23 @@ Reading the client's and the manager's changes, and aiming at them, found [L26](
 Dropping a node's address on the loopback device is only half a cut, since the connections that it makes come from 127.0.0.1. It loses its lease, but its commits can still arrive.
 So it was for 90 of those 240 jobs and for the other node's cuts. The rest also dropped what the node's group id sent.
 
+## The original reproductions, run again
+All 74 scripts that first showed the bugs of the L, S, H, W and B tables were run unchanged on 39f5a78, with the debug program on a very busy host. 67 no longer show their bug. These are the others:
+
+| Script | Result | Why |
+|---|---|---|
+| `writes/exit_cannot_be_killed.py` | Shows | H12, a known issue. |
+| `record/stale_on_absent_node.py` | Shows | W4, a known issue: `getcwd`, `FIONREAD` and a new owner's `fchmod`. Mappings and `sendfile` were right, or failed. |
+| `metadata/later_fsync.py` | No verdict | Its program now gets `ENOSPC` from `write`, and prints a traceback. The command ends with status 1, which is right. |
+| `writes/refused_write_lands_later.py` | No verdict | Its setup needs a `write` to succeed on a full cluster, which was L2. The copy in `lab/bugs` uses a mapping instead, and passes. |
+| `record/cached_read_short.py`, `security/stalled_cached_read.py` | No verdict | They need `--cached-reads`, which has been removed (W1). |
+| `throughput/tiles_cost_of_a_node.py` | No verdict | The host was too unsteady to measure. B6 is a known issue. |
+
+Nearby shapes found [L28](bugs/L28-a-killed-job-landed-on-its-second-run.md), [L29](bugs/L29-files-that-only-a-ring-has.md) and [S8](bugs/S8-waiting-writes-took-memory.md). These found nothing:
+- Nine processes on three nodes made 67,000 random calls of some thirty kinds on a few shared files: with extreme offsets and times, two users, locks, mappings, moved directories, kills and pauses.
+  No node crashed, nothing hung, all nodes agreed afterwards, and `EIO` came only after pauses.
+- Twenty kinds of call on a file, a symbolic link and an empty directory that two nodes kept replacing by `rename`. Only `link` failed, with `ENOENT`, as it can on a local disk.
+
 ## Changes to tests since d214d2e
 Each change to a test that existed before, with the verdict of somebody who did not make it.
 

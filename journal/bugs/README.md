@@ -32,6 +32,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [L26](L26-a-live-program-lost-writes-with-a-killed-one.md): A live program's writes were dropped with those of a killed one.
 - [L27](L27-unseen-appends-overwrite.md): Appends of programs that the node cannot see overwrite each other.
 - [L28](L28-a-killed-job-landed-on-its-second-run.md): With no fault, a killed job's writes landed on its second run.
+- [L29](L29-files-that-only-a-ring-has.md): A program that had a file only in an io_uring exited before its writes were saved.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.
@@ -41,6 +42,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [S5](S5-memory-of-open-directories.md): Open directories took a node's memory without bound.
 - [S6](S6-key-and-data-of-a-user.md): A key file or data directory that a user owned was accepted.
 - [S7](S7-a-look-at-an-epoll-hung-the-node.md): A user could hang his machine's node with an epoll descriptor.
+- [S8](S8-waiting-writes-took-memory.md): Waiting writes took a node's memory without bound.
 
 ## Hangs and crashes
 - [H1](H1-an-append-waits-for-a-fill.md): An append and a page fill waited for each other for ever.

@@ -22,7 +22,10 @@ class Ring:
         return self.call(18, 0, ctypes.addressof(path), mode, flags)
 
     def call(self, opcode, *arguments):
-        self.entry[:], long = struct.pack("BBHiQQiI32x", opcode, 0, 0, -100, *arguments), ctypes.c_long
+        return self.submit(struct.pack("BBHiQQiI32x", opcode, 0, 0, -100, *arguments))
+
+    def submit(self, entry):
+        self.entry[:], long = entry, ctypes.c_long
         struct.pack_into("I", self.rings, self.sent[1], self.count + 1)
         assert libc.syscall(long(426), long(self.fd), long(1), long(1), long(1), None, long(0)) == 1
         # Any stop, as by a tracer, ends that call's wait early, and it still returns how many it has submitted.

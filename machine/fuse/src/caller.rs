@@ -67,6 +67,10 @@ pub(crate) fn is_stopped(thread: u32) -> bool {
         || read(thread, "wchan").is_some_and(|name| ["get_signal", "do_freezer_trap"].contains(&&*name))
 }
 
+pub(crate) fn is_kernel_thread(thread: u32) -> bool {
+    read(thread, "status").is_some_and(|status| status.contains("\nKthread:\t1"))
+}
+
 pub(crate) fn has_ended(thread: u32) -> bool {
     matches!(state(thread), None | Some('Z' | 'X'))
 }

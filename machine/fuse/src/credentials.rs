@@ -70,6 +70,11 @@ fn caller_with(request: InHeader, seen: Option<Credentials>) -> Caller {
     Caller { uid: request.uid, groups, is_hidden, capabilities, permitted, namespace, ..Caller::default() }
 }
 
+pub(crate) fn may_be_ring_worker(thread: u32) -> bool {
+    let status = crate::caller::read(thread, "status");
+    status.is_some_and(|it| crate::caller::signals(&it, "SigBlk:") == RING_WORKERS_SIGNAL_MASK)
+}
+
 /// Nearly every system protects hard links, so one that does not say is taken to.
 pub(crate) fn protects_links() -> bool {
     !fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|setting| setting.starts_with(b"0"))

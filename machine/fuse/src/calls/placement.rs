@@ -12,6 +12,7 @@ use rustix::io::Errno;
 
 use super::Server;
 use super::submissions::{Sought, Sources};
+use crate::caller::is_kernel_thread;
 use crate::errno::Result;
 use crate::system_call::{SystemCall, Vectors, is_asked_to_set_attributes, is_dumping_core};
 use crate::wire::abi::{InHeader, SetattrIn, WriteIn, set};
@@ -22,7 +23,7 @@ const NOTICE_TIME_MAX: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Caution {
     None,
-    /// In the buffer it could be overtaken by another machine's save, and would then land on top of that.
+    /// In the buffer it could be overtaken by another machine's save, and would then land on top of that. Or no `close` may come to save it.
     SaveAtOnce,
     /// The kernel may have taken its place for the end of the file, so it must also find no bytes there, and a size
     /// within these bounds.
@@ -100,7 +101,15 @@ impl Server {
             _ => Place::At(offset),
         };
         let vectors = call.vectors().filter(|_| matches!(place, Place::End));
-        Ok(Placement { place, caution: Caution::None, vectors })
+        // A loop device and the like have no `close` either, but ask for `fsync` when they need it.
+        let may_lack_close = call == SystemCall::Other
+            && !self.unconfirmed.borrow().will_be_closed(Handle(write.fh))
+            && !is_kernel_thread(caller.pid);
+        Ok(Placement {
+            place,
+            caution: if may_lack_close { Caution::SaveAtOnce } else { Caution::None },
+            vectors,
+        })
     }
 
     /// The sources are of interest only for [`SystemCall::Other`], and only if the write `may_be_append`.

@@ -1,0 +1,14 @@
+# S8: waiting writes took a node's memory without bound
+
+**How it showed.** A user's 1,500 threads each wrote the same MiB of his memory to a file of their own. On a healthy cluster the node grew from 42 MB to 940 MB. With the cluster out of reach, 1,300 threads took it to 1,417 MiB.
+
+**Cause.** The bound of 128 MiB is on the write buffer. A write that waits for room in it, or for its manager, keeps the bytes that came with its request, and the kernel allows one request for each thread.
+By reading, a `copy_file_range` kept 8 MiB in the same way.
+
+**Fix.** Each user has a share of 512 MiB for such bytes (`fuse/calls/waiting_bytes.rs`). Beyond it, a write of over 16 KiB gives `ENOMEM`, and has done nothing. Beyond a quarter of it, a copy is made short, as it always may be.
+
+Waiting would be better than an error, but the bytes are in the node's memory before it knows whose they are, and it cannot ask for them again. A short write would pass for a whole one in many programs.
+
+**Tests.** `security/waiting_writes.py`, in which the node now reaches about 700 MiB, and another user's write still waits. The unit test `a_share_comes_back_and_is_nobody_elses`.
+
+**Cost** (reasoned). A user who has over 500 writes of 1 MiB waiting on one machine gets errors. No format changes.
