@@ -8,7 +8,7 @@ a second or more on a busy link, or hours while their shard had no majority.
 
 **Fix** (`client/writer/killed.rs`). A killed program now waits in its `close` for as long as its writes are being saved. It must stay killable, so it is let go once the lease has lapsed, or none of the file's commits has succeeded for 5 s.
 What it leaves then is *forsaken*. Such writes are committed only if the file still has the version that their node last saw (`Write::ExpectVersion`), and are otherwise dropped and recorded, as in L5. A commit that was sent without that
-condition is withdrawn. Forsaken stores that have been overtaken go by the rules for [late stores](L23-killed-programs-stores.md).
+condition is withdrawn, and so is one for a synchronous write or `fallocate` in which the program was killed. Forsaken stores that have been overtaken go by the rules for [late stores](L23-killed-programs-stores.md).
 
 Dropping all that is left was tried first. It loses writes that harm nobody, as when the council is away for a few seconds, and a database's writer that is killed under its lock needs them all.
 

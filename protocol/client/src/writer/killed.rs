@@ -43,10 +43,8 @@ impl Writer {
         for batch in buffer.batches.iter_mut().filter(|it| it.handles.contains(&handle)) {
             batch.is_forsaken |= batch.killed.is_some() || batch.stores().is_some();
         }
-        // A commit that has been sent may lack the condition.
-        if buffer.has_forsaken() {
-            file.commit_waiter.replace(Rc::default());
-        }
+        // A commit that has been sent may lack the condition, or be for a synchronous write of that program.
+        file.commit_waiter.replace(Rc::default());
     }
 
     /// Remembers the file's version, if a token vouches for it. Forsaken writes keep the one from before their program's end.

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_client::{Access, Client, Handle, Place};
+use larkfs_client::{Access, Client, Handle, Place, Revocation};
 
 use crate::cluster::{LEASE_ENDS, cluster, noise};
 
 const JOB: u32 = 7;
+/// In this case the program is killed in a write with `O_DSYNC`, whose commit has been sent.
+const SYNCHRONOUS_SEED: u64 = 6;
 
 /// What the mount does as a killed program closes a descriptor that its parent has too.
 async fn close_as_killed(fs: Client, handle: Handle) {
@@ -31,7 +33,8 @@ fn a_killed_program_ends_with_its_writes_saved_if_nothing_stands_in_their_way() 
 
 #[test]
 fn otherwise_they_land_only_if_nobody_else_has_saved_first() {
-    for (seed, len, is_run_again) in [(2, 5, true), (3, MIB, true), (4, 5, false), (5, MIB, false)] {
+    let cases = [(2, 5, true), (3, MIB, true), (4, 5, false), (5, MIB, false), (SYNCHRONOUS_SEED, 5, true)];
+    for (seed, len, is_run_again) in cases {
         let (world, ws) = cluster(seed, 12);
         let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
         let map = ws[0].node.view().map();
@@ -44,12 +47,22 @@ fn otherwise_they_land_only_if_nobody_else_has_saved_first() {
         let (writer, bytes) = (others[0], noise(seed, len));
         let (handle, written) = (writer.open(ino, Access::Write), bytes.clone());
         let again = others[1].open(ino, Access::Write);
-        writer.run(async move |fs| fs.by(JOB).write(handle, Place::At(0), written).await).unwrap();
+        if seed != SYNCHRONOUS_SEED {
+            writer.run(async move |fs| fs.by(JOB).write(handle, Place::At(0), written).await).unwrap();
+        }
 
         let (lease, began) = (writer.node.view().lease().map(|it| it.id), world.now());
         replicas[..3].iter().for_each(|it| world.isolate(&it.computer));
         world.run_for(Duration::from_millis(500));
-        writer.run(async move |fs| close_as_killed(fs.by(JOB), handle).await);
+        let host = writer.computer.host();
+        writer.run(async move |fs| {
+            let fs = fs.by(JOB);
+            if seed == SYNCHRONOUS_SEED {
+                let write = fs.write_and_save(handle, Place::At(0), "STALE".into(), Revocation::Nothing);
+                assert!(host.timeout(Duration::from_secs(1), write).await.is_err());
+            }
+            close_as_killed(fs, handle).await
+        });
         assert!(world.now() - began < Duration::from_secs(6), "it could not be killed");
         world.run_for(LEASE_ENDS);
 
