@@ -138,7 +138,7 @@ fn parse(line: &str) -> Option<SystemCall> {
 }
 
 /// A 32-bit program has other numbers. The 64-bit calls that share them neither write nor truncate.
-pub(crate) fn as_native(number: c_long) -> c_long {
+fn as_native(number: c_long) -> c_long {
     match number {
         _ if !cfg!(target_arch = "x86_64") => number,
         4 | 146 | 181 | 187 | 239 | 313 | 334 | 377 => libc::SYS_write,

@@ -130,6 +130,43 @@ def long_write_amid_signals(cluster, a, b, c):
     return (found := program.answer()) != repr(MIB), f"it wrote {found} of {MIB} bytes"
 
 
+def write_through_a_hold(cluster, a, meanwhile, prepare=lambda: None):
+    """Returns what a `writev` of many parts returned, and how many bytes its reader got, if they were the right ones."""
+    def write():
+        return prepare(), os.writev(into, parts)
+    parts, (out, into), got = [random.randbytes(size) for size in (70001, 0, 5, 300000, MIB - 370006)], os.pipe(), b""
+    program = worker(a, lambda: write()[1])
+    os.close(into)
+    through_a_pause(cluster, [program], lambda: meanwhile(program))
+    time.sleep(3)
+    while select.select([out], [], [], 30)[0] and (more := os.read(out, 9999)):
+        got += more
+    return program.answer(), b"".join(parts).startswith(got) and len(got)
+
+
+def write_outlasts_the_hold(cluster, a, b, c):
+    found = write_through_a_hold(cluster, a, lambda it: os.kill(it.pid, signal.SIGCHLD))
+    return found != (repr(MIB), MIB), f"the count, and the bytes that came in order: {found}"
+
+
+def handler_ends_a_write(cluster, a, b, c):
+    found = write_through_a_hold(cluster, a, lambda it: os.kill(it.pid, signal.SIGUSR1), lambda: signal.signal(signal.SIGUSR1, lambda *_: None))
+    return found[0] != repr(found[1]) or not 0 < found[1] < MIB, f"the count, and the bytes that came in order: {found}"
+
+
+def guard_is_killed_during_a_write(cluster, a, b, c):
+    """The program may be killed with it, but must never be told a wrong count."""
+    found = write_through_a_hold(cluster, a, lambda _: [os.kill(it, signal.SIGKILL) for it in guards(cluster)])
+    return found[0] not in ("", repr(found[1])), f"the count, and the bytes that came in order: {found}"
+
+
+def node_is_killed_during_a_write(cluster, a, b, c):
+    """Its guard cannot stay for ever, so the write may be short. The count must be right, and the program must live."""
+    found = write_through_a_hold(cluster, a, lambda _: cluster.signal(0, signal.SIGKILL))
+    cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
+    return found[0] != repr(found[1]), f"the count, and the bytes that came in order: {found}"
+
+
 def path_after_a_long_write(cluster, a, b, c, wait=True):
     """The program is held once it has left its write."""
     def look():
@@ -180,4 +217,6 @@ def starved_in_a_write(cluster, a, b, c):
     return "/final/shot" not in str(found := program.answer(60)), f"it was given {found}"
 
 
-main([long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals, path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])
+main([long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals,
+      write_outlasts_the_hold, handler_ends_a_write, guard_is_killed_during_a_write, node_is_killed_during_a_write,
+      path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

@@ -7,8 +7,8 @@
 mod copies;
 mod debugged;
 mod guards;
+mod long_calls;
 mod search;
-mod spared;
 mod tracer;
 mod workers;
 
@@ -20,7 +20,6 @@ use larkfs_base::Ino;
 
 pub(super) use self::guards::take_guards_name;
 use self::search::{Search, Uses};
-use self::spared::Spared;
 use self::tracer::{Duty, Orders};
 use super::threads::Threads;
 use crate::mappings::DeviceNumber;
@@ -29,6 +28,8 @@ use crate::mappings::DeviceNumber;
 const TRACERS_MAX: usize = 64;
 /// How often new processes are looked at and tracers told of changes, at first and after a second.
 const TICK_TIMES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
+/// How long a guard whose node has ended stays for the calls that it has cut short. The next node may be waiting for it.
+const FINISHING_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Some files of the mount.
 pub(super) enum Files {
@@ -98,6 +99,7 @@ struct State {
     readers_seen_for: u64,
     tracers: BTreeMap<u64, Charge>,
     is_watched: bool,
+    is_ending: bool,
 }
 
 /// The programs of one tracer.
@@ -113,8 +115,8 @@ struct Charge {
     /// The version that it was last told, and the last that it has carried out.
     told: Option<u64>,
     obeyed: u64,
-    /// It has spared some threads, and must be roused at every tick to look at them again.
-    is_sparing: bool,
+    /// It stays only for calls that may be unfinished, and must be roused at every tick to look at them again.
+    is_finishing: bool,
 }
 
 impl State {
@@ -153,6 +155,18 @@ impl Holds {
         exposure
     }
 
+    /// Ends every hold. The process must not end before this has returned (`long_calls`).
+    pub fn end(&self) {
+        let began = Instant::now();
+        let mut state = self.state();
+        while !state.tracers.is_empty() {
+            state.exposures.clear();
+            state.is_ending = began.elapsed() > FINISHING_TIME_MAX;
+            state.next_version();
+            state = self.changed.wait_timeout(state, TICK_TIMES[0]).unwrap_or_else(PoisonError::into_inner).0;
+        }
+    }
+
     /// Runs until there is neither an exposure nor a tracer.
     fn watch(self: Arc<Self>) {
         let holds = self.clone();
@@ -165,7 +179,7 @@ impl Holds {
                 return;
             }
             // A tracer misses a call that comes just before it begins to wait, so the call is repeated.
-            let is_behind = |it: &Charge| it.is_sparing || it.told != Some(state.version);
+            let is_behind = |it: &Charge| it.is_finishing || it.told != Some(state.version);
             let behind = state.tracers.values().filter(|it| it.thread != 0 && is_behind(it));
             behind.for_each(|it| tracer::rouse(it.thread));
             let due = || state.exposures.iter().filter(|(_, it)| it.due <= larkfs_runtime::now());
@@ -187,8 +201,7 @@ impl Holds {
                 self.state().readers_seen_for = readers_seen_for;
             }
             let state = self.state();
-            let is_any_sparing = state.tracers.values().any(|it| it.is_sparing);
-            let tick = TICK_TIMES[usize::from(since.elapsed() > Duration::from_secs(1) && !is_any_sparing)];
+            let tick = TICK_TIMES[usize::from(since.elapsed() > Duration::from_secs(1))];
             drop(self.changed.wait_timeout(state, tick));
         }
     }
@@ -307,32 +320,26 @@ struct Commission {
 }
 
 impl Orders for Commission {
-    fn news(&self, has_tracees: bool, spared: &Spared) -> Option<Duty> {
+    fn news(&self, has_tracees: bool, may_be_unfinished: impl FnOnce() -> bool) -> Option<Duty> {
         let mut state = self.holds.state();
-        let (version, charge) = (state.version, state.tracers.get(&self.number)?);
+        let (version, is_ending, charge) = (state.version, state.is_ending, state.tracers.get(&self.number)?);
         let is_idle = !has_tracees && charge.unseized.is_empty();
         let is_known = charge.told == Some(version);
-        if is_idle || !is_known && !state.must_hold(&charge.uses) {
+        let is_finishing = if is_known { charge.is_finishing } else { !state.must_hold(&charge.uses) };
+        if is_idle || is_finishing && !may_be_unfinished() {
             state.tracers.remove(&self.number);
             return Some(Duty::LetGo);
         }
-        let must_stop = !is_known && (charge.has_debugger || state.must_stop(&charge.uses));
-        let may_spare = !is_known && !must_stop && !state.may_copy(&charge.uses);
+        let must_stop = !is_known && !is_finishing && (charge.has_debugger || state.must_stop(&charge.uses));
         let charge = state.tracers.get_mut(&self.number)?;
-        let told = charge.told.replace(version).unwrap_or(0);
-        if !spared.has_doubts() {
-            charge.obeyed = told;
-        }
-        if !std::mem::replace(&mut charge.is_sparing, !spared.is_empty()) && charge.is_sparing {
-            self.holds.changed.notify_all();
-        }
+        (charge.obeyed, charge.is_finishing) = (charge.told.replace(version).unwrap_or(0), is_finishing);
         if is_known {
             return None;
         }
         charge.thread = rustix::thread::gettid().as_raw_pid() as u32;
         let (processes, debugged) =
             (std::mem::take(&mut charge.unseized), std::mem::take(&mut charge.untrapped));
-        Some(Duty::Hold { processes, debugged, must_stop, may_spare })
+        Some(Duty::Hold { processes, debugged, must_stop, is_ending })
     }
 
     fn is_exposed(&self, (device, ino): (DeviceNumber, Ino)) -> bool {

@@ -75,6 +75,7 @@ pub fn guard() -> io::Result<()> {
     let readers = Vec::from_iter(watched.values().flat_map(|watch| watch.readers.clone()));
     shared.outlast_node(&watched, &being_read, || await_readers(readers, LAPSE_DRAIN_TIME_MAX));
     shared.note_finished(Instant(u64::MAX));
+    shared.holds.end();
     Ok(())
 }
 

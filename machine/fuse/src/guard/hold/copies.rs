@@ -18,6 +18,7 @@ const MESSAGES_MAX: u64 = 1024;
 const CONTROL_BYTES_MAX: u64 = 4096;
 const NARROW_GETCWD: c_long = 183;
 const ENTRY: u8 = 1;
+const EXIT: u8 = 2;
 const IS_64_BIT: u32 = 1 << 31;
 
 /// The kernel's `struct ptrace_syscall_info`.
@@ -37,11 +38,14 @@ impl Call {
         self.stage == ENTRY && self.number as c_long == getcwd
     }
 
+    pub fn is_ending(&self) -> bool {
+        self.stage == EXIT
+    }
+
     /// Whether the call is ending with `EINTR`.
     pub fn was_interrupted(&self) -> bool {
-        const EXIT: u8 = 2;
         // At that stage the result is where the number was.
-        self.stage == EXIT && self.number as i64 == -i64::from(libc::EINTR)
+        self.is_ending() && self.number as i64 == -i64::from(libc::EINTR)
     }
 
     /// For the `thread` that is making the call. `is_exposed` is asked about its descriptors.

@@ -19,15 +19,16 @@ use libc::{c_int, c_long};
 
 use super::copies::Call;
 use super::debugged::trap;
-use super::spared::Spared;
-use crate::caller::{has_fatal_signal, read, siblings};
+use super::long_calls::LongCalls;
+use crate::caller::{Activity, activity, has_fatal_signal, is_stopped, read, siblings};
 use crate::holders::live_thread;
 use crate::mappings::{DeviceNumber, identify};
 
 const ROUSING_SIGNAL: c_int = libc::SIGUSR1;
-const OPTIONS: c_int = libc::PTRACE_O_TRACECLONE
+pub(super) const OPTIONS: c_int = libc::PTRACE_O_TRACECLONE
     | libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
+    | libc::PTRACE_O_TRACEEXEC
     | libc::PTRACE_O_TRACESYSGOOD;
 /// The statuses of a thread that has stopped at a system call, and of one that has stopped because it was asked to.
 const AT_CALL: c_int = libc::SIGTRAP | 0x80;
@@ -43,15 +44,15 @@ pub(super) enum Duty {
         /// These have their debuggers among this tracer's processes.
         debugged: Vec<u32>,
         must_stop: bool,
-        /// Only their paths are in doubt, and none of their files.
-        may_spare: bool,
+        /// The guard is about to end, so no call that was cut short may be finished any longer.
+        is_ending: bool,
     },
     LetGo,
 }
 
 pub(super) trait Orders {
-    /// `None` if nothing has changed since the last call.
-    fn news(&self, has_tracees: bool, spared: &Spared) -> Option<Duty>;
+    /// `None` if nothing has changed since the last call. Nobody is let go while a call `may_be_unfinished`.
+    fn news(&self, has_tracees: bool, may_be_unfinished: impl FnOnce() -> bool) -> Option<Duty>;
     fn is_exposed(&self, file: (DeviceNumber, Ino)) -> bool;
     /// Whether any of the programs may have an exposed file open.
     fn has_exposed_file(&self) -> bool;
@@ -76,9 +77,11 @@ struct Tracees {
     /// These have stopped, with this status, and have yet to be judged.
     arrived: Vec<(u32, c_int)>,
     held: Vec<(u32, c_int)>,
-    spared: Spared,
+    /// These have been asked to stop, and have yet to do so.
+    interrupted: BTreeSet<u32>,
+    long_calls: LongCalls,
     must_stop: bool,
-    may_spare: bool,
+    is_ending: bool,
 }
 
 /// The programs are let go when the calling thread ends, which it must do next.
@@ -86,20 +89,18 @@ pub(super) fn trace(orders: &impl Orders) {
     accept_rousing();
     let (mut tracees, mut has_any) = (Tracees::default(), true);
     loop {
-        tracees.spared.take_ready(interrupt);
-        while let Some(duty) = orders.news(has_any, &tracees.spared) {
-            let Duty::Hold { processes, debugged, must_stop, may_spare } = duty else { return };
-            if !may_spare {
-                tracees.spared.take_all().for_each(interrupt);
-            }
+        while let Some(duty) = orders.news(has_any, || tracees.may_have_unfinished_call()) {
+            let Duty::Hold { processes, debugged, must_stop, is_ending } = duty else { return };
             if must_stop && !tracees.must_stop {
-                tracees.all.iter().copied().for_each(interrupt);
+                tracees.all.clone().into_iter().for_each(|thread| tracees.interrupt(thread));
             }
-            (tracees.must_stop, tracees.may_spare, has_any) = (must_stop, may_spare, true);
+            if is_ending {
+                Vec::from_iter(tracees.long_calls.threads()).into_iter().for_each(|it| tracees.interrupt(it));
+            }
+            (tracees.must_stop, tracees.is_ending, has_any) = (must_stop, is_ending, true);
             tracees.arrived.append(&mut tracees.held);
             processes.into_iter().for_each(|process| tracees.seize(process));
             debugged.into_iter().filter(|_| must_stop && !tracees.all.is_empty()).for_each(trap);
-            tracees.spared.take_ready(interrupt);
         }
         // All that have stopped are collected before any goes on, or the busiest would starve the rest.
         let patience = if tracees.arrived.is_empty() { 0 } else { libc::WNOHANG };
@@ -121,10 +122,7 @@ impl Tracees {
             {
                 for &thread in new {
                     if request(libc::PTRACE_SEIZE, thread, OPTIONS) {
-                        match self.may_spare {
-                            true => self.spared.add(thread),
-                            false => interrupt(thread),
-                        }
+                        self.interrupt(thread);
                         self.all.insert(thread);
                     }
                     has_any |= self.all.contains(&thread);
@@ -137,36 +135,69 @@ impl Tracees {
         }
     }
 
+    fn interrupt(&mut self, thread: u32) {
+        if request(libc::PTRACE_INTERRUPT, thread, 0) {
+            self.interrupted.insert(thread);
+        }
+    }
+
+    /// A thread that sleeps on although it has been asked to stop is in no call that a stop cuts short.
+    fn may_have_unfinished_call(&self) -> bool {
+        let is_on_its_way =
+            |&thread: &u32| matches!(activity(thread), Activity::Runnable { .. }) || is_stopped(thread);
+        self.long_calls.threads().next().is_some() || !self.is_ending && self.interrupted.iter().any(is_on_its_way)
+    }
+
     /// The status is `None` if the thread has ended.
     fn note(&mut self, thread: u32, status: Option<c_int>) {
         self.all.insert(thread);
-        self.spared.remove(thread);
+        self.interrupted.remove(&thread);
         match status {
             // A signal whose stop has not been taken off the queue is delivered even if the guard dies now.
             Some(signal @ ..0x80) => {
+                let is_unfinished = self.long_calls.note_stop(thread, false);
                 repeat_interrupted_call(thread);
-                if self.must_stop {
-                    request(libc::PTRACE_INTERRUPT, thread, 0);
+                if self.must_stop || is_unfinished {
+                    self.interrupt(thread);
                 }
                 request(libc::PTRACE_SYSCALL, thread, signal);
             }
             // Its parent learns of an end only once it has been taken here.
             _ => match wait(Some(thread), libc::WNOHANG) {
                 // The call can be repeated only from where the kernel looks for signals, so it is made to stop there next.
-                Ok(Some((_, Some(AT_CALL)))) if call_of(thread).was_interrupted() => {
-                    request(libc::PTRACE_INTERRUPT, thread, 0);
+                Ok(Some((_, Some(AT_CALL)))) if self.must_call_again(thread) => {
+                    self.interrupt(thread);
                     request(libc::PTRACE_SYSCALL, thread, 0);
                 }
                 Ok(Some((_, Some(status)))) => {
+                    if status >> 8 == libc::PTRACE_EVENT_STOP {
+                        self.long_calls.note_stop(thread, false);
+                    } else if status >> 8 == libc::PTRACE_EVENT_EXEC {
+                        // It has taken the number of its process's first thread, whose end is not reported.
+                        self.long_calls.forget(thread);
+                    }
                     if status == INTERRUPTED {
                         repeat_interrupted_call(thread);
                     }
                     self.arrived.push((thread, status));
                 }
-                Ok(Some((_, None))) => _ = self.all.remove(&thread),
+                Ok(Some((_, None))) => {
+                    self.all.remove(&thread);
+                    self.long_calls.forget(thread);
+                }
                 Ok(None) | Err(_) => {}
             },
         }
+    }
+
+    /// For a thread that has stopped at a call.
+    fn must_call_again(&mut self, thread: u32) -> bool {
+        let call = call_of(thread);
+        if !call.is_ending() && self.is_ending && self.long_calls.threads().any(|it| it == thread) {
+            // This stop has taken the place of the one that was asked for.
+            return true;
+        }
+        call.is_ending() && (self.long_calls.note_stop(thread, true) || call.was_interrupted())
     }
 
     fn judge(&mut self, orders: &impl Orders) {
@@ -183,8 +214,14 @@ impl Tracees {
             };
             if status >> 8 == libc::PTRACE_EVENT_STOP && status != INTERRUPTED {
                 // Job control has stopped it. It reports again when it is continued.
+                self.long_calls.forget(thread);
                 request(libc::PTRACE_LISTEN, thread, 0);
             } else if !self.must_stop && !must_wait() {
+                if status == INTERRUPTED && self.is_ending {
+                    self.long_calls.forget(thread);
+                } else if status == INTERRUPTED {
+                    self.long_calls.go_on(thread);
+                }
                 request(libc::PTRACE_SYSCALL, thread, 0);
             } else if !is_any_dying && has_fatal_signal(thread) && (status != AT_CALL || skip_call(thread)) {
                 // It takes the signal before it runs any of its program. A second thread would find none, and run on.
@@ -194,10 +231,6 @@ impl Tracees {
             }
         }
     }
-}
-
-fn interrupt(thread: u32) {
-    request(libc::PTRACE_INTERRUPT, thread, 0);
 }
 
 fn call_of(thread: u32) -> Call {
@@ -263,7 +296,7 @@ fn skip_call(_: u32) -> bool {
 }
 
 /// For the requests that take no pointer. Returns whether it was granted.
-fn request(request: libc::c_uint, thread: u32, data: c_int) -> bool {
+pub(super) fn request(request: libc::c_uint, thread: u32, data: c_int) -> bool {
     // SAFETY: nothing is read or written.
     unsafe { libc::ptrace(request, thread, 0usize, data as usize) == 0 }
 }

@@ -61,14 +61,15 @@ pub fn reserve_guard() -> io::Result<()> {
     loop {
         thread::sleep(MARK_INTERVAL);
         if marks.get(Mark::Finished) == u64::MAX {
-            return Ok(());
+            break;
         } else if is_guard_absent(&marks) {
+            let being_read = register::read(register.as_raw_fd());
+            let watched = being_read.iter().map(|&ino| (ino, Watch::default())).collect();
+            shared.outlast_node(&watched, &being_read, || thread::sleep(LAPSE_DRAIN_TIME_MAX));
             break;
         }
     }
-    let being_read = register::read(register.as_raw_fd());
-    let watched = being_read.iter().map(|&ino| (ino, Watch::default())).collect();
-    shared.outlast_node(&watched, &being_read, || thread::sleep(LAPSE_DRAIN_TIME_MAX));
+    shared.holds.end();
     Ok(())
 }
 
