@@ -18,6 +18,7 @@ mod notice;
 mod process;
 mod pulse;
 mod register;
+mod remains;
 mod renewal;
 mod repetition;
 mod reserve;
@@ -172,7 +173,6 @@ enum Order {
     /// The result is a set of inode numbers for each user.
     FindWorkingDirectories {
         ticket: u64,
-        mount: OsString,
     },
     /// The result is a set of inode numbers.
     FindHeldUnopened {

@@ -11,7 +11,9 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 
 use super::renewal::open_by_number;
-use crate::mappings::identify;
+use crate::caller::siblings;
+use crate::holders::all_processes;
+use crate::mappings::{DeviceNumber, identify};
 use crate::users::account_of;
 
 /// Looks up each name in turn, from the directory `start` on. Only root can start anywhere but at the top.
@@ -26,16 +28,34 @@ pub(super) fn walk(mount: &Path, start: Ino, names: &[Bytes]) -> Result<()> {
 }
 
 /// The directories of the mount that each user's visible processes work in. Finding them sends no request to the node.
-pub(super) fn working_directories(mount: &Path) -> BTreeMap<u32, BTreeSet<Ino>> {
+pub(super) fn working_directories(mount: Option<DeviceNumber>) -> BTreeMap<u32, BTreeSet<Ino>> {
     let mut by_user: BTreeMap<u32, BTreeSet<Ino>> = BTreeMap::new();
-    let Some((our_device, _)) = identify(mount) else { return by_user };
-    for process in processes() {
-        if let Some((_, dir)) = identify(&process.join("cwd")).filter(|&(device, _)| device == our_device) {
-            let uid = process.metadata().map_or(0, |it| it.uid());
+    for process in all_processes() {
+        for dir in working_directories_of(process, mount) {
+            let uid = fs::metadata(format!("/proc/{process}")).map_or(0, |it| it.uid());
             by_user.entry(account_of(uid)).or_default().insert(dir);
         }
     }
     by_user
+}
+
+pub(super) fn working_directories_of(process: u32, mount: Option<DeviceNumber>) -> impl Iterator<Item = Ino> {
+    let dirs = working_links(process).filter_map(|link| identify(&link));
+    dirs.filter_map(move |(device, dir)| (Some(device) == mount).then_some(dir))
+}
+
+/// A link to the working directory of a process, and one for each of its threads that may have another.
+pub(super) fn working_links(process: u32) -> impl Iterator<Item = PathBuf> {
+    let apart = siblings(process).into_iter().filter(move |&it| it != process && !share_directory(process, it));
+    [process].into_iter().chain(apart).map(|thread| format!("/proc/{thread}/cwd").into())
+}
+
+/// False if the kernel cannot say. This is far quicker than a look into `/proc`.
+#[expect(unsafe_code)]
+fn share_directory(one: u32, other: u32) -> bool {
+    const KCMP_FS: libc::c_int = 3;
+    // SAFETY: it takes no pointer.
+    unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_FS, 0usize, 0usize) == 0 }
 }
 
 /// The working directories, and the inodes of the mount that some visible process has an `O_PATH` descriptor for.

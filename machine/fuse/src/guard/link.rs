@@ -273,6 +273,7 @@ impl Guard {
 
     /// The names above all working directories have been confirmed, beginning at the time `since`.
     pub async fn trust_paths(&self, since: Instant) {
+        self.register.borrow().iter().for_each(|it| it.marks.raise(Mark::Trusted, since.0));
         self.insist(|process| process.line.send(&Order::TrustPaths { since })).await
     }
 
@@ -365,7 +366,7 @@ impl Guard {
 
     /// The directories of the mount that are some process's working directory, by user.
     pub async fn working_directories(&self) -> BTreeMap<u32, BTreeSet<Ino>> {
-        let order = |ticket| Order::FindWorkingDirectories { ticket, mount: self.mount.clone().into() };
+        let order = |ticket| Order::FindWorkingDirectories { ticket };
         codec::decode(&self.see_done(order).await).unwrap_or_default()
     }
 

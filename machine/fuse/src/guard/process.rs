@@ -20,13 +20,14 @@ use serde::Serialize;
 
 pub use self::relief::reserve_guard;
 use super::batch::send_each;
-use super::directories::{held_unopened, walk, working_directories};
+use super::directories::{held_unopened, walk};
 use super::drain::await_readers;
 use super::handles::Handles;
 use super::hold::{Exposed, Exposure, Files, Holds, take_guards_name};
 use super::kept::drop_or_lock;
 use super::notice::Notice;
 use super::register::Marks;
+use super::remains::Remains;
 use super::renewal::{prepare, renew, shorten, try_inode_lock};
 use super::repetition::repeat_after_failure;
 use super::threads::Threads;
@@ -52,6 +53,7 @@ struct Shared {
     page_keepers: Threads,
     holds: Arc<Holds>,
     old_paths: paths::OldPaths,
+    remains: Remains,
     handles: OnceLock<Arc<Handles>>,
     marks: OnceLock<Marks>,
     /// How many lapses the node has declared over. It is held while files are being inflated.
@@ -120,6 +122,7 @@ impl Shared {
             page_keepers: Threads::default(),
             holds: Arc::default(),
             old_paths: Default::default(),
+            remains: Remains::default(),
             handles: OnceLock::new(),
             marks: OnceLock::new(),
             lapses_ended: RwLock::default(),
@@ -138,7 +141,7 @@ impl Shared {
         thread::spawn(move || {
             let mut buffer = Vec::new();
             while let Ok(request) = refuser.device.receive(&mut buffer) {
-                refuser.device.reply(request.header.unique, Err(Errno::NOTCONN));
+                refuser.device.reply(request.header.unique, refuser.remains.answer(request.header));
             }
         });
         let exposure = self.expose(watched, being_read, larkfs_runtime::now());
@@ -150,6 +153,10 @@ impl Shared {
         // Each read must now ask, and so fail. Only after the pages have gone, or their padding would show.
         being_read.iter().for_each(|&ino| self.device.raise_size(ino, INFLATED_BYTES));
         drop(exposure);
+        if let Some(&mount) = self.holds.device.get() {
+            self.remains.drop_working_directories(&self.device, mount);
+            self.remains.disown_open_files(mount);
+        }
         // A thread that is still in a notice needs the refuser too.
         while self.threads.busy() + self.page_keepers.busy() > 0 {
             thread::sleep(Duration::from_millis(1));
@@ -163,7 +170,6 @@ impl Shared {
         // The files that were open for reading when the deadline passed. The node moves the deadline before it adds a
         // file, and counts on every order that it has sent in time. So the orders are read after the list, all of them.
         let (mut lapsing, mut deadline) = (None, Instant::default());
-        let mut mount_point = None;
         let (mut appended, mut has_lapsed, mut total) = (BTreeSet::new(), false, None);
         let mut of_one_file = BTreeMap::new();
         // A lease that is withdrawn brings the deadline forward, and the work that is then done covers the old one.
@@ -178,7 +184,7 @@ impl Shared {
                 let is_over = self.lapse(watched.clone(), appended.clone(), being_read, deadline);
                 self.attend(latest_deadline, is_over);
                 has_lapsed = true;
-                mount_point.iter().cloned().for_each(|mount| self.doubt_paths(mount, polled_at));
+                self.doubt_paths(polled_at);
                 continue;
             }
             if rustix::io::read(&timer, &mut [0; 8]).is_ok() {
@@ -191,7 +197,7 @@ impl Shared {
             match codec::decode(&packet[..len]).map_err(io::Error::other)? {
                 Order::Register { descriptor, mount, device } => {
                     device.map(|device| self.holds.device.set(device));
-                    (register, mount_point) = (Some(descriptor), Some(mount.clone().into()));
+                    register = Some(descriptor);
                     let _or_the_reserve_acts_too = Marks::open(descriptor).map(|marks| self.marks.set(marks));
                     self.handles.get_or_init(|| Handles::new(mount.clone().into()));
                     self.threads.spawn(move || prepare(mount.as_ref()));
@@ -304,8 +310,9 @@ impl Shared {
                 Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
                     walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)
                 }),
-                Order::FindWorkingDirectories { ticket, mount } => {
-                    self.carry_out(ticket, move |_| working_directories(mount.as_ref()))
+                Order::FindWorkingDirectories { ticket } => {
+                    let shared = self.clone();
+                    self.carry_out(ticket, move |_| shared.working_directories())
                 }
                 Order::FindHeldUnopened { ticket, mount } => {
                     self.carry_out(ticket, move |_| held_unopened(mount.as_ref()))

@@ -24,6 +24,8 @@ pub(super) enum Mark {
     Deadline,
     /// A deadline before which the node has had the true size of every open file in the kernel.
     Restored,
+    /// A time since which the node has confirmed the names above all working directories.
+    Trusted,
     /// When the guard was last at work on a lapse, or on its node's end.
     Attended,
     /// The last deadline for which the guard has left nothing to be done.

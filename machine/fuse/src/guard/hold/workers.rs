@@ -11,8 +11,8 @@ use larkfs_base::Ino;
 use super::search::Uses;
 use super::{Exposure, Files, TICK_TIMES, tracer};
 use crate::caller::belongs_to;
-use crate::holders::{all_processes, live_thread};
-use crate::mappings::identify;
+use crate::guard::directories::working_directories_of;
+use crate::holders::all_processes;
 
 impl Exposure {
     /// Waits until they are held or need not be, or until `patience` runs out.
@@ -45,11 +45,9 @@ impl Exposure {
     }
 
     fn exposed_directory_of(&self, process: u32) -> Option<Ino> {
-        let directory = |thread| identify(format!("/proc/{thread}/cwd").as_ref());
-        let (device, dir) = directory(process).or_else(|| directory(live_thread(process)))?;
-        let is_exposed = self.holds.device.get() == Some(&device)
-            && self.holds.state().exposures.get(&self.number)?.to_paths.meet(&[dir].into());
-        is_exposed.then_some(dir)
+        working_directories_of(process, self.holds.device.get().copied()).find(|&dir| {
+            self.holds.state().exposures.get(&self.number).is_some_and(|it| it.to_paths.meet(&[dir].into()))
+        })
     }
 
     /// By one of our tracers that is not about to end.

@@ -4,7 +4,6 @@
 //! until the node has confirmed their names again, and while a move is waiting for a repair that cannot be made yet.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
@@ -29,10 +28,10 @@ struct Causes {
 
 impl Shared {
     /// For a lapse that `began` at that time.
-    pub(super) fn doubt_paths(self: &Arc<Self>, mount: PathBuf, began: Instant) {
+    pub(super) fn doubt_paths(self: &Arc<Self>, began: Instant) {
         let shared = self.clone();
         self.threads.spawn(move || {
-            let dirs = working_directories(&mount).into_values().flatten().filter(|&dir| dir != Ino::ROOT);
+            let dirs = shared.working_directories().into_values().flatten().filter(|&dir| dir != Ino::ROOT);
             let dirs = BTreeSet::from_iter(dirs);
             if dirs.is_empty() {
                 return;
@@ -46,6 +45,10 @@ impl Shared {
                 exposure.hold_workers(HOLDING_TIME_MAX);
             }
         });
+    }
+
+    pub(super) fn working_directories(&self) -> BTreeMap<u32, BTreeSet<Ino>> {
+        working_directories(self.holds.device.get().copied())
     }
 
     pub(super) fn trust_paths(&self, since: Instant) {

@@ -3,7 +3,7 @@
 //! While the guard is at work on a lapse or on its node's end, it keeps marking the time in the register. If those marks
 //! stop or never begin, the reserve takes over. For a dead node it does what the guard would have done. For one that may
 //! return, it drops the pages but inflates no file, since the node could not keep that in order with its own answers.
-//! Instead it makes copies wait (`hold`) until the node has renewed every size.
+//! Instead it makes copies wait (`hold`) until the node has renewed every size, and `getcwd` until it has confirmed every name.
 
 use std::io;
 use std::ops::Range;
@@ -44,6 +44,7 @@ pub fn reserve_guard() -> io::Result<()> {
     while !has_node_ended(shared.socket.as_fd(), pause) {
         let is_restored = |deadline| marks.get(Mark::Restored) > deadline;
         exposure.take_if(|_| is_restored(covered));
+        shared.trust_paths(Instant(marks.get(Mark::Trusted)));
         // The time is read first, in case this process is itself kept waiting in between.
         let (now, deadline) = (larkfs_runtime::now(), marks.get(Mark::Deadline));
         let due = Instant(deadline) + SILENCE_MAX;
@@ -55,6 +56,7 @@ pub fn reserve_guard() -> io::Result<()> {
             if is_guard_absent(&marks) {
                 covered = deadline;
                 exposure = Some(shared.cover(register::read(register.as_raw_fd()), Instant(deadline)));
+                shared.doubt_paths(Instant(deadline));
             }
         }
     }
