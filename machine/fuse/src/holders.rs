@@ -107,6 +107,13 @@ impl MountName {
     }
 }
 
+/// Where a thread's mount namespace has the mount with this `device`, spelt as `/proc` spells paths.
+pub(crate) fn mount_points(thread: u32, (major, minor): DeviceNumber) -> Vec<String> {
+    let (table, device) = (read(thread, "mountinfo").unwrap_or_default(), format!("{major}:{minor}"));
+    let lines = table.lines().filter(|line| line.split(' ').nth(2) == Some(&device));
+    lines.filter_map(|line| line.split(' ').nth(4)).map(str::to_owned).collect()
+}
+
 /// Whether a thread's mount namespace has a mount of larkfs, but not the one with this `device`.
 pub(crate) fn sees_only_other_mounts(thread: u32, (major, minor): DeviceNumber) -> bool {
     let (table, device) = (read(thread, "mountinfo").unwrap_or_default(), format!("{major}:{minor}"));

@@ -56,10 +56,9 @@ pub(crate) struct Lapses {
     has_inflated_any: Cell<bool>,
     deflated: Signal,
     renewals: Budget,
-    /// Tells the guard of each renewal of the lease, while any file is open for reading.
+    /// Tells the guard of each renewal of the lease, once a file has been opened for reading or the kernel has had a
+    /// directory. It never stops, since the guard would take that for an absence, and hold programs for good.
     herald: RefCell<Option<Task>>,
-    /// It also does so for good once the kernel has had a directory, in which a program may be working.
-    is_always_heralded: Cell<bool>,
     deadline_moved: Signal,
 }
 
@@ -82,7 +81,6 @@ impl Lapses {
             deflated: Signal::default(),
             renewals: Budget::new(RENEWALS_AT_ONCE_MAX),
             herald: RefCell::default(),
-            is_always_heralded: Cell::new(false),
             deadline_moved: Signal::default(),
         })
     }
@@ -101,7 +99,6 @@ impl Lapses {
     /// Waits until a deadline has been missed, unless `known` is already out of date, and the guard has a new one.
     /// Returns the value to give as `known` next. The deadline is kept up from the first call on.
     pub async fn await_return(self: &Rc<Self>, known: u64) -> u64 {
-        self.is_always_heralded.set(true);
         self.start_herald();
         self.deadline_moved.wait_until(|| !self.look_at_clock() && self.missed.get() != known).await;
         self.missed.get()
@@ -124,9 +121,6 @@ impl Lapses {
     pub fn closed(self: &Rc<Self>, ino: Ino) {
         if self.guard.closed(ino) && self.look_at_clock() {
             self.note_inflated(ino);
-        }
-        if !self.guard.has_readers() && !self.is_always_heralded.get() {
-            self.herald.take();
         }
     }
 

@@ -137,7 +137,7 @@ def write_through_a_hold(cluster, a, meanwhile, prepare=lambda: None):
     parts, (out, into), got = [random.randbytes(size) for size in (70001, 0, 5, 300000, MIB - 370006)], os.pipe(), b""
     program = worker(a, lambda: write()[1])
     os.close(into)
-    through_a_pause(cluster, [program], lambda: meanwhile(program))
+    through_a_pause(cluster, [program], lambda: (select.select([out], [], [], 30), meanwhile(program)))
     time.sleep(3)
     while select.select([out], [], [], 30)[0] and (more := os.read(out, 9999)):
         got += more

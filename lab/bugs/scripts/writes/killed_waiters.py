@@ -1,6 +1,6 @@
 """Programs wait for a cluster that is out of reach, each in its own way and on its own file. Does `kill -9` end them?
 
-The arguments name the ways. Exits 1 if a program is still there 20 s after it was killed,
+The arguments name the ways. With `held`, the programs work in the mount, so that the guard traces them. Exits 1 if a program is still there 20 s after it was killed,
 or if a live one beside it notices anything but the wait.
 """
 import ctypes, mmap, os, signal, sys, time
@@ -60,6 +60,8 @@ def case(cluster):
     def start(name, work, delay):
         def run():
             os.close(go)
+            if is_held:
+                os.chdir(f"{cluster.mounts[0]}/work")
             file = os.open(f"{cluster.mounts[0]}/{name}", os.O_RDWR | WAYS[name][0])
             if name == "behind_fsync" and work == sync:
                 os.write(file, b"y")
@@ -74,7 +76,9 @@ def case(cluster):
     def survivors():
         return [name for name, child in victims.items() if not os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT)]
 
-    names, (gate, go), (has_opened, opened) = sys.argv[1:], os.pipe(), os.pipe()
+    names, (gate, go), (has_opened, opened) = [it for it in sys.argv[1:] if it != "held"], os.pipe(), os.pipe()
+    if is_held := "held" in sys.argv:
+        os.mkdir(f"{cluster.mounts[1]}/work")
     for name in names:
         save(f"{cluster.mounts[1]}/{name}", b"x" * 4 * MIB)
     victims = {name: start(name, WAYS[name][2], 1) for name in names}

@@ -7,12 +7,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use larkfs_base::{Bytes, Ino};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use rustix::io::{Errno, Result};
 
 use super::renewal::open_by_number;
-use crate::caller::siblings;
-use crate::holders::all_processes;
+use crate::caller::{read, siblings};
+use crate::holders::{all_processes, live_thread};
 use crate::mappings::{DeviceNumber, identify};
 use crate::users::account_of;
 
@@ -44,9 +44,26 @@ pub(super) fn working_directories_of(process: u32, mount: Option<DeviceNumber>) 
     dirs.filter_map(move |(device, dir)| (Some(device) == mount).then_some(dir))
 }
 
+/// The files of the mount that a process has open, and that the kernel takes to be another user's. No request is sent.
+pub(super) fn foreign_files_of(process: u32, mount: Option<DeviceNumber>) -> impl Iterator<Item = Ino> {
+    let thread = live_thread(process);
+    entries(format!("/proc/{thread}/fd").into()).filter_map(move |link| {
+        let it = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::UID).ok()?;
+        let is_on_mount = Some((it.stx_dev_major, it.stx_dev_minor)) == mount;
+        (is_on_mount && user_of(thread) != Some(it.stx_uid)).then_some(Ino(it.stx_ino))
+    })
+}
+
+/// The one that counts for files.
+pub(super) fn user_of(thread: u32) -> Option<u32> {
+    let status = read(thread, "status")?;
+    status.lines().find_map(|line| line.strip_prefix("Uid:"))?.split_whitespace().nth(3)?.parse().ok()
+}
+
 /// A link to the working directory of a process, and one for each of its threads that may have another.
 pub(super) fn working_links(process: u32) -> impl Iterator<Item = PathBuf> {
-    let apart = siblings(process).into_iter().filter(move |&it| it != process && !share_directory(process, it));
+    let apart =
+        siblings(process).into_iter().filter(move |&it| it != process && !share_directory(process, it));
     [process].into_iter().chain(apart).map(|thread| format!("/proc/{thread}/cwd").into())
 }
 

@@ -13,6 +13,7 @@ mod tracer;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -64,7 +65,8 @@ pub(super) struct Exposed {
     pub to_mappings: Files,
     /// A program that has one of these open runs on, but waits in `sendfile` and the like.
     pub to_copies: Files,
-    /// A program that works in one of these runs on, but waits in `getcwd`.
+    /// A program that works in one of these, or has it open, runs on. It waits where the kernel would go by its own copy
+    /// of a path or an owner: in `getcwd`, `fchmod` and the like.
     pub to_paths: Files,
     /// The processes of these threads, and their descendants, are looked at first.
     pub readers: Vec<u32>,
@@ -112,6 +114,8 @@ struct Charge {
     /// Whether one of them is the debugger of a program that must be held, and the programs still to be trapped.
     has_debugger: bool,
     untrapped: Vec<u32>,
+    /// Its threads whose requests are about to be failed, each with whom to tell once that may be done.
+    uncaught: Vec<(u32, Sender<()>)>,
     /// The version that it was last told, and the last that it has carried out.
     told: Option<u64>,
     obeyed: u64,
@@ -207,15 +211,32 @@ impl Holds {
     }
 
     fn found(self: &Arc<Self>, process: u32, uses: &Uses) {
-        // The guard and its surveyors have these files open too, and the node has the mount's top directory.
         let is_needed = self.state().must_hold(uses);
-        if !is_needed || self.node.get() == Some(&process) || guards::is_guard(process) {
+        if !is_needed || self.is_exempt(process) {
             return;
         }
         if let Some(debugger) = tracer::tracer_of(process).and_then(debugged::debugger) {
             self.assign(debugger, uses, Some(process));
         }
         self.assign(process, uses, None);
+    }
+
+    /// The guard and its surveyors have these files open too, and the node has the mount's top directory.
+    fn is_exempt(&self, process: u32) -> bool {
+        self.node.get() == Some(&process) || guards::is_guard(process)
+    }
+
+    /// If the thread is being held, its tracer is the only one that can make it repeat a load or a call (`repetition`).
+    /// Returns whether it will, in which case the thread's request may be failed.
+    pub fn catch(&self, thread: u32) -> bool {
+        let Some(traced_by @ 1..) = tracer::tracer_of(thread) else { return false };
+        let ((tell, caught), mut state) = (mpsc::channel(), self.state());
+        let Some(charge) = state.tracers.values_mut().find(|it| it.thread == traced_by) else { return false };
+        charge.uncaught.push((thread, tell));
+        state.next_version();
+        drop(state);
+        self.changed.notify_all();
+        caught.recv().is_ok()
     }
 
     /// Gives a process to a tracer, for the sake of its own `uses` or those of a program that it `debugs`.
@@ -326,7 +347,7 @@ impl Orders for Commission {
         let is_idle = !has_tracees && charge.unseized.is_empty();
         let is_known = charge.told == Some(version);
         let is_finishing = if is_known { charge.is_finishing } else { !state.must_hold(&charge.uses) };
-        if is_idle || is_finishing && !may_be_unfinished() {
+        if is_idle || is_finishing && charge.uncaught.is_empty() && !may_be_unfinished() {
             state.tracers.remove(&self.number);
             return Some(Duty::LetGo);
         }
@@ -339,7 +360,8 @@ impl Orders for Commission {
         charge.thread = rustix::thread::gettid().as_raw_pid() as u32;
         let (processes, debugged) =
             (std::mem::take(&mut charge.unseized), std::mem::take(&mut charge.untrapped));
-        Some(Duty::Hold { processes, debugged, must_stop, is_ending })
+        let uncaught = std::mem::take(&mut charge.uncaught);
+        Some(Duty::Hold { processes, debugged, uncaught, must_stop, is_ending })
     }
 
     fn is_exposed(&self, (device, ino): (DeviceNumber, Ino)) -> bool {
@@ -352,7 +374,7 @@ impl Orders for Commission {
         state.tracers.get(&self.number).is_some_and(|it| state.may_copy(&it.uses))
     }
 
-    fn may_have_old_path(&self, (device, _): (DeviceNumber, Ino)) -> bool {
+    fn may_have_old_path_or_owner(&self, (device, _): (DeviceNumber, Ino)) -> bool {
         // The program may have gone further down since it was found.
         self.holds.device.get() == Some(&device)
             && self.holds.state().exposures.values().any(|it| !it.to_paths.is_empty())

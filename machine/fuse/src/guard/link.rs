@@ -171,7 +171,7 @@ impl Guard {
         self.being_read.borrow().iter().copied().collect()
     }
 
-    pub fn has_readers(&self) -> bool {
+    fn has_readers(&self) -> bool {
         !self.being_read.borrow().is_empty()
     }
 

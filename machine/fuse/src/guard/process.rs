@@ -1,6 +1,7 @@
 //! The guard's own end. Its standard input is the mount, and its standard output the node's socket.
 
 mod inflation;
+mod owners;
 mod paths;
 mod relief;
 
@@ -53,6 +54,7 @@ struct Shared {
     page_keepers: Threads,
     holds: Arc<Holds>,
     old_paths: paths::OldPaths,
+    last_deadline: owners::LastDeadline,
     remains: Remains,
     handles: OnceLock<Arc<Handles>>,
     marks: OnceLock<Marks>,
@@ -122,6 +124,7 @@ impl Shared {
             page_keepers: Threads::default(),
             holds: Arc::default(),
             old_paths: Default::default(),
+            last_deadline: Default::default(),
             remains: Remains::default(),
             handles: OnceLock::new(),
             marks: OnceLock::new(),
@@ -157,6 +160,7 @@ impl Shared {
             self.remains.drop_working_directories(&self.device, mount);
             self.remains.disown_open_files(mount);
         }
+        self.last_deadline.set(Instant(u64::MAX));
         // A thread that is still in a notice needs the refuser too.
         while self.threads.busy() + self.page_keepers.busy() > 0 {
             thread::sleep(Duration::from_millis(1));
@@ -170,6 +174,7 @@ impl Shared {
         // The files that were open for reading when the deadline passed. The node moves the deadline before it adds a
         // file, and counts on every order that it has sent in time. So the orders are read after the list, all of them.
         let (mut lapsing, mut deadline) = (None, Instant::default());
+        let mut mount_point = None;
         let (mut appended, mut has_lapsed, mut total) = (BTreeSet::new(), false, None);
         let mut of_one_file = BTreeMap::new();
         // A lease that is withdrawn brings the deadline forward, and the work that is then done covers the old one.
@@ -185,6 +190,7 @@ impl Shared {
                 self.attend(latest_deadline, is_over);
                 has_lapsed = true;
                 self.doubt_paths(polled_at);
+                mount_point.iter().cloned().for_each(|mount| self.doubt_owners(mount, polled_at));
                 continue;
             }
             if rustix::io::read(&timer, &mut [0; 8]).is_ok() {
@@ -197,7 +203,7 @@ impl Shared {
             match codec::decode(&packet[..len]).map_err(io::Error::other)? {
                 Order::Register { descriptor, mount, device } => {
                     device.map(|device| self.holds.device.set(device));
-                    register = Some(descriptor);
+                    (register, mount_point) = (Some(descriptor), Some(mount.clone().into()));
                     let _or_the_reserve_acts_too = Marks::open(descriptor).map(|marks| self.marks.set(marks));
                     self.handles.get_or_init(|| Handles::new(mount.clone().into()));
                     self.threads.spawn(move || prepare(mount.as_ref()));
@@ -206,6 +212,7 @@ impl Shared {
                 Order::Deadline(at) => {
                     (lapsing, deadline, has_lapsed) = (None, at, false);
                     latest_deadline = latest_deadline.max(at);
+                    self.last_deadline.set(at);
                     set_timer(&timer, at)?;
                 }
                 Order::EndLapse { ticket } => {
@@ -305,7 +312,10 @@ impl Shared {
                 }
                 Order::Repeat { ticket, thread } => {
                     let shared = self.clone();
-                    self.threads.spawn(move || repeat_after_failure(thread, |it| shared.answer(ticket, it)))
+                    self.threads.spawn(move || match shared.holds.catch(thread) {
+                        true => shared.answer(ticket, true),
+                        false => repeat_after_failure(thread, |it| shared.answer(ticket, it)),
+                    })
                 }
                 Order::Walk { ticket, mount, start, names } => self.carry_out(ticket, move |_| {
                     walk(mount.as_ref(), start, &names).err().map(Errno::raw_os_error)

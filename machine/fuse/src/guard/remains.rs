@@ -15,8 +15,8 @@ use larkfs_base::Ino;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx};
 use rustix::io::{Errno, Result};
 
-use super::directories::working_links;
-use crate::caller::{belongs_to, read};
+use super::directories::{user_of, working_links};
+use crate::caller::belongs_to;
 use crate::holders::{all_processes, live_thread};
 use crate::mappings::{DeviceNumber, identify};
 use crate::wire::abi::{self, AttrOut, InHeader, op};
@@ -49,7 +49,8 @@ impl Remains {
                 let open_parent = || openat(&dir, "..", PATH_ONLY, Mode::empty()).ok();
                 let parent = self.as_owned_by(us, &dir, open_parent).and_then(|it| identify(&link_to(&it)));
                 let path = fs::read_link(link_to(&dir)).unwrap_or_default();
-                if let (Some((_, parent)), Some(name)) = (parent, path.file_name().map(OsStr::as_encoded_bytes))
+                if let (Some((_, parent)), Some(name)) =
+                    (parent, path.file_name().map(OsStr::as_encoded_bytes))
                     && device.drop_name(parent, name).is_ok()
                 {
                     dropped.insert(ino);
@@ -64,7 +65,8 @@ impl Remains {
         let mut files = BTreeMap::<Ino, (Vec<PathBuf>, BTreeSet<u32>)>::new();
         for thread in all_processes().filter(|&it| it != std::process::id()).map(live_thread) {
             for link in fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten() {
-                if let Some((_, ino)) = identify(&link.path()).filter(|it| it.0 == mount && it.1 != Ino::ROOT) {
+                if let Some((_, ino)) = identify(&link.path()).filter(|it| it.0 == mount && it.1 != Ino::ROOT)
+                {
                     let (links, users) = files.entry(ino).or_default();
                     links.push(link.path());
                     users.extend(user_of(thread));
@@ -106,12 +108,6 @@ fn open_on(mount: DeviceNumber, link: &Path) -> Option<(Ino, OwnedFd)> {
 
 fn link_to(file: &OwnedFd) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
-}
-
-/// The one that counts for files.
-fn user_of(thread: u32) -> Option<u32> {
-    let status = read(thread, "status")?;
-    status.lines().find_map(|line| line.strip_prefix("Uid:"))?.split_whitespace().nth(3)?.parse().ok()
 }
 
 fn kernels_copy(file: &OwnedFd) -> Option<abi::Attr> {

@@ -3,6 +3,7 @@
 //! Some requests can be answered only once the kernel has let go of them: a fill whose page a writer is waiting for, and
 //! an append from an inflated size. No error number makes the kernel ask again. So the guard catches the thread with
 //! `ptrace` on its way out of the kernel, and takes the failure away. A thread that cannot be traced gets the error.
+//! For one that is being held, its tracer takes the same steps.
 #![expect(unsafe_code)]
 
 use std::mem;
@@ -52,7 +53,7 @@ fn is_fault(signal: &libc::siginfo_t) -> bool {
     (signal.si_signo, signal.si_code) == (libc::SIGBUS, libc::BUS_ADRERR)
 }
 
-fn is_fault_pending(thread: pid_t) -> bool {
+pub(super) fn is_fault_pending(thread: pid_t) -> bool {
     let first = libc::ptrace_peeksiginfo_args { off: 0, flags: 0, nr: SIGNALS_MAX as i32 };
     // SAFETY: zeroes are a valid record, and the kernel writes no more of them than it is asked for.
     unsafe {
@@ -62,7 +63,7 @@ fn is_fault_pending(thread: pid_t) -> bool {
     }
 }
 
-fn is_fault_delivered(thread: pid_t) -> bool {
+pub(super) fn is_fault_delivered(thread: pid_t) -> bool {
     // SAFETY: zeroes are a valid record, and the kernel writes one.
     unsafe {
         let mut signal: libc::siginfo_t = mem::zeroed();
@@ -73,7 +74,7 @@ fn is_fault_delivered(thread: pid_t) -> bool {
 
 /// Gives the call the result by which the kernel itself asks for a restart. `EFAULT` comes of a buffer that is a mapping.
 #[cfg(target_arch = "x86_64")]
-fn restart_failed_call(thread: pid_t) {
+pub(super) fn restart_failed_call(thread: pid_t) {
     use libc::*;
     const ERESTARTNOINTR: i64 = 513;
     const CODE_SEGMENT_OF_64_BITS: u64 = 0x33;
@@ -120,4 +121,4 @@ fn is_regular_file(thread: pid_t, descriptor: c_int) -> bool {
 
 /// Other processors have decided on a restart before a tracer sees the thread.
 #[cfg(not(target_arch = "x86_64"))]
-fn restart_failed_call(_: pid_t) {}
+pub(super) fn restart_failed_call(_: pid_t) {}

@@ -38,6 +38,19 @@ impl Call {
         self.stage == ENTRY && self.number as c_long == getcwd
     }
 
+    /// For a call that the kernel allows or refuses by its own copy of a file's owner, or answers from its copy of the size.
+    /// With a path, it would ask the node first.
+    pub fn descriptor_judged_by_copy(&self) -> Option<u32> {
+        let is_judged = match self.number as c_long {
+            libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr | libc::SYS_fremovexattr => true,
+            libc::SYS_utimensat => self.arguments[1] == 0,
+            libc::SYS_ioctl => self.arguments[1] as u32 == libc::FIONREAD as u32,
+            _ => false,
+        };
+        (is_judged && self.stage == ENTRY && self.architecture & IS_64_BIT != 0)
+            .then_some(self.arguments[0] as u32)
+    }
+
     pub fn is_ending(&self) -> bool {
         self.stage == EXIT
     }

@@ -51,7 +51,9 @@ impl LongCalls {
             registers = own.with_result(match result {
                 1.. if is_end_of_call => so_far + result,
                 // A socket reports an error only once, and a broken stream must not pass for one that has ended.
-                ..=-1 if has_failed && rest == libc::SYS_recvfrom && result != -i64::from(libc::EAGAIN) => result,
+                ..=-1 if has_failed && rest == libc::SYS_recvfrom && result != -i64::from(libc::EAGAIN) => {
+                    result
+                }
                 _ => so_far,
             });
             registers.give_to(thread);
@@ -152,7 +154,8 @@ fn is_stream(thread: u32, descriptor: c_int) -> bool {
 
 fn is_blocking(thread: u32, descriptor: c_int) -> bool {
     let info = read(thread, &format!("fdinfo/{descriptor}")).unwrap_or_default();
-    let flags = info.lines().find_map(|line| c_int::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
+    let flags =
+        info.lines().find_map(|line| c_int::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
     flags.is_some_and(|flags| flags & libc::O_NONBLOCK == 0)
 }
 

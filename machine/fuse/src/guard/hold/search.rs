@@ -3,9 +3,11 @@
 //! A look at a process waits while it is in `exec` or `mmap`, which may be waiting for the node. So several threads
 //! look, and another is started whenever they all seem to be stuck.
 
+use std::cell::LazyCell;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -15,7 +17,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use crate::caller::read;
 use crate::guard::drain::relatives;
 use crate::guard::threads::Threads;
-use crate::holders::{all_processes, live_thread, sees_only_other_mounts};
+use crate::holders::{all_processes, live_thread, mount_points, sees_only_other_mounts};
 use crate::mappings::{DeviceNumber, mappings};
 
 /// So many threads look at once, apart from those that are stuck.
@@ -26,13 +28,14 @@ const STUCK_AFTER: Duration = Duration::from_millis(5);
 const GIVEN_UP_AFTER: Duration = Duration::from_millis(100);
 /// A descriptor may have been passed on before its sender was held. So all are looked at again, ever less often.
 const REST_TIME_MAX: Duration = Duration::from_secs(1);
+const RING_NAME: &str = "anon_inode:[io_uring]";
 
 /// The files of the mount that a program uses.
 #[derive(Default)]
 pub(super) struct Uses {
     pub open: BTreeSet<Ino>,
     pub mapped: BTreeSet<Ino>,
-    /// Whether it has been sent descriptors that it has yet to take, which may be of any file.
+    /// Whether it may have a file that cannot be identified: in a socket, from which it has yet to take it, or in an io_uring.
     pub may_receive: bool,
     /// Its working directory, which this search does not look at (`workers`).
     pub working: BTreeSet<Ino>,
@@ -190,7 +193,7 @@ fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &im
         }
     };
     let on_mount = |(its_device, ino)| (its_device == device).then_some(ino);
-    let (thread, mut uses) = (live_thread(process), Uses::default());
+    let (thread, mut uses, mut rings) = (live_thread(process), Uses::default(), Vec::new());
     for link in fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten() {
         // This asks no file system.
         let Ok(it) = statx(CWD, link.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::TYPE)
@@ -202,16 +205,41 @@ fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &im
             let info = read(thread, &format!("fdinfo/{}", link.file_name().display())).unwrap_or_default();
             uses.may_receive |=
                 info.lines().any(|line| line.strip_prefix("scm_fds: ").is_some_and(|it| it != "0"));
+        } else if it.stx_dev_major == 0 && fs::read_link(link.path()).is_ok_and(|it| it.ends_with(RING_NAME))
+        {
+            rings.push(format!("fdinfo/{}", link.file_name().display()));
         }
     }
     // A thread can have only one tracer, so a mere suspicion must not take it from the guard of a mount that it does use.
     uses.may_receive =
         uses.may_receive && !is_service_manager(process) && !sees_only_other_mounts(thread, device);
     report(&uses);
+    // A look at a ring waits for whoever is submitting to it.
+    if rings
+        .iter()
+        .filter_map(|it| read(thread, it))
+        .any(|it| may_have_registered(&it, || mount_points(thread, device)))
+    {
+        uses.may_receive = true;
+        report(&uses);
+    }
     if needs_mappings {
         uses.mapped = mappings(thread).filter_map(|it| on_mount((it.device, it.ino))).collect();
         report(&uses);
     }
+}
+
+/// `/proc` gives only the names of a ring's registered files: whole paths in recent kernels, and the last part in older ones.
+/// Those of sockets, pipes and the like have brackets.
+fn may_have_registered(ring: &str, mount_points: impl Fn() -> Vec<String>) -> bool {
+    let lines = ring.lines().skip_while(|line| !line.starts_with("UserFiles:")).skip(1);
+    let mut names =
+        lines.take_while(|line| !line.starts_with("UserBufs:")).filter_map(|it| it.split_once(": "));
+    let places = LazyCell::new(mount_points);
+    names.any(|(_, name)| match name.starts_with('/') {
+        true => places.iter().any(|place| Path::new(name).starts_with(place)),
+        false => !name.contains('[') && name != "<none>",
+    })
 }
 
 /// The machine's or a container's. It keeps a reserve's descriptors in a socket, and holding it would hold all that it starts.

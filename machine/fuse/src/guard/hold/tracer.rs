@@ -5,22 +5,24 @@
 //!
 //! A program is either stopped altogether, or runs from one system call to the next. It then waits only at those calls
 //! that would take pages or a size of an exposed file from the kernel's cache, without asking the node (`copies`),
-//! or a path from its tree of directories.
+//! or go by its copy of a path or an owner.
 
 #![expect(unsafe_code)]
 
 use std::collections::BTreeSet;
 use std::sync::Once;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
 use larkfs_base::Ino;
-use libc::{c_int, c_long};
+use libc::{c_int, c_long, pid_t};
 
 use super::copies::Call;
 use super::debugged::trap;
 use super::long_calls::LongCalls;
 use crate::caller::{Activity, activity, has_fatal_signal, is_stopped, read, siblings};
+use crate::guard::repetition::{is_fault_delivered, is_fault_pending, restart_failed_call};
 use crate::holders::live_thread;
 use crate::mappings::{DeviceNumber, identify};
 
@@ -43,6 +45,8 @@ pub(super) enum Duty {
         processes: Vec<u32>,
         /// These have their debuggers among this tracer's processes.
         debugged: Vec<u32>,
+        /// These threads must repeat a load or a call that is about to fail.
+        uncaught: Vec<(u32, Sender<()>)>,
         must_stop: bool,
         /// The guard is about to end, so no call that was cut short may be finished any longer.
         is_ending: bool,
@@ -56,7 +60,7 @@ pub(super) trait Orders {
     fn is_exposed(&self, file: (DeviceNumber, Ino)) -> bool;
     /// Whether any of the programs may have an exposed file open.
     fn has_exposed_file(&self) -> bool;
-    fn may_have_old_path(&self, working_directory: (DeviceNumber, Ino)) -> bool;
+    fn may_have_old_path_or_owner(&self, inode: (DeviceNumber, Ino)) -> bool;
 }
 
 /// The thread that traces a process, or 0. `None` if the process is gone.
@@ -79,6 +83,8 @@ struct Tracees {
     held: Vec<(u32, c_int)>,
     /// These have been asked to stop, and have yet to do so.
     interrupted: BTreeSet<u32>,
+    /// These have had a request failed, and that failure has yet to be taken away.
+    caught: BTreeSet<u32>,
     long_calls: LongCalls,
     must_stop: bool,
     is_ending: bool,
@@ -90,7 +96,12 @@ pub(super) fn trace(orders: &impl Orders) {
     let (mut tracees, mut has_any) = (Tracees::default(), true);
     loop {
         while let Some(duty) = orders.news(has_any, || tracees.may_have_unfinished_call()) {
-            let Duty::Hold { processes, debugged, must_stop, is_ending } = duty else { return };
+            let Duty::Hold { processes, debugged, uncaught, must_stop, is_ending } = duty else { return };
+            for (thread, tell) in uncaught {
+                tracees.interrupt(thread);
+                tracees.caught.insert(thread);
+                let _order_may_be_gone = tell.send(());
+            }
             if must_stop && !tracees.must_stop {
                 tracees.all.clone().into_iter().for_each(|thread| tracees.interrupt(thread));
             }
@@ -145,13 +156,15 @@ impl Tracees {
     fn may_have_unfinished_call(&self) -> bool {
         let is_on_its_way =
             |&thread: &u32| matches!(activity(thread), Activity::Runnable { .. }) || is_stopped(thread);
-        self.long_calls.threads().next().is_some() || !self.is_ending && self.interrupted.iter().any(is_on_its_way)
+        self.long_calls.threads().next().is_some()
+            || !self.is_ending && (!self.caught.is_empty() || self.interrupted.iter().any(is_on_its_way))
     }
 
     /// The status is `None` if the thread has ended.
     fn note(&mut self, thread: u32, status: Option<c_int>) {
         self.all.insert(thread);
         self.interrupted.remove(&thread);
+        let is_caught = self.caught.remove(&thread);
         match status {
             // A signal whose stop has not been taken off the queue is delivered even if the guard dies now.
             Some(signal @ ..0x80) => {
@@ -160,16 +173,28 @@ impl Tracees {
                 if self.must_stop || is_unfinished {
                     self.interrupt(thread);
                 }
-                request(libc::PTRACE_SYSCALL, thread, signal);
+                // A load that has no right to its page only faults again.
+                let is_our_fault = is_caught && is_fault_delivered(thread as pid_t);
+                request(libc::PTRACE_SYSCALL, thread, if is_our_fault { 0 } else { signal });
             }
             // Its parent learns of an end only once it has been taken here.
             _ => match wait(Some(thread), libc::WNOHANG) {
                 // The call can be repeated only from where the kernel looks for signals, so it is made to stop there next.
-                Ok(Some((_, Some(AT_CALL)))) if self.must_call_again(thread) => {
+                Ok(Some((_, Some(AT_CALL))))
+                    if self.must_call_again(thread) || is_caught && call_of(thread).is_ending() =>
+                {
+                    self.caught.extend(is_caught.then_some(thread));
                     self.interrupt(thread);
                     request(libc::PTRACE_SYSCALL, thread, 0);
                 }
+                Ok(Some((_, Some(INTERRUPTED)))) if is_caught && is_fault_pending(thread as pid_t) => {
+                    self.caught.insert(thread);
+                    request(libc::PTRACE_SYSCALL, thread, 0);
+                }
                 Ok(Some((_, Some(status)))) => {
+                    if is_caught && status >> 8 == libc::PTRACE_EVENT_STOP {
+                        restart_failed_call(thread as pid_t);
+                    }
                     if status >> 8 == libc::PTRACE_EVENT_STOP {
                         self.long_calls.note_stop(thread, false);
                     } else if status >> 8 == libc::PTRACE_EVENT_EXEC {
@@ -243,17 +268,20 @@ fn call_of(thread: u32) -> Call {
 
 fn would_use_cache(thread: u32, orders: &impl Orders) -> bool {
     let call = call_of(thread);
+    let file = |descriptor| identify(format!("/proc/{thread}/fd/{descriptor}").as_ref());
     if call.is_getcwd() {
         return identify(format!("/proc/{thread}/cwd").as_ref())
-            .is_some_and(|it| orders.may_have_old_path(it));
+            .is_some_and(|it| orders.may_have_old_path_or_owner(it));
+    }
+    if let Some(file) = call.descriptor_judged_by_copy().and_then(file)
+        && (orders.may_have_old_path_or_owner(file) || orders.is_exposed(file))
+    {
+        return true;
     }
     call.must_wait(
         thread,
         || orders.has_exposed_file(),
-        |descriptor| {
-            identify(format!("/proc/{thread}/fd/{descriptor}").as_ref())
-                .is_some_and(|file| orders.is_exposed(file))
-        },
+        |it| file(it).is_some_and(|file| orders.is_exposed(file)),
     )
 }
 

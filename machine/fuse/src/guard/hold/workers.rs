@@ -1,6 +1,6 @@
-//! Holding the programs that work in exposed directories.
+//! Holding the programs that work in exposed directories, or have files open whose owners are in doubt.
 //!
-//! Nobody can enter such a directory without asking the node, and a held program's children are held with it. So these
+//! Nobody can enter such a directory or open such a file without asking the node, and a held program's children are held with it. So these
 //! need no lasting search: they are listed again and again until each has been seen to be held, and then left alone.
 
 use std::collections::BTreeSet;
@@ -17,12 +17,20 @@ use crate::holders::all_processes;
 impl Exposure {
     /// Waits until they are held or need not be, or until `patience` runs out.
     pub fn hold_workers(&self, patience: Duration) {
+        let mount = self.holds.device.get().copied();
+        self.hold_each(patience, |process| working_directories_of(process, mount).collect());
+    }
+
+    /// The same, for the processes that have something exposed among the inodes `used_by` them.
+    pub fn hold_each(&self, patience: Duration, mut used_by: impl FnMut(u32) -> Vec<Ino>) {
         let (began, mut assigned) = (Instant::now(), BTreeSet::new());
         while began.elapsed() < patience && self.holds.state().exposures.contains_key(&self.number) {
             let mut are_all_held = true;
-            for (process, dir) in all_processes().filter_map(|it| Some((it, self.exposed_directory_of(it)?)))
+            for (process, dir) in
+                all_processes().filter_map(|it| Some((it, self.exposed_among(used_by(it))?)))
             {
-                if !is_debugged(process) && (assigned.insert(process) || !self.is_traced(process)) {
+                let may_be_held = !is_debugged(process) && !self.holds.is_exempt(process);
+                if may_be_held && (assigned.insert(process) || !self.is_traced(process)) {
                     self.holds.assign(process, &Uses { working: [dir].into(), ..Uses::default() }, None);
                     are_all_held = false;
                 }
@@ -44,8 +52,8 @@ impl Exposure {
         self.change(|exposed| exposed.to_paths = Files::NONE);
     }
 
-    fn exposed_directory_of(&self, process: u32) -> Option<Ino> {
-        working_directories_of(process, self.holds.device.get().copied()).find(|&dir| {
+    fn exposed_among(&self, used: Vec<Ino>) -> Option<Ino> {
+        used.into_iter().find(|&dir| {
             self.holds.state().exposures.get(&self.number).is_some_and(|it| it.to_paths.meet(&[dir].into()))
         })
     }

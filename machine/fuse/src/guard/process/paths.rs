@@ -68,7 +68,7 @@ impl Shared {
     }
 
     /// It is never due, since it needs no search for open files.
-    fn expose_paths(&self, to_paths: Files) -> Arc<Exposure> {
+    pub(super) fn expose_paths(&self, to_paths: Files) -> Arc<Exposure> {
         let (to_mappings, to_copies, due) = (Files::NONE, Files::NONE, Instant(u64::MAX));
         Arc::new(self.holds.expose(Exposed { to_mappings, to_copies, to_paths, readers: Vec::new(), due }))
     }
