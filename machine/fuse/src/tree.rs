@@ -215,7 +215,7 @@ impl Tree {
             return;
         }
         // Only `getcwd` could be wrong, and a short wait may spare its callers the hold.
-        let working = self.working_directories_in(ino).await;
+        let working = self.working_directories_below(|above, _| above == ino).await;
         if working.is_empty() || self.host.timeout(MUTUAL_WAIT_MAX, self.until_repaired(ino)).await.is_ok() {
             return;
         }
@@ -230,13 +230,17 @@ impl Tree {
         let _either = select(held, pin!(self.until_repaired(ino))).await;
     }
 
-    async fn working_directories_in(&self, ino: Ino) -> BTreeSet<Ino> {
+    /// Those that are, or are below, a directory that `is_wanted`.
+    async fn working_directories_below(
+        &self,
+        is_wanted: impl Fn(Ino, &table::Directory) -> bool,
+    ) -> BTreeSet<Ino> {
         let mut within = BTreeSet::new();
         for dir in self.guard.working_directories().await.into_values().flatten() {
             self.host.give_way().await;
             let table = self.table.borrow();
             let mut lineage = table.lineage(dir).inspect(|_| self.host.charge(Work::Items(1)));
-            within.extend(lineage.any(|(above, _)| above == ino).then_some(dir));
+            within.extend(lineage.any(|(above, it)| is_wanted(above, it)).then_some(dir));
         }
         within
     }

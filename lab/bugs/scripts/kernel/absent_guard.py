@@ -116,6 +116,22 @@ def and_the_reserve_too(cluster, a, b, c):
     return killed_with_its_guard(cluster, a, b, True)
 
 
+def killed_with_a_new_guard(cluster, a, b, c):
+    """The node is killed just as it has replaced its guard, which it does here for another machine's save to a mapped file."""
+    save(f"{b}.other", b"o" * PAGE)
+    other, programs = Program(lambda: Map(os.open(f"{a}.other", os.O_RDONLY), PAGE, mmap.PROT_READ).load(0, 1), id), lookers(a, b)
+    (old,), deadline = guards(cluster), time.monotonic() + 30
+    time.sleep(1), os.kill(old, signal.SIGKILL), in_child(lambda: save(f"{b}.other", b"n"))
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            if (new := [it for it in guards(cluster) if it != old]) and b"guard" in open(f"/proc/{new[0]}/cmdline", "rb").read():
+                break
+    time.sleep(0.002), cluster.signal(0, signal.SIGKILL), change(b), [it.go() for it in (*programs, other)]
+    outcome = verdict(programs, may_fail=True)
+    cluster.processes[0].wait(), cluster.start(0), cluster.wait(lambda: cluster.is_mounted(0))
+    return outcome
+
+
 def frozen_with_its_guard(cluster, a, b, order):
     """The looks must also wait through the thaw, and the programs must then be let go."""
     programs, idle = lookers(a, b), Program(lambda: os.open(a, os.O_RDONLY), id)
@@ -180,5 +196,5 @@ def frozen_with_the_reserve_too(cluster, a, b, c):
 
 
 main([machine_sleeps, machine_wakes_without_a_network, machine_fails_to_sleep, guard_is_stopped_while_it_holds_programs,
-      guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too, both_are_frozen,
+      guard_is_lost_on_a_node_that_is_cut_off, both_are_killed, and_the_reserve_too, killed_with_a_new_guard, both_are_frozen,
       a_frozen_guard_stops_no_other_work, guard_is_killed_during_a_pause, frozen_with_the_reserve_too])

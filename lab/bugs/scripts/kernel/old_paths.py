@@ -217,6 +217,38 @@ def starved_in_a_write(cluster, a, b, c):
     return "/final/shot" not in str(found := program.answer(60)), f"it was given {found}"
 
 
-main([long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals,
+def starved_guard(cluster, a, b, c):
+    """The guard is ready to run, so the reserve does not stand in for it."""
+    program = worker(a, os.getcwd)
+    with starved(*cluster.wait(lambda: guards(cluster), 30)):
+        cluster.signal(0, signal.SIGSTOP), os.rename(f"{b}/wip", f"{b}/final"), program.go()
+        found = program.answer(1)
+    cluster.signal(0, signal.SIGCONT)
+    return found is not None, f"during the pause it was given {found}"
+
+
+def slow_repair(cluster, a, b, c):
+    """For over 10 s after its return the node cannot put the path right, since a `rename` has the kernel's lock on moves.
+
+    That waits for a listing, whose buffer gets no page from `userfaultfd`. A program in another directory must not wait so long.
+    """
+    def keep_page_away():
+        long, USERFAULTFD, API, REGISTER = ctypes.c_long, 323, 0xC018AA3F, 0xC020AA00
+        handler, page = libc.syscall(long(USERFAULTFD), long(os.O_NONBLOCK)), libc.mmap(None, PAGE, 3, mmap.MAP_PRIVATE | mmap.MAP_ANON, -1, 0)
+        fcntl.ioctl(handler, API, struct.pack("3Q", 0xAA, 0, 0)), fcntl.ioctl(handler, REGISTER, struct.pack("4Q", page, PAGE, 1, 0))
+        in_background(lambda: libc.getdents64(os.open(f"{a}/listed", os.O_RDONLY), ctypes.c_void_p(page), ctypes.c_size_t(PAGE)))
+        select.select([handler], [], [], 30), in_background(lambda: os.rename(f"{a}/listed/file", f"{a}/file")), time.sleep(1)
+        return handler
+    program, bystander = worker(a, os.getcwd), worker(f"{a}/other", os.getcwd)
+    os.mkdir(f"{a}/listed"), os.mkdir(f"{a}/final"), save(f"{a}/listed/file", b"")
+    blocker = Program(keep_page_away, os.close)
+    cluster.signal(0, signal.SIGSTOP), os.rename(f"{b}/wip/shot", f"{b}/final/shot"), time.sleep(1), cluster.signal(0, signal.SIGCONT)
+    bystander.go()
+    other = bystander.answer(60)
+    time.sleep(2), program.go(), time.sleep(1), blocker.go()
+    return "/final/shot" not in str(found := program.answer(60)) or not other, f"it was given {found}, and the other program {other}"
+
+
+main([starved_guard, slow_repair, long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals,
       write_outlasts_the_hold, handler_ends_a_write, guard_is_killed_during_a_write, node_is_killed_during_a_write,
       path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

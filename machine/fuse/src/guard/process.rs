@@ -147,7 +147,11 @@ impl Shared {
                 refuser.device.reply(request.header.unique, refuser.remains.answer(request.header));
             }
         });
-        let exposure = self.expose(watched, being_read, larkfs_runtime::now());
+        // A guard that has only just taken another's place has not been told which files have pages.
+        let files = watched.keys().chain(being_read);
+        let watched =
+            BTreeMap::from_iter(files.map(|&ino| (ino, watched.get(&ino).cloned().unwrap_or_default())));
+        let exposure = self.expose(&watched, being_read, larkfs_runtime::now());
         for &ino in watched.keys() {
             self.device.drop_pages(ino, WHOLE_FILE);
             exposure.safe_for_mappings(&[ino]);

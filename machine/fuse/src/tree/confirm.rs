@@ -28,6 +28,7 @@ pub(super) const BATCHES_AT_ONCE_MAX: usize = 8;
 const BATCH_TIME_MAX: Duration = Duration::from_secs(1);
 /// One shard that is down, or one user's huge tree, must not keep every `getcwd` waiting for longer.
 const CATCHING_UP_TIME_MAX: Duration = Duration::from_secs(10);
+const DOUBT_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Tree {
     /// Whether a move of the directory would have been announced to this node, and will be for a while.
@@ -98,23 +99,48 @@ impl Tree {
         });
     }
 
-    /// At a lapse the guard makes `getcwd` wait, until it is told that the names are right again.
+    /// At a lapse the guard makes `getcwd` wait, until it is told that the names are right again. If some take long, it goes
+    /// on waiting only in the directories below those.
     async fn catch_up_after_each_lapse(self: Rc<Self>) {
-        let mut lapses = 0;
+        let (mut lapses, mut let_go) = (0, None);
         loop {
-            lapses = self.lapses.await_return(lapses).await;
-            let began = self.host.now();
-            let catch_up = async {
-                self.begin_surveys().await;
-                self.survey_ended.wait_until(|| self.surveys.borrow().is_empty()).await;
-                let repaired = Vec::from_iter(self.repairs.borrow().keys().copied());
-                for ino in repaired {
-                    self.until_repaired(ino).await;
-                }
+            let (back, mut returned_at, mut is_behind) = (self.lapses.await_return(lapses), None, true);
+            let back = match let_go {
+                Some(_) => self.host.timeout(DOUBT_LOOK_INTERVAL, back).await.ok(),
+                None => Some(back.await),
             };
-            let _or_give_up = self.host.timeout(CATCHING_UP_TIME_MAX, catch_up).await;
-            self.guard.trust_paths(began).await;
+            if let Some(count) = back {
+                (lapses, returned_at) = (count, Some(self.host.now()));
+                is_behind = self.host.timeout(CATCHING_UP_TIME_MAX, self.catch_up()).await.is_err();
+            }
+            let dirs = if is_behind { self.working_directories_in_doubt().await } else { BTreeSet::new() };
+            let next = if dirs.is_empty() { None } else { Some(self.guard.hold_paths(dirs).await) };
+            if let Some(let_earlier_go) = std::mem::replace(&mut let_go, next) {
+                let_earlier_go.await;
+            }
+            if let Some(since) = returned_at {
+                self.guard.trust_paths(since).await;
+            }
         }
+    }
+
+    async fn catch_up(self: &Rc<Self>) {
+        self.begin_surveys().await;
+        self.survey_ended.wait_until(|| self.surveys.borrow().is_empty()).await;
+        let repaired = Vec::from_iter(self.repairs.borrow().keys().copied());
+        for ino in repaired {
+            self.until_repaired(ino).await;
+        }
+    }
+
+    /// Those below a name that is being repaired, or that a survey has yet to confirm under this lease.
+    async fn working_directories_in_doubt(&self) -> BTreeSet<Ino> {
+        let lease = self.asking_now().lease;
+        let is_in_doubt = |ino, it: &Directory| {
+            let is_confirmed = it.state == State::Removed || it.confirmed.is_some_and(|it| it.lease == lease);
+            self.repairs.borrow().contains_key(&ino) || !is_confirmed && !self.surveys.borrow().is_empty()
+        };
+        self.working_directories_below(is_in_doubt).await
     }
 
     async fn begin_surveys(self: &Rc<Self>) {

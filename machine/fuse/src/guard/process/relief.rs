@@ -66,8 +66,7 @@ pub fn reserve_guard() -> io::Result<()> {
             break;
         } else if is_guard_absent(&marks) {
             let being_read = register::read(register.as_raw_fd());
-            let watched = being_read.iter().map(|&ino| (ino, Watch::default())).collect();
-            shared.outlast_node(&watched, &being_read, || thread::sleep(LAPSE_DRAIN_TIME_MAX));
+            shared.outlast_node(&Default::default(), &being_read, || thread::sleep(LAPSE_DRAIN_TIME_MAX));
             break;
         }
     }
