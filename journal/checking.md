@@ -908,3 +908,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - W2, H15: `amid_ftruncate_on_both` takes two new arguments, whose defaults are as before. The set-up of `a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes` is now shared with two expected failures.
   **Verdict:** awaited.
+- W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
+  `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.
+  `killed_waiters.py` takes the word `held`, and `starved_reader.py` the word `guard_is_killed`. Without them, both do as before.
+  **Verdict:** awaited.

@@ -24,7 +24,7 @@ on another file system makes this node's slow requests begin again, for a minute
   ([L5](L5-killed-jobs-come-back.md)). A time limit has the same two outcomes. A program that closes its output before it exits can be killed in that `close`.
 - **Behind a call that cannot be made twice** (`killed_waiters.py behind_synchronous_write`). A write with `O_DSYNC`, a truncation or another change may have been committed already, and only the cluster can say.
   The node could keep its outcome for the repeated call, as it does for `fsync`, but it would have to know that call from a new one. That has not been tried. A `writev`, a write of over 1 MiB or behind a full buffer,
-  and a fill for a system call are not repeated either. Nor are the calls of io_uring, of a 32-bit or traced program, or on a processor other than x86-64.
+  and a fill for a system call are not repeated either. Nor are the calls of io_uring, of a 32-bit or debugged program, or on a processor other than x86-64.
 
 ## Review
 **Found: a loss was told to nobody.** An `fsync` that had made way ran on after its own program had been killed too. It then took the report of that program's dropped write, and the file's next `fsync` succeeded.
@@ -32,3 +32,15 @@ It now ends with its program. `writes/fsync_killed_after_making_way.py` fails wi
 
 Read in copies of Linux's source: `prepare_signal` drops every signal once `SIGNAL_GROUP_EXIT` is set, unless a core is being dumped. `wait_task_zombie` reports `group_exit_code`, and `fuse_dio_lock` waits in `inode_lock`.
 The race with the guard's hold was read, and not run: only one of the two can trace a thread, and a request is failed only if its thread has been caught.
+
+## Programs that the guard is holding: fixed
+**How it showed.** With their working directory in the mount, the programs of `behind_fsync`, `behind_write` and `behind_load` could not be killed. That is where most jobs work.
+
+**Cause.** On a node that is cut off, such a program is traced for its `getcwd` ([W13](W13-old-paths.md)). A thread can have only one tracer, so the guard could not catch it to repeat its call, and the request never made way.
+
+**Fix.** The tracer that has the thread takes the failure away itself (`Holds::catch`). That serves every other repetition too, as of an append after a lapse ([W3](W3-the-guards-work-outlasts-the-lease.md)) or of a failed load ([W10](W10-failed-fills.md)), though no test shows those.
+
+**Tests.** `killed_waiters.py held`, with those three. It has no cost, and no format changes.
+
+## What is left
+The wait in `exit` is forced, as shown above. Nothing has been tried for a call that cannot be made twice.

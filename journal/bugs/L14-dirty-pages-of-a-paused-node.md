@@ -84,3 +84,18 @@ By hand, a node on a terminal was given Ctrl-C, Ctrl-\, a hang-up, and a hang-up
 Only read: systemd kills by control group, which has not changed, and a node without root or a kernel without automatic groups only fails the one write.
 
 The two new limits now have tests in `kernel/hold_limits.py`: `receiver_sees_only_another_mount` and `starved_guard`. Each showed in every run.
+
+## A file that is only registered in an io_uring: fixed
+`/proc` gives the names of a ring's registered files. A program is now held if one of them is below a place where it has the mount, or, on a kernel that gives only the last part of each name, may be a regular file (`hold/search.rs`).
+It then waits in `io_uring_enter` while any file is exposed. `kernel/hold_limits.py registered_file` gave old bytes before. It costs a `readlink` for each descriptor that is on no disk (reasoned). No format changes.
+
+## What is left
+**`pidfd_getfd`, a program that is held for another mount, and a receiver that sees only another mount: tried, and not kept.** One mechanism would close them all, with no search: a mark of fanotify for `FAN_ACCESS_PERM` on the file system.
+Every `sendfile` and `splice` then waits in `rw_verify_area`, whoever makes it, until the group is closed. It was tried from a script on a real mount, and the three cases all gave the new bytes.
+
+But on recent kernels only a file that is opened while such a mark exists is ever checked (`fsnotify_open_perm_and_set_mode`), so a mark must stand all the time. Linux then takes each file for one that a storage manager may fill,
+and `exe_file_deny_write_access` does nothing. In the trial, a program that was running from the mount could be opened for writing, where it had given `ETXTBSY`.
+That would let any `cp` crash a running tool, for the sake of three rare roads. The node could refuse such opens itself, by counting the handles that are opened for `exec`. That was not tried.
+
+**A guard that gets no core.** Forced, as for a frozen machine ([W4](W4-pages-with-no-guard.md)): a page has no timeout, so some process must run before the lease ends, and none can be sure to.
+The other machines cannot wait for it, since they cannot tell it from a dead one. A real-time guard would make the case rarer. That was not tried, since its search and its tracers could then starve the node.

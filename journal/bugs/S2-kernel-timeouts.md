@@ -62,3 +62,7 @@ By reasoning, so can a user who has real-time programs, or who crowds his thread
   also if it had that flag and a better value by right. One that was nicer than 0 can still reach 0 in this way.
 - Both were found by reading and shown in unit tests with the nice value, not with a push on real nodes. A child inherits nothing, since only a privileged thread can clear `SCHED_FLAG_RESET_ON_FORK`.
 - A second reviewer read these two fixes, and ran nothing new. If a hurried thread merely ends while its process's first thread has that flag by right, the first thread can be given the ended one's own priority. No loan is kept by that.
+
+## What is left
+- **A reader that cannot be pushed,** in a control group with no real-time share or behind real-time programs. The cure that is named above has still not been tried.
+- **A loan whose lender is killed.** `security/starved_reader.py faulting guard_is_killed` shows it. The next guard could give it back, if loans were written in the register. That was not tried. No user can kill a guard.

@@ -24,12 +24,7 @@ and `getcwd_is_right_after_a_move_whose_program_was_killed`. Each fails without 
 
 **Cost** (reasoned). While a node is away, `getcwd` waits even if nothing has moved, and a held program's other system calls are slower. Every node whose mount has been used has a guard, and tells it of each renewal.
 
-**What is left.**
-- A program cannot be held if it is being debugged, or if the guard is dead, frozen or without root. A thread that has a working directory apart from its process's is not looked for. `/proc/PID/cwd` is not held.
-- On a dead node's mount, `getcwd` gives the old path until the next node detaches that mount, which the service does within a second. The guard could make it fail by dropping each name, but that notice needs the parent's number,
-  which a dead mount does not give. It could put a clone of the mount in its place, but that races with the next node's start and with `umount`. Neither was tried.
-- A new owner's `fchmod` is refused while the node is away. `notify_change` calls `fuse_setattr`, whose `setattr_prepare` goes by the kernel's copy of the owner before any request is sent, and no notice can change that copy.
-  It could be held like `getcwd`, by tracing every program that has any file open for the whole absence. That was not tried: the answer is an error, and nothing is changed.
+Dead nodes, frozen guards and owners are now under [W4](W4-pages-with-no-guard.md).
 
 ## Review
 `kernel/old_paths.py` has the new cases. On a node that is cut off, `getcwd` waits and then gives the new path.
@@ -42,3 +37,16 @@ and `getcwd_is_right_after_a_move_whose_program_was_killed`. Each fails without 
 
 Pipelines, job control, `gcc` and `gdb`, all working in the mount, ran through three pauses without a failure.
 `getcwd_amid_moves.py` passed 15 times, 12 of them four at a time on two busy cores. It could still fail if a node lost its lease while its guard got no core.
+
+## Three more forms: fixed
+- **After or between long writes.** No thread is spared any longer, since its write is finished for it ([W17](W17-what-a-hold-does-to-programs.md)). Tests: `path_straight_after_a_long_write` and `starved_in_a_write`.
+- **A thread with a working directory of its own.** Every thread is compared with its process by `kcmp`, and only one that differs is looked at in `/proc` (`guard/directories.rs`). Test: `thread_with_its_own_directory`.
+- **A name that is not right ten seconds after the return.** The node let every program go. It now lets go only those whose names are confirmed, and looks at the rest each second (`tree/confirm.rs`). Test: `slow_repair`, which gave the old path before.
+
+**Cost** (reasoned). Each search for working directories lists every process's threads. `getcwd` waits for as long as the shard of a name above it is down, if its node has also had a lapse. No format changes.
+
+## What is left
+- **`/proc/PID/cwd`** (`link_in_proc`). Forced. `proc_pid_readlink` calls `d_path`, which follows the kernel's tree and calls nothing of FUSE's. Any process of the machine may ask, so a hold would have to trace them all.
+  To drop the name gives the same path with ` (deleted)` after it, which is wrong even if nothing has moved.
+- **A program that is being debugged** (`debugged`). It cannot have a second tracer. It could be stopped together with its debugger, for the whole absence. That was not tried.
+- **A guard that gets no core** (`starved_guard`). See [L14](L14-dirty-pages-of-a-paused-node.md#what-is-left).

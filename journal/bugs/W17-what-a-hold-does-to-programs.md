@@ -14,35 +14,28 @@ If the hold ends between the waking and that stop, the program still gets `EINTR
 
 **Cost** (reasoned). One more `ptrace` request at each stop. A call that is repeated waits for its whole timeout again. No format changes.
 
-## Short writes in programs that only work in the mount: mostly fixed
-**How it showed.** After the fix of [W13](W13-old-paths.md), every program whose working directory was in the mount had a waiting `write` cut short at every lapse: 65,536 bytes of 1 MiB.
+## Short writes: fixed on x86-64
+**How it showed.** A `write` of 1 MiB that was waiting at a full pipe returned 65,536 when a hold began. After the fix of [W13](W13-old-paths.md), that befell every program whose working directory was in the mount, at every lapse.
 
-**Cause.** The tracer stopped each thread once, to make it report its calls. Linux ends such a write at any stop.
+**Cause.** A thread reports its calls only after it has been stopped once, and Linux ends such a write at any stop. While the thread is traced, so does any signal, even one that it ignores.
 
-**Fix.** While a tracer's programs are held only for their paths, it attaches without a stop, and looks at each thread's call every 2 ms (`hold/spared.rs`). A thread is not stopped while it sleeps in a write or send to a pipe, socket or terminal,
-or in a receive with `MSG_WAITALL`. `/proc` does not show the call of a running thread, so that is stopped once it has run for 2 ms without a sleep, or 100 ms if it has been seen in such a call. All are stopped at once if a file of theirs is exposed.
+**A first fix, since removed.** The tracer put off the stop of a thread that `/proc` showed in such a call. That was a guess for a running thread, did nothing about signals or for programs with a file open, and let a `getcwd` through.
 
-**Tests.** In `kernel/old_paths.py`, all six calls of `long_calls` ended short without the fix, and so did `busy_writer`. `path_after_a_long_write` shows that the thread is held afterwards.
-`busy_writer` is marked as a race, since the rule for running threads is a guess.
+**Fix.** The thread is stopped at once, and then made to call again for the bytes that are left. When that ends it gets its own registers back, with the whole count (`hold/long_calls.rs`).
+That covers `write`, `writev`, `send` and `sendmsg` to a pipe, a terminal or a stream socket that blocks, and `recv` with `MSG_WAITALL`. A signal with a handler still ends the call, and so does job control.
+The thread makes the call itself, since a socket's reader would otherwise be given the guard's credentials.
 
-**Cost** (reasoned). A `getcwd` straight after such a call can give an old path (W13). A hold for paths begins a few milliseconds later in a running thread, and a move waits up to 250 ms for one that gets no core. No format changes.
+Only the tracer knows the program's own registers, so it stays until the call has ended, also after the hold. A guard whose node has died stays for one second, and then gives back the count so far.
 
-**What is left.** A signal that the program ignores still ends the write, since it is traced (`long_write_amid_signals`). So can a stop that meets a thread which is copying or has just entered the call.
-Beyond 64 programs, tracers are shared, and a program is stopped with one that has an exposed file. No test shows that.
+**Tests.** In `kernel/old_paths.py`: `long_calls`, `busy_writer`, `long_write_amid_signals`, `write_outlasts_the_hold`, and three for a handler, a killed guard and a killed node. `kernel/hold_limits.py long_write`.
+By hand, twelve writers to pipes, terminals and both kinds of socket went through about 75 holds, with an ignored signal every 30 ms. All ran to their end, and no reader reported a wrong byte.
+The four that had one thread and no handler made 2,700 calls, of which 7 were short. Those are put down to a signal at the end of a hold, which was not traced.
 
-## Review
-Of the sparing of threads. **It gave old paths to a program that was waiting for a core.** Such a thread never ran for 2 ms, so it was never stopped, and it called `getcwd` as soon as it got one (`kernel/old_paths.py starved_program`).
-A thread that has not been seen in a long call is now stopped at once if its kernel stack shows that it is in no write, send or receive. One that is starved inside such a call is still spared (W13, `starved_in_a_write`), and so is any on a node without root.
+**Cost** (reasoned). One more `ptrace` request for each call of a held program. A program stays traced for as long as its `write` waits. If the guard is killed in that time, Linux kills the program too (`PTRACE_O_EXITKILL`).
+Otherwise it would be told of the last part alone, and would write the first part twice. The first fix also worked on other processors, and this one does not. No format changes.
 
-Only read: a tracer stops all its spared threads before it reports a hold for a file as done, and a signal or a fork ends the sparing as it should.
-A thread other than the first that leaves a long call and runs `exec` within 2 ms can be missed, since its number changes.
-
-## Short writes in programs that use files, and debuggers: open
-These are stopped at once. A thread that was passed over could reach old bytes as soon as it left its call.
-
-`long_write`: a `write` of 1 MiB that was waiting at a full pipe returned 65,536 when the hold began. A thread can be made to report its calls only by stopping it once, and Linux ends such a write at any stop, as at Ctrl-Z or before a sleep.
-The tracer could make the rest of the call for it. But it would have to change the arguments and later put them back, and a guard that died in between would leave the program with wrong ones. That was not built.
-
-`new_debugger`: a thread has only one tracer, so attaching to a held program gives `EPERM`.
-
-The hold stays, since without it these programs could be given old bytes.
+## What is left
+- **A debugger cannot attach** (`new_debugger`). Forced while there is a hold: `ptrace_attach` gives `EPERM` for a thread that has a tracer. It is a clear error, and without the hold the program would get wrong answers.
+- **An ignored signal just as the tracing ends.** `sig_ignored` queues it if the thread is traced when it is sent, and the thread may take it when it no longer is. No request detaches only if nothing is queued, so the moment can be shortened but not closed.
+- **A node that dies.** Its guard must end before the service can start the next node, so a write that is still waiting a second later is short.
+- **32-bit programs, other processors, `sendfile` to a socket, `sendmmsg`, and `recvmsg` with control data.** Not tried.

@@ -56,7 +56,39 @@ The reserve for frozen guards, and for nodes without systemd, was built in the r
 - **One failure is unexplained** (T4). On an overloaded host, `both_are_frozen` once had a copy stop at the old end, though the pages had been dropped. In 186 more freezes the hold began at least 0.4 s before the other node's `fsync` returned, and none failed.
   Guards of an older build were running on that host, and those trace any reserve, as described above. That may have delayed it, but was not seen.
 - **Limits** (reasoned). If the guard is killed while it holds programs, they are free for the 50 ms that the reserve waits, and for its search. The reserve has no descriptors of the files and cannot survey them,
-  so more than about ten separate dirty pages use up its threads, and programs that map those files are stopped until the node is back. It does not make `getcwd` wait. A reserve that a node has started is not replaced if it is killed.
+  so more than about ten separate dirty pages use up its threads, and programs that map those files are stopped until the node is back. A reserve that a node has started is not replaced if it is killed.
 
 A second review stopped a node without systemd cleanly: with a file open, with a dirty mapping, and just after a pause. Its guard and its reserve were gone within 0.1 s each time, and so was the mount.
 The reserve works in `/`, and has nothing of the data directory open. It does share the node's standard error.
+
+## Paths and owners on a node that is dead or away: fixed
+**How it showed.** `getcwd` gave an old path on a node that was dead, or frozen with its guard. A file's new owner got `EPERM` from `fchmod` on one that was dead or away.
+
+**Cause.** The kernel answers both from its own copies, and sends no request.
+
+**Fix.**
+- On a dead node the guard is the one who answers requests. So it answers its own, to reach each working directory's parent, and drops the directory's name. `getcwd` then gives `ENOENT` (`guard/remains.rs`).
+- In the same way it gives each open file to the user who has it open, so that his `fchmod` comes as far as `ENOTCONN`. If there are several users, or it is root, the file gets no owner, and Linux gives `EOVERFLOW`.
+  To mark the inode as bad would have been simpler, but would turn every `ENOTCONN` on that file into `EIO`.
+- On a node that is away, a program that has another user's file open is traced, and waits in `fchmod` and the like until the guard has renewed that file (`guard/process/owners.rs`).
+  To hold the inode's lock would make those calls wait with no tracing. But `lseek` to the end takes that lock too, and a program that waits there cannot be killed ([H12](H12-waiting-programs-cannot-be-killed.md)).
+- The reserve makes `getcwd` wait as the guard does, until the node marks the names as confirmed.
+
+**Tests.** `record/stale_on_absent_node.py` with `getcwd` or `new_owner`, under each of its four faults. All but `pause_node getcwd` failed before.
+
+**Cost** (reasoned). More programs are traced while their node is away, with the harms of [W17](W17-what-a-hold-does-to-programs.md). A dead node's guard looks at every descriptor of the machine before it ends.
+A node that has once had a file open for reading tells its guard of every renewal. No format changes.
+
+## A node that is killed just as it has replaced its guard: fixed
+**How it showed.** The outside check killed a guard and then its node, and got old bytes from mappings and `sendfile`. The node's log showed that it had started another guard in between.
+
+**Cause.** The new guard had not yet been told which files have pages. It dropped none, and marked the work as done, so the reserve did nothing.
+
+**Fix.** When its node dies, a guard drops the pages of every file in the register, as the reserve does. `kernel/absent_guard.py killed_with_a_new_guard` gave old bytes in two runs of four without that. It costs one notice for each open file.
+
+## What is left
+- **All three frozen:** forced, as shown above.
+- **All three killed, with no service manager.** Forced: the kernel takes notices only through a descriptor of the mount, `fuse_abort_conn` drops no page, and no process is left that has one. A fourth could be killed with them too.
+- **`FIONREAD` on a dead node.** Forced, short of tracing its callers for ever: `do_vfs_ioctl` subtracts the position from `i_size` for any regular file, and cannot fail. A dead node does not know the true size.
+- **`FIONREAD` on a node that is away.** It now waits in programs that are traced anyway. To trace every program that has any file open was not tried.
+- **`fchmod`** in a program that is being debugged, has 32 bits, or was the file's owner when it was looked at and has since changed its user. Not tried.

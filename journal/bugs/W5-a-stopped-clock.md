@@ -40,3 +40,6 @@ The change was read, and no further case was run. It can only withdraw a lease s
 
 The argument from two runs holds, given that the machine has no sign of the pause. `pvclock_clocksource_read` was read again, in an older Linux, and does clear the flag and tell only the watchdogs.
 QEMU's source was not read again. The argument covers a pause that stops every clock of the machine. It does not show that no hypervisor offers a sign.
+
+A second reviewer found the argument sound for mappings, and too strong for `read`. A node could keep its cache, and still have each call wait for one message that was asked for after the call began. That would be right whatever its clock did.
+It would put a round trip into every `read` and `stat` of every machine, and no mapped page would be cured by it. So for calls the case is forced only while answers come from leases, and the other way was not tried.
