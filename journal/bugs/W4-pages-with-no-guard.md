@@ -55,6 +55,7 @@ The reserve for frozen guards, and for nodes without systemd, was built in the r
 - The handover at waking was read, and no gap was found: a lapse's exposure exists before the guard reports that lapse, and it keeps the same tracers.
 - **One failure is unexplained** (T4). On an overloaded host, `both_are_frozen` once had a copy stop at the old end, though the pages had been dropped. In 186 more freezes the hold began at least 0.4 s before the other node's `fsync` returned, and none failed.
   Guards of an older build were running on that host, and those trace any reserve, as described above. That may have delayed it, but was not seen.
+  A later reading found no wrong order among the marks. The hold needs three new threads to run in turn and a search, where the drop needs two threads, so a reserve that is short of cores would fail in just this way.
 - **Limits** (reasoned). If the guard is killed while it holds programs, they are free for the 50 ms that the reserve waits, and for its search. The reserve has no descriptors of the files and cannot survey them,
   so more than about ten separate dirty pages use up its threads, and programs that map those files are stopped until the node is back. A reserve that a node has started is not replaced if it is killed.
 
