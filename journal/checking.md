@@ -905,6 +905,11 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L24: `outside/child_of_a_former_holder.py unprivileged orphan` is unchanged, and its mark went from `open` to `fixed`.
   **Verdict:** awaited.
 - W18 and W3: the marks of `outside/ring_appends_are_refused.py` and `position_of_a_synchronous_append_during_a_pause` went from `race` to `fixed`. `position_beside_a_pause` takes its call as an argument, which is `write` as before unless given.
+- B9: a plain `open` no longer lists its node as a writer, so a write that follows a cut would wait. The client's tests therefore open files for writing through a helper that also waits to be listed, which is the state that they had before.
+  Their steps and assertions are unchanged. `a_file_that_was_only_opened_is_not_held_back`, which has lost its mark, and the writers of `busy_files.rs` still make the plain call.
+  **Verdict:** awaited.
+- W19: the tests that demanded that a directory's second `rename` succeed now demand that it fail, and that one succeed after `sync`. They are three in `other_writers.rs`, one in `lost_writes.rs`, and `writes/morning_after.py`.
+  `and_again_if_that_is_tried_again` has become part of the first three.
   **Verdict:** awaited.
 - W2, H15: `amid_ftruncate_on_both` takes two new arguments, whose defaults are as before. The set-up of `a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes` is now shared with two expected failures.
   **Verdict:** awaited.

@@ -12,18 +12,31 @@ A `rename` or `link` by the writer now takes it off the list too. On a nearly fu
 A file that was made with `O_RDONLY | O_CREAT`, as `flock(1)` makes its own, had its maker listed as a writer too. Seeds 60015 and 60025 of the differential test showed it. Such a handle can no longer write, and lists nobody.
 `outside/created_for_reading.py` fails without that, and it costs nothing.
 
-**What remains.** `a_file_that_was_only_opened_is_not_held_back` is expected to fail. The refusal is the price of L2, for this reason. Take any moment at which a node could accept a write or a store without first
-hearing from the manager. Let it die in one run just before it accepts one, and in another just after. The rest of the cluster has had the same messages in both, so it must give the same answer, and in the second run that must be a refusal.
-So the needless refusals can be narrowed only by narrowing those moments, which means making writes wait:
-
-| The node is listed | To end that | What it would cost |
-|---|---|---|
-| From `open` to the first write | List it at that write | This was tried. It cured the test above, but a node that is cut off could no longer take a write through a descriptor that it had just opened, and each such file needed a further commit. 18 of the client's other tests failed, most of them because they demand that such a write be taken. It was undone |
-| For five seconds after a write | Leave with every commit | Each write after a save would wait for the manager, and the last second's writes would still be in doubt |
-| While a file that is open for writing has pages | Drop them at each `msync` | A store makes no request, so each page would be read again after each `msync`. The first load would list the node again, since no request says whether a fill is for a store |
-
-None of these would end the bug, since a node can always die just after it has been listed. `touch` accepts such a file.
-
 ## Review
 The change that takes a renaming writer off the list was read with intent to break it, and nothing was found. A loss is sent to the manager before the node leaves, so its mark stays. Buffered writes and a write that is under way keep the node listed,
 and end the `rename`'s wait at once. The file's pages are dropped first, and a later write or fill is listed anew before it is answered. `a_writer_that_goes_on_after_its_own_rename_still_leaves_a_mark` tries those. A writer that moves a directory above the file stays listed, which is within the five seconds above.
+
+## Listed only while something may be unsaved
+**Fix.** An `open` for writing lists nobody, and the first write waits to be listed. The node leaves as soon as any commit has been answered with nothing left in the buffer, and no longer five seconds later
+(`client/session/writer_lists.rs`). A write that is saved before it returns, as on a nearly full cluster, lists nobody either.
+An `open` still lists the node if the kernel has pages of the file, since the new descriptor could map them and store with no request. It also still tells the manager if the file has a mark, so that what the program writes mends it.
+
+A commit that no program waits for does not itself end the listing. The node would have to stop taking writes as it sent that commit, so every writer would stand still through each failover, and within a second of any cut.
+
+**Tests.** In `other_writers.rs`, `a_file_that_was_only_opened_is_not_held_back`, which was expected to fail, `nor_is_one_whose_last_write_has_just_been_saved_unasked` and `a_log_is_held_back_only_while_a_line_may_be_unsaved`.
+For the opposite mistake, that last one and `a_page_that_was_filled_for_a_reader_counts_as_unsaved_once_the_file_is_opened_for_writing`.
+
+**Cost** (reasoned). Opening an existing file for writing takes a question where it took a commit, and its first write takes that commit. A log that is written now and then takes three commits for each save where it took one,
+and the write after a save waits for its manager. So a machine that is cut off takes writes only to files that had unsaved ones already, or that it has just made. On the wire, `WriterNote::Opening` no longer lists its sender.
+
+## What is left
+Take any moment at which a node could accept a write or a store without first hearing from the manager. Let it die in one run just before it accepts one, and in another just after. The rest of the cluster has had the same messages in both,
+so it must give the same answer, and in the second run that must be a refusal. Waiting does not help, since the node may never return.
+
+| The node had | Why it stays |
+|---|---|
+| Been listed for a write, or had its last commit applied, a round trip before it went | Forced, by that argument. Only saving each write before it returns would end it, and then nothing would be buffered at all |
+| Pages of a file that was open for writing | Forced for a mapping that is in use: `fuse_page_mkwrite` sends no request, so a store cannot wait for anything. `a_file_whose_mapping_was_only_read_is_not_held_back` shows it. An idle mapping could be cleared by dropping its pages every few seconds. That was not tried, since a busy one looks the same, and would be read again each time |
+| Created or emptied the file within five seconds, and neither written nor closed it | Kept on purpose. The file is the empty start of an output that its program never finished, which is what L2 must not publish |
+
+An `fsync` through a descriptor for reading still reports a mark, once. `sync FILE` makes that very call to ask whether the file is whole.

@@ -28,8 +28,22 @@ an `fsync` has reported the mark, or the file has been accepted or made anew. A 
 A node was killed with 18 files open, and ordinary programs then ran on another. `git commit`, `gc`, `checkout` and `branch -m`, `rsync -a` and `-ab`, `rm -rf`, rotation by copying and emptying, and rotation after a restarted service
 had appended all worked. `mv`, `git mv`, `cp -l`, `sed -i.bak` and `gio trash` of a marked file gave `EIO` and changed nothing, and `mv` did not fall back to copying. A directory with three such files was refused once, and not three times.
 
-**What remains.** The second `rename` of a directory publishes the part (`and_again_if_that_is_tried_again`, which is expected to fail). Refusing it until each file has been synced would cure that, and has not been tried.
-One dead machine's log would then keep every directory above it from being moved, with an error that names no file.
-`shutil.move` copied a marked file, and a directory with one in it, and removed the originals. So what a writer that is only away saves later goes to a file with no name (reasoned), where a `rename` to a free name used to keep it. Any error would do that.
-
 The loop of a `rename` whose file is exchanged was read, and nothing was found. A directory needs no such check, since the `rename` that puts it under the old name has searched it.
+
+## The second `rename` of a directory
+**How it showed.** A `rename` of a directory failed only once for each marked file below it. So a loop that retries, or a second person, published the part.
+
+**Cause.** The error cannot name the file, and it was feared that one dead machine's log would hold every directory above it for good.
+
+**Fix.** A new path is refused for as long as a new name would be, so the mark has one state fewer (`client/changes/vouch.rs`). The node's log gives the paths of the first 16 such files at each refusal, and says what to do.
+`sync FILE` accepts one, and so does removing, emptying or, for another machine's loss, touching it.
+
+**Tests.** In `other_writers.rs`, `so_is_a_directory_above_a_file_whose_writer_has_gone_unless_that_is_accepted_made_anew_or_removed` and the two before it. `a_new_name_for_such_a_file_is_refused_until_an_fsync_has_said_why_and_so_is_a_new_path`
+for a node's own losses. `writes/morning_after.py` also looks for the path in the log.
+
+**Cost.** Availability: a directory above a dead machine's unsaved file cannot be moved until somebody has dealt with that file. A node with a loss of its own that no `fsync` has reported lists the whole tree at each `rename` of a directory (reasoned).
+`LossMark` has lost a flag, on disk and on the wire, and `WriterNote` a case.
+
+## What is left
+`shutil.move` copied a marked file, and a directory with one in it, and removed the originals (`nor_does_a_program_that_copies_when_its_rename_fails_publish_a_part`). That is forced. It copies after any error, so no other error helps.
+To wait instead would hang each `mv` for as long as a dead machine stays dead. Its `open` and `read` are those of anybody who looks into the file, so refusing them would make a dead job's log, and a database's hot journal, unreadable.

@@ -121,7 +121,7 @@ def mappings():
 
         def opened(folder, file, flags):
             fd = os.open(f"{folder}/{file}", flags)
-            time.sleep(random.choice([0] * 12 + [0.1, 1, 6]))  # after five seconds a node is no longer listed as a writer
+            time.sleep(random.choice([0] * 12 + [0.1, 1, 6]))  # once its writes are saved, a node is no longer listed as a writer
             return fd, mmap.mmap(fd, pages * 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE * (flags == os.O_RDWR))
 
         def store(folder, file):

@@ -219,10 +219,13 @@ impl Session {
         self.0.run.get().map(|&run| WriterId { node: self.0.view.me(), run })
     }
 
+    pub fn may_have_pages(&self, ino: Ino) -> bool {
+        self.pages_held_since(ino).is_some() || self.is_dropping_pages(ino)
+    }
+
     /// Whether the kernel may have pages of the file that a mapping could make dirty.
     pub fn may_have_stores(&self, ino: Ino) -> bool {
-        (self.pages_held_since(ino).is_some() || self.is_dropping_pages(ino))
-            && self.0.files.may_be_mapped_for_writing(ino)
+        self.may_have_pages(ino) && self.0.files.may_be_mapped_for_writing(ino)
     }
 
     /// With no lease, this node was not told if a file that is open here was given away.

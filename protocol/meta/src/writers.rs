@@ -38,21 +38,19 @@ impl ListedWriter {
     }
 }
 
-/// What has happened since a file lost writes. After either of the first two, the next write to be saved takes the mark away.
+/// What has happened since a file lost writes. After either, the next write to be saved takes the mark away.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossMark {
     /// An `fsync` has failed because of it.
     pub is_reported: bool,
     /// A program has opened the file for writing, as a job does that is run again or resumed.
     pub is_reopened: bool,
-    /// A `rename` of a directory above the file has failed because of it.
-    pub has_refused_a_path: bool,
 }
 
 /// What a node tells a file's manager about its writers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriterNote {
-    /// List this node, for a program that is opening the file for writing.
+    /// A program is opening the file for writing. That lists nobody.
     Opening,
     /// List this node, or keep it listed under a new lease.
     Writing,
@@ -62,8 +60,6 @@ pub enum WriterNote {
     Lost,
     /// An `fsync` has failed because the file has lost writes.
     Reported,
-    /// So has a `rename` of a directory above it.
-    RefusedPath,
 }
 
 /// Has a listed writer save its writes to a file. The reply says whether it has none left, and its losses are marked.

@@ -34,7 +34,7 @@ impl Draft<'_> {
         check_is_file(&self.load_attr(ino)?)?;
         let own = ListedWriter { lease, run, mark: LossMark::default() };
         self.change_writers(ino, |writers| match note {
-            WriterNote::Opening | WriterNote::Writing => {
+            WriterNote::Writing => {
                 writers.listed.retain(|it| it.id() != own.id());
                 // One entry stands for all of the node's earlier processes.
                 let earlier = writers.listed.extract_if(.., |it| it.lease.node == lease.node);
@@ -42,7 +42,6 @@ impl Draft<'_> {
                     mark: LossMark {
                         is_reported: one.mark.is_reported && other.mark.is_reported,
                         is_reopened: one.mark.is_reopened && other.mark.is_reopened,
-                        has_refused_a_path: one.mark.has_refused_a_path && other.mark.has_refused_a_path,
                     },
                     ..other
                 });
@@ -53,7 +52,7 @@ impl Draft<'_> {
             WriterNote::Lost if writers.listed.iter().any(|it| it.id() == own.id()) => {
                 writers.loss = Some(LossMark::default());
             }
-            WriterNote::Lost | WriterNote::Reported | WriterNote::RefusedPath => {}
+            WriterNote::Opening | WriterNote::Lost | WriterNote::Reported => {}
         });
         match note {
             WriterNote::Opening => {
@@ -61,9 +60,6 @@ impl Draft<'_> {
             }
             WriterNote::Reported => {
                 self.change_marks(ino, |mark| Some(LossMark { is_reported: true, ..mark }))
-            }
-            WriterNote::RefusedPath => {
-                self.change_marks(ino, |mark| Some(LossMark { has_refused_a_path: true, ..mark }))
             }
             WriterNote::Writing | WriterNote::Saved | WriterNote::Lost => {}
         }

@@ -33,7 +33,8 @@ def case(cluster):
     cluster.processes[4].send_signal(signal.SIGKILL)
     [(program.kill(), program.wait()) for program in programs]
     commands = ["echo again > killed/job && touch scene && mv killed/job scene", "! mv killed/log killed/log.1"]
-    commands += ["! sync killed/log && mv killed/log killed/log.1", "! mv killed old && mv killed old"]
+    commands += ["! sync killed/log && mv killed/log killed/log.1", "! mv killed old && ! mv killed old"]
+    commands += [f"grep -q 'is not moved.*\"killed/mapped\"' {cluster.home}/0.log", "! find killed -type f -exec sync {} + && mv killed old"]
     commands += [f"sync stopped/{name} && mv stopped/{name} scene" for name in ("log", "job", "mapped")]
     outcomes = {command: run("sh", "-c", command, cwd=top) for command in commands}
     failures = {command: output for command, (status, output) in outcomes.items() if status != 0}

@@ -9,7 +9,7 @@
 //! - A `rename` that would replace another file fails for as long as the record stands.
 //! - Any other `rename` or `link` fails at least once, and until an `fsync` has reported the loss. Programs try again, or
 //!   remove the old version and then try again. But a log that has lost its tail must still be rotated.
-//! - A `rename` of a directory above the file fails once.
+//! - A `rename` of a directory above the file fails in the same way.
 //!
 //! The record goes when the file is emptied or removed, or is written again after an `fsync` has reported the loss.
 //! If another node has emptied it, this one finds that out when the file is next given a name or path here.
@@ -157,7 +157,9 @@ impl LostWrites {
 
     /// The result of moving a directory above the file.
     pub fn tell_moving(&self, ino: Ino) -> Result<()> {
-        self.refuse_if(ino, |loss| !std::mem::replace(&mut loss.has_refused_a_path, true))
+        self.refuse_if(ino, |loss| {
+            !std::mem::replace(&mut loss.has_refused_a_path, true) || loss.untold.fsync.get().is_some()
+        })
     }
 
     fn refuse_if(&self, ino: Ino, refuses: impl FnOnce(&mut Loss) -> bool) -> Result<()> {
@@ -171,7 +173,8 @@ impl LostWrites {
 
     /// Whether [`LostWrites::tell_moving`] would fail for any file.
     pub fn would_refuse_a_path(&self) -> bool {
-        self.overflow.get().is_some() || self.by_ino.borrow().values().any(|loss| !loss.has_refused_a_path)
+        let refuses = |loss: &Loss| !loss.has_refused_a_path || loss.untold.fsync.get().is_some();
+        self.overflow.get().is_some() || self.by_ino.borrow().values().any(refuses)
     }
 
     /// Whether the file has a loss that an `fsync` has reported.

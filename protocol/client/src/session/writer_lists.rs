@@ -1,8 +1,8 @@
 //! Keeping this node on a file's list of [writers](larkfs_meta::Writers) for as long as it may have unsaved writes.
 //!
-//! The node is listed when the file is created or opened for writing, and accepts no write while it is not. It leaves the
-//! list with the commit that an `fsync` or a `close` waits for, so that a crash after those leaves no mark. It also leaves
-//! once the file has been idle for a while. A mapping can be stored to unseen, so the node stays listed while it has pages.
+//! The node is listed before it buffers a write, and as it creates or empties the file for a program that will fill it.
+//! It leaves the list as soon as a commit has left nothing unsaved, and with that very commit if an `fsync` or a `close`
+//! waits for it. A mapping can be stored to unseen, so the node stays listed while it has pages.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use futures::future::select;
 use larkfs_base::{Instant, LeaseId};
-use larkfs_meta::{Change, Done, Purpose, Query, WriterNote};
+use larkfs_meta::{Change, Done, Found, Purpose, Query, WriterNote, Writers};
 
 use super::{Order, Session, inode_in};
 use crate::Result;
 use crate::files::{File, Open, OpenFile};
 
-/// After this long without a write, a file that is still open is taken to be at rest.
+/// How long the node stays listed for a write that it expects, and that does not come.
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How long the close of a file that has not been changed waits to leave the list.
 const LEAVING_PATIENCE: Duration = Duration::from_millis(500);
@@ -36,7 +36,6 @@ pub(crate) struct Listing {
     stays: Rc<()>,
     /// Until when a handle that is open for writing keeps the node listed. Zero if a program wants it to leave at once.
     kept_until: Cell<Instant>,
-    is_opening: Cell<bool>,
     owes_loss: Cell<bool>,
     owes_report: Cell<bool>,
 }
@@ -80,9 +79,19 @@ impl Session {
         stay
     }
 
-    pub async fn get_listed_to_open(&self, file: &Rc<File>) -> Stay {
-        file.listing.is_opening.update(|is_opening| is_opening || file.listing.lease.get().is_none());
-        self.get_listed(file).await
+    /// A program is opening the file for writing, so what it writes mends the losses that the file has had until now.
+    pub async fn note_opening(&self, file: &File) {
+        let ino = file.ino;
+        if file.listing.lease.get().is_some() {
+            return;
+        }
+        self.await_marks(file).await;
+        let answer = self.ask(Query::Writers { ino }).await.outcome;
+        if matches!(answer, Ok(Found::Writers(writers)) if writers != Writers::default()) {
+            let note = Change::NoteWriter { ino, note: WriterNote::Opening };
+            let (session, order) = (self.by(None), Order::new(ino.shard(), note, Vec::new()));
+            self.run_detached(async move { session.submit(order).await }).await;
+        }
     }
 
     /// For a fill, whose pages can be stored to if the file is open for writing. The manager may be waiting for the file's
@@ -109,6 +118,11 @@ impl Session {
         } else {
             self.start_task(file);
         }
+    }
+
+    /// A commit has been answered, and the buffer is empty.
+    pub fn note_all_saved(&self, file: &File) {
+        file.listing.kept_until.set(Instant::default());
     }
 
     pub(super) fn mark_loss(&self, file: &File) {
@@ -233,7 +247,6 @@ impl Session {
             _ if listing.owes_loss.take() => Some(WriterNote::Lost),
             _ if listing.owes_report.take() => Some(WriterNote::Reported),
             None if !self.must_be_listed(file) => None,
-            None if listing.is_opening.get() => Some(WriterNote::Opening),
             None => Some(WriterNote::Writing),
             Some(_) if !self.must_be_listed(file) && !is_kept() => Some(WriterNote::Saved),
             listed if self.lease().is_none() || listed == self.lease() || has_earlier_writes() => None,
@@ -244,7 +257,7 @@ impl Session {
     /// A refusal means that the file has gone, or that no manager can answer. Its writes will then fail by themselves.
     async fn send_note(&self, file: &File, note: WriterNote) {
         let (ino, listing) = (file.ino, &file.listing);
-        let lists = matches!(note, WriterNote::Opening | WriterNote::Writing);
+        let lists = note == WriterNote::Writing;
         listing.is_changing.set(true);
         listing.lease.update(|lease| lease.filter(|_| note != WriterNote::Saved));
         let only_under = if lists { Some(self.wait_for_lease().await.id) } else { None };
@@ -252,7 +265,6 @@ impl Session {
         let outcome = self.submit(Order { only_under, ..order }).await.outcome;
         if lists && outcome != Ok(Done::Withdrawn) {
             listing.lease.set(only_under);
-            listing.is_opening.set(false);
         }
         listing.is_changing.set(false);
         file.changed.notify();

@@ -25,18 +25,12 @@ pub(crate) enum Lack {
     Nothing,
     /// An `fsync` has said so.
     Reported,
-    /// Only a `rename` of a directory has.
-    Hinted,
     Unreported,
 }
 
 impl Lack {
     fn worst(marks: impl Iterator<Item = LossMark>) -> Lack {
-        let lacks = marks.map(|mark| match mark {
-            LossMark { is_reported: true, .. } => Lack::Reported,
-            LossMark { has_refused_a_path: true, .. } => Lack::Hinted,
-            _ => Lack::Unreported,
-        });
+        let lacks = marks.map(|mark| if mark.is_reported { Lack::Reported } else { Lack::Unreported });
         lacks.max().unwrap_or_default()
     }
 }

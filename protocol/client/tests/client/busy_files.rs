@@ -114,7 +114,8 @@ fn a_read_sees_one_version_while_its_range_is_overwritten_punched_and_resized() 
 fn keep_rewriting(writers: &[Workstation], ino: Ino) -> Rc<RefCell<Duration>> {
     let longest_save = Rc::new(RefCell::new(Duration::ZERO));
     for (node, ws) in (1..).zip(writers) {
-        let (writing, fs, host) = (ws.open(ino, Access::Write), ws.node.client(), ws.computer.host());
+        let writing = ws.run(async move |fs| fs.open(ino, Access::Write).await).unwrap();
+        let (fs, host) = (ws.node.client(), ws.computer.host());
         let (mut random, longest_save) = (fastrand::Rng::with_seed(node), longest_save.clone());
         ws.computer.host().spawn(async move {
             loop {

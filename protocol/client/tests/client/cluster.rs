@@ -95,8 +95,9 @@ impl Workstation {
         self.run(async move |fs| save(&fs, dir, &name, bytes).await)
     }
 
+    /// A handle for writing takes writes even if its node is then cut off, like one that has just been written through.
     pub fn open(&self, ino: Ino, access: Access) -> Handle {
-        self.run(async move |fs| fs.open(ino, access).await).unwrap()
+        self.run(async move |fs| open(&fs, ino, access).await)
     }
 
     /// Takes a lock on the whole file and gives it up. A node that is away loses its locks only to such a rival.
@@ -112,6 +113,15 @@ impl Workstation {
     pub fn read_all(&self, handle: Handle) -> Bytes {
         self.run(async move |fs| fs.read(handle, 0, 1 << 30).await).unwrap().to_bytes()
     }
+}
+
+/// See [`Workstation::open`].
+pub async fn open(fs: &Client, ino: Ino, access: Access) -> Handle {
+    let handle = fs.open(ino, access).await.unwrap();
+    if access == Access::Write {
+        let _or_its_first_write_fails_too = fs.await_listing(handle).await;
+    }
+    handle
 }
 
 /// As the kernel would: looks the name up, creates, writes and closes.

@@ -9,7 +9,7 @@ use larkfs_client::{
 };
 use larkfs_world::World;
 
-use crate::cluster::{LEASE_ENDS, Workstation, cluster, new, noise};
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, new, noise, open};
 
 const ROOT: Ino = Ino::ROOT;
 const HOLDER: u32 = 10;
@@ -33,7 +33,7 @@ impl Job {
     fn new(seed: u64, lock: Lock) -> Job {
         let (world, ws) = cluster(seed, 5);
         let [lock_file, data_file] = ["lock", "data"].map(|name| ws[0].save(ROOT, name, "old".into()));
-        let open = |ino| ws[4].run(async move |fs| fs.by(HOLDER).open(ino, Access::Write).await).unwrap();
+        let open = |ino| ws[4].run(async move |fs| open(&fs.by(HOLDER), ino, Access::Write).await);
         let (locked, data) = (open(lock_file), open(data_file));
         ws[4].run(async move |fs| fs.by(HOLDER).lock(locked, lock, false).await).unwrap();
         Job { world, ws, lock_file, locked, data_file, data }

@@ -9,7 +9,7 @@ use larkfs_client::{
 };
 use larkfs_world::World;
 
-use crate::cluster::{LEASE_ENDS, Workstation, cluster, cluster_with_disks, new, noise};
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, cluster_with_disks, new, noise, open};
 
 const ROOT: Ino = Ino::ROOT;
 const NO_SPACE: Result<(), Error> = Err(Error::NoSpace);
@@ -379,7 +379,7 @@ fn nothing_lands_of_a_killed_program_that_is_slow_to_end() {
     let (world, ws) = cluster(11, 5);
     let inos = ["written", "mapped", "synced", "removed"].map(|name| ws[0].save(ROOT, name, "saved".into()));
     let [written, mapped, synced, _] =
-        inos.map(|ino| ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap());
+        inos.map(|ino| ws[4].run(async move |fs| open(&fs.by(JOB), ino, Access::Write).await));
     world.isolate(&ws[4].computer);
     let fs = ws[4].node.client().by(JOB);
     let _calls = ws[4].computer.spawn(async move {
@@ -404,7 +404,7 @@ fn nor_does_a_write_of_one_that_was_waiting_for_its_node_to_be_listed() {
     let (world, ws) = cluster(11, 5);
     let inos = ["direct", "mounted"].map(|name| ws[0].save(ROOT, name, "saved".into()));
     let [direct, mounted] =
-        inos.map(|ino| ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap());
+        inos.map(|ino| ws[4].run(async move |fs| open(&fs.by(JOB), ino, Access::Write).await));
     world.run_for(Duration::from_secs(6));
     world.isolate(&ws[4].computer);
     let fs = ws[4].node.client().by(JOB);
@@ -421,7 +421,7 @@ fn nor_does_a_write_of_one_that_was_waiting_for_its_node_to_be_listed() {
 }
 
 #[test]
-fn a_new_name_for_such_a_file_is_refused_until_an_fsync_has_said_why_and_a_new_path_once() {
+fn a_new_name_for_such_a_file_is_refused_until_an_fsync_has_said_why_and_so_is_a_new_path() {
     let (world, ws) = cluster(4, 5);
     let [log, linked] = ["log", "linked"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
     let frames = ws[0].mkdir(ws[0].mkdir(ROOT, "shot.new"), "frames");
@@ -430,9 +430,11 @@ fn a_new_name_for_such_a_file_is_refused_until_an_fsync_has_said_why_and_a_new_p
     kill_writer(&world, &ws, &[log, linked, first, second]);
     heal(&world);
     assert_eq!(rename(&ws[4], "sound.new", "sound"), Ok(()));
-    for expected in [LOST, Ok(())] {
-        assert_eq!(rename(&ws[4], "shot.new", "shot"), expected);
+    for frame in [first, second] {
+        assert_eq!([(); 2].map(|()| rename(&ws[4], "shot.new", "shot")), [LOST; 2]);
+        assert_eq!(fsync_anew(&ws[4], frame), LOST);
     }
+    assert_eq!(rename(&ws[4], "shot.new", "shot"), Ok(()));
     let link = || ws[4].run(async move |fs| fs.link(linked, ROOT, b"other").await.map(drop));
     for _ in 0..2 {
         assert_eq!([rename(&ws[4], "log", "log.1"), link()], [LOST; 2]);
@@ -554,7 +556,7 @@ fn nor_with_one_whose_writes_lie_between_its_own() {
     for (way, line_bytes) in [(0, 1), (1, 1), (2, 1), (0, 100 * KIB), (1, 100 * KIB), (2, 100 * KIB)] {
         let (world, ws) = cluster(13 + way, 5);
         let ino = ws[0].save(ROOT, "log", Bytes::new());
-        let killed = ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap();
+        let killed = ws[4].run(async move |fs| open(&fs.by(JOB), ino, Access::Write).await);
         let live = ws[4].open(ino, Access::Write);
         let line = move |letter| Bytes::from(vec![letter; line_bytes]);
         world.isolate(&ws[4].computer);
@@ -604,8 +606,8 @@ fn nor_with_one_that_has_lost_a_lock() {
     let (world, ws) = cluster(14, 5);
     let [lock_file, ino] = ["lock", "log"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
     let lock = Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, pid: JOB, ..LOCK };
-    let [locked, holders] = [lock_file, ino]
-        .map(|ino| ws[4].run(async move |fs| fs.by(JOB).open(ino, Access::Write).await).unwrap());
+    let [locked, holders] =
+        [lock_file, ino].map(|ino| ws[4].run(async move |fs| open(&fs.by(JOB), ino, Access::Write).await));
     ws[4].run(async move |fs| fs.by(JOB).lock(locked, lock, false).await).unwrap();
     let handle = ws[4].open(ino, Access::Write);
     world.isolate(&ws[4].computer);

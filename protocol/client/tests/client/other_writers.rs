@@ -37,6 +37,11 @@ impl Job {
         self.ws[node].run(async move |fs| fs.fsync(handle).await)
     }
 
+    fn only_open(&self) {
+        let ino = self.ino;
+        self.ws[4].run(async move |fs| fs.open(ino, Access::Write).await).unwrap();
+    }
+
     /// No time passes, so its lease has yet to end.
     fn lose_writer(&self) {
         self.world.isolate(&self.ws[4].computer);
@@ -131,13 +136,65 @@ fn a_file_whose_writer_has_dropped_writes_gets_no_new_name_until_an_fsync_has_sa
     assert_eq!([job.rename("new", "scene"), link(), job.rename("new", "free")], [LOST, Ok(()), Ok(())]);
 }
 
-#[larkfs_bugs::open(B9, "it has been refused")]
 #[test]
 fn a_file_that_was_only_opened_is_not_held_back() {
     let job = Job::new(13);
     job.write(4, job.handle);
     job.fsync(4, job.handle).unwrap();
-    job.ws[4].open(job.ino, Access::Write);
+    job.only_open();
+    job.lose_writer();
+    assert!(job.rename("new", "scene").is_ok(), "it has been refused");
+}
+
+#[test]
+fn nor_is_one_whose_last_write_has_just_been_saved_unasked() {
+    let job = Job::new(19);
+    job.write(4, job.handle);
+    job.world.run_for(Duration::from_millis(1100));
+    job.lose_writer();
+    assert_eq!(job.fsync(2, job.ws[2].open(job.ino, Access::Read)), Ok(()));
+    assert_eq!((job.rename("new", "scene"), job.contents()), (Ok(()), "data".into()));
+}
+
+/// Whenever the writer goes, the file is held back if it lacks a line, and seldom otherwise.
+#[test]
+fn a_log_is_held_back_only_while_a_line_may_be_unsaved() {
+    let mut needless_refusals = 0;
+    for wait in (0..60).map(|step| Duration::from_millis(25) * step) {
+        let job = Job::new(20);
+        job.write(4, job.handle);
+        job.world.run_for(Duration::from_millis(1500));
+        job.write(4, job.handle);
+        job.world.run_for(wait);
+        job.lose_writer();
+        let (renamed, is_whole) = (job.rename("new", "scene"), job.contents() == "datadata");
+        assert!(is_whole || renamed == LOST, "after {wait:?}");
+        needless_refusals += usize::from(is_whole && renamed == LOST);
+    }
+    assert!(needless_refusals <= 1, "{needless_refusals} whole files were held back");
+}
+
+/// It can be mapped through the new handle, and a store to it then makes no request.
+#[test]
+fn a_page_that_was_filled_for_a_reader_counts_as_unsaved_once_the_file_is_opened_for_writing() {
+    let job @ Job { handle, .. } = Job::new(21);
+    job.write(4, handle);
+    job.ws[4].run(async move |fs| fs.flush(handle, None).await.map(|()| fs.release(handle))).unwrap();
+    let reader = job.ws[4].open(job.ino, Access::Read);
+    job.ws[4].run(async move |fs| fs.fill_pages(reader, 0, 4096).await).unwrap();
+    job.only_open();
+    job.lose_writer();
+    assert_eq!(job.rename("new", "scene"), LOST);
+}
+
+/// No request says whether a page has been stored to.
+#[larkfs_bugs::open(B9, "it has been refused")]
+#[test]
+fn a_file_whose_mapping_was_only_read_is_not_held_back() {
+    let job @ Job { handle, .. } = Job::new(22);
+    job.write(4, handle);
+    job.fsync(4, handle).unwrap();
+    job.ws[4].run(async move |fs| fs.fill_pages(handle, 0, 4096).await).unwrap();
     job.lose_writer();
     assert!(job.rename("new", "scene").is_ok(), "it has been refused");
 }
@@ -355,8 +412,14 @@ fn a_node_that_stops_cleanly_under_running_programs_leaves_no_mark() {
     }
 }
 
-/// Returns the results of two tries. The file is at the bottom, and each directory on the way has `siblings` beside it.
-fn move_directory_above(fault: fn(&Job), depth: usize, siblings: usize) -> [Result<(), Error>; 2] {
+/// Returns the results of two tries, and of one after the `remedy`. The file is at the bottom, and each directory on the
+/// way has `siblings` beside it.
+fn move_directory_above(
+    fault: fn(&Job),
+    remedy: fn(&Job, Ino),
+    depth: usize,
+    siblings: usize,
+) -> [Result<(), Error>; 3] {
     let job @ Job { ino, .. } = Job::new(8);
     let dir = (0..depth).fold(job.ws[0].mkdir(ROOT, "shot.new"), |dir, _| {
         (0..siblings).for_each(|number| _ = job.ws[0].mkdir(dir, &format!("{number}")));
@@ -364,39 +427,60 @@ fn move_directory_above(fault: fn(&Job), depth: usize, siblings: usize) -> [Resu
     });
     job.ws[4].run(async move |fs| fs.link(ino, dir, b"frame").await).unwrap();
     fault(&job);
-    let tries = [job.rename("shot.new", "shot"), job.rename("shot.new", "shot")];
+    let [first, second] = [job.rename("shot.new", "shot"), job.rename("shot.new", "shot")];
     assert_eq!(job.rename("new", "scene"), LOST);
-    tries
+    remedy(&job, dir);
+    [first, second, job.rename("shot.new", "shot")]
+}
+
+const UNTIL_REMEDY: [Result<(), Error>; 3] = [LOST, LOST, Ok(())];
+
+fn sync(job: &Job, _: Ino) {
+    assert_eq!(job.fsync(2, job.ws[2].open(job.ino, Access::Read)), LOST);
 }
 
 #[test]
-fn a_directory_above_a_file_that_has_lost_writes_is_refused_once() {
-    assert_eq!([0, 3].map(|depth| move_directory_above(Job::drop_writes, depth, 0)), [[LOST, Ok(())]; 2]);
+fn a_directory_above_a_file_that_has_lost_writes_is_refused_until_an_fsync_has_said_why() {
+    assert_eq!([0, 3].map(|depth| move_directory_above(Job::drop_writes, sync, depth, 0)), [UNTIL_REMEDY; 2]);
 }
 
 #[test]
 fn so_is_a_tree_of_hundreds_of_directories() {
     for (depth, siblings) in [(300, 0), (2, 1100)] {
-        assert_eq!(move_directory_above(Job::drop_writes, depth, siblings), [LOST, Ok(())]);
+        assert_eq!(move_directory_above(Job::drop_writes, sync, depth, siblings), UNTIL_REMEDY);
     }
 }
 
+/// Whoever waits for the directory's name takes it for the sign that its files are whole.
 #[test]
-fn so_is_a_directory_above_a_file_whose_writer_has_gone() {
+fn so_is_a_directory_above_a_file_whose_writer_has_gone_unless_that_is_accepted_made_anew_or_removed() {
     let die = |job: &Job| {
         job.write(4, job.handle);
         job.lose_writer();
     };
-    assert_eq!(move_directory_above(die, 2, 0), [LOST, Ok(())]);
+    let remedies: [fn(&Job, Ino); 4] = [
+        sync,
+        |&Job { ref ws, ino, .. }, _| {
+            let touch = SetAttr { mtime: Some(Timestamp::default()), ..SetAttr::default() };
+            ws[2].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
+        },
+        |job, _| _ = job.ws[2].open(job.ino, Access::Truncate),
+        |job, dir| job.ws[2].run(async move |fs| fs.unlink(dir, b"frame").await).unwrap(),
+    ];
+    assert_eq!(remedies.map(|remedy| move_directory_above(die, remedy, 2, 0)), [UNTIL_REMEDY; 4]);
 }
 
-/// Whoever waits for the directory's name takes it for the sign that its files are whole.
-#[larkfs_bugs::open(W19, "the second try")]
+/// As Python's `shutil.move` does. Its reads are like those of anybody who looks into a dead job's output.
+#[larkfs_bugs::open(W19, "a part has been published")]
 #[test]
-fn and_again_if_that_is_tried_again() {
-    let die = |job: &Job| {
-        job.write(4, job.handle);
-        job.lose_writer();
-    };
-    assert_eq!(move_directory_above(die, 2, 0)[1], LOST, "the second try has moved a part of a file");
+fn nor_does_a_program_that_copies_when_its_rename_fails_publish_a_part() {
+    let job = Job::new(23);
+    job.write(4, job.handle);
+    job.fsync(4, job.handle).unwrap();
+    job.write(4, job.handle);
+    job.lose_writer();
+    assert_eq!(job.rename("new", "frame"), LOST);
+    let original = job.ws[1].open(job.ino, Access::Read);
+    let copied = job.ws[1].run(async move |fs| fs.read(original, 0, 100).await.map(|it| it.to_bytes()));
+    assert!(copied != Ok("data".into()), "a part has been published");
 }
