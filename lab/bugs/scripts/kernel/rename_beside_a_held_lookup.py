@@ -1,6 +1,6 @@
 """A lookup waits for the kernel to move a directory, and a `rename` into that lookup's directory keeps it from doing so.
 
-Exits 1 if the two wait for each other for longer than one silent node may cost.
+Exits 1 if the two wait for each other for seconds after the slow `rename` that began it has ended.
 """
 import os, signal, time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,16 +20,15 @@ def case(cluster):
     assert cluster.wait(lambda: cluster.is_ok(1))
     (b / "tmp/file").touch(), (b / "in/file").touch(), os.listdir(c / "out")
     cluster.processes[2].send_signal(signal.SIGSTOP)
-    began = time.monotonic()
     with ThreadPoolExecutor() as pool:
         # The first keeps the kernel's lock on all moves until the paused node's lease ends. The second takes it next.
-        first = pool.submit(os.rename, b / "tmp/file", b / "out/file")
+        first = pool.submit(lambda: os.rename(b / "tmp/file", b / "out/file") or time.monotonic())
         time.sleep(0.2)
         second = pool.submit(os.rename, b / "in/file", "file", dst_dir_fd=held)
-        os.stat("old", dir_fd=held), first.result(), second.result()
-    took = time.monotonic() - began
-    say(f"the calls took {took:.1f} s")
-    return took > 5
+        os.stat("old", dir_fd=held), second.result()
+    took = time.monotonic() - first.result()
+    say(f"the calls ended {took:.1f} s after the slow one")
+    return took > 3
 
 
 judge(case, 5, "--capacity", "128MiB")

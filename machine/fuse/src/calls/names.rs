@@ -67,7 +67,7 @@ impl Server {
                 }
             };
             let may_loop = is_directory && may_have_moved && !needs_double;
-            if may_loop && self.tree.await_end_of_loop(thread, dir, attr.ino).await? {
+            if may_loop && self.tree.await_end_of_loop(thread, &question.location, attr.ino).await? {
                 continue;
             }
             let number = match needs_double {

@@ -13,8 +13,8 @@ use larkfs_base::{Ino, Instant};
 use larkfs_client::{Attr, Kind};
 use rustix::io::Errno;
 
-use super::Tree;
 use super::table::State;
+use super::{Location, Tree};
 use crate::caller::{self, Phase};
 use crate::errno::Result;
 
@@ -24,7 +24,10 @@ const COURTESY_MAX: Duration = Duration::from_millis(250);
 const BLIND_HOLD_MAX: Duration = Duration::from_secs(1);
 
 /// For a lookup that would fail without the repair. It holds a directory's lock, which a `rename` that hinders the repair may want.
-const LOOP_HOLD_MAX: Duration = Duration::from_secs(10);
+/// After this long it gives that up, and waits in its second walk, where it holds no lock.
+const FIRST_LOOP_HOLD_MAX: Duration = Duration::from_secs(1);
+/// The same for a lookup that may be in its second walk already. The kernel allows no third.
+const LAST_LOOP_HOLD_MAX: Duration = Duration::from_secs(10);
 
 /// A repair that a walk should wait for.
 struct Hold {
@@ -80,18 +83,30 @@ impl Tree {
         if is_unrepaired && self.has_wrong_parent(attr) { Err(Errno::STALE.into()) } else { Ok(true) }
     }
 
-    /// For a lookup that has `found` a directory in `dir`. If the kernel still has that above `dir`, it would fail the call
+    /// For a lookup that has `found` a directory at `location`. If the kernel still has that above there, it would fail the call
     /// with `ELOOP`, and not try again. So this waits for the directories between them to be moved, and says if it had to.
-    pub async fn await_end_of_loop(self: &Rc<Self>, thread: u32, dir: Ino, found: Ino) -> Result<bool> {
+    pub async fn await_end_of_loop(
+        self: &Rc<Self>,
+        thread: u32,
+        location: &Location,
+        found: Ino,
+    ) -> Result<bool> {
+        let dir = location.parent;
         let is_above = || self.table.borrow().lineage(dir).any(|(above, _)| above == found);
         if !is_above() || self.guard.has_thread(thread) {
             return Ok(false);
         }
-        let limit = self.host.now() + LOOP_HOLD_MAX;
+        let is_retrying = self.repairs.borrow().values().any(|it| it.retrying_threads.contains(&thread));
+        let limit = self.host.now() + if is_retrying { LAST_LOOP_HOLD_MAX } else { FIRST_LOOP_HOLD_MAX };
         self.confirm_until(&self.due_from(dir), limit).await;
         let _or_it_is_too_late = self.host.until(limit, self.repair_ended.wait_until(|| !is_above())).await;
-        // The kernel then lets go of its locks, and walks once more.
-        if is_above() { Err(Errno::STALE.into()) } else { Ok(true) }
+        if !is_above() {
+            return Ok(true);
+        }
+        // The kernel then lets go of its locks, and walks once more. That walk is held at `dir` until `found` is in place.
+        self.suspect(found, Some(location.clone()));
+        self.expect_retry(found, thread);
+        Err(Errno::STALE.into())
     }
 
     pub(super) fn has_wrong_parent(&self, attr: &Attr) -> bool {
