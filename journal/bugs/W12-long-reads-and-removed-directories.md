@@ -61,3 +61,7 @@ Failing the later part is no way out, since `fuse_direct_io` then returns the co
 The cost (reasoned): the extent map's windows are looked at twice, the second time from the cache. A scan that falls behind holds the file's writers back, as it does for shorter reads.
 The removed directory and the two open cases were not attacked.
 With the programs of 93debf7, `known/long_read.py` shows two versions in 380 of 500 reads, and no read is short.
+
+## Two readers of a table that is being rewritten
+A change to the timing of `open` made `reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places` fail. The first reader's turn ended with its scan, and the saves that had waited then undid all that the second had read.
+The second now gets the rest of that turn (`manager/src/scan_turns.rs`), so saves wait no longer than one turn, as before. The test stays near its limit: before this change, seeds 1 to 8 took 3.2 to 6.9 s, where it allows 5.

@@ -33,6 +33,10 @@ pub(crate) struct ScanTurns {
 
 struct Watched {
     scanner: Scanner,
+    /// The latest other scan to have asked, if it has not ended. It gets what is left of a turn in which the first ends.
+    follower: Option<Scanner>,
+    /// Whether the last turn began as another scan's.
+    is_inherited: bool,
     asked_at: Instant,
     /// Of the last turn. Before the first, it is zero and ended when the scan began.
     turn_time: Duration,
@@ -45,16 +49,33 @@ impl ScanTurns {
         let mut scans = self.scans.borrow_mut();
         scans.retain(|_, scan| now - scan.asked_at < FORGOTTEN_AFTER);
         if scans.len() < SCANS_WATCHED_MAX {
-            let new = Watched { scanner, asked_at: now, turn_time: Duration::ZERO, turn_ends: now };
+            let new = Watched {
+                scanner,
+                follower: None,
+                is_inherited: false,
+                asked_at: now,
+                turn_time: Duration::ZERO,
+                turn_ends: now,
+            };
             scans.entry(ino).or_insert(new);
         }
-        let Some(scan) = scans.get_mut(&ino).filter(|scan| scan.scanner == scanner) else { return };
+        let Some(scan) = scans.get_mut(&ino) else { return };
+        if scan.scanner != scanner {
+            scan.follower = if is_last { scan.follower.filter(|&it| it != scanner) } else { Some(scanner) };
+            return;
+        }
         scan.asked_at = now;
         if is_last {
-            scans.remove(&ino);
+            // Otherwise the saves that have waited would undo all that the other has read in this turn.
+            match scan.follower.take().filter(|_| now < scan.turn_ends) {
+                Some(follower) => (scan.scanner, scan.is_inherited) = (follower, true),
+                None => _ = scans.remove(&ino),
+            }
             self.ended.notify();
         } else if now >= scan.turn_ends + TURN_AFTER {
-            scan.turn_time = (scan.turn_time * 2).clamp(FIRST_TURN_TIME, TURN_TIME_MAX);
+            let doubled =
+                if std::mem::take(&mut scan.is_inherited) { Duration::ZERO } else { scan.turn_time * 2 };
+            scan.turn_time = doubled.clamp(FIRST_TURN_TIME, TURN_TIME_MAX);
             scan.turn_ends = now + scan.turn_time;
         }
     }
