@@ -912,6 +912,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   `and_again_if_that_is_tried_again` has become part of the first three.
   **Verdict:** awaited.
 - W2, H15: `amid_ftruncate_on_both` takes two new arguments, whose defaults are as before. The set-up of `a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes` is now shared with two expected failures.
+- W20: `kernel/rename_beside_a_held_lookup.py` has gone from `race` to `fixed`. It allows 3 s from the end of the slow `rename`, where it allowed 5 s from its start, since that call waits for a lease of 2 s to end.
   **Verdict:** awaited.
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
   `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.

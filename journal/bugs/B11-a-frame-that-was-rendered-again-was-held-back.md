@@ -29,3 +29,11 @@ The case that first showed the bug stays cured: on real nodes, 24 frames whose w
 
 A second review ran 400 random orders of writes, lapses, kills, appended lines and emptyings on three nodes, in the simulator. In 106 the file lacked a write that no emptying had followed, and each of those renames was refused.
 The same orders fail with the earlier program. They had no stores to mappings, whose path was only read.
+
+## What is left
+**`touch` now accepts the file on that machine too,** once an `fsync` has reported the loss, so no refusal is for good (`touch_accepts_a_file_on_the_node_that_dropped_its_writes_once_an_fsync_has_reported_them`). It costs nothing.
+
+The first refusal stays. A node that is cut off takes a write, and another empties the file. Whichever came first, each has had the same messages, and in one order the write belongs to the new version and must be reported.
+`and_so_is_one_that_is_made_anew_before_its_return` and `not_even_if_its_manager_has_no_mark_of_the_loss` are those two orders. Clocks could tell them apart only if the gap were over 5% of the absence, and a manager's memory of the time would not outlive its term.
+So the refusal is forced for as long as a node takes writes while it is away. To make every such write wait would narrow it, but would stop each running job at any cut, and several tests demand that they go on. That was not built.
+Since [B9](B9-refusals-where-nothing-was-lost.md)'s last fix, it takes a file that had unsaved writes already when its node was cut off.

@@ -23,6 +23,15 @@ Each lookup of a moved directory walks the node's record of its ancestors (reaso
 It now gives `ESTALE` then. That makes the kernel let go of its locks and walk again, so that the `rename` and the repair go ahead. `and_though_a_rename_into_that_directory_waits_for_the_lookup` failed in two runs of two without that.
 A lookup also waited only once, so a second move that made a new loop gave `ELOOP` at once (read, not run). It now waits each time.
 
-That machine's moves between directories still wait for those ten seconds. If the second walk is hindered for as long, its program gets `ESTALE` (reasoned).
-`kernel/rename_beside_a_held_lookup.py` shows that wait, at 10.5 s, and it is among the known issues. A shorter limit was not tried. The kernel walks again only once, and may have done so already,
-so a repair that is merely slow would then give programs `ESTALE`.
+## The wait of ten seconds
+**How it showed.** That machine's moves between directories waited for those ten seconds (`kernel/rename_beside_a_held_lookup.py`), and a second walk that was hindered for as long would have given its program `ESTALE`.
+
+**Cause.** Both walks waited in the lookup, which holds the directory's lock.
+
+**Fix.** After one second the lookup gives `ESTALE`, and notes that its thread will walk again. The second walk is held where the kernel checks the caller's right to the directory, with no lock and no limit, until the repair is made.
+A thread that is known to be in its second walk already still waits for ten seconds, since the kernel allows no third.
+
+**Test.** That script, which showed the wait in two runs of three without the fix. Its calls now end within 0.1 s of the slow `rename`. No call is slower, and no format changes.
+
+**Not covered** (reasoned). A walk that an unrelated `ESTALE` has already sent round once, and that then meets such a loop and a repair that is hindered for a second, fails with `ESTALE`. No request says which walk it belongs to.
+On a node that is not root, the second walk is held for only a second, and then waits in the lookup as before.

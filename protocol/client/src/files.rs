@@ -307,7 +307,7 @@ impl OpenFiles {
         file.handles.borrow().iter().filter_map(|&handle| self.opened(handle).ok()).collect()
     }
 
-    /// A program that writes a file after an `fsync` has reported its loss is mending it. But while a handle that has lost
+    /// A program that writes or touches a file after an `fsync` has reported its loss is mending it. But while a handle that has lost
     /// writes is open, its program may still take the file for whole.
     pub fn note_write(&self, file: &File) {
         if self.lost.was_told(file.ino) && !self.has_failed_handle(file) {

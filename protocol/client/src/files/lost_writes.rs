@@ -11,7 +11,7 @@
 //!   remove the old version and then try again. But a log that has lost its tail must still be rotated.
 //! - A `rename` of a directory above the file fails in the same way.
 //!
-//! The record goes when the file is emptied or removed, or is written again after an `fsync` has reported the loss.
+//! The record goes when the file is emptied or removed, or is written again or touched after an `fsync` has reported the loss.
 //! If another node has emptied it, this one finds that out when the file is next given a name or path here.
 
 use std::cell::{Cell, RefCell};

@@ -348,6 +348,21 @@ fn and_so_is_one_that_is_made_anew_before_its_return() {
 }
 
 #[test]
+fn touch_accepts_a_file_on_the_node_that_dropped_its_writes_once_an_fsync_has_reported_them() {
+    let (world, ws) = cluster(20, 5);
+    let [_, ino] = ["scene", "new"].map(|name| ws[0].save(ROOT, name, "old".into()));
+    kill_writer(&world, &ws, &[ino]);
+    heal(&world);
+    let touch_and_rename = || {
+        let mtime = Some(ws[4].computer.host().wall_clock());
+        let touch = SetAttr { mtime, is_touch: true, ..SetAttr::default() };
+        ws[4].run(async move |fs| fs.setattr(ino, touch).await).unwrap();
+        rename(&ws[4], "new", "scene")
+    };
+    assert_eq!([touch_and_rename(), fsync_anew(&ws[4], ino), touch_and_rename()], [LOST, LOST, Ok(())]);
+}
+
+#[test]
 fn nor_is_one_that_has_been_put_back_from_a_backup_with_its_old_time() {
     let (world, ws) = cluster(12, 5);
     let [_, ino] = ["scene", "restored"].map(|name| ws[0].save(ROOT, name, "old".into()));
