@@ -44,7 +44,20 @@ and is for the very size that is answered. Fills that this size would cut are he
 
 **Cost** (reasoned). A truncation to the middle of a cached page waits for as long as the guard is slow, for any file. One whose page is dirty takes a trip to the guard more. No format changes.
 
+## An answer that overtook a notice of growth
+**How it showed.** Another machine had appended, and a slow guard had yet to tell the kernel. A truncation to that new size then had 3,000 appended bytes cleared in a pipe, in three runs of three.
+
+**Cause.** If the answer to a change raises the size, newer kernels clear the page from their old size on. So the answer waits for notices of growth. But a notice can wait for a dirty page, so that wait ended after 250 ms, or after a second for other changes.
+
+**Fix.** When that wait ends, the guard raises the size at once, which needs no page. The answer waits for that without a limit, and then raises nothing (`Copies::spare_contents`).
+
+**Test.** `kernel/slow_notice_at_a_truncation.py`.
+
+**Cost** (reasoned). Such a change takes one or two trips to the guard more, and begins them again if the file has grown meanwhile. No format changes.
+
 ## What is left
-Nothing that has been seen. By reading, a third thread may hold the page's lock for all of those 100 ms, as one does that stores to a page which is already waiting to be written.
-The guard is then first in line for that lock, but Linux lets a newcomer take a free lock ahead of the line. The truncating thread would have to arrive just between that thread's unlock and the guard's turn on a core.
-No notice removes a page without its lock, so nothing can be waited for in that state: its holder waits for the truncation's answer.
+Two ways are known from reading alone.
+- *A truncation that lengthens a file.* On newer kernels its thread sets the size, and then clears the page from the old size on. If it gets no core in between while another machine writes there, a sender can get that page.
+  `kernel/starved_lengthening.py` aims at that, and has not shown it in 16 rounds. Raising the size by a notice before every such answer should cure it, and has not been tried: it would add 100 ms to each one whose last page is dirty.
+- *A third thread that holds the page's lock* for all of those 100 ms, as one does that stores to a page which is already waiting to be written. The guard is then first in line for that lock, but Linux lets a newcomer take a free lock
+  ahead of the line. The truncating thread would have to arrive just between that thread's unlock and the guard's turn on a core. No notice removes a page without its lock, and waiting does not help, since its holder waits for the truncation's answer.

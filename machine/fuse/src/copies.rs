@@ -229,15 +229,11 @@ impl Copies {
                 self.pages.await_trims(ino, attr.size).await;
                 continue;
             }
-            let (size, drop_began) = (self.size_to_impose(&attr, change), self.host.now());
-            if change.size.is_none() || !self.pages.would_cut_page(ino, size) {
-                break;
-            }
-            // No limit of time excuses this, and nothing is awaited between it and the answer.
-            self.pages.drop_new_last_page(ino, size).await;
-            attr = self.ledger.borrow().brought_up_to_date(attr, since);
-            let has_news = is_growing() || self.ledger.borrow().growth_since(ino, drop_began).is_some();
-            if self.size_to_impose(&attr, change) == size && (!has_news || self.host.now() > limit) {
+            let last_step_began = self.host.now();
+            let has_waited = self.spare_contents(&mut attr, change, since).await;
+            let has_news =
+                || is_growing() || self.ledger.borrow().growth_since(ino, last_step_began).is_some();
+            if !(has_waited && has_news()) || self.host.now() > limit {
                 break;
             }
         }
@@ -251,6 +247,29 @@ impl Copies {
         let entry = self.note(&attr);
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
         attr
+    }
+
+    /// Sees to it that the kernel clears no contents when it takes in the answer to a change. No limit of time excuses that,
+    /// and the answer must follow in the same step. Returns whether this has waited.
+    async fn spare_contents(&self, attr: &mut Attr, change: SetAttr, since: Instant) -> bool {
+        let (ino, mut raised_to, mut cut_at) = (attr.ino, 0, None);
+        loop {
+            let size = self.size_to_impose(attr, change);
+            if self.has_growth(ino) && size > raised_to {
+                // The answer would overtake a notice, and clear the page from the kernel's old size on.
+                if let Some(padding) = Some(self.pages.fit(ino).max).filter(|&padding| padding < size) {
+                    self.pages.drop_new_last_page(ino, padding).await;
+                }
+                self.raise_size(ino, size).await;
+                (raised_to, cut_at) = (size, None);
+            } else if change.size.is_some() && cut_at != Some(size) && self.pages.would_cut_page(ino, size) {
+                self.pages.drop_new_last_page(ino, size).await;
+                cut_at = Some(size);
+            } else {
+                return raised_to > 0 || cut_at.is_some();
+            }
+            *attr = self.ledger.borrow().brought_up_to_date(*attr, since);
+        }
     }
 
     /// Pages that disagree with `attr` are newer than it, or else a notice will follow their drop. A truncation has
