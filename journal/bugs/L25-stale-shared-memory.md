@@ -25,7 +25,7 @@ Read against the orders in which two newcomers, a neighbour and an absent machin
 Two more bugs of this family showed at the first try, and are fixed. Each of the five cases below fails without its fix.
 
 **A reader was shown another machine's data in its own snapshot.** Its lock is on one file, and its data in another, which it could still read after the lock was lost. LMDB's reader only follows pointers, and SQLite's reads the database with `pread`.
-Now a process that has lost a shared `fcntl` lock is refused every file that begins as such a database does, and no page of it is filled while that process has it open (`reader/snapshots.rs`).
+Now a process that has lost a shared `fcntl` lock is refused every file that begins as such a database does, and no page of it is filled while that process has it open. The rule of [W24](W24-reads-under-a-lost-lock.md), for all files, has since taken the place of this one.
 While the lock is in doubt, those reads wait. The tests are `programs/lmdb_reader_after_pause.py` and `programs/sqlite_reader_after_pause.py`.
 The node cannot tell which database a lock belongs to. So that process is refused its other databases too, and a neighbour that maps one of those gets `SIGBUS` until the process has closed the locked file.
 

@@ -21,3 +21,21 @@ On five real nodes, five programs wrote numbered lines to one file, short and lo
 no line of a killed one landed after the pause, both machines read the same bytes, and `sync` reported the loss. Reading `give_up_batches` and `remove_writes` gave no suspicion.
 
 The three cases that were left as they were break the sentence that says when accepted writes can be dropped. They are now a known issue, each with a test that is expected to fail and that also demands the error. No fix has been tried for them.
+
+## The second fix
+Each edit now knows its *origin*: its handle and its process. All three cases take out only the edits of the origins concerned, and save the rest anew.
+
+- **A shared descriptor.** Only the killed process's writes go. If a live one has unsaved writes through that descriptor, it goes on working, and its next `fsync` reports the loss. Writes at offsets leave a hole where the killed program's were.
+- **A lost lock.** The holder's writes to other files are marked, also in a commit that is under way, and are taken out before they are next sent (`Session::forfeit_writes`). Only the descriptors that they came through fail.
+  A change of attributes now shares a commit only with its own author's writes, since it could otherwise land with a stranger's.
+- **A full cluster.** Only the closed descriptor's writes go, and the others wait for room.
+
+**Tests.** The three that were expected to fail, which now also demand that the live program gets no error and that the loss is remembered. `nor_if_its_close_is_under_way_when_the_other_loses_its_lock`.
+
+**Cost** (reasoned). One look in `/proc` for a thread's first write through a descriptor. Processes that take turns at one descriptor make an edit for each write. No format changes.
+
+## What is left
+| Form | |
+|---|---|
+| All unsaved writes to the locked file itself go with a lost lock (`but_they_go_with_a_lost_lock_on_that_very_file`) | Kept on purpose, and not tried. A holder may have an unrelated process write that file for it, and nothing tells such a write from a stranger's. Saving it would overwrite the next holder's work. |
+| So do those to a file that may have stores to a mapping | The stores are forced, since the kernel does not say whose they are. Keeping the plain writes between them has not been tried. |

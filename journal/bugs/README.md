@@ -85,9 +85,9 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [W19](W19-half-a-file-under-a-new-name.md): A part of a file gets a new name while its writer is away.
 - [W20](W20-a-former-ancestor-gave-eloop.md): A former ancestor, looked up below a directory, gave `ELOOP`.
 - [W21](W21-waiters-failed-with-a-neighbours-lock.md): Programs that only waited for a lock failed when their neighbour lost it.
-- [W22](W22-a-lock-outlives-its-close.md): A lock outlives the `close` that gives it up.
+- [W22](W22-a-lock-outlives-its-close.md): A lock outlived the `close` that gave it up.
 - [W23](W23-a-store-that-changes-nothing.md): A store that changes no byte leaves the file's times alone.
-- [W24](W24-reads-under-a-lost-lock.md): The holder of a lost lock reads other files with no error.
+- [W24](W24-reads-under-a-lost-lock.md): The holder of a lost lock read other files with no error.
 - [W25](W25-bytes-cleared-in-a-pipe.md): Appended bytes were cleared in a pipe by an earlier truncation.
 
 ## Other promises

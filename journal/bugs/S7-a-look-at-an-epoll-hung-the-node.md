@@ -52,7 +52,7 @@ No ancestor in that run is known to have had one, and in a minute with ten busy 
 The node now tries a second way when the first is stuck or resting: it follows the descriptors' links, which no epoll can hold up. That look outlasts 10 s of sleep at other locks of the kernel, and is given up soon only if it waits for an `exec`.
 
 A thread also counted as hidden, and so as a holder, if one of its ancestors ended while the node was reading them. The node now begins again. That was only read, and has no test.
-Of what remains, `strangers_to_a_lost_lock.py many_descriptors` shows the limit on descriptors, and is expected to fail.
+Of what remains, `strangers_to_a_lost_lock.py many_descriptors` showed the limit on descriptors.
 
 **Tests.** `outside/strangers_to_a_lost_lock.py`: `thread` and `epoll` both refused the stranger before. Both also check that the lock's heir is still refused.
 
@@ -62,6 +62,19 @@ Their finer tick also gave up a look after five glimpses of a wait within 100 ms
 
 **Cost** (reasoned). A second thread can be stuck. If following a link sleeps somewhere else, as at a dead NFS mount, the node stands still once for 10 s. No format changes.
 
-**Open.** A whole process that is given the number of an ended locker or opener is still refused, with its descendants. The cure is to note when each holder was born. The README lists this and the other remaining guesses.
-
 Another reviewer read these changes and found no fault. Both cases passed three times on a busy host.
+
+## Reused numbers and many descriptors
+**Fix.** The locker and the opener are noted with the inode of a pidfd, which no other process of that boot has. Their start times would serve on older kernels too, but reading those waits for an `exec`.
+The limit of 2048 descriptors is gone, and only that on a look's processor time is left. While looks are slow, a change goes by a verdict that is up to half a second old.
+The lineage of each lock's holder is no longer walked for each verdict, with which 600 deeply nested holders could keep the node for seconds.
+
+**Tests.** `strangers_to_a_lost_lock.py`: `many_descriptors` failed before. `process` gives a stranger the number of an ended locker.
+
+**Cost** (reasoned). Three more system calls for each `open` and each lock. The notes of locks have three more numbers, and older notes are still read.
+
+## What is left
+| Form | |
+|---|---|
+| A program with so many descriptors that a look at it and its ancestors takes over 200 ms (`endless_descriptors`), or looks that are both held up | Not tried. The call could wait for a look that runs outside the node's lock, but every caller of `acts_for` would have to be able to wait. Only the first has a test. |
+| A reused number before Linux 6.9 | Not tried, and no test can show it on a later kernel. |

@@ -16,9 +16,7 @@ the loss: it writes nothing until the lost lock has been given up, or it has a l
 
 **Left as it was.** A descriptor for writing that has never been used to lock still fails, since it may be the holder's. So does `O_TRUNC` of a lock file that is not empty, which keeps a shell from running the job.
 
-**Still open.** A waiter for an `flock` has the file open, and so counts as a holder (`client/session/holders.rs`): it can change no other file, and what it has not saved there is dropped with the lock. It is told.
-A program that logged while it waited died of that. The script shows it with `log`. The *bystanders* that are noted for a restart could be left out, but one of them may since have been sent the lock's descriptor,
-and would then overwrite the next holder's work in silence. A sound cure must compare descriptors, as `strangers_to_lock` does, when the holder may no longer be in a call that names its own. It has not been tried.
+**A waiter for an `flock` still counted as a holder,** since it has the file open. It could change no other file, and a program that logged while it waited died of that. That is cured below.
 
 ## Review
 On real nodes, a holder kept a second descriptor that it had once used to lock, which is the kind that is now spared. After losing an `flock` or an `fcntl` lock it could not write, truncate, allocate or lock through it,
@@ -28,3 +26,18 @@ The holder of an `flock` could *read* through that descriptor, as it always coul
 No fix has been tried: every process that has the file open counts as a holder of an `flock`, so the rule for changes would refuse every reader on the machine.
 
 That `O_TRUNC` of a lock file with contents is refused breaks no promise. The documents say so, and those may be the next holder's bytes.
+
+## The second fix
+`/proc` does not say which handle a descriptor has, but `kcmp` says whether two have the same. So the node counts the different handles on the file that a thread's process and its ancestors have, each for the eldest that has it.
+If none has more than it has opened for itself as a *bystander*, none has the lock's (`Holding::may_be_among`). One that has since been sent the lock's descriptor has one too many, and is a holder.
+With holders told from other readers, the true holder is refused the locked file through every descriptor ([W24](W24-reads-under-a-lost-lock.md)).
+
+**Tests.** `waiters_beside_a_lost_lock.py log` and `the_holder_of_a_lost_flock_reads_through_no_other_descriptor` failed before. `strangers_to_a_lost_lock.py waiter` and `sent` try both sides of the count.
+
+**Cost** (reasoned). A `kcmp` for each further descriptor of the locked file. A program that opens a locked file for the second time has its ancestors looked at too. No format changes.
+
+## What is left
+| Form | |
+|---|---|
+| A program whose own descriptor was opened by another, which has since closed it, counts as a holder (`strangers_to_a_lost_lock.py heir_of_a_waiter`) | Not tried. An `ioctl` on a copy from `pidfd_getfd` would name the handle, but the node would have to wait for its own mount. |
+| A bystander that has passed its own descriptor on, has closed it, and is then sent the lock's, does not count | Not tried; the same cure would serve. It is known from the code alone. |

@@ -1,4 +1,4 @@
-# W22: a lock outlives the `close` that gives it up
+# W22: a lock outlived the `close` that gave it up
 
 **How it showed.** The differential test used to repeat any refused lock call for 10 s after a `close`. With that allowance narrowed to its sentence, which spoke of `flock` alone, seeds 60028 and 60033 failed:
 an open-file-description lock was still in another machine's way 3 ms after its `close` had returned. On a very busy host, 17 of 100 immediate tries were refused, for each kind of lock.
@@ -6,9 +6,15 @@ an open-file-description lock was still in another machine's way 3 ms after its 
 **Cause.** Such a lock belongs to an open file, which several descriptors and mappings may share. `close` waits for a `FLUSH`, but that does not say whether the descriptor was the last.
 Only `RELEASE` does, and Linux queues it without waiting for an answer.
 
-**Why it is open.** The holder's node cannot make `close` wait. The other machine could wait instead: before it refuses a lock, it would ask the holder's node to work off every `RELEASE` that its kernel has queued.
-That takes a new request, and a way to know that the queue is empty. It would also make a call that must not wait depend on a machine that may be away. It has not been tried.
+**Fix.** The holder's node cannot make `close` wait, so the other caller waits instead. Before a call that does not wait is refused, or `F_GETLK` names a lock, each node that is in the way is asked to finish its closes (`client/locks/closes.rs`).
+That node waits until its kernel's queue has been empty, and each thread that reads it has handed over what it had (`fuse/intake.rs`). It answers once the handles that were released have given up their locks. The call is then made again.
 
-**What it costs a program.** A call that waits for the lock gets it, and no lock is ever held twice. Only one that does not wait can be refused needlessly. An explicit unlock has no such delay.
+**Tests.** `outside/lock_outlives_its_close.py`, which needs a race to fail, and `a_lock_that_has_gone_with_its_handle_refuses_nobody_while_its_holders_files_are_saved` in the client's `holders.rs`, which does not.
 
-**Test.** `outside/lock_outlives_its_close.py`, which depends on a race.
+**Cost** (reasoned). A refusal takes three more round trips, and up to 2 s if the holder's node has just fallen silent. A call that does not wait for locks does wait while a holder that has closed its lock saves its files. Formats: the request `FinishCloses`.
+
+## What is left
+| Form | |
+|---|---|
+| The kernel holds a `RELEASE` back while 128 background requests are under way (`flush_bg_queue`), or its queue is never empty for a second | Not tried. The node could also wait until it has answered enough of those. |
+| The holder's node does not answer | Forced. Nobody else can know whether it has closed the file, and to wait for its lease would hold up every true refusal as well. Such a lock goes when the lease ends. |

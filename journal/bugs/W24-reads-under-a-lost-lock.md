@@ -1,4 +1,4 @@
-# W24: the holder of a lost lock reads other files with no error
+# W24: the holder of a lost lock read other files with no error
 
 **How it showed.** In [the fifth check of the promises](../promise-checks.md), at b05fa11, a transaction of LMDB on a paused node saw rows that did not agree with its own total.
 The same happens with no database. `flock --shared lock sh -c 'cat a; cat b'` gave the old `a` and the new `b`, and exited with 0, when its node was paused between the two and another machine changed both under that lock.
@@ -7,6 +7,28 @@ D39 says that a read under a lock that was lost fails, and U8 that a pause never
 **Cause** (read in the code). After a read, `Reader::check_locks` asks only about the locks of the file that was read. [L10](L10-lost-locks-guard-nothing-else.md) made a lost lock stop its holder's changes to any file
 (`Session::check_author`), but not its reads.
 
-**Fix.** The readers of LMDB and SQLite are now stopped ([L25](L25-stale-shared-memory.md)). For other files, none has been tried. A `read` could ask what a change asks. The kernel does not say who loads from a mapping, so those would need more.
+**Fix.** The holder of a lost lock is refused whatever may have changed since (`client/session/sight.rs`). That covers `read`, `lseek`, copies, listings, lookups, `stat`, user attributes and page fills. While the lock is in doubt, those wait.
 
-**Test.** `outside/reads_under_a_lost_lock.py`, which is expected to fail. It needs no race.
+Refusing it everything would have been simpler. But it could then not reach or run `flock --unlock` on the mount, and each mapped library that it shares with other programs would end them all.
+Times cannot tell what has changed, since they come from the changer's own clock. So each change carries the version of its client's map, and an inode keeps the highest as its *stamps*: for its contents, for its names, and for any change.
+A lock has the version under which it was taken. The next holder is not given the lock until its own map shows that the old lease is over (`Session::await_news_of_ends`), so its stamps are higher.
+A stamp can be higher needlessly, as for a file that the holder itself wrote after some other node had joined.
+
+A lookup that finds a name never fails. `fuse_dentry_revalidate` would take that for the name's removal, and unhash it for every program, so that a stranger's working directory would seem deleted.
+The holder is refused at the check of permissions, the `stat` or the `readlink` that follows.
+
+A process is looked at only while a lock is lost or in doubt, and a stranger to it at most twice a second. The special case for the readers of LMDB and SQLite ([L25](L25-stale-shared-memory.md)) is gone, and its tests pass without it.
+
+**Tests.** `outside/reads_under_a_lost_lock.py` showed the bug. `outside/looks_under_a_lost_lock.py` tries thirteen kinds of look as the holder and as a stranger, and unlocks with a tool that is stored on the mount.
+`the_holder_of_a_lost_lock_is_shown_nothing_that_has_changed_since_and_all_else`, in the client's `holders.rs`. The planted bug is `changes-bear-no-stamp`.
+
+**Cost** (reasoned). Formats: three numbers in each inode, and one in each change and intent. Taking over an absent node's lock can wait for one more map.
+While a lock is lost, its machine looks at each program that reads something new, and its holder's listings and failed lookups ask the manager. A program whose SQLite index has gone to another machine now gets `SIGBUS` where it may have got `EIO`.
+
+## What is left
+| Form | |
+|---|---|
+| Other programs cannot map a changed file that the holder has open (`looks_under_a_lost_lock.py shared_pages`) | **Forced** if the holder has mapped it. A machine has one copy of each page, and `filemap_map_pages` and `filemap_splice_read` use it with no request. So the choice is between a wrong answer to the holder and none to its neighbour. Waiting would keep the page locked, and so hold up every save to the file, for as long as the holder lives. If the holder only has it open, it could still `sendfile` it. |
+| A stranger that is sent the lock's descriptor reads for up to half a second more | Not tried. It would take a look at each read. |
+| On a node that is not root, the holder can `stat` a changed directory | Forced there. Only the caller's kernel stack tells that from the check of a path, and refusing both would refuse every path. |
+| A machine that only tests the lock, and then changes files without it, may stamp them too low for a moment | Not tried. Such a machine does not have the old lease struck off in other shards either. |

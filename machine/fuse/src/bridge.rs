@@ -17,12 +17,10 @@ use larkfs_runtime::Baton;
 
 use crate::caller::{belongs_to, is_process_dying_of_signal, process_of};
 use crate::calls::Server;
-use crate::descriptors::{descriptor_being_locked, has_only_others};
+use crate::descriptors::{descriptor_being_locked, handles_in, has_only_others};
 use crate::glance::Glances;
 use crate::hidden_heirs::{Ticks, may_be_hidden_heir};
-use crate::holders::{
-    Avoiding, DESCRIPTORS_PER_TURN_MAX, MountName, is_locking_for_process, lineage, live_thread, open_among,
-};
+use crate::holders::{Avoiding, MountName, birth, is_locking_for_process, lineage};
 use crate::lock_notes::LockNotes;
 use crate::needs::has_all_privileges;
 use crate::tree::Location;
@@ -149,20 +147,28 @@ impl Kernel for Ends {
         is_process_dying_of_signal(thread)
     }
 
-    fn has_any_open(&self, process: u32, files: &BTreeSet<Ino>) -> bool {
+    fn birth(&self, process: u32) -> Option<u64> {
+        birth(process)
+    }
+
+    fn is_own(&self, thread: u32) -> bool {
+        self.server.get().is_some_and(|server| server.guard.has_thread(thread))
+            || lineage(thread).is_some_and(|it| it.contains(&std::process::id()))
+    }
+
+    fn handles_in(&self, lineage: &[u32], files: &BTreeSet<Ino>) -> Option<Vec<(u32, Ino)>> {
         // A guess can cost an innocent program an error. So when one way of looking is held up, the other is tried.
         let mut ways = self.ways_to_look.each_ref();
         ways.sort_by_key(|(_, glances)| glances.are_resting());
         let found = ways.into_iter().find_map(|&(avoiding, ref glances)| {
-            let (own, files) = (self.lock_notes.get().map(|notes| notes.mount.clone()), files.clone());
-            let is_ours = move |mount: Option<MountName>, _: &_| {
+            let own = self.lock_notes.get().map(|notes| notes.mount.clone());
+            let (lineage, files) = (lineage.to_vec(), files.clone());
+            let is_ours = move |mount: Option<MountName>| {
                 mount.zip(own.as_ref()).is_none_or(|(it, own)| it.is_of_same_node(own))
             };
-            glances.take(move || {
-                open_among(live_thread(process), &files, DESCRIPTORS_PER_TURN_MAX, avoiding, is_ours)
-            })
+            glances.take(move || handles_in(&lineage, &files, avoiding, is_ours))
         });
-        found.flatten().is_none_or(|open| !open.is_empty())
+        found.flatten()
     }
 
     fn may_have_inherited_unseen(&self, processes: &[u32], files: &BTreeSet<Ino>) -> bool {
@@ -184,7 +190,7 @@ impl Kernel for Ends {
     fn may_use_pages(&self, process: u32, ino: Ino) -> bool {
         let readers = self.server.get().map(|server| server.pages.readers(ino)).unwrap_or_default();
         readers.into_iter().any(|thread| belongs_to(thread, process))
-            || self.has_any_open(process, &[ino].into())
+            || self.handles_in(&[process], &[ino].into()).is_none_or(|it| !it.is_empty())
     }
 
     fn strangers_to_lock(
@@ -205,6 +211,10 @@ impl Kernel for Ends {
 
     fn is_locking_for_process(&self, thread: u32) -> bool {
         is_locking_for_process(thread)
+    }
+
+    fn catch_up(&self) -> LocalBoxFuture<'static, ()> {
+        self.if_mounted(async |server| server.catch_up().await)
     }
 
     fn note_locks(&self, ino: Ino, claims: &[Claim]) {

@@ -130,6 +130,14 @@ pub(crate) async fn phase(host: &Host, thread: u32) -> Phase {
     }
 }
 
+/// Whether a thread has asked for attributes only so that the kernel can check its rights. `None` if that is hidden.
+pub(crate) async fn is_checking_permission(host: &Host, thread: u32) -> Option<bool> {
+    let is_seen = phase(host, thread).await != Phase::Hidden;
+    read(thread, "stack")
+        .filter(|stack| is_seen && stack.contains("fuse_"))
+        .map(|it| it.contains("permission"))
+}
+
 /// For a thread whose [`phase`] is known.
 pub(crate) fn is_changing_directory(thread: u32) -> bool {
     read(thread, "stack").is_some_and(|stack| stack.contains("chdir"))

@@ -1,13 +1,17 @@
-//! Telling whether a process has the very descriptor that a thread is locking through, or only others of the same file.
+//! Telling the descriptors of one file apart, since only those of one `open` share its locks.
 
-use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::time::Duration;
 
 use larkfs_base::Ino;
 
 use crate::caller::read;
-use crate::holders::{Avoiding, live_thread, open_among};
+use crate::holders::{Avoiding, MountName, live_thread, open_among, own_work};
 
 const KCMP_FILE: libc::c_long = 0;
+/// Of processor time. A look ends by itself before it would be given up, since one that is stuck keeps out all others.
+const WORK_MAX: Duration = Duration::from_millis(200);
 
 /// The descriptor of the `flock` or `fcntl` in which a thread is waiting.
 pub(crate) fn descriptor_being_locked(thread: u32) -> Option<u32> {
@@ -19,20 +23,51 @@ pub(crate) fn descriptor_being_locked(thread: u32) -> Option<u32> {
 
 /// Whether `process` has the file open, and certainly not through `descriptor` of `thread`. This waits for an `exec` of
 /// either, so the node's lock must not be held.
-#[expect(unsafe_code)]
 pub(crate) fn has_only_others(process: u32, ino: Ino, thread: u32, descriptor: u32) -> bool {
-    let (its_thread, differences) = (live_thread(process), RefCell::new(Vec::new()));
-    let compare = |_, name: &std::ffi::OsStr| {
-        let its = name.to_str().and_then(|it| it.parse::<u32>().ok());
-        let order = its.map(|its| {
-            let [one, other, first, second] = [thread, its_thread, descriptor, its].map(libc::c_long::from);
-            // SAFETY: the call takes only numbers, and touches no memory of ours.
-            unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_FILE, first, second) }
-        });
-        differences.borrow_mut().push(order.is_some_and(|order| order > 0));
+    let (its_thread, mut all_differ) = (live_thread(process), true);
+    let compare = |_, name: &OsStr, _| {
+        all_differ &=
+            number_of(name).and_then(|its| is_same((thread, descriptor), (its_thread, its))) == Some(false);
         true
     };
-    let is_open = open_among(its_thread, &[ino].into(), usize::MAX, Avoiding::Epoll, compare)
-        .is_some_and(|it| !it.is_empty());
-    is_open && differences.take().into_iter().all(|differs| differs)
+    open_among(its_thread, &[ino].into(), Duration::MAX, Avoiding::Epoll, compare)
+        .is_some_and(|it| !it.is_empty())
+        && all_differ
+}
+
+/// See [`Kernel::handles_in`](larkfs_client::Kernel::handles_in). Descriptors that cannot be compared count as different.
+pub(crate) fn handles_in(
+    lineage: &[u32],
+    files: &BTreeSet<Ino>,
+    avoiding: Avoiding,
+    is_ours: impl Fn(Option<MountName>) -> bool,
+) -> Option<Vec<(u32, Ino)>> {
+    let (mut handles, mut examples) = (Vec::new(), BTreeMap::<Ino, Vec<_>>::new());
+    let work_end = own_work() + WORK_MAX;
+    for &process in lineage.iter().rev() {
+        let thread = live_thread(process);
+        open_among(thread, files, work_end, avoiding, |mount, name, ino| {
+            let (own, known) = (number_of(name).map(|it| (thread, it)), examples.entry(ino).or_default());
+            let is_known = |own| known.iter().any(|&it| is_same(it, own) == Some(true));
+            if is_ours(mount) && !own.is_some_and(is_known) {
+                handles.push((process, ino));
+                known.extend(own);
+            }
+            true
+        })?;
+    }
+    Some(handles)
+}
+
+fn number_of(descriptor: &OsStr) -> Option<u32> {
+    descriptor.to_str()?.parse().ok()
+}
+
+/// Whether two descriptors, each given after its thread, come from the same `open`. This waits for an `exec` of either.
+#[expect(unsafe_code)]
+fn is_same((one, first): (u32, u32), (other, second): (u32, u32)) -> Option<bool> {
+    let [one, other, first, second] = [one, other, first, second].map(libc::c_long::from);
+    // SAFETY: the call takes only numbers, and touches no memory of ours.
+    let order = unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_FILE, first, second) };
+    (order >= 0).then_some(order == 0)
 }

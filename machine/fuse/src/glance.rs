@@ -16,8 +16,8 @@ use crate::caller::{Activity, activity, read};
 const TICK: Duration = Duration::from_millis(20);
 /// A look is given up when it has so often been found where a program can keep it waiting.
 const WAITS_MAX: u32 = 5;
-/// Parts of the names of those functions of the kernel: at an `fdinfo`, and at a link, which waits for an `exec`.
-const PLACES_OF_WAITS: [&str; 2] = ["fdinfo", "get_link"];
+/// Parts of the names of those functions of the kernel: at an `fdinfo`, and at a link or a comparison, which wait for an `exec`.
+const PLACES_OF_WAITS: [&str; 3] = ["fdinfo", "get_link", "kcmp"];
 /// On a busy machine a look also sleeps at locks of the kernel whose holders are waiting for a core. Giving it up can cost
 /// an innocent program an error, so one that is not known to wait for a program must be found asleep so often.
 const SLEEPS_MAX: u32 = 30;

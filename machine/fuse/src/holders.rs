@@ -9,10 +9,13 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::time::Duration;
 
 use larkfs_base::Ino;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::caller::{read, siblings};
 use crate::mappings::{DeviceNumber, identify};
@@ -21,8 +24,8 @@ use crate::mount::SUBTYPE;
 /// A thread with more ancestors counts as hidden.
 const GENERATIONS_MAX: usize = 256;
 const WALKS_MAX: usize = 4;
-/// The node does nothing else while it looks. A process with more descriptors may have any file open.
-pub(crate) const DESCRIPTORS_PER_TURN_MAX: usize = 2048;
+/// How often a search of descriptors looks at its processor time.
+const DESCRIPTORS_PER_CHECK: usize = 64;
 
 /// A thread's process, and then its ancestors, other than the one from which all descend.
 pub(crate) fn lineage(thread: u32) -> Option<Vec<u32>> {
@@ -43,6 +46,13 @@ pub(crate) fn lineage(thread: u32) -> Option<Vec<u32>> {
         }
     }
     None
+}
+
+/// Since Linux 6.9, no two processes of one boot have the same inode behind their pidfds. Before that, all have.
+/// The start time in `stat` would serve everywhere, but reading that waits for an `exec`.
+pub(crate) fn birth(process: u32) -> Option<u64> {
+    let pidfd = pidfd_open(Pid::from_raw(process.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
+    Some(rustix::fs::fstat(pidfd).ok()?.st_ino)
 }
 
 /// A request does not say whether its lock is the process's or the descriptor's, but the call's command does.
@@ -139,13 +149,13 @@ pub(crate) enum Avoiding {
 }
 
 /// Which of `files` a process has open, through a descriptor that `is_ours`. A mount that has been detached has no name.
-/// `None` if the process has more than `descriptors_max`.
+/// `None` if that cannot be seen, or not before the calling thread has had the processor time `work_end`.
 pub(crate) fn open_among(
     process: u32,
     files: &BTreeSet<Ino>,
-    descriptors_max: usize,
+    work_end: Duration,
     avoiding: Avoiding,
-    is_ours: impl Fn(Option<MountName>, &OsStr) -> bool,
+    mut is_ours: impl FnMut(Option<MountName>, &OsStr, Ino) -> bool,
 ) -> Option<BTreeSet<Ino>> {
     let (mut found, mut mounts) = (BTreeSet::new(), None);
     let entries = match fs::read_dir(format!("/proc/{process}/fdinfo")) {
@@ -157,7 +167,7 @@ pub(crate) fn open_among(
         Err(_) => return None,
     };
     for (count, entry) in entries.flatten().enumerate() {
-        if count >= descriptors_max {
+        if count % DESCRIPTORS_PER_CHECK == 0 && own_work() > work_end {
             return None;
         }
         let link = Path::new(&format!("/proc/{process}/fd")).join(entry.file_name());
@@ -171,7 +181,7 @@ pub(crate) fn open_among(
         if files.contains(&ino) {
             let mounts = mounts.get_or_insert_with(|| read(process, "mountinfo").unwrap_or_default());
             let mount = mounts.lines().find(|line| line.split(' ').next() == field(&info, "mnt_id:"));
-            if is_ours(mount.and_then(MountName::parse), &entry.file_name()) {
+            if is_ours(mount.and_then(MountName::parse), &entry.file_name(), ino) {
                 found.insert(ino);
             }
         }
@@ -187,6 +197,11 @@ fn info_by_link(link: &Path, own: &Path) -> io::Result<String> {
         Err(Errno::NOENT) => Err(ErrorKind::NotFound.into()),
         Err(_) => fs::read_to_string(own),
     }
+}
+
+/// The processor time that the calling thread has had.
+pub(crate) fn own_work() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn field<'a>(text: &'a str, label: &str) -> Option<&'a str> {

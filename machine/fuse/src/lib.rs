@@ -21,6 +21,7 @@ mod guard;
 mod hidden_heirs;
 mod holders;
 mod hurry;
+mod intake;
 mod lapses;
 mod lock_notes;
 mod mapped_buffers;

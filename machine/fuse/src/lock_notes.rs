@@ -210,11 +210,11 @@ impl LockNotes {
 
 fn open_on_old_mounts(process: u32, files: &BTreeSet<Ino>, old: &OldMounts) -> BTreeSet<Ino> {
     let thread = live_thread(process);
-    let is_old = |mount: Option<MountName>, descriptor: &_| match mount {
+    let is_old = |mount: Option<MountName>, descriptor: &_, _| match mount {
         Some(mount) => mount.is_of_same_node(&old.present) && mount != old.present,
         None => device_behind(thread, descriptor).is_none_or(|device| old.devices.contains(&device)),
     };
-    open_among(thread, files, usize::MAX, Avoiding::Epoll, is_old).unwrap_or_else(|| files.clone())
+    open_among(thread, files, Duration::MAX, Avoiding::Epoll, is_old).unwrap_or_else(|| files.clone())
 }
 
 /// A mapping holds its descriptor's locks after the descriptor has been closed.
@@ -285,7 +285,9 @@ fn still_kept(mut claims: OldClaims, old: &OldMounts) -> OldClaims {
 }
 
 /// Three lists of numbers: the owner and its holders, the bystanders, and three for each lock.
-fn line_of(Claim { locks, locker, is_of_process, opener, bystanders }: &Claim) -> Option<String> {
+fn line_of(
+    Claim { locks, locker, is_of_process, opener, locker_birth, opener_birth, stamp, bystanders }: &Claim,
+) -> Option<String> {
     let LockOwner { family, id } = locks.first()?.owner;
     let (is_flock, is_of_process) = (u8::from(family == LockFamily::Flock), u8::from(*is_of_process));
     let bystanders = String::from_iter(bystanders.iter().map(|it| format!(" {it}")));
@@ -296,14 +298,19 @@ fn line_of(Claim { locks, locker, is_of_process, opener, bystanders }: &Claim) -
             .map(|it| format!(" {} {} {}", it.range.start, it.range.end, u8::from(it.exclusive)))
             .collect(),
     };
-    Some(format!("{is_flock} {id} {locker} {is_of_process} {};{bystanders};{ranges}\n", opener.unwrap_or(0)))
+    let [opener, locker_birth, opener_birth] =
+        [opener.map(u64::from), *locker_birth, *opener_birth].map(|it| it.unwrap_or(0));
+    let holders = format!("{locker} {is_of_process} {opener} {locker_birth} {opener_birth} {stamp}");
+    Some(format!("{is_flock} {id} {holders};{bystanders};{ranges}\n"))
 }
 
 fn parse(line: &str) -> Option<Claim> {
     let numbers = |list: &str| list.split_whitespace().map(|word| word.parse().ok()).collect();
     let lists: Vec<Vec<u64>> = line.split(';').map(numbers).collect::<Option<_>>()?;
     let [holders, bystanders, ranges] = &lists[..] else { return None };
-    let [is_flock, id, locker, is_of_process, opener] = holders[..] else { return None };
+    let [is_flock, id, locker, is_of_process, opener, ..] = holders[..] else { return None };
+    // An earlier release has noted no more than those.
+    let later = |at: usize| holders.get(at).copied().filter(|&it| it != 0);
     let family = if is_flock == 1 { LockFamily::Flock } else { LockFamily::Fcntl };
     let (owner, locker) = (LockOwner { family, id }, locker as u32);
     let lock = |it: &[u64]| Lock { owner, range: it[0]..it[1], exclusive: it[2] == 1, pid: locker };
@@ -312,6 +319,9 @@ fn parse(line: &str) -> Option<Claim> {
         locker,
         is_of_process: is_of_process == 1,
         opener: Some(opener as u32).filter(|&it| it != 0),
+        locker_birth: later(5),
+        opener_birth: later(6),
+        stamp: later(7).unwrap_or(0),
         bystanders: bystanders.iter().map(|&it| it as u32).collect(),
     })
 }

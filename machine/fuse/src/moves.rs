@@ -167,6 +167,7 @@ pub(crate) mod tests {
             rights_version: 0,
             names_version: 0,
             emptyings: 0,
+            stamps: Default::default(),
         }
     }
 

@@ -17,6 +17,7 @@ use larkfs_runtime::Baton;
 use rustix::io::Errno;
 
 use crate::calls::Server;
+use crate::intake::Intake;
 use crate::system_call::SystemCall;
 use crate::wire::abi::op;
 use crate::wire::{Device, Request};
@@ -36,6 +37,7 @@ struct Readers {
     device: Arc<Device>,
     server: Baton<Rc<Server>>,
     windows: Arc<Windows>,
+    intake: Arc<Intake>,
     threads: AtomicUsize,
     on_unmounted: Mutex<Option<Box<dyn FnOnce() + Send>>>,
 }
@@ -46,8 +48,9 @@ pub(crate) fn start(
     on_unmounted: Box<dyn FnOnce() + Send>,
 ) -> io::Result<()> {
     let on_unmounted = Mutex::new(Some(on_unmounted));
-    let windows = server.enter(|server, _| server.windows.clone());
-    Arc::new(Readers { device, server, windows, threads: AtomicUsize::new(0), on_unmounted }).add_thread()
+    let (windows, intake) = server.enter(|server, _| (server.windows.clone(), server.intake.clone()));
+    Arc::new(Readers { device, server, windows, intake, threads: AtomicUsize::new(0), on_unmounted })
+        .add_thread()
 }
 
 impl Readers {
@@ -97,6 +100,7 @@ impl Readers {
 
     fn serve(self: Arc<Self>) {
         let (mut buffer, mut misses, mut is_streaming) = (Vec::new(), 0u32, false);
+        let progress = self.intake.add_this_thread();
         let errno = loop {
             let lingers = misses < MISSES_MAX || misses.is_multiple_of(REQUESTS_PER_TRIAL);
             if is_streaming {
@@ -105,22 +109,23 @@ impl Readers {
                 // A request that is there already says nothing of whether lingering pays.
                 misses = if lingers && self.linger() { 0 } else { misses.wrapping_add(1) };
             }
+            progress.begin_next_stage();
             let request = match self.device.receive(&mut buffer) {
                 Ok(request) => request,
                 Err(errno) => break errno,
             };
+            progress.begin_next_stage();
             let is_bulk = matches!(request.header.opcode, op::READ | op::WRITE);
             if is_bulk && self.threads.load(Ordering::Relaxed) < THREADS_MAX && self.device.has_request() {
                 let _fewer_will_do = self.add_thread();
             }
             is_streaming = self.write_behind(&request);
-            if is_streaming {
-                continue;
-            }
             match is_bulk {
+                _ if is_streaming => {}
                 true => self.server.enter(|server, _| server.receive(request)),
                 false => self.server.post(|server, _| server.receive(request)),
             }
+            progress.begin_next_stage();
         };
         if errno != Errno::NODEV {
             tracing::error!(%errno, "cannot read the kernel's requests");

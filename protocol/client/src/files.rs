@@ -103,6 +103,8 @@ pub(crate) struct File {
     /// during a commit, which may be waiting for locks to be reclaimed.
     pub lock_calls: Budget,
     pub is_reclaiming: Cell<bool>,
+    /// How many of its handles have been released, and are still giving up their locks.
+    pub releases: Cell<usize>,
     /// How often a lock has been lost that changes to the file's contents may have relied on.
     pub lock_losses: Cell<u64>,
 }
@@ -173,6 +175,10 @@ pub(crate) struct OpenFile {
     pub closer: Cell<Option<u32>>,
     /// The process that opened it. That may outlive the thread.
     pub process: Cell<Option<u32>>,
+    /// See [`Kernel::birth`](crate::Kernel::birth).
+    pub birth: Cell<Option<u64>>,
+    /// The process of each thread that has written through it since a descriptor of it was last closed.
+    pub writers: RefCell<BTreeMap<u32, Option<u32>>>,
     /// Whether stores to a mapping of the file have been dropped with a lock while it was open.
     pub has_lost_stores: Cell<bool>,
     /// The last owner to have locked through it.
@@ -252,6 +258,7 @@ impl OpenFiles {
             lock_attempts: RefCell::default(),
             lock_calls: Budget::new(1),
             is_reclaiming: Cell::new(false),
+            releases: Cell::new(0),
             lock_losses: Cell::new(0),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
@@ -276,6 +283,8 @@ impl OpenFiles {
             opener,
             closer: Cell::new(None),
             process: Cell::new(None),
+            birth: Cell::new(None),
+            writers: RefCell::default(),
             has_lost_stores: Cell::new(false),
             locker: Cell::new(None),
             found_user: Cell::new(None),

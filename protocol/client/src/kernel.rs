@@ -19,6 +19,11 @@ pub struct Claim {
     pub is_of_process: bool,
     /// The process that opened that descriptor.
     pub opener: Option<u32>,
+    /// See [`Kernel::birth`].
+    pub locker_birth: Option<u64>,
+    pub opener_birth: Option<u64>,
+    /// Whatever a later holder of the locks changes gets a higher [stamp](larkfs_meta::Stamps) than this.
+    pub stamp: u64,
     /// Processes that have opened the file for themselves, and did not have that descriptor then or when it was locked.
     pub bystanders: Vec<u32>,
 }
@@ -87,8 +92,13 @@ pub trait Kernel {
         false
     }
 
-    /// Whether a process may have a descriptor of any of these files.
-    fn has_any_open(&self, _process: u32, _files: &BTreeSet<Ino>) -> bool {
+    /// What tells a process from the others that have had its number since the machine started, if anything does.
+    fn birth(&self, _process: u32) -> Option<u64> {
+        None
+    }
+
+    /// Whether a thread works for the node itself, and so for no program.
+    fn is_own(&self, _thread: u32) -> bool {
         false
     }
 
@@ -97,7 +107,13 @@ pub trait Kernel {
         false
     }
 
-    /// False while [`Kernel::has_any_open`] has lately been slow, and should be asked only what must be known.
+    /// The handles on these files that the processes of a [lineage](Kernel::lineage) have descriptors of. Each is listed once,
+    /// for the eldest process that has it. `None` if that cannot be seen.
+    fn handles_in(&self, _lineage: &[u32], _files: &BTreeSet<Ino>) -> Option<Vec<(u32, Ino)>> {
+        Some(Vec::new())
+    }
+
+    /// False while [`Kernel::handles_in`] has lately been slow, and should be asked only what must be known.
     fn has_time_to_look(&self) -> bool {
         true
     }
@@ -120,6 +136,11 @@ pub trait Kernel {
     /// Whether a process has had a page of the file filled, or may have a descriptor of it.
     fn may_use_pages(&self, _process: u32, _ino: Ino) -> bool {
         false
+    }
+
+    /// Ends once the client has been told of each handle whose last descriptor was closed before this call.
+    fn catch_up(&self) -> LocalBoxFuture<'static, ()> {
+        future::ready(()).boxed_local()
     }
 
     /// These are all the locks on a file that programs here believe that they hold. They outlive this process, so its

@@ -229,6 +229,7 @@ fn unborn_root() -> InodeView {
         rights_version: 0,
         names_version: 0,
         emptyings: 0,
+        stamps: Default::default(),
     };
     let (xattrs, extents) = Default::default();
     InodeView { attr, xattrs, extents, mapped: 0..u64::MAX, must_ask_to_open: false }

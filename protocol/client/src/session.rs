@@ -13,9 +13,10 @@
 //! | `size_notices` | Telling the kernel that an open file has grown. |
 //! | `openers` | Making sure that a manager knows of an open file before it deletes the file. |
 //! | `holders` | Telling which changes rely on which locks. |
+//! | `sight` | Telling what the holder of a lost lock may still be shown. |
 //! | `kills` | Telling which changes were left by killed programs. |
 //! | `writer_lists` | Telling other nodes that this one may have unsaved writes to a file, or has lost some. |
-//! | `claims` | Noting who holds each lock, for this node's next process. |
+//! | `claims` | Noting who holds each lock, and who only has its file open. |
 //! | `reclaim` | Asking for locks again after the lease has ended, and losing them. |
 //! | `displaced` | Keeping out the late changes of a lock's former holder. |
 //! | `sweep` | Giving back idle tokens, and leaving the rolls of idle shards. |
@@ -30,6 +31,7 @@ mod kills;
 mod openers;
 mod recall;
 mod reclaim;
+mod sight;
 mod size_notices;
 mod sweep;
 mod token_map;
@@ -52,6 +54,7 @@ use self::calls::ShardSession;
 pub(crate) use self::calls::{Order, Waiter, inode_in};
 pub(crate) use self::holders::Author;
 use self::invalidations::PendingInvalidations;
+pub(crate) use self::sight::Sight;
 pub use self::sweep::MOVES_ANNOUNCED_FOR;
 pub(crate) use self::tokens::Page;
 use self::tokens::Tokens;
@@ -94,6 +97,7 @@ struct State {
     /// Includes every file that has a lock which is lost or in doubt.
     unsure_files: RefCell<BTreeSet<Ino>>,
     locks_changed: Signal,
+    strangers: RefCell<sight::Strangers>,
     displaced: RefCell<displaced::Displaced>,
     /// Changes to names and attributes, numbered like handles.
     changes_under_way: RefCell<BTreeMap<u64, Author>>,
@@ -119,6 +123,7 @@ impl Session {
             evicting: Cell::new(false),
             unsure_files: RefCell::default(),
             displaced: RefCell::default(),
+            strangers: RefCell::default(),
             locks_changed: Signal::default(),
             changes_under_way: RefCell::default(),
             change_ended: Signal::default(),
@@ -139,6 +144,10 @@ impl Session {
 
     pub fn host(&self) -> &Host {
         self.0.view.host()
+    }
+
+    pub fn kernel(&self) -> &dyn Kernel {
+        &*self.0.kernel
     }
 
     pub fn view(&self) -> &View {
@@ -249,7 +258,7 @@ impl Session {
             self.note_lost_stores(file, error);
         }
         if let Some(last) = dropped.iter().rfind(|batch| !batch.is_tentative()) {
-            self.note_lost_batches(file, last.number, error);
+            self.note_lost_batches(file, Some(last.number), error);
         }
         file.changed.notify();
         let may_have_stores = self.may_have_stores(file.ino)
@@ -276,10 +285,10 @@ impl Session {
         self.fail_handles(file, error);
     }
 
-    /// Batches up to the number `last` have been taken out of the buffer unsaved.
-    pub fn note_lost_batches(&self, file: &File, last: u64, error: Error) {
+    /// Writes have been taken out of the buffer unsaved. Whoever waits for a batch up to the number `last` fails.
+    pub fn note_lost_batches(&self, file: &File, last: Option<u64>, error: Error) {
         // The writes of a program that has gone fail no other program's `close` or `chmod`.
-        if error != Error::WritesLost {
+        if let Some(last) = last.filter(|_| error != Error::WritesLost) {
             let mut buffer = file.buffer.borrow_mut();
             buffer.lost = Some((buffer.lost.map_or(last, |(earlier, _)| earlier.max(last)), error));
         }

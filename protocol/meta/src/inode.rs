@@ -46,6 +46,19 @@ pub struct Attr {
     pub names_version: u64,
     /// How often a file has been truncated to nothing. It wraps around.
     pub emptyings: u32,
+    pub stamps: Stamps,
+}
+
+/// When an inode was last changed, by the latest version of the cluster's map that the changer knew. Unlike times, these
+/// can be compared between machines, so they tell the holder of a lost lock what the next holder cannot have touched.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamps {
+    /// Of any change.
+    pub attributes: u64,
+    /// Of a file's bytes or size, or of a directory's entries.
+    pub contents: u64,
+    /// Of the names that lead to it.
+    pub names: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

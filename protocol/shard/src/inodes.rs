@@ -3,8 +3,8 @@
 use larkfs_base::{Bytes, Ino, KIB, ShardId, Timestamp};
 use larkfs_meta::{
     ACCESS_ACL, Acl, Attr, CAPABILITY_XATTR, Caller, DEFAULT_ACL, Data, Extent, FILE_BYTES_MAX,
-    INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, Name, NewInode, Refusal, Revocation, SetAttr, Token,
-    XattrMode, Xattrs,
+    INLINE_BYTES_MAX, InodeView, Kind, ListedWriter, Name, NewInode, Refusal, Revocation, SetAttr, Stamps,
+    Token, XattrMode, Xattrs,
 };
 use larkfs_replica::{Batch, Read};
 use serde::{Deserialize, Serialize};
@@ -205,6 +205,7 @@ impl Draft<'_> {
             rights_version: 0,
             names_version: 0,
             emptyings: 0,
+            stamps: Stamps { attributes: self.stamp, contents: self.stamp, names: self.stamp },
         };
         if size > 0 {
             self.add_extent(*ino, &Extent { offset: 0, data: Data::Inline(inode.contents.clone()) });
@@ -237,7 +238,13 @@ impl Draft<'_> {
     pub(crate) fn store_attr_without_recall(&mut self, attr: &mut Attr) {
         attr.ctime = next_change_time(attr.ctime, self.now);
         attr.version += 1;
+        self.restamp(&mut attr.stamps.attributes);
         self.put(keys::inode(attr.ino), attr);
+    }
+
+    /// A stamp never goes back, although one client's map may be older than another's.
+    pub(crate) fn restamp(&self, stamp: &mut u64) {
+        *stamp = self.stamp.max(*stamp);
     }
 
     fn note_new_rights(&mut self, attr: &mut Attr) {
@@ -281,6 +288,7 @@ impl Draft<'_> {
             let cut = (size < attr.size).then(|| Replacement::new(ino, size..attr.size, None));
             self.publish(&mut attr, cut);
             (attr.size, attr.mtime) = (size, self.now);
+            self.restamp(&mut attr.stamps.contents);
             attr.emptyings = attr.emptyings.wrapping_add(u32::from(size == 0));
         }
         if let Some(mode) = set.mode {

@@ -25,6 +25,7 @@ pub struct Intent {
     pub transaction: TransactionId,
     pub steps: Vec<Step>,
     pub now: Timestamp,
+    pub stamp: u64,
     /// Until it is decided, what it would make false is neither read nor changed.
     pub effects: Effects,
 }
@@ -66,9 +67,17 @@ impl Draft<'_> {
             }
         }
         let mut rehearsal = Draft::new(self, self.shard, self.now);
+        rehearsal.stamp = self.stamp;
         let subject = rehearsal.take_steps(&steps);
         self.effects = rehearsal.effects;
-        let intent = Intent { ticket, transaction, steps, now: self.now, effects: self.effects.clone() };
+        let intent = Intent {
+            ticket,
+            transaction,
+            steps,
+            now: self.now,
+            stamp: self.stamp,
+            effects: self.effects.clone(),
+        };
         self.put(keys::intent(ticket), &intent);
         Ok((intent, subject?))
     }
@@ -78,7 +87,7 @@ impl Draft<'_> {
         let Some(intent) = self.state().get(keys::intent(ticket)) else { return };
         self.delete(keys::intent(ticket));
         if commit {
-            self.now = intent.now;
+            (self.now, self.stamp) = (intent.now, intent.stamp);
             let is_sound = self.take_steps(&intent.steps).is_ok() || self.state().is_partial();
             assert!(is_sound, "nothing that an intent depends on changes while it stands");
             // A new inode counts from its preparing, since when its creator may have had it open.

@@ -2,10 +2,13 @@
 
 With `epoll`, the `fdinfo` of one of that program's descriptors keeps its reader waiting, as it also does when the program loses its core.
 With `thread`, one of its threads has been given the number of the process that took the lock.
-With `many_descriptors`, it has more of them than the node will look at.
+With `process`, it has been given that number itself.
+With `many_descriptors`, it has thousands of them. With `endless_descriptors`, it and its ancestors have more than the node has time to look at.
+With `waiter`, it has opened the locked file for itself, twice. With `sent`, it is then sent the lock's descriptor, and must be refused.
+With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
-import resource
+import resource, socket
 from programs import *
 from pathlib import Path
 
@@ -77,4 +80,48 @@ def many_descriptors(cluster, a, b, c):
     return verdict(Program(open_many, lambda _: can_make(f"{a}.new")), can_heir_make)
 
 
-main([thread, epoll, many_descriptors])
+def endless_descriptors(cluster, a, b, c):
+    def open_many():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))
+        descriptors = [os.open("/dev/null", os.O_RDONLY) for _ in range(3000)]
+        for _ in range(100):
+            os.fork() and os._exit(os.wait()[1])
+        return descriptors
+    _, can_heir_make = lose_a_lock(cluster, a, b, list)
+    return verdict(Program(open_many, lambda _: can_make(f"{a}.new")), can_heir_make)
+
+
+def process(cluster, a, b, c):
+    locker, can_heir_make = lose_a_lock(cluster, a, b, list)
+    for _ in range(100):
+        Path("/proc/sys/kernel/ns_last_pid").write_text(str(locker - 1))
+        if (stranger := Program(list, lambda _: can_make(f"{a}.new"))).pid == locker:
+            return verdict(stranger, can_heir_make)
+    raise LookupError("no process was given that number")
+
+
+def waiter(cluster, a, b, c):
+    _, can_heir_make = lose_a_lock(cluster, a, b, list)
+    return verdict(Program(lambda: [os.dup(os.open(a, os.O_RDONLY)) for _ in range(2)], lambda _: can_make(f"{a}.new")), can_heir_make)
+
+
+def heir_of_a_waiter(cluster, a, b, c):
+    _, can_heir_make = lose_a_lock(cluster, a, b, list)
+    with open(a):
+        stranger = Program(list, lambda _: can_make(f"{a}.new"))
+    return verdict(stranger, can_heir_make)
+
+
+def sent(cluster, a, b, c):
+    def send():
+        socket.send_fds(sending, [b"."], [int(it.name) for it in Path("/proc/self/fd").iterdir() if os.path.realpath(it) == os.path.realpath(a)])
+    def receive(_):
+        before = can_make(f"{a}.before")
+        assert socket.recv_fds(receiving, 1, 1)[1]
+        return before and not can_make(f"{a}.after")
+    sending, receiving = socket.socketpair()
+    _, can_heir_make = lose_a_lock(cluster, a, b, send)
+    return verdict(Program(lambda: os.open(a, os.O_RDONLY), receive), can_heir_make)
+
+
+main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent])

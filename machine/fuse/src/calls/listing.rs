@@ -24,7 +24,7 @@ impl Server {
         let fixed = size_of::<Dirent>();
         let limit = (size as usize / (fixed + ALIGNMENT)).clamp(1, ENTRIES_PER_REPLY_MAX);
         let mut reply = Reply::default();
-        for listed in self.client.readdir(Handle(fh), offset, limit).await? {
+        for listed in self.client.by(request.header.pid).readdir(Handle(fh), offset, limit).await? {
             let padded = listed.name.len().next_multiple_of(ALIGNMENT);
             if reply.len() + fixed + padded > size as usize {
                 break;

@@ -2,8 +2,10 @@
 
 use std::pin::pin;
 
+use futures::channel::oneshot;
 use futures::future::{Either, select};
 use larkfs_client::{Error, Handle, Lock, LockFamily, LockOwner, Refusal};
+use larkfs_runtime::defer;
 use rustix::io::Errno;
 
 use super::Server;
@@ -27,6 +29,9 @@ impl Server {
         loop {
             match client.lock(handle, lock.clone(), false).await {
                 Err(Error::Refused(Refusal::Locked)) if request.header.opcode == op::SETLKW => {}
+                Err(Error::Refused(Refusal::Locked)) if !client.await_closes(handle, &lock).await? => {
+                    return Ok(client.lock(handle, lock, false).await.map(|()| Reply::default())?);
+                }
                 outcome => return Ok(outcome.map(|()| Reply::default())?),
             }
             // As on a local disk, a signal ends the call only while another lock is in its way. Otherwise a program with
@@ -40,9 +45,24 @@ impl Server {
         }
     }
 
+    /// See [`Kernel::catch_up`](larkfs_client::Kernel::catch_up).
+    pub async fn catch_up(&self) {
+        self.intake.await_earlier_requests(&self.host, &self.device).await;
+        // They have been left with the baton, which takes its notes in order.
+        let ((done, has_come), baton) = (oneshot::channel(), self.baton.clone());
+        defer(move || baton.post(move |_, _| _ = done.send(())));
+        let _or_the_node_has_ended = has_come.await;
+    }
+
     pub(super) async fn test_lock(&self, mut request: Request) -> Result<Reply> {
         let asked: LkIn = request.record()?;
-        Ok(Reply::of(&match self.client.test_lock(Handle(asked.fh), lock_of(asked)).await? {
+        let (handle, lock) = (Handle(asked.fh), lock_of(asked));
+        let mut conflict = self.client.test_lock(handle, lock.clone()).await?;
+        if conflict.is_some() {
+            self.client.await_closes(handle, &lock).await?;
+            conflict = self.client.test_lock(handle, lock).await?;
+        }
+        Ok(Reply::of(&match conflict {
             None => FileLock { kind: libc::F_UNLCK, ..FileLock::default() },
             Some((holder, lock)) => FileLock {
                 start: lock.range.start,

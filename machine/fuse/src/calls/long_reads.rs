@@ -46,7 +46,9 @@ impl Server {
     pub(super) async fn read_in_one_version(&self, caller: InHeader, read: ReadIn) -> Result<Rope> {
         let unfinished = self.long_reads.0.borrow_mut().remove(&(Handle(read.fh), caller.pid));
         match unfinished.is_none() && read.size < FULL_REQUEST_BYTES {
-            true => Ok(self.client.read(Handle(read.fh), read.offset, read.size as usize).await?),
+            true => {
+                Ok(self.client.by(caller.pid).read(Handle(read.fh), read.offset, read.size as usize).await?)
+            }
             // Boxed, so that the commonest request needs only a small task.
             false => Box::pin(self.read_long(caller, read, unfinished)).await,
         }
@@ -67,10 +69,10 @@ impl Server {
             Some(call) => call,
             None => match self.begin_long_read(caller, read).await? {
                 Some(call) => call,
-                None => return Ok(self.client.read(handle, read.offset, len).await?),
+                None => return Ok(self.client.by(caller.pid).read(handle, read.offset, len).await?),
             },
         };
-        let data = self.client.read_part(&call.read, read.offset, len).await?;
+        let data = self.client.by(caller.pid).read_part(&call.read, read.offset, len).await?;
         call.offset += data.len() as u64;
         if data.len() == len && call.offset < call.end {
             self.long_reads.0.borrow_mut().insert((handle, caller.pid), call);

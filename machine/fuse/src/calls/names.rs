@@ -33,7 +33,8 @@ impl Server {
         }
         let (mut reply, mut phase) = (Reply::default(), None);
         loop {
-            let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) = self.client.lookup(dir, &name).await?
+            let Lookup::Found(Named { stat: Stat { attr, .. }, .. }) =
+                self.client.by(thread).lookup(dir, &name).await?
             else {
                 self.push_lookup(&mut reply, thread, &question, None);
                 return Ok(reply);

@@ -7,7 +7,7 @@
 //! (`session/reclaim.rs`). Locks that are refused stay in the record, as *lost*, until their owner gives them up. Until
 //! then the owner believes that it holds them, and may write through any descriptor, or have a child process write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use larkfs_base::{Ino, LeaseId};
@@ -55,6 +55,11 @@ pub(crate) struct Holder {
     pub locker: u32,
     /// For a lock of a descriptor, the process that opened the handle through which it did. Otherwise the thread.
     pub opener: Option<u32>,
+    /// See [`Kernel::birth`](crate::Kernel::birth).
+    pub locker_birth: Option<u64>,
+    pub opener_birth: Option<u64>,
+    /// See [`Claim::stamp`].
+    pub stamp: u64,
 }
 
 impl Holding {
@@ -64,9 +69,37 @@ impl Holding {
     }
 
     pub fn claim(&self) -> Claim {
-        let Holder { locker, is_of_process, opener, .. } = self.holder;
+        let Holder { locker, is_of_process, opener, locker_birth, opener_birth, stamp, .. } = self.holder;
         let bystanders = self.bystanders.values().copied().collect();
-        Claim { locks: self.locks.clone(), locker, is_of_process, opener, bystanders }
+        Claim {
+            locks: self.locks.clone(),
+            locker,
+            is_of_process,
+            opener,
+            locker_birth,
+            opener_birth,
+            stamp,
+            bystanders,
+        }
+    }
+
+    /// Those whose handles are `open`. Those from before a restart have older numbers than the lock's own handle, and nothing
+    /// tells when they are closed.
+    pub fn present_bystanders(&self, open: &BTreeSet<Handle>) -> BTreeMap<Handle, u32> {
+        let is_inherited = self.lease == LeaseId::default();
+        let mut present = self.bystanders.clone();
+        present.retain(|own, _| open.contains(own) || is_inherited && *own < self.handle);
+        present
+    }
+
+    /// Whether the handle of these locks may be one of those [`seen`](crate::Kernel::handles_in). It is not if no process
+    /// has more of them than it has opened as a bystander.
+    pub fn may_be_among(&self, seen: &[(u32, Ino)], open: &BTreeSet<Handle>) -> bool {
+        let mut own = Vec::from_iter(self.present_bystanders(open).into_values());
+        let mut of_file = seen.iter().filter(|&&(_, ino)| ino == self.holder.ino);
+        of_file.any(|(process, _)| {
+            own.iter().position(|it| it == process).map(|at| own.swap_remove(at)).is_none()
+        })
     }
 
     pub fn is_in_doubt(&self, lease: Option<LeaseId>) -> bool {

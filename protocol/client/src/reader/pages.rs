@@ -11,12 +11,22 @@ use larkfs_base::Rope;
 use larkfs_meta::{Purpose, Query};
 
 use super::{Destination, Reader};
+use crate::files::File;
 use crate::files::buffer::Batch;
+use crate::session::Sight;
 use crate::{Error, Handle, Result};
 
 impl Reader {
     pub async fn prepare_to_fill(&self, handle: Handle) -> Result<impl Sized + use<>> {
         Ok(self.session.get_listed_to_fill(self.files.opened(handle)?.file()).await)
+    }
+
+    /// See [`Session::may_show`](crate::session::Session::may_show).
+    async fn may_fill(&self, file: &File) -> Result<bool> {
+        if !self.session.has_unsure_locks() {
+            return Ok(true);
+        }
+        self.session.may_show(Sight { pages_of: Some(file), ..self.sight_of_contents(file.ino).await? })
     }
 
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {
@@ -32,7 +42,11 @@ impl Reader {
                 stay = self.session.get_listed_to_fill(opened.file()).await;
             }
             self.session.wait_for_lease().await;
-            self.check_snapshot(Destination::PageCache, &opened).await?;
+            // Before the token is taken, so that no recall waits for a fill that waits for a lock.
+            if !self.may_fill(opened.file()).await? {
+                self.session.await_change_of_locks().await;
+                continue;
+            }
             let Some(since) = self.session.pages_held_since(ino) else {
                 self.session
                     .ask(Query::Inode { ino, from: offset, purpose: Purpose::FillPages })
@@ -46,6 +60,9 @@ impl Reader {
                 self.session.lend_pages(ino, since);
             }
             let bytes = self.read_as(Destination::PageCache, &opened, offset, len).await?;
+            if !self.may_fill(opened.file()).await? {
+                continue;
+            }
             // A mapping that has lost stores would go back in time.
             if self.files.handles_of(opened.file()).iter().any(|handle| handle.has_lost_stores.get()) {
                 return Err(Error::LockLost);

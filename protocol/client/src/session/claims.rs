@@ -1,8 +1,9 @@
-//! Noting who holds each lock, for this node's next process.
+//! Noting who holds each lock, for the day that it is lost, and for this node's next process.
 //!
 //! Programs outlive the node, so its successor counts their locks as lost until they have gone. A lock of a descriptor may
-//! be held by any process that has the file open, since `/proc` does not tell one descriptor from another. So the
-//! processes that are known not to hold it are noted too, and the successor does not wait for them.
+//! be held by any process that has the file open, since `/proc` does not say which handle a descriptor has. So the
+//! *bystanders* are noted too, which have opened the file for themselves. The successor does not wait for them, and they
+//! do not lose anything with the lock.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use super::Session;
 use crate::files::{File, Holder, Holding, OpenFile};
 use crate::{Claim, Handle};
 
-/// Further ones count as holders after a restart.
+/// Further ones count as holders.
 const BYSTANDERS_MAX: usize = 256;
 /// The search may wait for an `exec`, which may be waiting for this node.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(1);
@@ -28,7 +29,19 @@ impl Session {
             true => opened.opener,
             false => opened.process.get(),
         };
-        let holder = Holder { ino: file.ino, is_of_process, locker: lock.pid, opener };
+        let (locker, opener_birth) = (lock.pid, opened.birth.get().filter(|_| !is_of_process));
+        // The next holder's map will show at least that the lease is ending.
+        let map = self.0.view.map();
+        let stamp = if map.is_ending(lease) || map.has_ended(lease) { lease.epoch } else { map.version };
+        let holder = Holder {
+            ino: file.ino,
+            is_of_process,
+            locker,
+            opener,
+            locker_birth: kernel.birth(locker),
+            opener_birth,
+            stamp,
+        };
         let mut holding = Holding::new(lease, handle, holder);
         // A process that is older than the descriptor cannot have inherited it.
         if !is_of_process && opener.is_some() {
@@ -43,16 +56,23 @@ impl Session {
 
     /// For a handle that this session's thread has just opened, and has no descriptor of yet.
     pub fn note_opener(&self, file: &File, handle: Handle) {
-        let is_of_descriptor = |it: &Holding| !it.holder.is_of_process && it.lease != LeaseId::default();
-        let is_wanted = file.locks.borrow().all().any(|(_, it)| is_of_descriptor(it));
+        let is_wanted = file.locks.borrow().all().any(|(_, it)| !it.holder.is_of_process);
         let process = self.0.files.opened(handle).ok().and_then(|opened| opened.process.get());
-        let Some(process) = process.filter(|_| is_wanted) else { return };
-        if !self.0.kernel.has_time_to_look() || self.0.kernel.has_any_open(process, &[file.ino].into()) {
+        let kernel = &self.0.kernel;
+        let Some(process) = process.filter(|_| is_wanted && kernel.has_time_to_look()) else { return };
+        let look = |lineage: Vec<u32>| kernel.handles_in(&lineage, &[file.ino].into());
+        // Only its ancestors can account for descriptors that it has inherited.
+        let Some(seen) = look(vec![process])
+            .and_then(|own| if own.is_empty() { Some(own) } else { look(kernel.lineage(process)?) })
+        else {
             return;
-        }
-        for holding in file.locks.borrow_mut().all_mut().filter(|it| is_of_descriptor(it)) {
-            holding.bystanders.retain(|own, _| file.handles.borrow().contains(own));
-            if holding.bystanders.len() < BYSTANDERS_MAX {
+        };
+        for holding in file.locks.borrow_mut().all_mut().filter(|it| !it.holder.is_of_process) {
+            let open = file.handles.borrow();
+            holding.bystanders = holding.present_bystanders(&open);
+            let is_holder = process == holding.holder.locker || Some(process) == holding.holder.opener;
+            if holding.bystanders.len() < BYSTANDERS_MAX && !is_holder && !holding.may_be_among(&seen, &open)
+            {
                 holding.bystanders.insert(handle, process);
             }
         }
@@ -92,10 +112,11 @@ impl Session {
 
     /// Counts locks that an earlier process of this node has granted as lost, until the result is dropped.
     pub fn inherit_lost_locks(&self, ino: Ino, claim: Claim) -> impl Drop + use<> {
-        let Claim { locks, locker, is_of_process, opener, bystanders } = claim;
-        let (open, handle) = (self.0.files.count_open(ino), self.0.files.new_handle());
-        let holder = Holder { ino, is_of_process, locker, opener };
+        let Claim { locks, locker, is_of_process, opener, locker_birth, opener_birth, stamp, bystanders } =
+            claim;
+        let holder = Holder { ino, is_of_process, locker, opener, locker_birth, opener_birth, stamp };
         let mut bystanders = bystanders.into_iter().map(|it| (self.0.files.new_handle(), it)).collect();
+        let (open, handle) = (self.0.files.count_open(ino), self.0.files.new_handle());
         for lock in locks {
             let (new, bystanders) =
                 (Holding::new(LeaseId::default(), handle, holder), std::mem::take(&mut bystanders));

@@ -8,12 +8,14 @@
 //! Processes are looked at only when a lock is given up while changes are unsaved, or after a lease has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Weak;
 
 use larkfs_base::{Ino, LeaseId};
 use larkfs_meta::{Answer, Done};
 
 use super::calls::answer_without_manager;
 use super::{Order, Session};
+use crate::files::buffer::Batch;
 use crate::files::{File, Holder, Holding};
 use crate::{Error, Result};
 
@@ -27,7 +29,7 @@ pub(crate) enum Author {
 
 /// What to assume of a process whose descriptors cannot be looked at. The safe side depends on the question.
 #[derive(Clone, Copy, PartialEq)]
-enum Unseen {
+pub(super) enum Unseen {
     MayHold,
     HoldsNone,
 }
@@ -75,34 +77,66 @@ impl Session {
     }
 
     /// `with_heirs` also counts the processes that may have inherited something from the thread.
-    fn thread_acts_for(&self, thread: u32, with_heirs: bool, holders: &[Holder], unseen: Unseen) -> bool {
+    pub(super) fn thread_acts_for(
+        &self,
+        thread: u32,
+        with_heirs: bool,
+        holders: &[Holder],
+        unseen: Unseen,
+    ) -> bool {
         let kernel = &self.0.kernel;
         let Some(lineage) = kernel.lineage(thread) else { return true };
+        // The number of a process that has gone may have been given to another, or to a thread of another.
+        let is_same = |process, birth: Option<u64>| {
+            birth.is_none() || kernel.birth(process).is_none_or(|it| Some(it) == birth)
+        };
         // One process may hold thousands of locks.
-        let lockers: BTreeSet<u32> = holders.iter().map(|holder| holder.locker).collect();
+        let lockers =
+            BTreeSet::from_iter(holders.iter().map(|it| (it.locker, it.locker_birth, it.is_of_process)));
         let mut gone = BTreeSet::new();
-        for locker in lockers {
-            // The number of a process that has gone may have been given to a thread of any other.
-            match kernel.lineage(locker).filter(|its| its.first() == Some(&locker)) {
-                _ if lineage.contains(&locker) => return true,
-                Some(its) if with_heirs && lineage.first().is_some_and(|it| its.contains(it)) => return true,
-                Some(_) => {}
-                None => _ = gone.insert(locker),
+        for (locker, birth, is_of_process) in lockers {
+            let is_there = || kernel.process_of(locker) == Some(locker) && is_same(locker, birth);
+            let is_heir =
+                || kernel.lineage(locker).zip(lineage.first()).is_some_and(|(its, it)| its.contains(it));
+            if lineage.contains(&locker) && is_same(locker, birth) || with_heirs && is_there() && is_heir() {
+                return true;
             }
+            gone.extend((is_of_process && !is_there()).then_some(locker));
         }
         // The children of a process that has gone have another parent by now, and are known only by what they inherited.
-        let of_descriptors =
-            holders.iter().filter(|holder| !holder.is_of_process || gone.contains(&holder.locker));
+        let of_descriptors = Vec::from_iter(
+            holders.iter().filter(|holder| !holder.is_of_process || gone.contains(&holder.locker)),
+        );
         let openers =
-            of_descriptors.clone().filter_map(|holder| Some((holder.opener?, holder.is_of_process)));
-        let openers = BTreeSet::from_iter(openers);
-        let files: BTreeSet<Ino> = of_descriptors.map(|holder| holder.ino).collect();
-        let mut opening_processes = openers
-            .into_iter()
-            .filter_map(|(it, is_thread)| if is_thread { kernel.process_of(it) } else { Some(it) });
-        opening_processes.any(|process| lineage.contains(&process))
-            || !files.is_empty() && lineage.iter().any(|&process| kernel.has_any_open(process, &files))
-            || unseen == Unseen::MayHold && kernel.may_have_inherited_unseen(&lineage, &files)
+            of_descriptors.iter().filter_map(|it| Some((it.opener?, it.is_of_process, it.opener_birth)));
+        let descends_from = |(opener, is_thread, birth)| {
+            let process = if is_thread { kernel.process_of(opener) } else { Some(opener) };
+            process.is_some_and(|it| lineage.contains(&it) && is_same(it, birth))
+        };
+        BTreeSet::from_iter(openers).into_iter().any(descends_from)
+            || self.may_have_descriptor(&lineage, &of_descriptors).unwrap_or(unseen == Unseen::MayHold)
+            || unseen == Unseen::MayHold
+                && kernel
+                    .may_have_inherited_unseen(&lineage, &of_descriptors.iter().map(|it| it.ino).collect())
+    }
+
+    /// Whether any of the processes may have a descriptor through which one of `holders` has locked. `None` if their
+    /// descriptors cannot be looked at in time.
+    fn may_have_descriptor(&self, lineage: &[u32], holders: &[&Holder]) -> Option<bool> {
+        if holders.is_empty() {
+            return Some(false);
+        }
+        // While no lock is lost or in doubt, a guess costs a program only an early save.
+        if self.0.unsure_files.borrow().is_empty() && !self.0.kernel.has_time_to_look() {
+            return None;
+        }
+        let seen = self.0.kernel.handles_in(lineage, &holders.iter().map(|holder| holder.ino).collect())?;
+        Some(holders.iter().filter(|holder| seen.iter().any(|&(_, ino)| ino == holder.ino)).any(|holder| {
+            let Some(file) = self.0.files.file(holder.ino) else { return true };
+            let locks = file.locks.borrow();
+            let mut own = locks.all().filter(|(_, it)| it.holder.locker == holder.locker).peekable();
+            own.peek().is_none() || own.any(|(_, it)| it.may_be_among(&seen, &file.handles.borrow()))
+        }))
     }
 
     /// The holders of those locks that are lost or in doubt and that `is_chosen`.
@@ -122,8 +156,51 @@ impl Session {
     pub fn check_author(&self) -> Result<()> {
         let Some(author) = self.1 else { return Ok(()) };
         let lost = self.unsure_holders(|holding| holding.is_lost);
-        let has_lost = !lost.is_empty() && self.acts_for(&[author].into(), &lost);
+        let has_lost = match author {
+            _ if lost.is_empty() => false,
+            // One slow look after another would cost the node its lease, so a recent verdict must then do.
+            Author::Thread(thread) if !self.0.kernel.has_time_to_look() && self.process().is_some() => {
+                self.looks_for(thread, &lost)
+            }
+            _ => self.acts_for(&[author].into(), &lost),
+        };
         if has_lost { Err(Error::LockLost) } else { Ok(()) }
+    }
+
+    /// Has the unsaved writes that were made for `holders` dropped before they are next sent, and fails their handles.
+    /// Other programs' writes to the file stay, unless it may have stores, whose authors are not known. Returns whether
+    /// there were any.
+    pub fn forfeit_writes(&self, file: &File, holders: &[Holder], error: Error) -> bool {
+        if !self.acts_for(&file.buffer.borrow().authors(), holders) {
+            return false;
+        }
+        if self.may_have_stores(file.ino) || file.buffer.borrow().batches.iter().any(Batch::has_stores) {
+            file.lock_losses.update(|losses| losses + u64::from(error == Error::LockLost));
+            self.give_up_writes(file, error);
+            return true;
+        }
+        let (mut verdicts, mut has_any) = (BTreeMap::new(), false);
+        for batch in &mut file.buffer.borrow_mut().batches {
+            for (&author, origins) in &batch.authors {
+                // A thread that has ended counts for every holder, but its process may still be there to be judged.
+                let mut is_holders = |process: Option<u32>| {
+                    let author = process.map_or(author, Author::Thread);
+                    *verdicts.entry(author).or_insert_with(|| self.acts_for(&[author].into(), holders))
+                };
+                let own = Vec::from_iter(origins.iter().copied().filter(|it| is_holders(it.process)));
+                if !own.is_empty() || origins.is_empty() && is_holders(None) {
+                    own.iter()
+                        .filter_map(|it| self.0.files.opened(it.handle).ok())
+                        .for_each(|it| it.fail(error));
+                    batch.forfeited.get_or_insert_with(|| (error, BTreeSet::new())).1.extend(own);
+                    // Its caller makes the change anew, and is then judged for itself.
+                    batch.then = Weak::new();
+                    has_any = true;
+                }
+            }
+        }
+        file.changed.notify();
+        has_any
     }
 
     /// Whether this session's author acts for the holder of any lock.

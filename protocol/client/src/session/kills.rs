@@ -8,27 +8,45 @@ use std::collections::BTreeSet;
 use larkfs_base::LeaseId;
 
 use super::{Author, Session};
-use crate::files::buffer::Batch;
+use crate::files::buffer::{Batch, Origin};
 use crate::files::{File, Open, Reading};
 use crate::{Error, Handle, Result};
+
+/// Beyond this, their processes are looked up anew.
+const WRITERS_PER_HANDLE_MAX: usize = 256;
 
 impl Session {
     pub fn add_handle(&self, open: Open, reading: Reading, writable: bool) -> Handle {
         let handle = self.0.files.add_handle(open, reading, writable, self.thread());
         let process = self.process();
-        self.0.files.opened(handle).inspect(|opened| opened.process.set(process)).ok();
+        if let Ok(opened) = self.0.files.opened(handle) {
+            opened.process.set(process);
+            opened.birth.set(process.and_then(|it| self.0.kernel.birth(it)));
+        }
         handle
+    }
+
+    /// Of a write that this session's author makes through `handle`.
+    pub fn origin(&self, handle: Handle) -> Origin {
+        let process = self.thread().zip(self.0.files.opened(handle).ok()).and_then(|(thread, opened)| {
+            let mut writers = opened.writers.borrow_mut();
+            if writers.len() >= WRITERS_PER_HANDLE_MAX {
+                writers.clear();
+            }
+            *writers.entry(thread).or_insert_with(|| self.0.kernel.process_of(thread))
+        });
+        Origin { handle, process }
     }
 
     /// Notes which of the programs that have written to the batch have been killed, and are still on their way out.
     pub fn note_dying_authors(&self, file: &File, batch: &mut Batch) {
         let (kernel, has_stores) = (&self.0.kernel, batch.stores().is_some());
-        let is_dying = |author, used: &BTreeSet<Handle>| match author {
+        let opener = |origin: &Origin| self.0.files.opened(origin.handle).ok()?.process.get();
+        let is_dying = |author, used: &BTreeSet<Origin>| match author {
             Author::Thread(thread) if kernel.process_of(thread).is_some() => kernel.is_killed(thread),
             // Another thread of its process may be the last to end.
             Author::Thread(_) => {
-                let handles = used.iter().filter_map(|&handle| self.0.files.opened(handle).ok());
-                handles.filter_map(|opened| opened.process.get()).any(|process| kernel.is_killed(process))
+                used.iter().filter_map(|it| it.process.or_else(|| opener(it))).any(|it| kernel.is_killed(it))
             }
             // A child may have inherited the mapping, which only the release of its handle rules out.
             Author::Mappers(_) => !has_stores && self.are_mappers_killed(file),

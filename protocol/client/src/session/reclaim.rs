@@ -60,14 +60,11 @@ impl Session {
         let Some(holder) = locked.locks.borrow().of(owner).map(|holding| holding.holder) else { return };
         tracing::warn!(ino = %locked.ino, process = holder.locker, "a lock was lost while this node was away");
         self.host().meters().add("client_locks_lost", 1);
+        locked.lock_losses.update(|losses| losses + 1);
+        self.give_up_writes(locked, Error::LockLost);
         let mut has_dropped_writes = false;
-        for file in self.0.files.all() {
-            let is_other = file.ino != locked.ino;
-            if !is_other || self.acts_for(&file.buffer.borrow().authors(), &[holder]) {
-                has_dropped_writes |= is_other;
-                file.lock_losses.update(|losses| losses + 1);
-                self.give_up_writes(&file, Error::LockLost);
-            }
+        for file in self.0.files.all().iter().filter(|file| file.ino != locked.ino) {
+            has_dropped_writes |= self.forfeit_writes(file, &[holder], Error::LockLost);
         }
         if let Some(holding) = locked.locks.borrow_mut().of_mut(owner) {
             (holding.is_lost, holding.has_dropped_writes) = (true, has_dropped_writes);

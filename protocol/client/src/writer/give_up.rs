@@ -13,18 +13,21 @@ use larkfs_meta::{Purpose, Query, Refusal, Token};
 
 use super::Writer;
 use crate::files::File;
-use crate::files::buffer::Batch;
+use crate::files::buffer::{Batch, Origin};
 use crate::{Error, Handle};
 
 const CROWDING_LOOK_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Writer {
-    /// A program has been killed, and has not waited for the writes that it made through `handle`.
+    /// This writer's program has been killed, and has not waited for the writes that it made through `handle`.
     pub fn abandon(&self, handle: Handle) {
         let Ok(opened) = self.files.opened(handle) else { return };
-        for batch in &mut opened.file().buffer.borrow_mut().batches {
-            if batch.handles.contains(&handle) && batch.stores().is_none() {
-                batch.killed.get_or_insert_default().insert(handle);
+        let process = self.session.process();
+        let may_be_its =
+            |it: &Origin| it.handle == handle && it.process.zip(process).is_none_or(|(a, b)| a == b);
+        for batch in opened.file().buffer.borrow_mut().batches.iter_mut().filter(|it| it.stores().is_none()) {
+            for origin in batch.origins().into_iter().filter(may_be_its) {
+                batch.killed.get_or_insert_default().insert(origin);
             }
         }
         opened.file().changed.notify();
@@ -62,6 +65,7 @@ impl Writer {
         if file.buffer.borrow_mut().take_back_tentative() {
             file.changed.notify();
         }
+        self.give_up_forfeited(file);
         let is_closed = |batch: &Batch| batch.is_closed(&file.handles.borrow());
         let stuck = file.buffer.borrow().stuck();
         if let Some(error) = stuck {
@@ -72,38 +76,75 @@ impl Writer {
         self.give_up_batches(file, Error::WritesLost, is_too_late);
     }
 
-    /// Later writes through the same handles go too, so that no program's output is left with a gap in it.
-    fn give_up_batches(&self, file: &Rc<File>, error: Error, is_chosen: impl Fn(&Batch) -> bool) {
-        let (mut handles, mut last, mut has_stores) = (BTreeSet::new(), None, false);
+    /// See [`Session::forfeit_writes`](crate::session::Session::forfeit_writes), which has failed their handles.
+    fn give_up_forfeited(&self, file: &Rc<File>) {
+        let mut loss = None;
         file.buffer.borrow_mut().batches.retain_mut(|batch| {
-            let follows = batch.stores().is_none() && !batch.handles.is_disjoint(&handles);
+            let is_due = !batch.sent && !batch.is_tentative();
+            let Some((error, gone)) = batch.forfeited.take_if(|_| is_due) else { return true };
+            loss = Some(error);
+            self.keep_others(file, batch, &gone)
+        });
+        if let Some(error) = loss {
+            self.session.note_lost_batches(file, None, error);
+            self.session.let_go(vec![Token::Inode(file.ino), Token::Pages(file.ino)]);
+        }
+    }
+
+    /// Programs that share a log must not lose their lines with each other's. Returns whether any are left in the batch.
+    fn keep_others(&self, file: &Rc<File>, batch: &mut Batch, gone: &BTreeSet<Origin>) -> bool {
+        let has_others = !batch.origins().is_subset(gone);
+        if has_others {
+            batch.remove_writes(gone);
+            self.start_saving(file, batch);
+        }
+        has_others
+    }
+
+    /// Later writes from the same origins go too, so that no program's output is left with a gap in it.
+    fn give_up_batches(&self, file: &Rc<File>, error: Error, is_chosen: impl Fn(&Batch) -> bool) {
+        // All that came through `handles` goes, and all that came from `origins`.
+        let (mut handles, mut origins) = (BTreeSet::new(), BTreeSet::<Origin>::new());
+        let (mut has_lost, mut has_kept, mut last, mut has_stores) = (false, false, None, false);
+        file.buffer.borrow_mut().batches.retain_mut(|batch| {
+            let goes = |it: &Origin| handles.contains(&it.handle) || origins.contains(it);
+            let follows = has_lost && batch.stores().is_none() && batch.origins().iter().any(goes);
             if batch.sent || batch.is_tentative() || !follows && !is_chosen(batch) {
+                has_kept = true;
                 return true;
             }
-            last = Some(batch.number);
-            // Programs that share a log must not lose their lines with those of one that has been killed.
-            if error == Error::WritesLost && !batch.has_stores() {
+            has_lost = true;
+            if batch.has_stores() {
+                handles.extend(&batch.handles);
+                // A batch of stores goes only with all of its handles.
+                has_stores |= batch.stores().is_none();
+            } else {
                 if is_chosen(batch) {
                     handles.extend(batch.handles.difference(&file.handles.borrow()));
-                    handles.extend(batch.killed.iter().flatten());
+                    origins.extend(batch.killed.iter().flatten().filter(|_| error == Error::WritesLost));
                 }
-                if !batch.handles.is_subset(&handles) {
-                    batch.remove_writes(&handles);
-                    self.start_saving(file, batch);
+                origins.extend(batch.origins().into_iter().filter(|it| handles.contains(&it.handle)));
+                if self.keep_others(file, batch, &origins) {
+                    has_kept = true;
                     return true;
                 }
             }
-            handles.extend(&batch.handles);
-            // A batch of stores goes only with all of its handles.
-            has_stores |= batch.has_stores() && batch.stores().is_none();
+            // Whoever waits for an earlier batch has lost nothing.
+            last = if has_kept { last } else { Some(batch.number) };
             false
         });
-        let Some(last) = last else { return };
+        if !has_lost {
+            return;
+        }
         self.session.note_lost_batches(file, last, error);
         if has_stores {
             // The kernel writes a mapping's pages through whichever handle it likes.
             return self.session.fail_handles(file, error);
         }
+        // A handle that a live program is writing through goes on working, and reports the loss at its next `fsync`.
+        let kept = BTreeSet::from_iter(file.buffer.borrow().batches.iter().flat_map(Batch::origins));
+        let is_in_use = |handle: &Handle| kept.iter().any(|it| it.handle == *handle && !origins.contains(it));
+        handles.extend(origins.iter().map(|it| it.handle).filter(|it| !is_in_use(it)));
         handles.into_iter().filter_map(|handle| self.files.opened(handle).ok()).for_each(|it| it.fail(error));
         self.session.let_go(vec![Token::Inode(file.ino), Token::Pages(file.ino)]);
     }

@@ -60,7 +60,7 @@ impl Writer {
             }
         };
         let (place, end) = (Place::At(offset), offset + data.len() as u64);
-        let room = self.dirty.bytes.try_take(Self::charge(reservation.handle, &file, place, &data));
+        let room = self.dirty.bytes.try_take(self.charge(reservation.handle, &file, place, &data));
         let room = room.or_else(|| reservation.room.take());
         self.buffer_data(reservation.handle, &file, Edit::Put(place, data.into()), room, revoke, mtime);
         let is_due = |batch: &mut Batch| batch.bytes >= EARLY_BATCH_BYTES;

@@ -297,3 +297,75 @@ fn a_mapping_that_has_lost_stores_is_not_filled_again() {
     job.ws[4].run(async move |fs| fs.release(data));
     assert_eq!(job.ws[4].run(async move |fs| fs.fill_pages(other, 0, 3).await).unwrap().to_bytes(), "old");
 }
+
+#[test]
+fn the_holder_of_a_lost_lock_is_shown_nothing_that_has_changed_since_and_all_else() {
+    // The second time it asks while the lock is still in doubt.
+    for (seed, is_early) in [(15, false), (16, true)] {
+        let (world, ws) = cluster(seed, 5);
+        let [tools, work] = ["tools", "work"].map(|name| ws[0].mkdir(ROOT, name));
+        let tool = ws[0].save(tools, "tool", "old".into());
+        let [lock_file, data, _] = ["lock", "data", "gone"].map(|name| ws[0].save(work, name, "old".into()));
+        let locked = ws[4].open(lock_file, Access::Write);
+        ws[4].run(async move |fs| fs.by(HOLDER).lock(locked, WHOLE, false).await).unwrap();
+        let looks = move |thread, dir, name: &'static [u8], ino| {
+            async move |fs: larkfs_client::Client| {
+                let fs = fs.by(thread);
+                let (handle, listing) =
+                    (fs.open(ino, Access::Read).await.unwrap(), fs.opendir(dir).await.unwrap());
+                let outcomes = [
+                    fs.read(handle, 0, 3).await.map(drop),
+                    fs.fill_pages(handle, 0, 3).await.map(drop),
+                    fs.seek(handle, 0, larkfs_client::Seek::Data).await.map(drop),
+                    fs.check_attributes(&fs.getattr(ino).await.unwrap().attr).await,
+                    fs.listxattr(ino).await.map(drop),
+                    match fs.lookup(dir, name).await {
+                        Ok(larkfs_client::Lookup::Found(named)) => fs.check_names(&named.stat.attr).await,
+                        other => other.map(drop),
+                    },
+                    fs.lookup(dir, b"gone").await.map(drop),
+                    fs.readdir(listing, 0, 10).await.map(drop),
+                ];
+                fs.release(handle);
+                outcomes
+            }
+        };
+        world.isolate(&ws[4].computer);
+        let next = ws[1].open(lock_file, Access::Write);
+        ws[1].run(async move |fs| {
+            fs.lock(next, WHOLE, true).await.unwrap();
+            let handle = fs.open(data, Access::Write).await.unwrap();
+            fs.write_and_save(handle, Place::At(0), "new".into(), Default::default()).await.unwrap();
+            fs.rename(work, b"gone", work, b"moved", true).await.unwrap();
+            // This changes none of its bytes, and must not stop the programs that run from it.
+            fs.link(tool, work, b"alias").await.unwrap();
+        });
+        world.heal();
+        if !is_early {
+            world.run_for(LEASE_ENDS);
+        }
+        assert_eq!(ws[4].run(looks(HOLDER, work, b"moved", data)), [LOST; 8]);
+        assert_eq!(ws[4].run(looks(STRANGER, work, b"moved", data)), [Ok(()); 8]);
+        let of_tool = ws[4].run(looks(HOLDER, tools, b"absent", tool));
+        assert_eq!([&of_tool[..3], &of_tool[5..]], [[Ok(()); 3]; 2]);
+        assert!(ws[4].run(async move |fs| fs.by(HOLDER).lookup(ROOT, b"work").await).is_ok());
+        ws[4].run(async move |fs| fs.release(locked));
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(ws[4].run(looks(HOLDER, work, b"moved", data)), [Ok(()); 8]);
+    }
+}
+
+#[test]
+fn a_lock_that_has_gone_with_its_handle_refuses_nobody_while_its_holders_files_are_saved() {
+    let job = Job::new(17, WHOLE);
+    let (locked, next) = (job.locked, job.ws[1].open(job.lock_file, Access::Write));
+    let is_in_the_way = || job.ws[1].run(async move |fs| fs.await_closes(next, &WHOLE).await);
+    assert_eq!(is_in_the_way(), Ok(true));
+    // The save has to wait for the lease of a node that has seen the file.
+    job.seen_elsewhere();
+    job.world.isolate(&job.ws[2].computer);
+    job.write("new".into()).unwrap();
+    job.ws[4].run(async move |fs| fs.release(locked));
+    assert_eq!(job.try_elsewhere(WHOLE), Err(Refusal::Locked.into()));
+    assert_eq!(is_in_the_way(), Ok(false));
+}

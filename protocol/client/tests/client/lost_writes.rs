@@ -596,7 +596,6 @@ fn nor_with_one_whose_writes_lie_between_its_own() {
     }
 }
 
-#[larkfs_bugs::open(L26, "its line has gone")]
 #[test]
 fn nor_with_one_that_shares_its_descriptor() {
     const JOB: u32 = 7;
@@ -614,7 +613,6 @@ fn nor_with_one_that_shares_its_descriptor() {
     assert_line_is_kept(&ws, ino, handle);
 }
 
-#[larkfs_bugs::open(L26, "its line has gone")]
 #[test]
 fn nor_with_one_that_has_lost_a_lock() {
     const JOB: u32 = 7;
@@ -635,7 +633,6 @@ fn nor_with_one_that_has_lost_a_lock() {
     assert_line_is_kept(&ws, ino, handle);
 }
 
-#[larkfs_bugs::open(L26, "its line has gone")]
 #[test]
 fn nor_with_one_that_has_closed_the_file_on_a_full_cluster() {
     let (world, ws) = small_cluster();
@@ -656,12 +653,63 @@ fn nor_with_one_that_has_closed_the_file_on_a_full_cluster() {
     assert_line_is_kept(&ws, ino, handle);
 }
 
+#[larkfs_bugs::open(L26, "its line has gone")]
+#[test]
+fn but_they_go_with_a_lost_lock_on_that_very_file() {
+    const JOB: u32 = 7;
+    let (world, ws) = cluster(14, 5);
+    let ino = ws[0].save(ROOT, "log", Bytes::new());
+    let [locked, handle] = [(); 2].map(|()| ws[4].open(ino, Access::Write));
+    let lock = Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, pid: JOB, ..LOCK };
+    ws[4].run(async move |fs| fs.by(JOB).lock(locked, lock, false).await).unwrap();
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| fs.by(JOB + 1).write(handle, Place::End, "live".into()).await).unwrap();
+    ws[1].contest_lock(ino, LockFamily::Fcntl);
+    heal(&world);
+    assert_line_is_kept(&ws, ino, handle);
+}
+
 /// A program on node 4 has written "live" through `handle`. That it hears of a loss must hold already.
 fn assert_line_is_kept(ws: &[Workstation], ino: Ino, handle: Handle) {
     let closed = ws[4].run(async move |fs| fs.flush(handle, None).await);
     let is_kept = contents(&ws[1], ino).ends_with(b"live");
     assert!(is_kept || closed.is_err(), "nobody has been told");
     assert!(is_kept, "its line has gone");
+    assert_eq!((closed, contents(&ws[1], ino)), (Ok(()), "live".into()));
+    assert!(fsync_anew(&ws[4], ino).is_err(), "the loss of the other's writes has been forgotten");
+}
+
+#[test]
+fn nor_if_its_close_is_under_way_when_the_other_loses_its_lock() {
+    const JOB: u32 = 7;
+    for (seed, line_bytes) in [(1, 1), (2, 1), (3, 100 * KIB), (4, 100 * KIB)] {
+        let (world, ws) = cluster(seed, 5);
+        let [lock_file, ino] = ["lock", "log"].map(|name| ws[0].save(ROOT, name, Bytes::new()));
+        let lock = Lock { owner: LockOwner { family: LockFamily::Fcntl, id: 1 }, pid: JOB, ..LOCK };
+        let [locked, holders, live] = [lock_file, ino, ino].map(|ino| ws[4].open(ino, Access::Write));
+        ws[4].run(async move |fs| fs.by(JOB).lock(locked, lock, false).await).unwrap();
+        let (fs, line) = (ws[4].node.client(), move |letter| Bytes::from(vec![letter; line_bytes]));
+        world.isolate(&ws[4].computer);
+        let closed = ws[4].computer.spawn(async move {
+            for letter in *b"abc" {
+                fs.by(JOB).write(holders, Place::End, line(b'X')).await.unwrap();
+                fs.by(JOB + 1).write(live, Place::End, line(letter)).await.unwrap();
+            }
+            let (holder, other) = (fs.by(JOB), fs.by(JOB + 1));
+            let private = SetAttr { mode: Some(0o600), ..SetAttr::default() };
+            let (mode, holders, live) = futures::join!(
+                holder.setattr(ino, private),
+                holder.flush(holders, None),
+                other.flush(live, None)
+            );
+            [mode.map(drop), holders, live]
+        });
+        ws[1].contest_lock(lock_file, LockFamily::Fcntl);
+        heal(&world);
+        assert_eq!(closed.take(), Some([Err(Error::LockLost), Err(Error::LockLost), Ok(())]), "seed {seed}");
+        assert!(contents(&ws[1], ino) == b"abc".map(line).concat(), "seed {seed}");
+        assert_eq!(ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.mode, 0o755);
+    }
 }
 
 #[test]
