@@ -24,7 +24,9 @@ Each test was seen to fail without the fix. Files of 1 MiB were saved until one 
 `three_nodes_are_not_full_because_one_has_been_given_up_on` is its test.
 
 **Still open.** A dead node keeps the deleted files that it may have had open, for ten minutes. `df` does not show them as free. On a cluster that was under 40% full, those include files that it had closed.
-`files_that_a_dead_node_had_closed_keep_no_room_once_they_are_deleted` shows it. No cure was tried. Short open lists at any fill would be one, at the price of a call to the manager for most opens.
+`files_that_a_dead_node_had_closed_keep_no_room_once_they_are_deleted` shows it. Short open lists at any fill were tried, by setting `CROWDED_FROM_PERCENT` to nothing.
+That test still got `ENOSPC`, for a reason that was not traced, and `files_that_are_kept_for_a_dead_node_are_not_announced_to_the_others_again` failed, since files were reaped that it expects to be kept. So it was undone.
+To meet this, a cluster must be filled from under 40% within those ten minutes.
 
 **Cost,** by reasoning. Once the small disks are full, each segment waits 0.4 s before it settles for a narrow stripe, and the cleaner collects all garbage at once. Small nodes manage no shards.
 `Space`, which rides on renewals and replies to puts, has the new field `stranded_bytes`.

@@ -65,3 +65,12 @@ With the programs of 93debf7, `known/long_read.py` shows two versions in 380 of 
 ## Two readers of a table that is being rewritten
 A change to the timing of `open` made `reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places` fail. The first reader's turn ended with its scan, and the saves that had waited then undid all that the second had read.
 The second now gets the rest of that turn (`manager/src/scan_turns.rs`), so saves wait no longer than one turn, as before. The test stays near its limit: before this change, seeds 1 to 8 took 3.2 to 6.9 s, where it allows 5.
+
+## What is left
+| Form | Why it stays |
+|---|---|
+| A lock on a directory | Forced, as shown above |
+| A long read through AIO or io_uring | No request shows its length, or that it belongs to an earlier one. Nothing was tried |
+| A long read of over 8,192 pieces | Not tried. The bound could be raised to what `ALL_PLANS_BYTES_MAX` holds, which is more than the longest read has pages. A scan of so many would hold the file's writers back for longer |
+| A long read whose version has been cleaned away | Not tried. Fetching every byte before the first part is answered would cure it, for reads that fit in memory |
+| `ENOSPC` from a read of unsaved appends | Not tried. It is an error and no wrong byte, and the same appends fail their `fsync`. Only reserving room on the disks, or saving every append before it returns, would end it |
