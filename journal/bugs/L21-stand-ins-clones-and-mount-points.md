@@ -42,12 +42,23 @@ That needs no file on the machine, so it also holds for machines that boot from 
 Tests: `machines_that_miss_their_disks_one_at_a_time_can_go_back_to_them_together`, `machines_that_miss_their_disks_get_duties_only_as_far_as_all_can_go_back_at_once` and `operations/missed_disks.py`.
 Cost: a third machine that gives up its data disk, or gets an image with fewer partitions, has no duties until `accept-loss --yes`. Nor has a new image while two such machines run. `Enrol` and the council's dossier have a new field.
 
-## What remains
+## Containers whose hosts miss their disks
+A container's volume has the same mount point whether or not its host has mounted the data disk, so each such node was taken for a new image. Three that went back to their disks together cost 9 files of 12.
+But the kernel also says which directory of its file system is bound there, and that lies deeper when it is on the host's system disk. A node now tells the council that depth too, and a stand-in that is bound from deeper down counts as one that lives beneath its old disk.
+
+Test: `operations/containers_miss_disks.py`. Cost: a third container that gets an empty volume from a deeper directory than before has no duties until `accept-loss --yes`. `Lodging` has a new field.
+
+## What is left
 - **An empty disk at the same mount point** is a new image in all that any program can see, and must get duties. Taking three of those out at once is the loss of three disks. Nothing is erased: status says `lost` and names them, and their data returns
   when they are started ([stand-ins](../stand-ins.md)). Test: `what_was_saved_to_stand_ins_that_are_abandoned_together_returns_with_their_directories`.
   `machines_that_get_empty_disks_one_at_a_time_can_go_back_to_their_old_ones_together` is expected to fail.
-- **A clone with all the same ids.** A copy of the files under another host name is now refused too. What is left is a copy with the same files on a machine that shows the same ids. It reads and sends exactly what the real machine would after a restore, or with a new address,
+  - **A cure was tried, and failed.** Every stand-in was counted until an operator gives up its old disk, as those beneath a mount point are (`unmounted` in `chair/stand_ins.rs` took all pairs). The open test then passed.
+    But `every_machine_can_get_a_new_image_in_its_turn` failed: the cluster did not come back to `ok`, since the stand-ins beyond the limit get no duties. A studio that gives its machines new images one by one with nobody watching
+    would have its data crowded onto ever fewer machines. That would turn a rare loss, which is reported and can be undone, into a common danger, so it was not kept.
+  - The way back that the guide gives has been followed on 3, 4 and 12 real nodes, in `operations/running_copies_and_swapped_disks.py`.
+- **A clone with all the same ids** (forced). A copy of the files under another host name is now refused too. What is left is a copy with the same files on a machine that shows the same ids. It reads and sends exactly what the real machine would after a restore, or with a new address,
   and the real one is off and says nothing. Any rule that refused the one would refuse the other, and sound disks must start at any address. A new host name alone cannot count, since DHCP and containers hand those out.
+  Nor does waiting help. The clone would wait for a word from the real machine, and the real machine, after any reboot, for a word from a clone that does not exist.
   `a_clone_with_the_same_machine_id_does_not_replace_a_machine_that_is_off` shows the case. `what_only_the_real_disks_hold_outlives_clones_that_took_their_places` shows its bound: two such clones cost nothing, three make status say `lost`,
   and every file reads right once the real disks are back and, after three, `accept-loss` has been run.
 
@@ -57,7 +68,7 @@ It was refused, with status 78, when its only card with a permanent address was 
 
 ## Third review
 The test of machines that miss their disks had been changed from empty disks to unmounted ones. Its first shape still ends in `lost`, so it is back as an open test, and in the README.
-By reading, that shape includes a node in a container whose host lacks its disk, since the container's mount point is then the same.
+By reading, that shape includes a node in a container whose host lacks its disk, since the container's mount point is then the same. That has [since been cured](#containers-whose-hosts-miss-their-disks).
 
 The limit on stand-ins does not hold up ordinary work. `every_machine_can_get_a_new_image_in_its_turn` gives all of 3, 4, 5 and 12 machines a new image, with their own names and with one name.
 `operations/images_and_moves.py` does so on real nodes. Whether a cluster counts as small now goes by its machines, and not by its nodes, which a stand-in adds to.

@@ -55,6 +55,19 @@ pub fn mount_depth(data: &Path) -> usize {
     disk.map_or(0, |path| path.ancestors().skip(1).count())
 }
 
+/// How far the directory that is mounted there lies below the root of its file system. It is zero but for a bind mount.
+pub fn source_depth(data: &Path) -> usize {
+    let mounts = read("/proc/self/mountinfo".as_ref()).unwrap_or_default();
+    let point_and_source = |line: &str| {
+        let mut columns = line.split(' ').skip(3).map(|it| PathBuf::from(it.replace("\\040", " ")));
+        let source = columns.next()?;
+        Some((columns.next().filter(|point| data.starts_with(point))?, source))
+    };
+    // Of several on one mount point, the last is on top.
+    let innermost = mounts.lines().filter_map(point_and_source).max_by(|a, b| a.0.cmp(&b.0));
+    innermost.map_or(0, |(_, source)| source.ancestors().skip(1).count())
+}
+
 fn disk_of(data: &Path, mounts: &str) -> Option<PathBuf> {
     mount_points(mounts).filter(|path| data.starts_with(path)).max()
 }

@@ -66,7 +66,8 @@ impl Site {
         larkfs_fuse::check_needs(options.risk_wrong_answers)?;
         let mut config = options.config(&disk, seeds)?;
         let (path, depth) = (disk.path().as_os_str().as_encoded_bytes(), fstab::mount_depth(disk.path()));
-        config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth);
+        config.settings.lodging = Lodging::new(home::hardware().as_deref(), path, depth)
+            .bound_from(fstab::source_depth(disk.path()));
         let listener =
             Listener::bind(&disk).with_context(|| format!("cannot write in the data directory {shown}"))?;
         if listener.is_none() {
