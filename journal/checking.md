@@ -585,6 +585,11 @@ Two scripts in `lab/bugs/scripts/operations` follow them on 3, 4 and 12 real nod
 All six runs pass, and so does `lost_shards.py` on 12. Within a lease's time of losing the council, the command can fail with "the council has no leader", and works when run again.
 The guide said nothing of trying backups out, and doing so could [stop the real cluster](bugs/L18-the-council-is-gone.md#third-review).
 
+`running_copies_and_swapped_disks.py` has the rest, and is run by hand, since it takes three minutes. It copies nodes that run, with a packing and reboots during the round, and restores them. It then swaps too many disks back at once,
+starts a second node on each that was taken out, and retires those. It passes on 3, 4 and 12 nodes, but did not at first:
+- On 12, `accept-loss` [named files that were coming back](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on). That is fixed.
+- On 4, the last second node could not be drained, because those nodes had widened the groups. The guide now says what to do.
+
 ## Real programs and hostile reading, again
 A reviewer ran thirteen kinds of job as an ordinary user, each on three mounts of five nodes, and checked every result: `make -j` with two linkers, git, rsync, tar and `cp -a`, vim, `oiiotool`, pipelines,
 `>>` logs from three machines, `flock`, programs that run from the mount, a tree that is moved under its user, and Python's `shutil`, `logging`, `tempfile`, `multiprocessing`, `mmap` and SQLite.
@@ -917,6 +922,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
   `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.
   `killed_waiters.py` takes the word `held`, and `starved_reader.py` the word `guard_is_killed`. Without them, both do as before.
+- L18: three tests in `restoring.rs` need a loss, and ended the remnants by a restart, which no longer ends them: `and_so_they_do_if_the_round_outlasts_those`, `files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported`
+  and `remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted`. Their disks are now filled for a while instead. The old shape is `and_so_they_do_if_nodes_restart_before_they_are_copied`, which allows no loss.
+  `the_files_that_are_still_readable_in_a_lost_segment_are_moved_to_safety` fills its disks too, since all its files otherwise come back from remnants. No seed or assertion has changed.
+  `remnants_stay_in_the_file_for_an_hour` has only a new name, and the planted bug `remnants-go-at-once` now takes away their share of the disk in place of their hour.
   **Verdict:** awaited.
 - L26: `assert_line_is_kept`, in the client's `lost_writes.rs`, now also demands that the live program's `close` succeeds, that the other's writes are gone, and that the next `fsync` reports their loss.
   **Verdict:** awaited.

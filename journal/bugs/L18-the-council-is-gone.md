@@ -109,13 +109,36 @@ The cost (reasoned):
 - After a restart, remnants count as used until the sweep has been through, as fragments do that were deleted while a node was away. After a power cut that also takes the verification.
 - Formats: the call `DeleteMoved`, the shard key `M`, and several entries for one offset under the key `m`.
 
-## What stays open
-**A round that outlasts the remnants.** No cure exists for all rounds, short of never freeing room. `and_so_they_do_if_the_round_outlasts_those` is expected to fail.
-A segment of many small pieces also has room for fewer than 16 earlier places of each, and for only two if it has 2,048.
+## Long rounds, restarts, and machines that run on
+Remnants still failed in four ways. The first two were known. The simulator's [disasters](../disasters.md) found the third, and the guide's procedure on twelve real nodes the fourth.
 
-**Snapshots of most seats, or of two replicas.** `machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer` starts three machines of five twice from the same images, with the other two off.
+- **A restart ended them.** The store found them as ordinary fragments, and the sweep erased those. A node that was away during a move kept none either. Now the sweep leaves remnants of all that it finds dead,
+  since nobody remembers why a segment died. That also removed the rule by which it left moved segments to the manager. Test: `and_so_they_do_if_nodes_restart_before_they_are_copied`.
+- **An hour ended them,** and the record of earlier places too, by the wall clocks of two managers. A round of 600 machines takes far longer. Both limits are gone, so only the need for room ends a remnant.
+  Their share of a disk is then usually full, so it matters which goes first, also after a restart. Each has its rank in its cell. A store that holds nothing else still lets them go after an hour, so that a drained machine gets its disk back.
+  Tests: `remnants_stay_beside_other_fragments_however_long_a_round_of_backups_takes`, `the_oldest_remnants_go_first_also_after_a_restart` and `the_earlier_places_of_moved_bytes_are_remembered_however_far_apart_the_moves_are`.
+- **Only a restart made them readable.** If some machines were restored and the council kept its majority, the others ran on, and a file was lost although they had its old stripe. Now a manager that salvages a lost segment
+  has the stores take back their remnants of it and of its origins. The sweep then deals with those as with any arrival. Test: `and_so_they_do_from_machines_that_have_run_on`.
+- **`accept-loss` named files that were being copied back,** and said to delete them: all 120 on twelve real nodes, of which 56 could be read a second later. A shard counted as verified once its losses were recorded.
+  Now it first salvages them, and the command waits for that as it did for the verification. Test: `nor_is_it_named_as_lost_before_it_has_been_copied_back`.
+
+The cost (reasoned):
+- A data directory takes up to 12% of `capacity` more for good, and no longer for an hour. After each restart that much counts as used until it has been swept, and repair may meanwhile copy some of it in vain.
+- Orphans, and files that were deleted while a node was away, now take room among the remnants. Leaving a remnant writes its cell, with one sync for each round of deletions.
+- Each piece keeps up to 16 earlier places, at about 25 bytes each, however old they are.
+- After a large loss the verification, and so `accept-loss`, also takes the time to copy what is readable in the lost segments.
+- Formats: `rank` in a store's entry, and `Depth::Remnants`.
+
+## What is left
+**More moves than the remnants have room for** (forced). A stripe that is rewritten in the middle of a round is in the later copies only if its old place is kept, and a disk cannot know that a round is under way.
+So to cover every round it would have to keep all that ever moved. To wait or to refuse instead means never to free room that a live byte has shared, and never to hand a fragment over: a cluster that is half dead bytes would refuse saves,
+and no machine could be retired. Some bound is therefore forced, though its size is a choice: 12% of a disk, 80% of fill, 32,768 fragments, 16 earlier places, and an hour on a drained disk. `and_so_they_do_if_the_round_outlasts_those` is expected to fail.
+A segment of many small pieces has room for fewer than 16 earlier places of each, and for only two if it has 2,048.
+
+**Snapshots of most seats, or of two replicas** (forced). `machines_that_were_all_rolled_back_by_snapshots_give_no_old_answer` starts three machines of five twice from the same images, with the other two off.
 The first time there has only been a power cut, and the cluster promises to answer with two machines down. The second time the other two have a later save. What runs has the same disks and hears the same silence,
 and a later clock fits a long power cut. So any rule that answers the first time gives an old answer the second time. Only waiting for every machine cures it, and then one dead disk keeps the cluster down after every power cut.
+Refusing is the same as waiting here: it would break the promise that the cluster comes back by itself with two machines down, in the far commoner of two cases that look alike. And if all five are rolled back, even that wait ends with the old answer.
 
 ## The tests
 `protocol/node/tests/simulated/refounding.rs`, on 3, 4, 5 and 12 nodes: new images, backups of any ages, the same backups twice, all five seats gone, a council that was only

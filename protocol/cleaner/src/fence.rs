@@ -14,7 +14,7 @@ use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_log::LowestPending;
 use larkfs_manager::Manager;
 use larkfs_meta::Redirect;
-use larkfs_shard::{Fate, State};
+use larkfs_shard::Fate;
 use serde::{Deserialize, Serialize};
 
 use crate::Cleaner;
@@ -54,13 +54,6 @@ impl Cleaner {
         let started_at = self.0.view.map().started_at;
         let summary = manager.applied(|state| state.loss_summary()).await;
         let mut fates = self.clone().fates(manager.clone(), segments.clone()).await?;
-        // The manager is about to have those deleted in a way that leaves remnants, as the sweep would not.
-        let are_moved = |state: State<'_>| Vec::from_iter(segments.iter().map(|&id| state.is_moved_from(id)));
-        for (is_moved, fate) in manager.applied(are_moved).await.into_iter().zip(&mut fates) {
-            if is_moved && *fate == Fate::Dead {
-                *fate = Fate::Open;
-            }
-        }
         let not_live = segments.iter().zip(&fates).filter(|&(_, &fate)| fate != Fate::Live);
         let origins = self.origins_of_losses(&manager, &not_live.map(|(&id, _)| id).collect()).await;
         for (id, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < started_at) {

@@ -26,6 +26,8 @@ const PAUSE_BETWEEN_STEPS: Duration = Duration::from_millis(2);
 /// A node that returns hands its fragments in within moments. After that, little is likely to change.
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(300);
+/// While the cluster starts, its map changes under most censuses. Beyond this, the reviews of the records go on trying.
+const SALVAGE_TRIES_MAX: usize = 8;
 
 impl Cleaner {
     /// Runs for the manager's term.
@@ -88,6 +90,9 @@ impl Cleaner {
     }
 
     /// Returns whether the state of every `chosen` segment was decided.
+    ///
+    /// An operator's command names the lost files as soon as this is over, and says to delete them. So whatever a loss
+    /// has left readable, here or in its origins, is copied first.
     async fn verify_all(
         &self,
         manager: &Manager,
@@ -101,6 +106,14 @@ impl Cleaner {
             for some in segments.chunks(Verify::SEGMENTS_MAX) {
                 let states = self.verify(manager, some, Doubt::Routine).await?;
                 is_decided &= states.values().all(|&state| state != SegmentState::Undecided);
+                let is_lost = |it: &Segment| states.get(&it.id) == Some(&SegmentState::Lost);
+                let lost = Vec::from_iter(some.iter().copied().filter(is_lost));
+                for _ in 0..SALVAGE_TRIES_MAX {
+                    if self.salvage(manager, &lost).await {
+                        break;
+                    }
+                    self.0.view.host().sleep(RETRY_PAUSE_MIN).await;
+                }
             }
             let Some(last) = usages.get(USAGES_PER_STEP - 1) else { return Ok(is_decided) };
             from = last.segment.id.successor();

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
 use larkfs_shard::Fate;
-use larkfs_store::{Delete, LIST_PAGE_FRAGMENTS};
+use larkfs_store::{DeleteMoved, LIST_PAGE_FRAGMENTS};
 use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
@@ -129,6 +129,8 @@ impl Cleaner {
         host.meters().add("cleaner_fragments_swept", dead.len() as u64);
         // All at once, or repair would rebuild each holder's part from the others' as fast as it is swept.
         let segments: Vec<_> = dead.iter().map(|fragment| fragment.segment).collect();
-        join(self.0.store.delete(dead), self.delete_everywhere(&segments, Delete)).await;
+        // Nobody remembers why a segment has died, so its bytes may have moved during a round of backups.
+        self.0.store.delete_moved(&dead);
+        self.delete_everywhere(&segments, DeleteMoved).await;
     }
 }

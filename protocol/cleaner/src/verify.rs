@@ -21,7 +21,7 @@ use larkfs_stripe::Fragment;
 
 use crate::Cleaner;
 use crate::compact::live_spans;
-use crate::copy::{Activity, COPY_TIME_MAX, Copy};
+use crate::copy::{Activity, COPY_TIME_MAX, Copy, CopyError};
 
 /// The council hears of a loss with the manager's next report, and writes it into the map in its next round.
 const ANNOUNCEMENT_TIME_MAX: Duration = Duration::from_secs(3);
@@ -178,14 +178,18 @@ impl Cleaner {
     }
 
     /// Moves the pieces of files that can still be read out of those of `segments` that cannot be read whole.
-    pub(crate) async fn salvage(&self, manager: &Manager, segments: &[Segment]) {
+    /// Returns false if another try may find more, because some node did not answer or a copy failed.
+    pub(crate) async fn salvage(&self, manager: &Manager, segments: &[Segment]) -> bool {
         let view = &self.0.view;
-        let census = census(view, segments, Depth::Index).await;
+        let census = census(view, segments, Depth::Remnants).await;
+        let mut is_done = segments.iter().all(|&it| census.is_conclusive(it));
         for &segment in segments.iter().filter(|&&segment| census.shows_lost(segment)) {
             let live = live_spans(manager, [segment]).await.into_iter();
             let (mut spans, lost): (Vec<Span>, _) = live.partition(|&span| census.shows_span_readable(span));
             let mut sources = spans.clone();
-            for Move { from, to } in self.readable_origins(manager, segment, lost).await {
+            let (origins, are_all) = self.readable_origins(manager, segment, lost).await;
+            is_done &= are_all;
+            for Move { from, to } in origins {
                 sources.push(from);
                 spans.push(to);
             }
@@ -195,23 +199,36 @@ impl Cleaner {
                 let (shard, class, busiest) = (segment.shard, Class::Background, Activity::Saving);
                 let _place = self.0.copying.take(1).await;
                 let copy = self.copy_from(&sources, Copy { shard, spans, rewrite, class, busiest });
-                let _or_at_the_next_review = view.host().timeout(COPY_TIME_MAX, copy).await;
+                is_done &= view
+                    .host()
+                    .timeout(COPY_TIME_MAX, copy)
+                    .await
+                    .is_ok_and(|it| it != Err(CopyError::Failed));
             }
         }
+        is_done
     }
 
     /// For each of the `spans` of `segment` whose bytes can still be read where the cleaner had them from, that move.
-    async fn readable_origins(&self, manager: &Manager, segment: Segment, spans: Vec<Span>) -> Vec<Move> {
+    /// Also whether those are surely all.
+    async fn readable_origins(
+        &self,
+        manager: &Manager,
+        segment: Segment,
+        spans: Vec<Span>,
+    ) -> (Vec<Move>, bool) {
         let moves = manager.applied(|state| state.moves_into(segment)).await;
         let origins_of = |to: Span| earlier_places(&moves, to).map(move |from| Move { from, to });
         let mut origins = Vec::from_iter(spans.into_iter().flat_map(origins_of));
         let segments = Vec::from_iter(BTreeSet::from_iter(origins.iter().map(|it| it.from.segment)));
+        let mut are_all = true;
         for some in segments.chunks(Verify::SEGMENTS_MAX) {
-            let census = census(&self.0.view, some, Depth::Index).await;
+            let census = census(&self.0.view, some, Depth::Remnants).await;
+            are_all &= some.iter().all(|&it| census.is_conclusive(it));
             origins.retain(|it| !some.contains(&it.from.segment) || census.shows_span_readable(it.from));
         }
         origins.dedup_by_key(|it| it.to);
-        origins
+        (origins, are_all)
     }
 }
 

@@ -19,8 +19,6 @@ pub const PIECES_PER_RELOCATION_MAX: usize = 2048;
 /// Bounds the record of one segment's origins: for each part, and in all.
 const ORIGINS_PER_PART_MAX: usize = 16;
 const ORIGINS_MAX: usize = 2 * PIECES_PER_RELOCATION_MAX;
-/// An older segment is whole in every backup of a round that the stores' remnants cover, so its own origins are not needed.
-const YOUNG_SECONDS: u64 = 3600;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -108,7 +106,7 @@ impl State<'_> {
     }
 
     /// The moves that filled a live segment, in its order. What they came from has been deleted, except in backups.
-    /// Bytes that were moved several times in quick succession have one from each place, latest first.
+    /// Bytes that were moved several times have one from each place, latest first.
     pub fn moves_into(self, segment: Segment) -> Vec<Move> {
         let origins = self.get(keys::origins(segment.id)).unwrap_or_default().into_iter();
         origins.map(|(offset, from)| Move { from, to: Span { segment, offset, len: from.len } }).collect()
@@ -187,18 +185,16 @@ impl Draft<'_> {
     }
 
     fn record_origins(&mut self, moves: &[Move]) {
-        let mut into_young_victims = BTreeMap::new();
+        let mut into_victims = BTreeMap::new();
         for victim in moves.iter().map(|each| each.from.segment).sorted().dedup() {
-            if let Some(usage) = self.state().usage(victim.id) {
+            if self.state().usage(victim.id).is_some() {
                 self.put(keys::moved_from(victim.id), &());
-                if self.now.seconds.abs_diff(usage.admitted.seconds) <= YOUNG_SECONDS {
-                    into_young_victims.insert(victim, self.state().moves_into(victim));
-                }
+                into_victims.insert(victim, self.state().moves_into(victim));
             }
         }
         let places_max = (ORIGINS_MAX / moves.len().max(1)).min(ORIGINS_PER_PART_MAX);
         let origins_of = |&&Move { from, to }: &&Move| {
-            let earlier = into_young_victims.get(&from.segment).map_or(&[][..], Vec::as_slice);
+            let earlier = into_victims.get(&from.segment).map_or(&[][..], Vec::as_slice);
             let places = [from].into_iter().chain(earlier_places(earlier, from));
             places.take(places_max).map(move |place| (to.offset, place))
         };

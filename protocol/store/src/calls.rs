@@ -100,7 +100,7 @@ impl Request for Delete {
     type Reply = ();
 }
 
-/// Like [`Delete`], for segments from which the cleaner has moved bytes. Their fragments are left as remnants.
+/// Like [`Delete`], for segments from which the cleaner may have moved bytes. Their fragments are left as remnants.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct DeleteMoved(pub Vec<Fragment>);
 
@@ -156,6 +156,8 @@ pub enum Depth {
     Index,
     /// It reads them all.
     Contents,
+    /// As for `Index`, but it first takes back any that it has left as a remnant.
+    Remnants,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

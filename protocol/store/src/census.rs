@@ -72,6 +72,10 @@ impl Census {
         self.shows_unreadable(segment) && !self.awaited.contains(&segment)
     }
 
+    pub fn is_conclusive(&self, segment: Segment) -> bool {
+        self.shows_readable(segment) || self.shows_unreadable(segment)
+    }
+
     fn bad_blocks(&self, segment: Segment) -> impl Iterator<Item = u32> {
         let copies = Fragment::all_of(segment).filter_map(|fragment| self.copies.get(&fragment));
         copies.flat_map(|(_, bad)| bad.iter().copied())

@@ -37,12 +37,14 @@ pub struct Label {
     pub version: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Entry {
     pub fragment: Fragment,
     pub offset: u64,
-    /// A batch is written only after those with lower numbers were synced.
+    /// A batch is written only after those with lower numbers were synced. A remnant has zero.
     pub batch: u64,
+    /// Remnants are numbered from one, in the order in which they were left. Any other fragment has zero.
+    pub rank: u64,
 }
 
 pub fn cell_offset(cell: u32) -> u64 {

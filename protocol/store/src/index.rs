@@ -97,7 +97,7 @@ struct CompactEntry {
 
 impl Entries {
     /// The entry's fragment must be valid, and must lie within a zone.
-    pub fn add(&mut self, cell: u32, Entry { fragment, offset, batch }: Entry) {
+    pub fn add(&mut self, cell: u32, Entry { fragment, offset, batch, .. }: Entry) {
         let stored = Stored::new(fragment, Place { cell, offset });
         self.0.push(CompactEntry { group: fragment.segment.group, key: Key::of(fragment), stored, batch });
     }
@@ -116,12 +116,15 @@ impl Entries {
         let twins = self.0.windows(2).filter(|pair| name(&pair[0]) == name(&pair[1]));
         let repeated: BTreeSet<_> = twins.map(|pair| name(&pair[0])).collect();
         let doubtful = self.0.extract_if(.., |it| {
-            it.batch == last_batch
+            it.batch == last_batch && last_batch > 0
                 || repeated.contains(&name(it))
                 || contested_offsets.contains(&it.stored.offset)
         });
         let expand = |CompactEntry { group, key, stored, batch }| {
-            (stored.cell, Entry { fragment: stored.fragment(group, key), offset: stored.offset, batch })
+            (
+                stored.cell,
+                Entry { fragment: stored.fragment(group, key), offset: stored.offset, batch, rank: 0 },
+            )
         };
         doubtful.map(expand).collect()
     }
@@ -252,6 +255,11 @@ impl Index {
         self.groups.keys().copied().collect()
     }
 
+    /// Remnants do not count.
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
     pub fn fragment_count(&self) -> usize {
         self.groups.values().map(BTreeMap::len).sum()
     }
@@ -325,7 +333,10 @@ mod tests {
             let (group, len) = (GroupId(counter as u32 % 2), 4 * BLOCK_BYTES as u32);
             let fragment =
                 Fragment { segment: Segment { id, shard: ShardId(0), group, layout, len }, index: 0 };
-            entries.add(cell, Entry { fragment, offset: (TABLE_BYTES + block * BLOCK_BYTES) as u64, batch });
+            entries.add(
+                cell,
+                Entry { fragment, offset: (TABLE_BYTES + block * BLOCK_BYTES) as u64, batch, rank: 0 },
+            );
         }
         let doubtful: BTreeSet<u32> = entries.take_doubtful(3).into_iter().map(|(cell, _)| cell).collect();
         assert_eq!(doubtful, [2, 3, 4, 5, 7].into());

@@ -14,6 +14,7 @@ use crate::format::{
     self, CELL_BYTES, CELLS_PER_ZONE, EMPTY_CELL, Entry, Label, SECTOR_BYTES, TABLE_BYTES, ZONE_BYTES,
 };
 use crate::index::{Entries, Index};
+use crate::remnants::Remnants;
 
 /// With more in its tables the whole disk is failing, and the store is left as it is.
 const BAD_SECTORS_MAX: usize = 16;
@@ -39,7 +40,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let file = disk.open(format::FILE_NAME)?;
     let size = file.size()?;
     let zones = size.div_ceil(ZONE_BYTES).max(1) as u32;
-    let (mut entries, mut bad_sectors) = (Entries::default(), Vec::new());
+    let (mut entries, mut remnants, mut bad_sectors) = (Entries::default(), Remnants::default(), Vec::new());
     let (mut label, mut last_batch, mut unsound_cells) = (None, 0, Vec::new());
     for zone in 0..zones {
         let table = read_table(&*file, size, zone, &mut bad_sectors)?;
@@ -48,6 +49,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
                 label = format::decode_cell(bytes);
             } else if let Some(entry) = format::decode_cell::<Entry>(bytes) {
                 last_batch = last_batch.max(entry.batch);
+                remnants.note_found(&entry);
                 if is_plausible(&entry, zones) { entries.add(cell, entry) } else { unsound_cells.push(cell) }
             }
         }
@@ -71,15 +73,14 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     let mut doubtful = entries.take_doubtful(last_batch);
     doubtful.sort_by_key(|(cell, entry)| (std::cmp::Reverse(entry.batch), *cell));
     let (mut seen, mut taken) = (BTreeSet::new(), BTreeMap::new());
-    for (cell, Entry { fragment, offset, batch }) in doubtful {
+    for (cell, entry @ Entry { fragment, offset, batch, .. }) in doubtful {
         let end = offset + format::footprint(fragment.blocks());
         let is_sound = taken.range(..end).next_back().is_none_or(|(_, &taken_end)| taken_end <= offset)
-            && (batch < last_batch
-                || verify_and_write_again(&*file, cell, Entry { fragment, offset, batch }))
+            && (batch < last_batch || verify_and_write_again(&*file, cell, entry))
             && seen.insert((fragment.segment.id, fragment.index));
         if is_sound {
             taken.insert(offset, end);
-            entries.add(cell, Entry { fragment, offset, batch });
+            entries.add(cell, entry);
         } else {
             unsound_cells.push(cell);
         }
@@ -91,7 +92,8 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered, OpenError> {
     file.sync()?;
     disk.sync_names()?;
 
-    let (index, gaps) = Index::new(zones, entries);
+    let (mut index, gaps) = Index::new(zones, entries);
+    index.remnants = remnants;
     for gap in gaps.into_iter().filter(|gap| gap.start < size) {
         let _only_costs_space = file.punch_hole(gap.start, gap.end.min(size) - gap.start);
     }

@@ -12,7 +12,7 @@ use larkfs_stripe::Fragment;
 
 use crate::commit::Change;
 use crate::{
-    Delete, DeleteMoved, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError,
+    Delete, DeleteMoved, Depth, Holds, LIST_PAGE_FRAGMENTS, Lacking, List, Measure, Purpose, Put, PutError,
     PutReply, Read, StaleGroup, Store, Suspect,
 };
 
@@ -42,7 +42,12 @@ impl Store {
         let store = self.clone();
         rpc.serve(move |_, lacking: Lacking| store.clone().lacking(lacking));
         let store = self.clone();
-        rpc.serve(move |_, holds: Holds| store.clone().holdings(holds));
+        rpc.serve(move |_, holds: Holds| {
+            if holds.depth == Depth::Remnants {
+                store.take_back(&holds.fragments);
+            }
+            store.clone().holdings(holds)
+        });
         let store = self.clone();
         rpc.serve(move |_, Measure| std::future::ready(store.space()));
         let store = self.clone();

@@ -81,10 +81,10 @@ impl Store {
         }
         // The index does not keep batch numbers. The latest will do, since all of these fragments have been synced.
         let batch = self.0.view.report().store_history.latest_batch;
-        let mut enter = |fragment, place: Place| {
-            let position = place.cell % CELLS_PER_SECTOR;
-            if let Some(sector) = sectors.get_mut(&(place.cell - position)) {
-                let cell = format::encode_cell(&Entry { fragment, offset: place.offset, batch });
+        let mut enter = |(cell, entry): (u32, Entry)| {
+            let position = cell % CELLS_PER_SECTOR;
+            if let Some(sector) = sectors.get_mut(&(cell - position)) {
+                let cell = format::encode_cell(&entry);
                 sector[position as usize * CELL_BYTES..][..CELL_BYTES].copy_from_slice(&cell);
             }
         };
@@ -95,9 +95,12 @@ impl Store {
             host.charge(Work::Items(page.len()));
             let Some(&(last, _)) = page.last() else { break };
             after = Some(last);
-            page.into_iter().for_each(|(fragment, place)| enter(fragment, place));
+            for (fragment, Place { cell, offset }) in page {
+                enter((cell, Entry { fragment, offset, batch, rank: 0 }));
+            }
         }
-        self.0.index.borrow().remnants.iter().for_each(|(fragment, claim)| enter(fragment, claim.place));
+        let remnants = &self.0.index.borrow().remnants;
+        remnants.keys().filter_map(|key| remnants.entry(key)).for_each(enter);
         sectors
     }
 }

@@ -325,7 +325,14 @@ fn restore_half_from_before_a_packing(before_the_other_half: impl Fn(&Studio)) -
     studio
 }
 
-/// That ends the remnants as their hour does, and takes the simulator less time.
+/// That ends the remnants, as later moves would.
+pub fn fill_the_disks_for_a_while(studio: &Studio) {
+    studio.computers.iter().for_each(|it| it.disk().set_capacity(it.disk().used_bytes()));
+    studio.run_for(seconds(15.0));
+    studio.computers.iter().for_each(|it| it.disk().set_capacity(1 << 40));
+    studio.run_for(seconds(15.0));
+}
+
 fn restart_and_sweep(studio: &Studio) {
     (0..12).for_each(|index| studio.lose_power(index));
     (0..12).for_each(|index| start(studio, index));
@@ -339,16 +346,47 @@ fn files_that_moved_during_the_backups_come_back_from_their_remnants() {
     (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
 }
 
+#[test]
+fn and_so_they_do_if_nodes_restart_before_they_are_copied() {
+    let restart_in_turn = |studio: &Studio| {
+        for index in 0..12 {
+            studio.stop(index);
+            start(studio, index);
+            supervise(studio, 5.0);
+        }
+        supervise(studio, 30.0);
+    };
+    for restart in [restart_and_sweep, restart_in_turn] {
+        let studio = restore_half_from_before_a_packing(restart);
+        assert_eq!(studio.status(0).health, Verdict::Ok);
+        (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
+    }
+}
+
+/// The council keeps its majority, so nothing restarts the nodes that have the remnants.
+#[test]
+fn and_so_they_do_from_machines_that_have_run_on() {
+    let studio = &Studio::up(2, 12);
+    (0..120).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 30 * KIB));
+    studio.run_for(seconds(3.0));
+    let earlier = back_up_at_once(studio);
+    assert!(studio.run_until(seconds(60.0), || studio.count("cleaner_segments_deleted") >= 120));
+    let kept = [studio.seats(0), machines_of(studio, Ino::ROOT.shard())].concat();
+    restore(studio, &earlier, &Vec::from_iter((0..12).filter(|it| !kept.contains(it)).take(4)));
+    studio.wait_until_ok(0, seconds(60.0));
+    (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
+}
+
 #[larkfs_bugs::open(L18, "whole in no backup")]
 #[test]
 fn and_so_they_do_if_the_round_outlasts_those() {
-    let studio = restore_half_from_before_a_packing(restart_and_sweep);
+    let studio = restore_half_from_before_a_packing(fill_the_disks_for_a_while);
     assert!(studio.status(0).health != Verdict::Lost, "some files are whole in no backup");
 }
 
 #[test]
 fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported() {
-    let studio = &restore_half_from_before_a_packing(restart_and_sweep);
+    let studio = &restore_half_from_before_a_packing(fill_the_disks_for_a_while);
     assert_eq!(studio.status(0).health, Verdict::Lost);
     assert_eq!(studio.count("cleaner_fragments_swept"), 0);
 
@@ -367,7 +405,7 @@ fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_
 #[test]
 fn remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted() {
     let project =
-        Project { studio: restore_half_from_before_a_packing(restart_and_sweep), files: Vec::new() };
+        Project { studio: restore_half_from_before_a_packing(fill_the_disks_for_a_while), files: Vec::new() };
     let studio = &project.studio;
     assert_eq!(studio.status(0).health, Verdict::Lost);
     project.accept_loss(Vec::new());
@@ -437,6 +475,29 @@ fn even_if_its_loss_is_accepted_before_it_has_been_copied_back() {
     project.accept_loss(Vec::new());
     supervise(studio, 60.0);
     (0..40).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
+}
+
+/// The command tells the operator to delete the files that it names.
+#[test]
+fn nor_is_it_named_as_lost_before_it_has_been_copied_back() {
+    let project = Project { studio: Studio::up(4, 12), files: Vec::new() };
+    let studio = &project.studio;
+    for (index, backup) in copy_a_shard_between_a_move_and_the_deletion(studio).iter().enumerate() {
+        studio.lose_power(index);
+        studio.computers[index].disk().restore(backup);
+    }
+    (0..12).for_each(|index| start(studio, index));
+    assert!(
+        studio
+            .run_until(seconds(60.0), || studio.running().any(|it| it.view().report().verification.lost > 0))
+    );
+    studio.computers.iter().for_each(|it| it.set_link_rate(Some(4_000_000)));
+    project.accept_loss(Vec::new());
+    let mut records = studio.running().map(|node| node.view().report().verification);
+    assert!(
+        records.all(|it| it.lost + it.accepted == 0),
+        "the command would name files that are coming back"
+    );
 }
 
 /// The heirs are copied before they are handed their fragments, and the drained machines afterwards.
