@@ -98,6 +98,7 @@ Each entry records a design decision: the problem, the options with their number
 - [checking.md](checking.md): People who wrote none of the code audited the tests and checked the promises. The entry has their verdicts and the failures that are still open.
 - [promise-checks.md](promise-checks.md): Calls on real nodes under faults were recorded and judged against a fixed list of promises. The entry has the runs, and a verdict for each promise.
 - [differential.md](differential.md): The same random calls go to three mounts and a local directory. This found many wrong answers that no other test had.
+- [disasters.md](disasters.md): The simulator restores several disks at once or loses the council, follows the guide, and judges what is left.
 - [model.md](model.md): Leases and recalls are checked exhaustively in two models, and the simulator serves as the fuzzer.
 - [tiny-bounds.md](tiny-bounds.md): Running the simulator with its limits made tiny finds bugs that ordinary seeds cannot reach.
 - [open-bugs.md](open-bugs.md): Every open bug has a test that is expected to fail, and a line in the README. A busy host must not turn either into a false alarm.

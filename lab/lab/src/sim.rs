@@ -50,6 +50,9 @@ pub struct Sim {
     /// Drain a node amid the faults, and wipe its disk as soon as the drain is over
     #[arg(long, conflicts_with_all = ["fuzz", "lone_fault"])]
     retire: bool,
+    /// Back the machines up in turn amid the faults. Then restore several at once, or lose the council, and run accept-loss
+    #[arg(long, conflicts_with_all = ["fuzz", "lone_fault", "cramped", "heavy"])]
+    disaster: bool,
     /// Mangle messages, and check only that no node panics
     #[arg(long)]
     fuzz: bool,
@@ -71,6 +74,7 @@ impl Sim {
             let drawn =
                 Scenario { fuzzed: self.fuzz, heavy: self.heavy, zones: self.zones, ..Scenario::draw(seed) };
             let drawn = if self.retire { drawn.with_retirement() } else { drawn };
+            let drawn = if self.disaster { drawn.with_disaster() } else { drawn };
             let late = self.stragglers.map(Duration::from_millis);
             let drawn = late.into_iter().fold(drawn, Scenario::with_stragglers);
             let struck = match self.lone_fault {
@@ -108,7 +112,11 @@ impl Sim {
         }
         if !violations.is_empty() {
             let cramped = if scenario.cramped { ", cramped" } else { "" };
-            println!("seed {}: {} nodes{cramped}, {:?}", scenario.seed, scenario.plan.nodes, scenario.harms);
+            let disaster = scenario.disaster.map(|it| format!(", {it:?}")).unwrap_or_default();
+            println!(
+                "seed {}: {} nodes{cramped}{disaster}, {:?}",
+                scenario.seed, scenario.plan.nodes, scenario.harms
+            );
             violations.iter().take(VIOLATIONS_SHOWN).for_each(|violation| println!("  {violation}"));
         }
     }

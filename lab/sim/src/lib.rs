@@ -4,7 +4,9 @@
 //! cluster, strikes it under load, heals it, has it read everything back, and checks what its
 //! clients saw against the promises. The same seed on the same code replays exactly.
 
+mod archive;
 mod batch;
+mod disaster;
 mod fuzz;
 mod heavy;
 mod mount;
@@ -17,6 +19,7 @@ mod sickness;
 mod studio;
 
 pub use batch::{Tally, run_seeds};
+pub use disaster::Disaster;
 pub use run::{Verdict, run};
 pub use scenario::{Harm, Scenario};
 pub use studio::SIGNS_OF_FORGETTING;

@@ -47,9 +47,17 @@ pub fn run(scenario: &Scenario) -> Verdict {
         return crate::fuzz::run(scenario);
     }
     let mut studio = Studio::new(scenario);
-    let stuck = stages(&mut studio).err();
+    let stuck = match scenario.disaster.zip(studio.archive.clone()) {
+        Some((disaster, archive)) => {
+            let stuck = crate::disaster::stages(&mut studio, &archive, disaster).err();
+            studio.complaints.extend(archive.complaints.take());
+            stuck
+        }
+        None => stages(&mut studio).err(),
+    };
     (0..studio.stations.len()).for_each(|index| studio.collect_meters(index));
     studio.close_outages();
+    studio.lines.borrow_mut().truncate(studio.lines_judged.unwrap_or(usize::MAX));
 
     let history = History { may_fill: may_fill(scenario), ..History::merge(studio.lines.take(), 0) };
     let mut report = check(&history);
@@ -360,7 +368,7 @@ pub(crate) fn strike_under_load(studio: &mut Studio, nemesis: &mut Nemesis) {
     studio.is_working.set(false);
 }
 
-fn wait_for_rest(studio: &mut Studio, after: &str) -> Result<(), String> {
+pub(crate) fn wait_for_rest(studio: &mut Studio, after: &str) -> Result<(), String> {
     if studio.tick_until(STAGE_LIMIT, |studio| studio.is_at_rest()) {
         return Ok(());
     }
@@ -374,7 +382,7 @@ fn wait_for_rest(studio: &mut Studio, after: &str) -> Result<(), String> {
 }
 
 /// Cramped disks may be full.
-fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
+pub(crate) fn wait_for_health(studio: &mut Studio, after: &str) -> Result<(), String> {
     wait_for_status(studio, after, studio.scenario.cramped)
 }
 
@@ -414,7 +422,7 @@ fn wait_for_status(studio: &mut Studio, after: &str, may_be_full: bool) -> Resul
 }
 
 /// Two nodes read everything back. With `save`, every node saves a file.
-fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
+pub(crate) fn audit(studio: &mut Studio, save: bool) -> Result<(), String> {
     let mut up = studio.up();
     studio.random.shuffle(&mut up);
     let mut audits = Vec::new();

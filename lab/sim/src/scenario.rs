@@ -7,6 +7,8 @@ use larkfs_base::{KIB, MIB};
 use larkfs_check::Plan;
 use larkfs_world::Weather;
 
+use crate::Disaster;
+
 /// Of a plan's mix. The shares after these are drawn last, so that older seeds keep their other choices.
 const FIRST_SHARES: usize = 9;
 const CRAMPED_KEEPSAKES_PER_NODE: usize = 30;
@@ -125,6 +127,8 @@ pub struct Scenario {
     pub fuzzed: bool,
     /// Set to add a user whose calls are very costly for a manager.
     pub heavy: bool,
+    /// Set to follow the faults with more than the cluster can mend by itself.
+    pub disaster: Option<Disaster>,
 }
 
 pub(crate) fn one_of<T: Copy>(random: &mut fastrand::Rng, options: &[T]) -> T {
@@ -138,6 +142,12 @@ impl Scenario {
 
     pub fn with_retirement(self) -> Scenario {
         Scenario { retires: true, drains: false, lone_fault: false, ..self }
+    }
+
+    /// The disks are roomy, since full ones keep no remnants for backups.
+    pub fn with_disaster(self) -> Scenario {
+        let disaster = Some(Disaster::ALL[self.seed as usize % Disaster::ALL.len()]);
+        Scenario { disaster, lone_fault: false, cramped: false, capacity_bytes: 1024 * MIB as u64, ..self }
     }
 
     /// Later than any timer expects.
@@ -251,6 +261,7 @@ impl Scenario {
             data_fragments_max: one_of(random, &[2, 8, 8]),
             fuzzed: false,
             heavy: false,
+            disaster: None,
             lost_after: millis(one_of(random, &[3_000, 20_000])),
             latecomers: 0,
             drains: false,

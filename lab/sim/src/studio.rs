@@ -14,6 +14,7 @@ use larkfs_node::{Config, Entry, JoinError, Node, Settings, StartError, Status};
 use larkfs_world::{Computer, DiskImage, Outcome, World};
 
 use crate::Scenario;
+use crate::archive::Archive;
 use crate::mount::SimulatedMount;
 use crate::room::Fills;
 
@@ -36,6 +37,10 @@ pub(crate) struct Studio {
     pub stations: Vec<Station>,
     pub random: fastrand::Rng,
     pub lines: Rc<RefCell<Vec<Line>>>,
+    /// Set once a disaster strikes, after which those are no longer judged, and nodes may stop to start afresh.
+    pub lines_judged: Option<usize>,
+    /// Only in a run that has a disaster.
+    pub archive: Option<Rc<Archive>>,
     pub counts: BTreeMap<String, u64>,
     /// Things that went wrong and that no client saw.
     pub complaints: Vec<String>,
@@ -60,6 +65,7 @@ pub(crate) struct Station {
     /// The process's host, for reading its meters after it has gone.
     host: Host,
     down_since: Option<Duration>,
+    boots: u64,
 }
 
 pub(crate) enum State {
@@ -88,6 +94,7 @@ impl Studio {
                 has_old_disk: false,
                 filled_until: None,
                 down_since: None,
+                boots: 0,
             }
         };
         let mut studio = Studio {
@@ -95,6 +102,8 @@ impl Studio {
             stations: world.add_computers(scenario.plan.nodes).into_iter().map(station).collect(),
             random,
             lines: Rc::default(),
+            lines_judged: None,
+            archive: scenario.disaster.map(|_| Rc::default()),
             counts: BTreeMap::new(),
             complaints: Vec::new(),
             power_back_at: None,
@@ -148,6 +157,7 @@ impl Studio {
         self.collect_meters(index);
         let (config, station) = (self.config(index, entry), &mut self.stations[index]);
         station.computer.restart();
+        station.boots += 1;
         station.host = station.computer.host();
         let rpc = station.computer.rpc();
         let started =
@@ -219,7 +229,11 @@ impl Studio {
             });
             started.push((task, is_done));
         }
-        if let State::Up { workers, .. } = &mut self.stations[index].state {
+        if let State::Up { workers, node, mount } = &mut self.stations[index].state {
+            if let Some(archive) = self.archive.clone() {
+                let work = archive.work(node.clone(), self.random.u64(..), mount.stopwatch.clone());
+                started.push((mount.host.spawn_scoped(work), Rc::new(Cell::new(true))));
+            }
             *workers = started;
         }
     }
@@ -304,8 +318,19 @@ impl Studio {
     pub fn tick(&mut self) {
         self.world.run_for(TICK);
         (0..self.stations.len()).for_each(|index| self.supervise(index));
+        self.note_leases();
         let percent = Fills::measure(self);
         self.fills.note(self.world.now(), percent);
+    }
+
+    fn note_leases(&self) {
+        for (index, station) in self.stations.iter().enumerate() {
+            if let (Some(archive), State::Up { node, .. }) = (&self.archive, &station.state)
+                && let Some(lease) = node.view().lease()
+            {
+                archive.note_lease(lease.id, node.view().map().lineage.era(), (index, station.boots));
+            }
+        }
     }
 
     /// False if `limit` passed first.
@@ -331,7 +356,7 @@ impl Studio {
             _ if !station.computer.is_running() => {
                 if let Some(reason) = station.computer.halted() {
                     let has_found_out = station.has_old_disk && reason.contains(FIRST_DISK_HALT);
-                    if !station.has_bad_disk && !has_found_out {
+                    if !station.has_bad_disk && !has_found_out && self.lines_judged.is_none() {
                         self.complaints.push(format!("node {index} halted on a sound disk: {reason}"));
                     }
                     self.count("halts", 1);
@@ -366,6 +391,7 @@ impl Studio {
             StartError::Join(JoinError::IdentityLost) if station.has_bad_disk => {
                 station.computer.disk().wipe()
             }
+            StartError::Join(JoinError::Outdated) if self.lines_judged.is_some() => {}
             _ if station.has_bad_disk => {}
             error => self.complaints.push(format!("node {index} did not start on a sound disk: {error}")),
         }

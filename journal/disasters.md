@@ -1,0 +1,23 @@
+# The simulator restores disks and loses the council
+
+## The problem
+The random runs destroyed one disk at most. Restores of several, and the loss of the council, were tried only in directed tests, on a quiet cluster.
+
+## What was built
+`larkfs-lab sim --disaster` (`lab/sim/src/disaster.rs`) backs each machine up at a random moment, under load and amid the seed's faults. Then all disks are put back, once or twice; or some are, beside machines that run on; or most seats are emptied.
+A third of the restores are snapshots. In half of the seeds more faults strike while the cluster comes back, each just after an operator has begun `accept-loss --yes`. The operator then runs that command until status says `ok`, four times at most.
+It is an option, so that the other seeds keep their histories. With `--retire`, a node is drained during the backups.
+
+The ordinary checker would take a restore for lost saves. So its history ends at the disaster, and other users (`archive.rs`) write each file once, and then only move or delete it. These are judged:
+- No file has a wrong byte, and none is unreadable unless the command named it.
+- After a restore, every file that was saved before the oldest backup and not deleted has a name and is whole. Naming it is not enough, unless something had filled a disk.
+- After emptied seats, every file from before the last calm is whole, or was named, or its shard is a placeholder.
+- What is saved afterwards outlives a power cut.
+- No inode number is given twice, no file that is begun after a disaster points to a segment from before it, and no lease is held by two processes.
+  The exception is a council that starts by itself from backups: it cannot know what it gave out after them, and repeats leases. Addresses have a random part for that reason.
+
+It does not try cramped disks, which keep no remnants, nor judge the files that are saved while the cluster comes back, except for wrong bytes.
+
+## What it found
+Of the first 400 seeds, 78 and 294 lost a file. In both, some machines had been restored, and [only the others had its remnants](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on).
+That was traced in the first, and both pass with its fix. `make test` runs thirteen seeds.
