@@ -12,7 +12,7 @@ use larkfs_base::{Ino, NodeId};
 use larkfs_check::OutageKind;
 use larkfs_client::{Client, Error, Kind};
 use larkfs_map::Petition;
-use larkfs_node::{Node, Verdict as Health, refound};
+use larkfs_node::{Node, RefoundError, Verdict as Health, refound};
 use larkfs_operator::{Condition, Place};
 use larkfs_world::{Computer, DiskImage, Outcome};
 
@@ -168,7 +168,7 @@ fn recover(studio: &mut Studio, archive: &Archive) -> Result<BTreeSet<String>, S
     while studio.world.now() < end {
         nemesis.undo_due(studio);
         if has_aftershocks && studio.random.u8(..8) == 0 {
-            hasty_command = ask_to_refound(studio).or(hasty_command);
+            hasty_command = ask_to_refound(studio, false).or(hasty_command);
             let into_the_command = Duration::from_millis(studio.random.u64(..40));
             studio.world.run_for(into_the_command);
             nemesis.strike(studio);
@@ -215,7 +215,10 @@ fn gone(studio: &Studio) -> Vec<String> {
 type Refounded = Outcome<Result<bool, String>>;
 
 /// The first half of `larkfs accept-loss --yes`, on a machine that has its data.
-fn ask_to_refound(studio: &mut Studio) -> Option<(Refounded, Computer)> {
+///
+/// A machine that got a new image after its backup comes back as its earlier node. If the operator knows that `all_are_on`,
+/// the later one is named as gone, as the command then suggests.
+fn ask_to_refound(studio: &mut Studio, all_are_on: bool) -> Option<(Refounded, Computer)> {
     let has_data = |&index: &usize| {
         let computer = &studio.stations[index].computer;
         computer.is_running() && computer.disk().size_of("raft.db") > 0
@@ -227,10 +230,17 @@ fn ask_to_refound(studio: &mut Studio) -> Option<(Refounded, Computer)> {
     tracing::info!(index, ?gone, "THE COMMAND");
     let rpc = computer.rpc();
     let outcome = computer.spawn(async move {
-        let refounding = match node {
+        let ask = async |gone: &[String]| match &node {
             Some(node) if node.status().await.health < Health::Unavailable => Ok(None),
-            Some(node) => node.refound(&gone, true).await,
-            None => refound(&rpc, &gone, true).await,
+            Some(node) => node.refound(gone, true).await,
+            None => refound(&rpc, gone, true).await,
+        };
+        let refounding = match ask(&gone).await {
+            Err(RefoundError::Awaited(labels)) if all_are_on => {
+                let ids = labels.iter().filter_map(|label| Some(label.split(['(', ')']).nth(1)?.to_owned()));
+                ask(&Vec::from_iter(ids.chain(gone))).await
+            }
+            refounding => refounding,
         };
         refounding.map(|it| it.is_some()).map_err(|error| error.to_string())
     });
@@ -239,7 +249,7 @@ fn ask_to_refound(studio: &mut Studio) -> Option<(Refounded, Computer)> {
 
 /// What `larkfs accept-loss --yes` does.
 fn accept_loss(studio: &mut Studio) -> Result<BTreeSet<String>, String> {
-    let (outcome, computer) = ask_to_refound(studio).ok_or("no machine has its data")?;
+    let (outcome, computer) = ask_to_refound(studio, true).ok_or("no machine has its data")?;
     studio.tick_until(STAGE_LIMIT, |_| outcome.is_ready() || !computer.is_running());
     if outcome.take().ok_or("the command never answered")?? {
         studio.count("councils_founded_anew", 1);
