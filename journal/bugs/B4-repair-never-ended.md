@@ -22,6 +22,11 @@ and a stripe needs three. Status says `full`. `a_repair_ends_while_shards_have_n
 
 **Cost.** A disk with much metadata holds 0.6% less, and 1.5 MiB at least. `Space` has the new fields `margin_bytes` and `idle_bytes`, and a report names a lagging replica's shard as well as its node.
 
+## A slot that could not be filled, and did not go back
+Seed 8350009 on four nodes failed after an unrelated change had altered its history. A node had been given up, and one of its slots went to a node with no room for the last fragment. The first node then came back with that fragment,
+but a stuck heir gave a slot back only if that evened out the slots. Now it does so whenever the former holder is up, serving, not stuck itself, and in the same zone or none.
+Test: that seed, in `repairs_end_on_nearly_full_disks`. The cost (reasoned): slots stay a little uneven until there is room, and if neither node has room for what was saved meanwhile, the slot can go to and fro every few seconds.
+
 ## Review
 By reading only. A laggard is replaced only while all replicas of its shard are up, one at a time, and through the same change of Raft's members as any other move, so the majority is kept.
 A manager reports one laggard at a time, so several on one node are replaced in turn, each after its own wait. If every heir lags, the shard goes on moving, at up to 64 times the first interval.

@@ -48,7 +48,7 @@ pub fn plan(map: &ClusterMap, absences: &Absences, scope: Scope, holds_data: boo
     let mut spread = Spread::new(map, capacity, (count * width).max(taken.clone().count()), taken);
 
     groups.iter_mut().for_each(|group| mend(map, absences, &mut spread, group));
-    absences.overfull.iter().for_each(|&node| unburden(map, &mut spread, &mut groups, node));
+    absences.overfull.iter().for_each(|&node| unburden(map, absences, &mut spread, &mut groups, node));
     let is_grown = groups.len() == count && groups.iter().all(|group| group.slots.len() >= width);
     if scope >= Scope::Balance && (holds_data || is_grown) {
         let zones = Zones::of(map);
@@ -117,7 +117,15 @@ fn vacate(map: &ClusterMap, group: &mut Group, place: usize) {
 
 /// Evens out slots for a node that is stuck for want of room, which may be because no group leaves it out.
 /// Unlike [`balance`], it also moves slots that are not yet filled, and also to nodes that are full.
-fn unburden(map: &ClusterMap, spread: &mut Spread, groups: &mut [Group], node: NodeId) {
+///
+/// If that would even nothing out, such a slot still goes back to the node that it came from, which has all that it had then.
+fn unburden(map: &ClusterMap, absences: &Absences, spread: &mut Spread, groups: &mut [Group], node: NodeId) {
+    let can_take_back = |from| {
+        map.is_up(from) && standing(map, from) == Standing::Serving && !absences.overfull.contains(&from)
+    };
+    // A move to another zone may have been for the sake of the zones, and would be made again.
+    let zone = |node: NodeId| map.members.get(&node).map(|member| &member.zone);
+    let is_in_zone_of_heir = |from| zone(from) == zone(node);
     let mut is_giving = groups.iter().flat_map(|group| &group.slots).any(|slot| slot.previous == Some(node));
     for group in groups {
         let Some(place) = group.slot_of(node) else { continue };
@@ -133,6 +141,10 @@ fn unburden(map: &ClusterMap, spread: &mut Spread, groups: &mut [Group], node: N
         {
             group.slots[place] = Slot { node: heir, previous: previous.or(Some(node)) };
             is_giving |= previous.is_none();
+        } else if let Some(from) = previous.filter(|&from| can_take_back(from) && is_in_zone_of_heir(from)) {
+            spread.remove(node);
+            spread.add(from);
+            group.slots[place] = Slot { node: from, previous: Some(node) };
         }
     }
 }
