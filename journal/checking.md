@@ -589,6 +589,8 @@ The guide said nothing of trying backups out, and doing so could [stop the real 
 starts a second node on each that was taken out, and retires those. It passes on 3, 4 and 12 nodes, but did not at first:
 - On 12, `accept-loss` [named files that were coming back](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on). That is fixed.
 - On 4, the last second node could not be drained, because those nodes had widened the groups. The guide now says what to do.
+- On 3, the council once did not come back within three minutes of starting the second nodes, though those had two of its three seats. Both had been vouched for, and waited for a lease. **That is not traced or cured.**
+  It did not recur in 24 more runs of that step, 23 of them with full logs, nor in 40 seeds of `and_so_does_the_council_if_they_had_most_of_its_seats`.
 
 ## Real programs and hostile reading, again
 A reviewer ran thirteen kinds of job as an ordinary user, each on three mounts of five nodes, and checked every result: `make -j` with two linkers, git, rsync, tar and `cp -a`, vim, `oiiotool`, pipelines,

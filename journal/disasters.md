@@ -19,6 +19,6 @@ The ordinary checker would take a restore for lost saves. So its history ends at
 It does not try cramped disks, which keep no remnants, nor judge the files that are saved while the cluster comes back, except for wrong bytes.
 
 ## What it found
-Of the first 400 seeds, 78 and 294 lost a file. In both, some machines had been restored, and [only the others had its remnants](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on).
+Of the first 600 seeds, 78 and 294 lost a file. In both, some machines had been restored, and [only the others had its remnants](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on).
 That was traced in the first, and both pass with its fix. In 430 the command waited for a node whose machine had been restored from before its new image. That is right, and the guide and the simulated operator now name it with `--gone`.
 `make test` runs thirteen seeds.

@@ -55,7 +55,7 @@ Test: `operations/containers_miss_disks.py`. Cost: a third container that gets a
   - **A cure was tried, and failed.** Every stand-in was counted until an operator gives up its old disk, as those beneath a mount point are (`unmounted` in `chair/stand_ins.rs` took all pairs). The open test then passed.
     But `every_machine_can_get_a_new_image_in_its_turn` failed: the cluster did not come back to `ok`, since the stand-ins beyond the limit get no duties. A studio that gives its machines new images one by one with nobody watching
     would have its data crowded onto ever fewer machines. That would turn a rare loss, which is reported and can be undone, into a common danger, so it was not kept.
-  - The way back that the guide gives has been followed on 3, 4 and 12 real nodes, in `operations/running_copies_and_swapped_disks.py`.
+  - The way back that the guide gives has been followed on 3, 4 and 12 real nodes, in `operations/running_copies_and_swapped_disks.py`. On three nodes it [failed once in 25 runs](../checking.md#the-guides-procedures-for-backups-and-accept-loss), for a cause that is not known.
 - **A clone with all the same ids** (forced). A copy of the files under another host name is now refused too. What is left is a copy with the same files on a machine that shows the same ids. It reads and sends exactly what the real machine would after a restore, or with a new address,
   and the real one is off and says nothing. Any rule that refused the one would refuse the other, and sound disks must start at any address. A new host name alone cannot count, since DHCP and containers hand those out.
   Nor does waiting help. The clone would wait for a word from the real machine, and the real machine, after any reboot, for a word from a clone that does not exist.
