@@ -585,7 +585,7 @@ Two scripts in `lab/bugs/scripts/operations` follow them on 3, 4 and 12 real nod
 All six runs pass, and so does `lost_shards.py` on 12. Within a lease's time of losing the council, the command can fail with "the council has no leader", and works when run again.
 The guide said nothing of trying backups out, and doing so could [stop the real cluster](bugs/L18-the-council-is-gone.md#third-review).
 
-`running_copies_and_swapped_disks.py` has the rest, and is run by hand, since it takes three minutes. It copies nodes that run, with a packing and reboots during the round, and restores them. It then swaps too many disks back at once,
+`running_copies_and_swapped_disks.py` has the rest, and takes three minutes, so `make test` runs it only on 3 nodes, marked `race` for the last point below. It copies nodes that run, with a packing and reboots during the round, and restores them. It then swaps too many disks back at once,
 starts a second node on each that was taken out, and retires those. It passes on 3, 4 and 12 nodes, but did not at first:
 - On 12, `accept-loss` [named files that were coming back](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on). That is fixed.
 - On 4, the last second node could not be drained, because those nodes had widened the groups. The guide now says what to do.
