@@ -38,10 +38,11 @@ Dead nodes, frozen guards and owners are now under [W4](W4-pages-with-no-guard.m
 Pipelines, job control, `gcc` and `gdb`, all working in the mount, ran through three pauses without a failure.
 `getcwd_amid_moves.py` passed 15 times, 12 of them four at a time on two busy cores. It could still fail if a node lost its lease while its guard got no core.
 
-## Three more forms: fixed
+## Four more forms: fixed
 - **After or between long writes.** No thread is spared any longer, since its write is finished for it ([W17](W17-what-a-hold-does-to-programs.md)). Tests: `path_straight_after_a_long_write` and `starved_in_a_write`.
 - **A thread with a working directory of its own.** Every thread is compared with its process by `kcmp`, and only one that differs is looked at in `/proc` (`guard/directories.rs`). Test: `thread_with_its_own_directory`.
 - **A name that is not right ten seconds after the return.** The node let every program go. It now lets go only those whose names are confirmed, and looks at the rest each second (`tree/confirm.rs`). Test: `slow_repair`, which gave the old path before.
+- **A guard that is killed while its node is paused.** The reserve took the work for done once the pages had gone. It now also acts if the guard has ended. Test: `guard_is_killed_during_a_pause`.
 
 **Cost** (reasoned). Each search for working directories lists every process's threads. `getcwd` waits for as long as the shard of a name above it is down, if its node has also had a lapse. No format changes.
 
@@ -49,4 +50,5 @@ Pipelines, job control, `gcc` and `gdb`, all working in the mount, ran through t
 - **`/proc/PID/cwd`** (`link_in_proc`). Forced. `proc_pid_readlink` calls `d_path`, which follows the kernel's tree and calls nothing of FUSE's. Any process of the machine may ask, so a hold would have to trace them all.
   To drop the name gives the same path with ` (deleted)` after it, which is wrong even if nothing has moved.
 - **A program that is being debugged** (`debugged`). It cannot have a second tracer. It could be stopped together with its debugger, for the whole absence. That was not tried.
+- **The moment after a guard is killed.** Its hold ends with it, so a `getcwd` that was waiting goes through. The reserve cannot trace a thread before that, and looks only four times a second.
 - **A guard that gets no core** (`starved_guard`). See [L14](L14-dirty-pages-of-a-paused-node.md#what-is-left).

@@ -76,6 +76,7 @@ The reserve works in `/`, and has nothing of the data directory open. It does sh
 - The reserve makes `getcwd` wait as the guard does, until the node marks the names as confirmed.
 
 **Tests.** `record/stale_on_absent_node.py` with `getcwd` or `new_owner`, under each of its four faults. All but `pause_node getcwd` failed before.
+The outside check, which had reported both in most runs, found nothing in one run each of `gale guards` and `gale mix`, with 487,000 calls.
 
 **Cost** (reasoned). More programs are traced while their node is away, with the harms of [W17](W17-what-a-hold-does-to-programs.md). A dead node's guard looks at every descriptor of the machine before it ends.
 A node that has once had a file open for reading tells its guard of every renewal. No format changes.
@@ -91,5 +92,6 @@ A node that has once had a file open for reading tells its guard of every renewa
 - **All three frozen:** forced, as shown above.
 - **All three killed, with no service manager.** Forced: the kernel takes notices only through a descriptor of the mount, `fuse_abort_conn` drops no page, and no process is left that has one. A fourth could be killed with them too.
 - **`FIONREAD` on a dead node.** Forced, short of tracing its callers for ever: `do_vfs_ioctl` subtracts the position from `i_size` for any regular file, and cannot fail. A dead node does not know the true size.
-- **`FIONREAD` on a node that is away.** It now waits in programs that are traced anyway. To trace every program that has any file open was not tried.
+- **`FIONREAD` on a node that is away.** It now waits in programs that are traced anyway. To trace every program that has any file open takes one condition less in `foreign_files_of`.
+  That was built, and 143 scripted cases kept their marks. It was not kept, since any service with a log on the mount would then be traced at each lapse, with all that it starts, and the other tests were not run with it.
 - **`fchmod`** in a program that is being debugged, has 32 bits, or was the file's owner when it was looked at and has since changed its user. Not tried.

@@ -227,6 +227,14 @@ def starved_guard(cluster, a, b, c):
     return found is not None, f"during the pause it was given {found}"
 
 
+def guard_is_killed_during_a_pause(cluster, a, b, c):
+    def leave():
+        cluster.signal(0, signal.SIGSTOP), is_traced_or_done(cluster, program), time.sleep(1)
+        [os.kill(it, signal.SIGKILL) for it in guards(cluster)]
+    program = worker(a, os.getcwd)
+    return moved_meanwhile(cluster, b, program, leave)
+
+
 def slow_repair(cluster, a, b, c):
     """For over 10 s after its return the node cannot put the path right, since a `rename` has the kernel's lock on moves.
 
@@ -249,6 +257,6 @@ def slow_repair(cluster, a, b, c):
     return "/final/shot" not in str(found := program.answer(60)) or not other, f"it was given {found}, and the other program {other}"
 
 
-main([starved_guard, slow_repair, long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals,
+main([starved_guard, guard_is_killed_during_a_pause, slow_repair, long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals,
       write_outlasts_the_hold, handler_ends_a_write, guard_is_killed_during_a_write, node_is_killed_during_a_write,
       path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

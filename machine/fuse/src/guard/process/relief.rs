@@ -15,7 +15,7 @@ use std::time::Duration;
 use larkfs_base::{Ino, Instant};
 
 use super::{LAPSE_DRAIN_TIME_MAX, Shared, come_first, outlive_the_node};
-use crate::caller::{Activity, activity, siblings};
+use crate::caller::{Activity, activity, has_ended, siblings};
 use crate::guard::hold::{Exposure, take_guards_name};
 use crate::guard::lapse::drop_around_fills;
 use crate::guard::register::{self, Mark, Marks};
@@ -51,7 +51,7 @@ pub fn reserve_guard() -> io::Result<()> {
         pause = if exposure.is_some() { MARK_INTERVAL } else { IDLE_TIME };
         if now < due {
             pause = pause.min(due - now);
-        } else if deadline > covered.max(marks.get(Mark::Finished)) && !is_restored(deadline) {
+        } else if deadline > covered && !is_restored(deadline) && is_work_left(&marks, deadline) {
             pause = MARK_INTERVAL;
             if is_guard_absent(&marks) {
                 covered = deadline;
@@ -72,6 +72,11 @@ pub fn reserve_guard() -> io::Result<()> {
     }
     shared.holds.end();
     Ok(())
+}
+
+/// A guard that has finished with the pages may still have been holding programs for their paths, and those go free when it ends.
+fn is_work_left(marks: &Marks, deadline: u64) -> bool {
+    deadline > marks.get(Mark::Finished) || has_ended(marks.get(Mark::Guard) as u32)
 }
 
 /// A guard that is only waiting for a core is not, since the reserve would get none either.
