@@ -95,3 +95,4 @@ A node that has once had a file open for reading tells its guard of every renewa
 - **`FIONREAD` on a node that is away.** It now waits in programs that are traced anyway. To trace every program that has any file open takes one condition less in `foreign_files_of`.
   That was built, and 143 scripted cases kept their marks. It was not kept, since any service with a log on the mount would then be traced at each lapse, with all that it starts, and the other tests were not run with it.
 - **`fchmod`** in a program that is being debugged, has 32 bits, or was the file's owner when it was looked at and has since changed its user. Not tried.
+  Nor are owners seen to while no file of the mount is open for reading, since the guard then knows of no open file, and a search at every lapse of an idle node is dear.

@@ -7,6 +7,7 @@ mod relief;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -162,7 +163,9 @@ impl Shared {
         drop(exposure);
         if let Some(&mount) = self.holds.device.get() {
             self.remains.drop_working_directories(&self.device, mount);
-            self.remains.disown_open_files(mount);
+            if !being_read.is_empty() {
+                self.remains.disown_open_files(mount);
+            }
         }
         self.last_deadline.set(Instant(u64::MAX));
         // A thread that is still in a notice needs the refuser too.
@@ -189,12 +192,17 @@ impl Shared {
             let polled_at = larkfs_runtime::now();
             let patience = lapsing.is_some().then(Timespec::default);
             if rustix::io::retry_on_intr(|| event::poll(&mut ready, patience.as_ref()))? == 0 {
+                let is_in_use = lapsing.as_ref().is_some_and(|files: &Vec<Ino>| !files.is_empty());
                 let being_read = lapsing.take().unwrap_or_default();
                 let is_over = self.lapse(watched.clone(), appended.clone(), being_read, deadline);
                 self.attend(latest_deadline, is_over);
                 has_lapsed = true;
                 self.doubt_paths(polled_at);
-                mount_point.iter().cloned().for_each(|mount| self.doubt_owners(mount, polled_at));
+                // This looks at every descriptor of the machine, which an idle mount is not worth.
+                mount_point
+                    .iter()
+                    .filter(|_| is_in_use)
+                    .for_each(|it: &PathBuf| self.doubt_owners(it.clone(), polled_at));
                 continue;
             }
             if rustix::io::read(&timer, &mut [0; 8]).is_ok() {

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use larkfs_base::Ino;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
+use super::guards::is_guard;
 use crate::caller::read;
 use crate::guard::drain::relatives;
 use crate::guard::threads::Threads;
@@ -211,8 +212,10 @@ fn look_at(process: u32, device: DeviceNumber, needs_mappings: bool, report: &im
         }
     }
     // A thread can have only one tracer, so a mere suspicion must not take it from the guard of a mount that it does use.
-    uses.may_receive =
-        uses.may_receive && !is_service_manager(process) && !sees_only_other_mounts(thread, device);
+    uses.may_receive = uses.may_receive
+        && !is_service_manager(process)
+        && !is_guard(process)
+        && !sees_only_other_mounts(thread, device);
     report(&uses);
     // A look at a ring waits for whoever is submitting to it.
     if rings
