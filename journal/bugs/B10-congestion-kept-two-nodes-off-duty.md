@@ -15,3 +15,5 @@ It takes the network for congested for 20 s after that was last so, because the 
 
 ## Review
 Only read, and no fault was found.
+
+A second reviewer ran 16 further seeds of 25 s of congestion, and no node was left in quarantine. A disk that hung just as the congestion ended was found in all of them, after 33 to 38 s on an idle cluster.

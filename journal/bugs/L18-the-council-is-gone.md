@@ -225,3 +225,4 @@ Also tried:
 - With the cure above, 30 rounds of copies of 5, 8 and 12 running machines were restored onto slow disks, and each loss was accepted as soon as it showed. Seven rounds had such losses, and no file stayed lost.
 
 The cure of those two faults was read by another reviewer, who found no order of verifying, accepting, reaping and sweeping that deletes an origin of a recorded loss.
+A third then ran 12 seeds in which the loss was accepted as soon as it showed, on slow links, and the power failed three times within seconds. Every file came back. That was with the later changes to remnants.
