@@ -73,3 +73,12 @@ impl Request for SaveWrites {
     const METHOD: Method = Method(Service::Client, 4);
     type Reply = bool;
 }
+
+/// Has a listed writer save what killed programs have left of a file. After the reply, the rest can land on no other change.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SaveAbandoned(pub Ino);
+
+impl Request for SaveAbandoned {
+    const METHOD: Method = Method(Service::Client, 6);
+    type Reply = ();
+}

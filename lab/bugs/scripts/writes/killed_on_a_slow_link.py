@@ -2,12 +2,14 @@
 """A job is killed while its node is still sending its output. No node fails. As soon as it has ended, it is run again on
 another node, into the same file. Nothing of the first run may land on that. Needs `larkfs-lab` too, for slow links.
 """
-import subprocess, sys, tempfile
+import os, signal, subprocess, sys, tempfile
 from pathlib import Path
 from common import run, say
 
 JOB = """
 import os, sys
+if sys.argv[2] == "a child's writes" and os.fork():
+    os.wait()
 file = os.open(sys.argv[1], os.O_RDWR)
 if sys.argv[2] == "stores":
     import mmap
@@ -26,9 +28,10 @@ def is_overwritten(home, way, mode):
     first, second = (Path(f"{home}/c/mnt/{node}/{name}") for node in (1, 2))
     with open(first, "wb") as file:
         file.truncate(24 << 20)
-    job = subprocess.Popen([sys.executable, "-c", JOB, first, way], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    job = subprocess.Popen([sys.executable, "-c", JOB, first, way], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                           start_new_session=True)
     job.stdout.readline()
-    job.kill()
+    os.killpg(job.pid, signal.SIGKILL)
     job.wait()
     with open(second, mode) as file:
         file.seek(23 << 20)
@@ -46,7 +49,7 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
     status = 2
     try:
         if run(*f"larkfs-lab up --nodes 5 --dir {home}/c --capacity 256MiB --cache 32MiB --link 200mbit".split())[0] == 0:
-            ways = [("writes", "wb"), ("writes", "r+b"), ("stores", "wb")]
+            ways = [("writes", "wb"), ("writes", "r+b"), ("stores", "wb"), ("a child's writes", "wb"), ("a child's writes", "r+b")]
             status = int(any([is_overwritten(home, *it) for it in ways]))
     finally:
         run("larkfs-lab", "down", "--dir", f"{home}/c")

@@ -4,8 +4,13 @@
 //! saved, as a program that exits is. But it must stay killable, so it is let go if saving stands still. The writes are then
 //! *forsaken*: they are committed only on the condition that nobody else has changed the file since, and otherwise dropped.
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
+
+use futures::future::{Either, select};
+use larkfs_meta::SaveAbandoned;
 
 use super::Writer;
 use crate::Handle;
@@ -45,6 +50,25 @@ impl Writer {
         }
         // A commit that has been sent may lack the condition, or be for a synchronous write of that program.
         file.commit_waiter.replace(Rc::default());
+    }
+
+    /// Another node is about to change the file, and a killed program may not even have come to its `close`.
+    pub(super) async fn answer_save_abandoned(self, SaveAbandoned(ino): SaveAbandoned) {
+        let Some(file) = self.files.file(ino) else { return };
+        let mut handles = BTreeSet::new();
+        for batch in file.buffer.borrow_mut().batches.iter_mut() {
+            self.session.note_dying_authors(&file, batch);
+            if batch.killed.is_some() || batch.stores().is_some() && self.session.has_dying_mapper(&file) {
+                handles.extend(&batch.handles);
+            }
+        }
+        for handle in handles {
+            let (save, standstill) = (pin!(self.commit_writes(ino)), pin!(self.await_standstill(handle)));
+            match select(save, standstill).await {
+                Either::Left((Ok(()), _)) => return,
+                _ => self.forsake(handle),
+            }
+        }
     }
 
     /// Remembers the file's version, if a token vouches for it. Forsaken writes keep the one from before their program's end.
