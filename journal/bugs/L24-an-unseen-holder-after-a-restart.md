@@ -29,7 +29,7 @@ The one question for which the safe side is the other one, whether an `fsync` ne
 **Tests.** `outside/child_of_a_former_holder.py unprivileged orphan`, and `outside/unseen_orphan.py` with `pause` and `restart`, fail without the fix. The latter also checks that other programs can write, and that the lock ends.
 
 **A first cure did harm.** It counted every hidden process that was younger than the opening, orphan or not. In `hail unprivileged` with the roles of `squall` (seed 44002), a program kept the old mount in use after a restart.
-So all new programs got `EIO` until the run ended, two waited for a lock for good, and one's store to a mapping was dropped although its job succeeded. `unseen_orphan.py` now has such a newcomer.
+So all new programs got `EIO` until the run ended, two waited for a lock for good, and one's store to a mapping was dropped although its job succeeded ([L30](L30-an-unlock-hid-dropped-changes.md)). `unseen_orphan.py` now has such a newcomer.
 With orphans alone, that run and two more (44003 and 44004) showed no loss and no hang. The first still had two `EIO` from `fsync`, as it has without either cure.
 
 **Cost** (reasoned). On such a node, while a lock is lost, an orphan or a service that began after its file was opened gets `EIO` from its changes, and its unsaved writes and stores are dropped, though it may have nothing to do with the lock.

@@ -107,6 +107,8 @@ pub(crate) struct File {
     pub releases: Cell<usize>,
     /// How often a lock has been lost that changes to the file's contents may have relied on.
     pub lock_losses: Cell<u64>,
+    /// When stores to its mappings were last dropped. Moments are numbered like handles.
+    pub stores_dropped_at: Cell<u64>,
 }
 
 impl File {
@@ -260,6 +262,7 @@ impl OpenFiles {
             is_reclaiming: Cell::new(false),
             releases: Cell::new(0),
             lock_losses: Cell::new(0),
+            stores_dropped_at: Cell::new(0),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);

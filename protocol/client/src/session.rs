@@ -25,6 +25,7 @@ mod cached;
 mod calls;
 mod claims;
 mod displaced;
+mod dropped_changes;
 mod holders;
 mod invalidations;
 mod kills;
@@ -254,6 +255,7 @@ impl Session {
             batches.split_off(batches.iter().take_while(|batch| batch.sent).count()).into()
         };
         dropped.iter().for_each(|batch| batch.tell_caller(Err(error)));
+        self.note_dropped_batches(file, &dropped, error);
         if dropped.iter().any(|batch| batch.authors.contains_key(&Author::Mappers(file.ino))) {
             self.note_lost_stores(file, error);
         }
@@ -279,6 +281,9 @@ impl Session {
     pub fn lose_writes(&self, file: &File, error: Error) {
         if self.1 == Some(Author::Mappers(file.ino)) {
             self.note_lost_stores(file, error);
+            self.note_dropped_stores(file);
+        } else if error == Error::LockLost {
+            self.note_dropped_writes(file, self.process());
         }
         file.emptyings_at_write.set(None);
         self.record_loss(file, error);

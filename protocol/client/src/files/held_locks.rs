@@ -39,8 +39,10 @@ pub(crate) struct Holding {
     /// No two of them overlap.
     pub locks: Vec<Lock>,
     pub is_lost: bool,
-    /// Whether writes to other files were dropped with these locks, and no unlock has said so yet.
+    /// Whether writes to other files that were made under these locks have been dropped, and no unlock has said so yet.
     pub has_dropped_writes: bool,
+    /// When the owner first locked, or last unlocked a part. Moments are numbered like handles.
+    pub told_until: u64,
     /// See [`Claim::bystanders`]. Each is kept for as long as its own handle.
     pub bystanders: BTreeMap<Handle, u32>,
 }
@@ -65,7 +67,16 @@ pub(crate) struct Holder {
 impl Holding {
     pub fn new(lease: LeaseId, handle: Handle, holder: Holder) -> Holding {
         let (locks, bystanders) = Default::default();
-        Holding { lease, handle, holder, locks, is_lost: false, has_dropped_writes: false, bystanders }
+        Holding {
+            lease,
+            handle,
+            holder,
+            locks,
+            is_lost: false,
+            has_dropped_writes: false,
+            told_until: 0,
+            bystanders,
+        }
     }
 
     pub fn claim(&self) -> Claim {
@@ -155,6 +166,8 @@ impl HeldLocks {
     pub fn add(&mut self, mut holding: Holding, lock: Lock) -> Vec<Range<u64>> {
         if let Some(earlier) = self.owners.remove(&lock.owner) {
             holding.locks = earlier.locks;
+            (holding.has_dropped_writes, holding.told_until) =
+                (earlier.has_dropped_writes, earlier.told_until);
             holding.bystanders.extend(earlier.bystanders);
         }
         let new = holding.within(&lock.range).fold(vec![lock.range.clone()], |new, held| {

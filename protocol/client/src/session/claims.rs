@@ -43,6 +43,7 @@ impl Session {
             stamp,
         };
         let mut holding = Holding::new(lease, handle, holder);
+        holding.told_until = self.0.files.new_handle().0;
         // A process that is older than the descriptor cannot have inherited it.
         if !is_of_process && opener.is_some() {
             let handles = file.handles.borrow();

@@ -179,7 +179,7 @@ impl Session {
             self.give_up_writes(file, error);
             return true;
         }
-        let (mut verdicts, mut has_any) = (BTreeMap::new(), false);
+        let (mut verdicts, mut has_any, mut processes) = (BTreeMap::new(), false, Vec::new());
         for batch in &mut file.buffer.borrow_mut().batches {
             for (&author, origins) in &batch.authors {
                 // A thread that has ended counts for every holder, but its process may still be there to be judged.
@@ -192,6 +192,8 @@ impl Session {
                     own.iter()
                         .filter_map(|it| self.0.files.opened(it.handle).ok())
                         .for_each(|it| it.fail(error));
+                    processes
+                        .extend(own.iter().filter_map(|it| it.process).filter(|_| error == Error::LockLost));
                     batch.forfeited.get_or_insert_with(|| (error, BTreeSet::new())).1.extend(own);
                     // Its caller makes the change anew, and is then judged for itself.
                     batch.then = Weak::new();
@@ -199,6 +201,7 @@ impl Session {
                 }
             }
         }
+        self.note_dropped_writes(file, processes);
         file.changed.notify();
         has_any
     }

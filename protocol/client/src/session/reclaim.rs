@@ -67,7 +67,8 @@ impl Session {
             has_dropped_writes |= self.forfeit_writes(file, &[holder], Error::LockLost);
         }
         if let Some(holding) = locked.locks.borrow_mut().of_mut(owner) {
-            (holding.is_lost, holding.has_dropped_writes) = (true, has_dropped_writes);
+            holding.is_lost = true;
+            holding.has_dropped_writes |= has_dropped_writes;
         }
     }
 

@@ -138,6 +138,7 @@ impl Writer {
         }
         self.session.note_lost_batches(file, last, error);
         if has_stores {
+            self.session.note_dropped_stores(file);
             // The kernel writes a mapping's pages through whichever handle it likes.
             return self.session.fail_handles(file, error);
         }

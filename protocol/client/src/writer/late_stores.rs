@@ -91,6 +91,7 @@ impl Writer {
         drop(buffer);
         if !was_emptied && (has_lost_mapper || has_others || file.has_shown_stores.get()) {
             self.session.note_lost_batches(file, Some(number), Error::WritesLost);
+            self.session.note_dropped_stores(file);
         }
         // Pages that have been filled meanwhile show those stores.
         self.session.let_go(vec![Token::Pages(file.ino)]);
