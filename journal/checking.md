@@ -908,10 +908,11 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - W23: `outside/store_of_the_same_bytes.py` is marked as fixed, looks from another machine, and also checks that times which are set after such a store stay. The differential test's allowance for it is gone.
 - L27: `outside/unseen_appends.py` is unchanged, and its mark went from `race` to `fixed`.
-  **Verdict:** awaited.
+  **Verdict:** stricter. The script is the same, and must now pass every time.
 - L24: `outside/child_of_a_former_holder.py unprivileged orphan` is unchanged, and its mark went from `open` to `fixed`.
-  **Verdict:** awaited.
+  **Verdict:** stricter. The script is the same, and must now pass.
 - W18 and W3: the marks of `outside/ring_appends_are_refused.py` and `position_of_a_synchronous_append_during_a_pause` went from `race` to `fixed`. `position_beside_a_pause` takes its call as an argument, which is `write` as before unless given.
+  **Verdict:** stricter. The default of the new argument is the call that was made before.
 - B9: a plain `open` no longer lists its node as a writer, so a write that follows a cut would wait. The client's tests therefore open files for writing through a helper that also waits to be listed, which is the state that they had before.
   Their steps and assertions are unchanged. `a_file_that_was_only_opened_is_not_held_back`, which has lost its mark, and the writers of `busy_files.rs` still make the plain call.
   **Verdict:** awaited.

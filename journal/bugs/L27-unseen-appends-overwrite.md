@@ -37,3 +37,11 @@ and the call gets `EINTR`. The kernel ignores that for its own truncation, and a
 ## What is left
 No way to lose a save is known, but for one race that was only reasoned: the kernel's truncation can still lengthen a file that another machine has shortened unheard, and would cut off what a third save had put beyond the old size just then.
 The flags are still unknown to such a node, so `RWF_NOAPPEND` can append, and `RWF_APPEND` can land in a hole that another machine has left at the old end. Those are the wrong answers that the option names.
+
+## Review
+Ordinary programs ran on two such nodes at once, with calls that were not repeated after `EINTR`. No call looped, and no byte was wrong.
+- **No errors:** `pwrite` to alternate stripes or separate halves of one growing file, `dd` to separate parts, `cp` onto one name, `>>`, SQLite with a truncated journal, files that are truncated and rewritten under a lock, and a write after a pause.
+- **New errors:** two machines that run `echo`, `seq` or `awk` with `>` onto one name, in a loop and with no lock, had 39 of 360 commands fail with `EINTR`. Two that lengthen one file by `ftruncate` had 2 of 156 calls fail.
+  With no race, the first write to a log without `O_APPEND` fails after another machine has emptied it (`outside/unseen_write_after_a_truncation.py`, listed under W18).
+
+Each of those writes equals an append that would damage a save, and the node may not look at its caller. So the error is the safe side, and the fix was kept. Nodes with all privileges are not affected.

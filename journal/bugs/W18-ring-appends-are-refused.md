@@ -30,4 +30,13 @@ Two cures that need no flags were thought through, and not built.
 Records of over 512 KiB are not compared, since the kernel may split them, and they are not promised to stay whole.
 
 **The ring can mislead.** A plain write at the very end of a file is appended if its entry has been used again while it is under way, no other entry covers its place, and the ring has an append of the same bytes to the same file.
-It then follows another machine's save that it would have overwritten, so nothing is lost. No program is known to write so, whereas every program that shared a log in this way had a third of its appends refused. No test shows it.
+If another machine lengthens the file just then, the write lands after that machine's bytes, and its own place may stay a hole (`writes/ring_write_beside_its_twin.py same_file`).
+No program is known to write so, whereas every program that shared a log in this way had a third of its appends refused.
+
+## Review
+The fix had brought a wrong answer that was wider than its entry said. An append counted unless its descriptor was seen to be of another file, so one through a registered file, or a descriptor that had since been closed, counted for every file.
+A program that writes one buffer to a table and to a log could thus have the table's write misplaced. Now the descriptor must be seen to be of this file (`writes/ring_write_beside_its_twin.py`, which fails without that).
+So appends through registered files are refused amid another machine's, as they were before the fix.
+
+Records that are all alike, such as zeroes, do no harm by themselves. The same process must append to a file, and write at that file's end by offset, with both under way at once and the write's entry used again.
+That remains, and is a wrong answer where there was an error. The fix was kept, since such a program cannot know where its own two writes land in relation to each other, even on a local disk.

@@ -51,13 +51,27 @@ pub(crate) fn of_file(
     file: (DeviceNumber, Ino),
     entries: impl Iterator<Item = Entry>,
 ) -> Vec<Entry> {
+    with_files(thread, entries).filter(|(_, its)| its.is_none_or(|it| it == file)).map(|it| it.0).collect()
+}
+
+/// Also leaves out those whose descriptor has been closed, or is known only to the ring.
+pub(crate) fn seen_to_be_of_file(
+    thread: u32,
+    file: (DeviceNumber, Ino),
+    entries: impl Iterator<Item = Entry>,
+) -> Vec<Entry> {
+    with_files(thread, entries).filter(|(_, its)| *its == Some(file)).map(|it| it.0).collect()
+}
+
+fn with_files(
+    thread: u32,
+    entries: impl Iterator<Item = Entry>,
+) -> impl Iterator<Item = (Entry, Option<(DeviceNumber, Ino)>)> {
     let mut known = BTreeMap::new();
-    let mut may_be_file = |descriptor| {
-        let look =
-            || identify(format!("/proc/{thread}/fd/{descriptor}").as_ref()).is_none_or(|it| it == file);
-        *known.entry(descriptor).or_insert_with(look)
-    };
-    entries.filter(|entry| entry.descriptor.is_none_or(&mut may_be_file)).collect()
+    let look = move |descriptor| identify(format!("/proc/{thread}/fd/{descriptor}").as_ref());
+    entries.map(move |entry| {
+        (entry, entry.descriptor.and_then(|it| *known.entry(it).or_insert_with(|| look(it))))
+    })
 }
 
 /// This may wait while a thread of the process is in `mmap` or `munmap`.

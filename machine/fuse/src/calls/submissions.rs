@@ -2,13 +2,14 @@
 //!
 //! Nothing says which entry a request comes from. An `io_submit` still has all of its control blocks, so the flags are
 //! known if those that could be the source agree. A ring may have lost the entry, so as a rule it only raises or
-//! lowers suspicion. It is believed if it has an append of the request's very bytes, and no other write to that place.
+//! lowers suspicion. It is believed if it has an append of the request's very bytes to its file, and no other write to
+//! that place.
 
 use larkfs_base::{Ino, MIB};
 
 use super::caller_memory::{parts_of, read_memory, total_length, words};
 use crate::mappings::DeviceNumber;
-use crate::ring_entries::{Entry, of_file, ring_entries};
+use crate::ring_entries::{Entry, of_file, ring_entries, seen_to_be_of_file};
 use crate::system_call::{Submission, SystemCall, Vectors};
 
 /// All of them are read for each of their requests.
@@ -68,7 +69,10 @@ impl Sought {
     pub fn in_rings(self, thread: u32, data: &[u8]) -> Sources {
         let sources = self.sources(thread, ring_entries(thread));
         let kinds = self.kinds(&sources);
-        let mut of_same_length = sources
+        // A program may well write one buffer to two files, so it is not enough that an entry could be this file's.
+        let own =
+            self.file.map(|file| seen_to_be_of_file(thread, file, sources.into_iter())).unwrap_or_default();
+        let mut of_same_length = own
             .iter()
             .filter_map(|entry| buffer_of(thread, entry))
             .filter(|parts| total_length(parts) == Some(data.len() as u64))
