@@ -35,7 +35,8 @@ and the call gets `EINTR`. The kernel ignores that for its own truncation, and a
 **Test.** `outside/unseen_truncations.py` fails without this. **Cost** (reasoned). Such an `ftruncate` asks for the file's size, and gives `EINTR` once if another machine has just lengthened the file.
 
 ## What is left
-No way to lose a save is known, but for one race that was only reasoned: the kernel's truncation can still lengthen a file that another machine has shortened unheard, and would cut off what a third save had put beyond the old size just then.
+The kernel's truncation can still add zeroes to a file that another machine has shortened unheard (`outside/unseen_lengthening.py`), and would cut off what a third save had put beyond the old size just then.
+No cure was tried. To refuse it once is not enough: the kernel takes no smaller size while a truncation is under way, so a program that repeats a true `ftruncate` at once might be refused for ever.
 The flags are still unknown to such a node, so `RWF_NOAPPEND` can append, and `RWF_APPEND` can land in a hole that another machine has left at the old end. Those are the wrong answers that the option names.
 
 ## Review
@@ -45,3 +46,6 @@ Ordinary programs ran on two such nodes at once, with calls that were not repeat
   With no race, the first write to a log without `O_APPEND` fails after another machine has emptied it (`outside/unseen_write_after_a_truncation.py`, listed under W18).
 
 Each of those writes equals an append that would damage a save, and the node may not look at its caller. So the error is the safe side, and the fix was kept. Nodes with all privileges are not affected.
+
+Failed writes through AIO and io_uring were tried with four kinds of descriptor, on files that had grown or shrunk, and those through AIO also during a pause. None cut anything off. Two added zeroes, as above.
+Of 150 calls of `ftruncate` beside another machine's busy appender, 29 had to be repeated once, and none twice.
