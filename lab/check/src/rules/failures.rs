@@ -32,7 +32,8 @@ pub(super) fn check(history: &History, report: &mut Report) {
             Some(Reply::Failed(Fault::NoSpace)) if history.may_fill && !must_go_on_when_full(&event.call) => {
             }
             Some(Reply::Failed(fault)) if is_an_answer(&event.call, fault) => {}
-            Some(Reply::Failed(fault)) if is_io_error(fault) && reports_killed_writers(history, event) => {}
+            Some(Reply::Failed(fault))
+                if tells_of_dropped_writes(fault) && reports_killed_writers(history, event) => {}
             Some(Reply::Failed(fault)) if is_io_error(fault) && refuses_to_link_a_door(history, event) => {}
             Some(Reply::Failed(fault)) if refuses_a_file_left_open(history, event, fault) => {}
             Some(Reply::Failed(fault)) => {
@@ -73,6 +74,11 @@ fn is_io_error(fault: &Fault) -> bool {
     matches!(fault, Fault::Other(words) if *words == rustix::io::Errno::IO.to_string())
 }
 
+/// A real mount can only say `EIO`. The simulator has the client's own words.
+fn tells_of_dropped_writes(fault: &Fault) -> bool {
+    is_io_error(fault) || matches!(fault, Fault::Other(words) if words.contains("dropped writes"))
+}
+
 /// A node drops the writes that killed programs left unsaved while it was away, and the next `fsync` of such a file there
 /// says so. Once the file has had an `fsync` well after the node's return, there is nothing left to say.
 fn reports_killed_writers(history: &History, failed: &Event) -> bool {
@@ -102,7 +108,7 @@ fn reports_killed_writers(history: &History, failed: &Event) -> bool {
     outages(OutageKind::Absence).filter(|absence| absence.from <= failed.ended).any(|absence| {
         let is_near = |kill: &&Outage| kill.from <= news_end(absence) && absence.from <= news_end(kill);
         let has_settled_it = |&(save, _, close): &(&Event, _, bool)| {
-            let has_answered = save.is_done() || save.fault().is_some_and(is_io_error);
+            let has_answered = save.is_done() || save.fault().is_some_and(tells_of_dropped_writes);
             !close && has_answered && save.began > news_end(absence) && save.ended < failed.began
         };
         outages(OutageKind::Crash).filter(is_near).any(was_left_unsaved) && !saves.iter().any(has_settled_it)
@@ -121,8 +127,6 @@ pub(super) fn claims_a_blank_scene(history: &History, event: &Event) -> bool {
 /// written, so it cannot be moved: for good after a crash, and otherwise until that node is back.
 fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) -> bool {
     let Call::Move { from, .. } = failed.call else { return false };
-    let is_refusal =
-        is_io_error(fault) || matches!(fault, Fault::Other(words) if words.contains("dropped writes"));
     let is_blank = |event: &&Event| {
         matches!(event.call, Call::Publish { to, mark: Mark::BLANK, .. } if to.pair == from.pair)
             && event.began <= failed.ended
@@ -136,7 +140,7 @@ fn refuses_a_file_left_open(history: &History, failed: &Event, fault: &Fault) ->
                 && may_hide_writes_from(outage, failed)
         })
     };
-    is_refusal && history.events.iter().filter(is_blank).any(was_left_open)
+    tells_of_dropped_writes(fault) && history.events.iter().filter(is_blank).any(was_left_open)
 }
 
 /// A file gets no new name if a node has gone while it was writing that file, or has found no room for those writes.

@@ -411,6 +411,13 @@ fn an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever() {
     }
     assert!(!is_clean(&both, &[save(32, 2, true, &eio)]));
     assert!(!is_clean(&both, &[save(32, 2, false, &failure(rustix::io::Errno::PERM))]));
+    // The simulator has words where a real mount has a number.
+    let said =
+        |seconds, words: &str| save(seconds, 2, false, &Some(Reply::Failed(Fault::Other(words.into()))));
+    let words = "this node was away for too long, and dropped writes whose program had gone";
+    assert!(is_clean(&both, &[said(32, words)]));
+    assert!(!is_clean(&both, &[said(31, words), said(32, words)]));
+    assert!(!is_clean(&both[1..], &[said(32, words)]) && !is_clean(&both, &[said(32, "data is lost")]));
     let report = [report];
     assert!(!is_clean(&both[..1], &report) && !is_clean(&both[1..], &report));
 }
