@@ -21,6 +21,24 @@ const MAP_WAIT_MAX: Duration = Duration::from_secs(1);
 const MAP_WAITS_MAX: usize = 2;
 const RELAYS_MAX: usize = 2;
 
+/// How sure a reader is that a segment is still in use. It matters when as many holders lack the segment as the parity
+/// covers, and the rest are late. The segment has then either been deleted, or has no redundancy left.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Location {
+    /// The cleaner may have moved the data. Looking that up is quicker than waiting for a hung disk, so the read fails.
+    MayBeOld,
+    /// The late holders are waited for.
+    Trusted,
+}
+
+impl Location {
+    /// Nodes that merely do not answer prove nothing.
+    fn is_gone(self, failures: &[Failure]) -> bool {
+        let absences = failures.iter().filter(|&&failure| failure == Failure::Absent).count();
+        absences > PARITY_FRAGMENTS || self == Location::MayBeOld && absences == PARITY_FRAGMENTS
+    }
+}
+
 impl Cache {
     /// Sees `direct`, a gathering of `chunk`, through to its bytes by whatever way works.
     pub(crate) async fn obtain(
@@ -28,14 +46,14 @@ impl Cache {
         chunk: &Chunk,
         mut direct: Gathering,
         urgency: Urgency,
+        location: Location,
     ) -> Result<Blocks, ReadError> {
         for _ in 0..MAP_WAITS_MAX {
-            let failures = match self.fetch_or_rebuild(chunk, direct, urgency).await {
+            let failures = match self.fetch_or_rebuild(chunk, direct, urgency, location).await {
                 Ok(blocks) => return Ok(blocks),
                 Err(failures) => failures,
             };
-            // More than the parity covers. Nodes that merely do not answer prove nothing.
-            if failures.iter().filter(|&&failure| failure == Failure::Absent).count() > PARITY_FRAGMENTS {
+            if location.is_gone(&failures) {
                 return Err(ReadError::Gone);
             }
             let old_map =
@@ -58,6 +76,7 @@ impl Cache {
         chunk: &Chunk,
         direct: Gathering,
         urgency: Urgency,
+        location: Location,
     ) -> Result<Blocks, Vec<Failure>> {
         let needed = chunk.fragment.segment.layout.data_fragments();
         let mut asked = vec![direct];
@@ -95,7 +114,8 @@ impl Cache {
                 fragments.push(spare.fragment.index);
             } else if is_short && let Some(at) = declined.min_by_key(|&at| fragments[at]) {
                 self.insist(&asked[at]);
-            } else if landed.len() + failures.len() == asked.len() {
+            } else if landed.len() + failures.len() == asked.len() || is_short && location.is_gone(&failures)
+            {
                 return Err(failures);
             } else {
                 Gathering::any_change(&asked).await;

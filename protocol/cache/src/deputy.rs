@@ -7,9 +7,9 @@
 use larkfs_base::NodeId;
 use larkfs_stripe::{Blocks, Fragment};
 
-use crate::Cache;
 use crate::chunk::Chunk;
 use crate::flight::{Failure, Flight, Gathering, Urgency};
+use crate::{Cache, Location};
 
 /// A deputy takes this many times a holder's time, since a whole row must first cross its link.
 pub const DEPUTY_TIME_FACTOR: u32 = 4;
@@ -34,7 +34,8 @@ impl Cache {
         if let Some(blocks) = self.copy_of(chunk, |_| false).await {
             return Ok(blocks);
         }
-        let rebuilt = self.fetch_or_rebuild(chunk, Gathering::unreachable(), Urgency::Small).await;
+        let rebuilt =
+            self.fetch_or_rebuild(chunk, Gathering::unreachable(), Urgency::Small, Location::Trusted).await;
         rebuilt.or(Err(Failure::Unreachable))
     }
 }

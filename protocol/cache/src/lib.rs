@@ -51,6 +51,7 @@ use larkfs_store::Store;
 use larkfs_stripe::{Blocks, Fragment};
 
 use crate::chunk::{CHUNK_BYTES_MAX, chunks_of};
+pub use crate::degraded::Location;
 use crate::flight::{Flights, Progress, Urgency};
 use crate::hearsay::Hearsay;
 use crate::memory::Memory;
@@ -133,6 +134,11 @@ impl Cache {
     /// Verified bytes. Ready at the first poll, and not copied, if they are in memory. The future
     /// may be dropped at any time.
     pub async fn read(&self, span: Span, class: Class) -> Result<Rope, ReadError> {
+        self.read_at(span, class, Location::Trusted).await
+    }
+
+    /// The same, for a reader that can look up where the data is now.
+    pub async fn read_at(&self, span: Span, class: Class, location: Location) -> Result<Rope, ReadError> {
         if !span.is_within_segment() || span.segment.len as usize > SEGMENT_BYTES_MAX {
             return Err(ReadError::Gone);
         }
@@ -152,7 +158,9 @@ impl Cache {
             async move {
                 let (blocks, meter) = match direct.progress() {
                     Progress::Landed(blocks) => (blocks, "cache_hit_bytes"),
-                    _ => (Box::pin(self.obtain(&chunk, direct, urgency)).await?, "cache_miss_bytes"),
+                    _ => {
+                        (Box::pin(self.obtain(&chunk, direct, urgency, location)).await?, "cache_miss_bytes")
+                    }
                 };
                 self.host().meters().add(meter, bytes.len() as u64);
                 if class != Class::Background {

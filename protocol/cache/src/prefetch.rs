@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use larkfs_base::{Instant, MIB, Span};
 
-use crate::Cache;
 use crate::chunk::{Address, Chunk, chunks_of};
 use crate::flight::Urgency;
+use crate::{Cache, Location};
 
 const WISHES_MAX: usize = 4096;
 const WISH_TIME_MAX: Duration = Duration::from_secs(10);
@@ -117,7 +117,7 @@ impl Cache {
         let (cache, direct) = (self.clone(), self.gather(&chunk, Urgency::Ahead));
         self.host().spawn(async move {
             // Whoever reads it will meet the error again, if it lasts.
-            let _ignored = cache.obtain(&chunk, direct, Urgency::Ahead).await;
+            let _ignored = cache.obtain(&chunk, direct, Urgency::Ahead, Location::Trusted).await;
             cache.0.prefetcher.borrow_mut().under_way_bytes -= chunk.bytes();
             cache.grant_wishes();
         });

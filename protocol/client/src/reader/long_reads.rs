@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use larkfs_base::{Ino, MIB, Rope};
+use larkfs_cache::Location;
 use larkfs_host::Work;
 
 use super::{Plan, Reader};
@@ -71,7 +72,8 @@ impl Reader {
         let part = self.plans.borrow().kept.get(&read.key).and_then(|plan| plan.part(range));
         if let Some(part) = part {
             self.read_ahead(&opened, &part);
-            if let Ok(bytes) = part.fetch(self.session.host(), &self.cache).await {
+            // Looking again could give another version of the file, so that is the last resort.
+            if let Ok(bytes) = part.fetch(self.session.host(), &self.cache, Location::Trusted).await {
                 self.traffic.count("client_read_bytes", opened.file().ino, bytes.len());
                 return self.check_locks(&opened).await.map(|()| bytes);
             }

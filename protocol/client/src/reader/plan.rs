@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::future::try_join_all;
 use larkfs_base::{Bytes, KIB, Rope, Span};
-use larkfs_cache::Cache;
+use larkfs_cache::{Cache, Location};
 use larkfs_host::{Class, Host, Lane, Work};
 use larkfs_meta::{Data, Extent};
 
@@ -138,20 +138,30 @@ impl Plan {
     }
 
     /// Fetches all the parts. On failure, returns a span that could not be read and its offset in the file.
-    pub async fn fetch(mut self, host: &Host, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
+    pub async fn fetch(
+        mut self,
+        host: &Host,
+        cache: &Cache,
+        location: Location,
+    ) -> std::result::Result<Rope, (u64, Span)> {
         let (start, coats) = (self.range.start, std::mem::take(&mut self.coats));
-        let bytes = self.fetch_parts(host, cache).await?;
+        let bytes = self.fetch_parts(host, cache, location).await?;
         if coats.is_empty() {
             return Ok(bytes);
         }
         Ok(host.blocking(Lane::Compute, move || coat(start, &bytes, coats)).await)
     }
 
-    async fn fetch_parts(self, host: &Host, cache: &Cache) -> std::result::Result<Rope, (u64, Span)> {
+    async fn fetch_parts(
+        self,
+        host: &Host,
+        cache: &Cache,
+        location: Location,
+    ) -> std::result::Result<Rope, (u64, Span)> {
         let fetch = async |(at, part)| match part {
             Part::Here(bytes) => Ok((at, bytes)),
             Part::Stored(span) => {
-                cache.read(span, Class::Read).await.map(|bytes| (at, bytes)).or(Err((at, span)))
+                cache.read_at(span, Class::Read, location).await.map(|bytes| (at, bytes)).or(Err((at, span)))
             }
         };
         let (mut parts, mut bytes) = (self.parts.into_iter(), Rope::new());

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Ino, LeaseId};
+use larkfs_cache::Location;
 use larkfs_host::Work;
 use larkfs_meta::{Refusal, SegmentState, Token};
 
@@ -114,7 +115,7 @@ impl Writer {
                 plan.add_extents(&extents, at..known_to);
                 at = known_to;
             }
-            let committed = match plan.fetch(host, &self.cache).await {
+            let committed = match plan.fetch(host, &self.cache, Location::Trusted).await {
                 Ok(committed) => committed,
                 // Bytes that are lost for good are no save that could be undone.
                 Err((_, span)) if self.session.verify(span.segment).await == SegmentState::Lost => continue,
