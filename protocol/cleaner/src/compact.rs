@@ -146,6 +146,7 @@ impl Cleaner {
             disk_bytes_max,
             avoid: None,
             is_urgent: Pressure::of_room(view).is_dire(),
+            may_take_margin: false,
         };
         let mut copy =
             Copy { shard: manager.shard(), spans, rewrite, class: pressure.class(), busiest: Activity::Idle };

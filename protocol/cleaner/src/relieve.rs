@@ -1,8 +1,8 @@
 //! Making room for a repair or for a replica of metadata, by moving segments off this node's disk.
 //!
 //! The first choice is the segment that lacks a fragment, since there is then nothing left to repair. But any
-//! other will do. A copy that takes more space than its original is the last resort, and the only one for a
-//! slot that is vacant.
+//! other will do. A copy that takes more space than its original comes next, and is the only choice for a
+//! slot that is vacant. The last resort is the margin that metadata keeps free on other disks.
 
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use larkfs_host::Class;
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_log::Rewrite;
 use larkfs_meta::Redirect;
-use larkfs_repair::Plea;
-use larkfs_store::{LIST_PAGE_FRAGMENTS, room_for_users};
+use larkfs_repair::{LASTING_SHORTAGE_TIME, Plea};
+use larkfs_store::{LIST_PAGE_FRAGMENTS, room_for_upkeep, room_for_users};
 use larkfs_stripe::Fragment;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,22 @@ impl Request for AskLiveSpans {
     type Reply = Result<Vec<Span>, Redirect>;
 }
 
+/// What a copy may take.
+#[derive(Clone, Copy)]
+struct Allowance {
+    /// Beyond what its original takes.
+    growth_bytes: u64,
+    may_take_margin: bool,
+}
+
+impl Allowance {
+    fn terms(self, segment: Segment, avoid: Option<NodeId>) -> Rewrite {
+        let disk_bytes_max = disk_bytes(segment).saturating_add(self.growth_bytes);
+        let may_take_margin = self.may_take_margin;
+        Rewrite { victims: vec![segment], disk_bytes_max, avoid, is_urgent: false, may_take_margin }
+    }
+}
+
 impl Cleaner {
     pub(crate) fn serve_live_spans(&self) {
         self.0.managers.serve(
@@ -53,8 +69,8 @@ impl Cleaner {
 
     pub(crate) async fn relieve(self) {
         let (mut pleas, host) = (self.0.repair.pleas(), self.0.view.host());
-        while let Some(Plea { fragment, answer }) = pleas.next().await {
-            let is_made = !answer.is_canceled() && self.make_room_for(fragment).await;
+        while let Some(Plea { fragment, has_lasted, answer }) = pleas.next().await {
+            let is_made = !answer.is_canceled() && self.make_room_for(fragment, has_lasted).await;
             if answer.send(is_made).is_ok() && !is_made {
                 host.sleep(PAUSE_AFTER_FAILURE).await;
             }
@@ -62,40 +78,54 @@ impl Cleaner {
     }
 
     pub(crate) async fn make_way_for_metadata(self) {
-        let (view, store) = (&self.0.view, &self.0.store);
+        let (host, store) = (self.0.view.host(), &self.0.store);
         loop {
             store.metadata_reserved().wait_until(|| store.is_in_the_way_of_metadata()).await;
-            let has_moved = self.move_segments_away(0).await
-                || self.move_segments_away(room_for_users(view, view.cluster_space(), 1.0)).await;
-            view.host().sleep(if has_moved { REAPING_TIME } else { PAUSE_WITHOUT_ROOM_ELSEWHERE }).await;
+            let since = host.now();
+            while store.is_in_the_way_of_metadata() {
+                let mut has_moved = false;
+                for allowance in self.allowances(host.now() - since >= LASTING_SHORTAGE_TIME) {
+                    has_moved = has_moved || self.move_segments_away(allowance).await;
+                }
+                host.sleep(if has_moved { REAPING_TIME } else { PAUSE_WITHOUT_ROOM_ELSEWHERE }).await;
+            }
         }
     }
 
-    /// Rewrites a few segments on other nodes, each at most `growth_bytes` larger. Returns whether any has moved.
-    async fn move_segments_away(&self, growth_bytes: u64) -> bool {
+    /// The cheapest first.
+    fn allowances(&self, has_shortage_lasted: bool) -> Vec<Allowance> {
+        let (view, disks) = (&self.0.view, self.0.view.cluster_space());
+        let mut all = vec![(0, false), (room_for_users(view, disks, 1.0), false)];
+        if has_shortage_lasted && disks.margin_bytes > 0 {
+            let spare_bytes = room_for_upkeep(disks.with_free_margin()).saturating_sub(disks.owed_bytes);
+            all.extend([(0, true), (spare_bytes, true)]);
+        }
+        all.into_iter()
+            .map(|(growth_bytes, may_take_margin)| Allowance { growth_bytes, may_take_margin })
+            .collect()
+    }
+
+    /// Rewrites a few segments on other nodes. Returns whether any has moved.
+    async fn move_segments_away(&self, allowance: Allowance) -> bool {
         let mut has_moved = false;
         for segment in self.draw_candidates() {
-            has_moved |=
-                self.0.store.is_in_the_way_of_metadata() && self.move_away(segment, growth_bytes).await;
+            has_moved |= self.0.store.is_in_the_way_of_metadata() && self.move_away(segment, allowance).await;
         }
         has_moved
     }
 
-    async fn make_room_for(&self, wanted: Fragment) -> bool {
+    async fn make_room_for(&self, wanted: Fragment, has_shortage_lasted: bool) -> bool {
         let (view, store) = (&self.0.view, &self.0.store);
-        let spare_bytes = room_for_users(view, view.cluster_space(), 1.0);
-        if !store.owns(wanted) {
-            return self.rewrite(terms(wanted.segment, spare_bytes, None)).await;
-        }
-        if store.has_room_to_restore(wanted) {
+        let is_own = store.owns(wanted);
+        if is_own && store.has_room_to_restore(wanted) {
             return true;
         }
-        for growth_bytes in [0, spare_bytes] {
-            if self.rewrite(terms(wanted.segment, growth_bytes, Some(view.me()))).await {
+        for allowance in self.allowances(has_shortage_lasted) {
+            if self.rewrite(allowance.terms(wanted.segment, is_own.then(|| view.me()))).await {
                 return true;
             }
-            for segment in self.draw_candidates() {
-                if self.move_away(segment, growth_bytes).await {
+            for segment in if is_own { self.draw_candidates() } else { Vec::new() } {
+                if self.move_away(segment, allowance).await {
                     return true;
                 }
             }
@@ -104,8 +134,8 @@ impl Cleaner {
     }
 
     /// There are many candidates, so their managers are asked only about those that would fit if all of them were live.
-    async fn move_away(&self, segment: Segment, growth_bytes: u64) -> bool {
-        let rewrite = terms(segment, growth_bytes, Some(self.0.view.me()));
+    async fn move_away(&self, segment: Segment, allowance: Allowance) -> bool {
+        let rewrite = allowance.terms(segment, Some(self.0.view.me()));
         self.0.log.can_place(segment.len as usize, &rewrite) && self.rewrite(rewrite).await
     }
 
@@ -134,10 +164,4 @@ impl Cleaner {
         host.meters().add("cleaner_segments_rewritten", is_rewritten.into());
         is_rewritten
     }
-}
-
-/// The terms for a copy of `segment` that takes at most `growth_bytes` more than it does.
-fn terms(segment: Segment, growth_bytes: u64, avoid: Option<NodeId>) -> Rewrite {
-    let disk_bytes_max = disk_bytes(segment).saturating_add(growth_bytes);
-    Rewrite { victims: vec![segment], disk_bytes_max, avoid, is_urgent: false }
 }

@@ -315,7 +315,7 @@ impl Chooser<'_> {
         let first = ((last + 1) % Layout::SLOTS_MAX) as u8;
         let layout = Layout::new(slots, first).ok_or(Unplaced::TooManyDown)?;
         let nodes = layout.slots().map(|slot| group.slots[slot].node).collect();
-        let purpose = self.rewrite.map_or(Purpose::User, |it| Purpose::Replacing(it.victims.clone()));
+        let purpose = self.rewrite.map_or(Purpose::User, Rewrite::purpose);
         let placement =
             Placement { group: id, group_version: group.version, layout, purpose, nodes, left_behind };
         let all_remote = own_slot.is_none() || !self.prefers_own_disk();
@@ -367,10 +367,12 @@ impl Chooser<'_> {
     fn has_room(&self, node: NodeId, bytes: u64) -> bool {
         let peer = self.peers.get(node);
         let has_room = match self.rewrite {
-            Some(_) => {
+            Some(rewrite) => {
+                let space =
+                    peer.space().map(|it| if rewrite.may_take_margin { it.with_free_margin() } else { it });
                 let refund_bytes = self.refunds.get(&node).copied().unwrap_or_default();
                 !self.refusers.contains(&node)
-                    && peer.space().is_none_or(|space| admits_upkeep(space, bytes, refund_bytes))
+                    && space.is_none_or(|space| admits_upkeep(space, bytes, refund_bytes))
             }
             None => {
                 !peer.has_refused

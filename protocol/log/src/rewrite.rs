@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use larkfs_base::{NodeId, Segment};
 use larkfs_map::ClusterMap;
-use larkfs_store::{footprint, slot_of};
+use larkfs_store::{Purpose, footprint, slot_of};
 use larkfs_stripe::Fragment;
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +19,16 @@ pub struct Rewrite {
     /// Set if saves are about to fail without it. Only then may it be saved as they are in a group of three: without a
     /// member that is down, or whose disk others have filled.
     pub is_urgent: bool,
+    /// Set for a repair that has found no other room, since no new metadata fits on a disk whose margin is taken.
+    pub may_take_margin: bool,
 }
 
 impl Rewrite {
+    pub(crate) fn purpose(&self) -> Purpose {
+        let victims = self.victims.clone();
+        if self.may_take_margin { Purpose::Repairing(victims) } else { Purpose::Replacing(victims) }
+    }
+
     /// Whether the copy may be saved without the fragment of `node`. Each victim must depend on that node too, so that no
     /// data ends up with fewer copies on the other nodes than it had.
     pub(crate) fn may_do_without(&self, node: NodeId, map: &ClusterMap) -> bool {

@@ -86,6 +86,13 @@ impl Space {
         self.used_bytes.saturating_sub(self.owed_bytes)
     }
 
+    /// The same disks, if the margin of their metadata may be taken.
+    pub fn with_free_margin(self) -> Space {
+        let [used_bytes, metadata_bytes] =
+            [self.used_bytes, self.metadata_bytes].map(|bytes| bytes.saturating_sub(self.margin_bytes));
+        Space { used_bytes, metadata_bytes, margin_bytes: 0, ..self }
+    }
+
     /// What users' files may take, if they are counted as stripes of full width.
     pub fn fillable_bytes(self) -> u64 {
         self.usable_bytes.saturating_sub(self.stranded_bytes)

@@ -38,7 +38,7 @@ use larkfs_stripe::Fragment;
 
 pub use crate::fetch::{FetchError, Pace, fetch, fetch_at, fetch_urgently, slices};
 pub use crate::intake::{Chore, Intake};
-pub use crate::room::Plea;
+pub use crate::room::{LASTING_SHORTAGE_TIME, Plea};
 
 /// The time that the scrub takes to read a large store once, unless it is told otherwise.
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);

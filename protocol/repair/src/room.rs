@@ -18,11 +18,13 @@ const REAPING_TIME: Duration = Duration::from_millis(300);
 /// Longer than any pause between retries.
 const SHORTAGE_MEMORY: Duration = Duration::from_secs(5);
 /// By then the cleaner has had its chance.
-const LASTING_SHORTAGE_TIME: Duration = Duration::from_secs(10);
+pub const LASTING_SHORTAGE_TIME: Duration = Duration::from_secs(10);
 
 /// Asks for room for a fragment, or that it be made needless. The answer is whether to look again.
 pub struct Plea {
     pub fragment: Fragment,
+    /// Whether room has been lacking for [`LASTING_SHORTAGE_TIME`].
+    pub has_lasted: bool,
     pub answer: oneshot::Sender<bool>,
 }
 
@@ -62,8 +64,9 @@ impl Repair {
             return Answer::SegmentIsGone;
         }
         let (answer, answered) = oneshot::channel();
+        let has_lasted = self.0.shortage.has_lasted(view.host().now());
         let _or_no_answer =
-            self.0.shortage.pleas.get().map(|it| it.unbounded_send(Plea { fragment, answer }));
+            self.0.shortage.pleas.get().map(|it| it.unbounded_send(Plea { fragment, has_lasted, answer }));
         if answered.await != Ok(true) {
             self.report_lack_of_room(fragment);
             return Answer::NoRoom;

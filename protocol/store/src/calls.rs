@@ -23,8 +23,10 @@ pub struct Put {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     User,
-    /// A copy of what is live in these segments, or a restored fragment of one. It may use the reserve.
+    /// A copy of what is live in these segments. It may use the reserve.
     Replacing(Vec<Segment>),
+    /// The same, or a restored fragment, for a repair that has found no other room. It may also take the margin of metadata.
+    Repairing(Vec<Segment>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
