@@ -18,14 +18,17 @@ pub(crate) struct Fills(Vec<(Duration, u64)>);
 
 impl Fills {
     /// The live data on the nodes that are up and one more save, in percent of their room, by their own reports and not the council's.
+    /// The newest map says which are up, since a node that is cut off goes on thinking that it is.
     /// It is 100 where the room is not where it is needed: metadata has filled a disk, or others have filled one beside
     /// a second fault.
     pub fn measure(studio: &Studio) -> u64 {
         let views = studio.stations.iter().filter_map(|station| match &station.state {
-            State::Up { node, .. } => Some(node.view()).filter(|view| view.map().is_up(view.me())),
+            State::Up { node, .. } => Some(node.view()),
             _ => None,
         });
-        let reports: Vec<_> = views.map(|view| view.report()).collect();
+        let newest = views.clone().map(|view| view.map()).max_by_key(|map| map.version).unwrap_or_default();
+        let reports: Vec<_> =
+            views.filter(|view| newest.is_up(view.me())).map(|view| view.report()).collect();
         let all: Space = reports.iter().map(|report| report.space).sum();
         let garbage_bytes: u64 = reports.iter().map(|report| report.garbage.bytes).sum();
         let is_filled =
@@ -66,6 +69,16 @@ mod tests {
     use larkfs_check::{Call, Event, Reply};
 
     use super::*;
+
+    #[test]
+    fn the_room_on_a_node_that_is_cut_off_does_not_count() {
+        let mut studio = Studio::new(&crate::Scenario::draw(27019387).with_nodes(4));
+        crate::run::form(&mut studio).unwrap();
+        let of_four = Fills::measure(&studio);
+        studio.world.isolate(&studio.stations[3].computer);
+        studio.tick_until(Duration::from_secs(10), |_| false);
+        assert!(Fills::measure(&studio) >= of_four * 4 / 3, "{of_four}");
+    }
 
     #[test]
     fn a_refusal_is_right_only_if_the_cluster_was_full_at_about_that_time() {
