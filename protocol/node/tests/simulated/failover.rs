@@ -89,6 +89,48 @@ fn a_slow_manager_keeps_its_shard_until_a_dead_readers_lease_has_ended() {
     assert_eq!(studio.count("replica_abdications_for_lag"), 1);
 }
 
+/// The reader answers the old manager, which then lets the shard go, and dies before the new one has called the roll.
+#[larkfs_bugs::open(B7, "needs nothing of the dead node")]
+#[test]
+fn a_reader_that_dies_just_as_its_shard_moves_holds_up_no_save() {
+    let studio = Studio::up(3, 8);
+    let replicas = studio.map(0).shards[0].replicas.clone();
+    let others: Vec<_> =
+        (0..8).filter(|&index| !replicas.contains(&studio.node(index).view().replica())).collect();
+    studio.save(others[0], "first", 1);
+    studio.run_for(seconds(1.0));
+    studio.computers[studio.index_of(replicas[0].node)].set_link_delay(seconds(0.02));
+    let transfers = studio.count("replica_transfers");
+    let has_moved = || studio.count("replica_transfers") > transfers;
+    for file in 0.. {
+        assert!(file < 200, "the shard never moved");
+        let saving = studio.saving(others[1], &file.to_string(), 1);
+        studio.run_until(seconds(5.0), || saving.is_ready() || has_moved());
+        if has_moved() {
+            break;
+        }
+    }
+    studio.lose_power(others[0]);
+    let taken = studio.stopwatch();
+    studio.save(others[1], "last", 1);
+    assert!(taken() < seconds(0.5), "a save that needs nothing of the dead node took {:?}", taken());
+}
+
+/// On a starved host. The others cannot tell this from a death, which must not hold them up for long.
+#[larkfs_bugs::open(B7, "has lost its lease")]
+#[test]
+fn a_node_that_gets_no_processor_for_three_seconds_keeps_its_lease() {
+    let studio = Studio::up(3, 8);
+    let lease = || studio.node(7).view().valid_lease().map(|lease| lease.id);
+    let before = lease().unwrap();
+    studio.run_for(seconds(10.0));
+    studio.computers[7].pause();
+    studio.run_for(seconds(3.0));
+    studio.computers[7].resume();
+    assert!(studio.run_until(seconds(10.0), || lease().is_some()));
+    assert_eq!(lease(), Some(before), "a healthy node has lost its lease");
+}
+
 /// The manager used to tell the holders half a second after the change, and its successor only once it was elected.
 #[test]
 fn a_directorys_size_lags_by_less_than_a_second_whatever_fails_after_a_change() {
