@@ -1,11 +1,12 @@
 //! What a writer does about nodes that are dead, slow, failing or full.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{GroupId, KIB, Layout, MIB, Segment, SegmentId, ShardId};
 use larkfs_host::Class;
 use larkfs_log::{LowestPending, Rewrite, SaveError, Seniority};
-use larkfs_map::Garbage;
+use larkfs_map::{Garbage, Space};
 use larkfs_store::SUSPECTS_MAX;
 use larkfs_stripe::Fragment;
 use larkfs_world::DiskFaults;
@@ -432,4 +433,46 @@ fn a_file_that_has_waited_its_turn_for_room_does_not_wait_again_with_each_write(
     });
     let waited: Vec<bool> = times.iter().map(|&time| time > turn / 2).collect();
     assert_eq!(waited, [true, false, false, false, true], "{times:?}");
+}
+
+/// Saves four segments of one file on full disks. Deletes make room for each after it has waited for 1.5 s.
+/// Returns how many were saved before one was refused, and how long all that took.
+fn save_amid_late_deletes(cluster: impl Fn(Space) -> Space) -> (usize, Duration) {
+    let rig = Rig::new(3, 0, |_| 8 * MIB);
+    let (Node { computer, view, log, .. }, stores) = (&rig.nodes[0], &rig.nodes[1..]);
+    let (file, mut took) = (Rc::new(Seniority::default()), Duration::ZERO);
+    for saved in 0..4 {
+        (1..=3).for_each(|index| fill_behind_the_writers_back(&rig, index));
+        view.set_cluster_space(cluster(stores.iter().map(|node| node.store.space()).sum()));
+        let (log, file, began) = (log.clone(), file.clone(), rig.world.now());
+        let save = computer.spawn(async move {
+            log.save(ShardId(0), contents(KIB).into(), Class::Save, &file).await.map(drop)
+        });
+        if !rig.world.run_until(Duration::from_millis(1500), || save.is_ready()) {
+            for Node { computer, store, .. } in stores {
+                let store = store.clone();
+                computer.run(async move { store.delete(store.list(GroupId(9), None, 80)).await });
+            }
+        }
+        assert!(rig.world.run_until(seconds(1), || save.is_ready()));
+        took += rig.world.now() - began;
+        if save.take() == Some(Err(SaveError::NoSpace)) {
+            return (saved, took);
+        }
+    }
+    (4, took)
+}
+
+/// Found by the simulator: each segment waited up to 2.5 s for deletes, and so the file took over five.
+#[test]
+fn a_file_waits_for_deletes_once_and_not_with_each_segment() {
+    let (saved, took) = save_amid_late_deletes(|disks| disks);
+    assert!(saved == 1 && took < seconds(3), "{saved} segments in {took:?}");
+}
+
+#[test]
+fn but_it_is_not_refused_for_its_earlier_waits_while_the_live_data_fits() {
+    let (saved, _) =
+        save_amid_late_deletes(|disks| Space { used_bytes: disks.usable_bytes / 10 * 9, ..disks });
+    assert_eq!(saved, 4);
 }
