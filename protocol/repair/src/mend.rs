@@ -37,7 +37,7 @@ impl Repair {
             }
             false => Some(want),
         });
-        attempts.buffer_unordered(RESTORES_AT_ONCE).filter_map(async |left| left).collect().await
+        attempts.buffer_unordered(RESTORES_AT_ONCE).filter_map(std::future::ready).collect().await
     }
 
     /// Returns false if it should be tried again.
