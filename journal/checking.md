@@ -931,4 +931,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   `remnants_stay_in_the_file_for_an_hour` has only a new name, and the planted bug `remnants-go-at-once` now takes away their share of the disk in place of their hour.
   **Verdict:** awaited.
 - L26: `assert_line_is_kept`, in the client's `lost_writes.rs`, now also demands that the live program's `close` succeeds, that the other's writes are gone, and that the next `fsync` reports their loss.
+- Seed 27013702: `reports_killed_writers` excused only the `EIO` of a real mount. It now also takes the simulator's words for the same error, on the same conditions, and such an answer uses up the excuse as an `EIO` does.
+  `an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever` has four more assertions for that.
+  **Verdict:** awaited.
+- Seed 27019387: when the simulator judges `ENOSPC`, the newest map says which nodes are up. Each node's own map used to, so one that was cut off counted with all its room. `the_room_on_a_node_that_is_cut_off_does_not_count` fails without the change.
+  **Verdict:** awaited.
+- B4, B5: the set-up of `repair_beside_metadata` is a function of its own, which a new test shares. `no_call_waits_over_five_seconds_for_room` has one more seed.
   **Verdict:** awaited.

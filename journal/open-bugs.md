@@ -20,5 +20,5 @@ Each case's line in `target/test-logs/bugs` has its time and its processor time.
 
 ## What is weak
 - B6 compares rates, and gives no verdict on a busy host.
-- B7, B8, T3 and T4 have no test, and H13, W12 and T1 have tests for only some of their cases.
+- B8, T3 and T4 have no test, and H13, W12 and T1 have tests for only some of their cases.
 - A script's own reason for failing is its status of 1 with no exception. Nothing checks its words.

@@ -18,7 +18,7 @@ Each of the named tests but `small_disks_lend_enough_for_a_whole_fragment` was s
 **A wrong guess.** At first every copy could fill the margin, and none of the 200 seeds failed. But the cleaner then widened narrow stripes into it, and every shard with a replica on such a disk refused new files.
 
 **What is left.** Three or four of the 200 seeds still fail, and which ones changes with their histories. We read seven such runs. In each, at most two disks had room to speak of, because metadata had filled the rest,
-and a stripe needs three. Status says `full`. `a_repair_ends_while_shards_have_no_room` keeps three of them. Some still had a little of their margins free, which a repair's *rewrites* may not take. That is the next thing to try.
+and a stripe needs three. Status says `full`. `a_repair_ends_while_shards_have_no_room` keeps three of them. Some still had a little of their margins free, which a repair's *rewrites* may not take. That has [since been cured](#the-margins-of-other-disks).
 
 **Cost.** A disk with much metadata holds 0.6% less, and 1.5 MiB at least. `Space` has the new fields `margin_bytes` and `idle_bytes`, and a report names a lagging replica's shard as well as its node.
 
@@ -32,4 +32,24 @@ By reading only. A laggard is replaced only while all replicas of its shard are 
 A manager reports one laggard at a time, so several on one node are replaced in turn, each after its own wait. If every heir lags, the shard goes on moving, at up to 64 times the first interval.
 
 Four of some 900 later seeds with `--heavy` failed so. In 27002796, 27006282 and 27011193 the disks were 104% to 120% full, so only deleting could help. In 27000993 two disks had room, and a third had most of its margin.
-A rewrite that could take the margin might have ended that repair. It has still not been tried.
+A rewrite that could take the margin might have ended that repair.
+
+## The margins of other disks
+**Cause.** A node could restore a fragment into its own margin. But once that was full it could not move anything into the margins of others, and so waited beside room that was free.
+
+**Fix.** After 10 s without room, a repair's rewrites may take those margins too, and so may those that make way for a lagging replica (`allowances` in `cleaner/relieve.rs`). The cleaner's own copies still may not.
+
+**Test.** `a_repair_gives_up_only_once_the_margins_of_the_other_disks_are_full_too`. Without the fix, 0.7 MiB stayed missing beside 1.5 MiB of free margin.
+With `--heavy`, seeds 9160234 and 27013687 failed before and pass now. In 9160585, 3 fragments stay missing where 31 did.
+
+**Cost.** A disk whose margin a repair has taken accepts no new metadata until files are deleted. A put has a third purpose, and a rewrite one more field.
+
+## What is left
+**Forced: there is no room.** Data that outlives any two disks must be whole on the others. So two empty disks are of no use once the rest are full, whatever the width of the stripes.
+In 9160585, five disks of seven end at their limit, margins included. We also overfilled the test's cluster in three ways, and in each every margin ended with less room than one fragment.
+In 27006282 and 27011193 with `--heavy`, and 27023580 with `--nodes 4 --retire`, the disks in all would have had to hold more than their limits.
+Waiting is what happens, and refusing would mean keeping a whole node's room free, which [room.md](../room.md) rejects. Status says `full`, and the repair ends once files are deleted.
+The simulator still counts such a run as failed, unless a node is gone for good. We have not loosened that.
+
+**Tried and failed: a lagging replica on five nodes that metadata has all filled** (27013082 with `--heavy`). Its snapshot needs some hundreds of KiB, which only moving fragments can free.
+The seed still fails with the margins, and one disk then has 2.5 MiB free while three are at their limit. A mirror needs three disks, so we take this for the same lack of room, but did not trace each segment.

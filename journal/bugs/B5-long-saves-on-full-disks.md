@@ -1,6 +1,6 @@
 # B5: saves take over 5 s on full disks
 
-This is still open, but rarer. [Three more causes](#three-more-causes) are cured.
+This is still open, but rarer. [Three more causes](#three-more-causes) are cured, and [four later ones](#four-later-causes).
 
 **How it showed.** In `sim --cramped --lone-fault 8` and `sim --cramped --sick --lone-fault 14`, a save on a healthy node took 5 to 6 s, also before any fault. Behind a hung disk it took up to 13 s.
 
@@ -65,9 +65,46 @@ and hardly ever did three disks hold both. So the smallest jobs were those that 
 | Before | 2,549 | 227 | 48 | 17 | 2 | 1.38 |
 | After | 2,677 | 235 | 29 | 10 | 1 | 1.31 |
 
-That is a modest gain, and part of it may be chance. **The bug is still open:** 27202804 fails both before and after.
+That is a modest gain, and part of it may be chance. 27202804 failed both before and after.
 
 ## Review of the later fixes
 Each of their tests fails without its fix. Twelve simulated nodes that were 80% full were overwritten while every disk was slow, so that no read could gain by being rebuilt.
 At 0.5 s for each access the stores read 416 MiB, against 77 MiB without `fetch_urgently`, and the saves took 89 s against 86. At 0.1 s nothing differed.
 One of 760 further seeds, with mixed options, showed what is left: `sim --seed 42000061 --lone-fault 8` had a save of 5.4 s on cramped disks.
+
+## Four later causes
+We logged every look for room in four long saves. In nearly all of those looks the live data did not fit, so the saves were waiting for deletes, and not for the cleaner. Our earlier account of them was wrong.
+
+| Cause | Fix | Test, which fails without it |
+|---|---|---|
+| Each segment of a file waited up to 2.5 s for deletes, and nothing bounded their sum (27202804, 42000061, 27014690). | That patience is the file's. It runs only while `df` shows no room and the garbage is not worth a wait, so it refuses nothing that fits (`log/space.rs`). | `a_file_waits_for_deletes_once_and_not_with_each_segment`. The test after it holds the other side. |
+| When one disk refused a stripe, the writer told the others to delete their fragments. But those were not yet written, so they stayed until the sweep, and caused more refusals. On slow disks that were 70% full, no save succeeded for 10 s, and then one got `ENOSPC`. | Each is deleted once its put has been answered (`log/spread.rs`). | `a_stripe_that_one_disk_refuses_keeps_no_room_on_the_others`, `writers_that_compete_for_room_on_slow_disks_are_all_served` |
+| A store counted its queue when it refused a put, but not in the room that it showed to writers. So they kept aiming at a slow or hung disk. | It shows what it judges by (`store/serve.rs`). | `a_store_tells_writers_of_the_room_that_its_queue_will_take` |
+| A *read* of a segment that the cleaner had moved waited for a hung holder, although all others had said that they had nothing (8500251). This does not need full disks. | Once two holders lack the segment and the rest cannot rebuild it, the reader looks the data up again. It waits only if the file still points there (`Location` in `cache/degraded.rs`). | `a_read_of_data_that_has_moved_does_not_wait_for_a_hung_disk`, where a read took 10 s, and `a_late_holder_is_waited_for_only_if_the_segment_may_still_be_in_use` |
+
+The tables count the calls on spared nodes, with a patch that we did not keep. Each row is one run of each seed. Refusals vary by about 5% with a seed's history alone.
+
+| 29 hard cramped seeds with a lone fault | `ENOSPC` | Other calls over 2 s | 3 s | 4 s | 5 s |
+|---|---|---|---|---|---|
+| Before, with other histories than chose the seeds | 2,721 | 225 | 36 | 8 | 1 |
+| A file's earlier waits count towards a narrower stripe (not kept) | 2,545 | 243 | 45 | 11 | 2 |
+| With that, urgency rises for 2.4 s (not kept) | 2,357 | 346 | 66 | 15 | 0 |
+| With that, old saves look more often and go further (not kept) | 2,702 | 256 | 33 | 4 | 0 |
+| The first and the fourth fix | 2,806 | 179 | 22 | 2 | 0 |
+| All four | 2,937 | 170 | 14 | 0 | 0 |
+
+| 120 cramped seeds with a hung disk, from 43000000 | `ENOSPC` | Other calls over 2 s | 3 s | 4 s | 5 s | Seeds failed |
+|---|---|---|---|---|---|---|
+| Before | | | | | | 12 |
+| The first and the fourth fix | 7,593 | 431 | 61 | 23 | 12 | 7 |
+| All four | 6,001 | 330 | 35 | 10 | 4 | 3 |
+
+**Cost.** On a cluster whose live data does not fit, a long file is refused after 2.5 s, where it might have crept on behind other users' deletes. A refused stripe is sent to its end, within the bound on stragglers.
+A read of a segment that has lost both its parities asks the manager once more.
+
+## What is left
+| Form | Verdict |
+|---|---|
+| The live data fits, but the writers want room faster than the cleaner can win it. `and_none_of_them_waits_for_five_seconds` shows that on slow disks. | **Forced in general.** At a share u of live data, a byte of room costs about u/(1 - u) bytes of copying, and disks and links have finite speeds. So enough writers must either wait for over 5 s, or be refused although their data fits. We let them wait. That does not show that the present waits are the shortest possible. |
+| Beside a hung disk, the cleaner of a small cluster can stand still until that disk is quarantined. In `--sick --lone-fault 14 --seed 43007484`, a save took 9.7 s. One shard's job ended only at the quarantine, so we infer that its copy kept trying stripes with that disk. | **Not tried.** A copy could give up on a node that has let it time out. It must still succeed where all disks are slow. |
+| A long read that the kernel sends in parts, and the saving of stores to a mapping, still wait for a hung holder of moved data. | **Not tried.** Looking again could give the long read a second version of the file. |

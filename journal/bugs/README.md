@@ -98,6 +98,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [B4](B4-repair-never-ended.md): A repair never ended, and a replica stayed behind.
 - [B5](B5-long-saves-on-full-disks.md): Saves take over 5 s on full disks.
 - [B6](B6-tiles-and-a-lost-node.md): Losing a node cost readers of tiles five to eight times its share.
+- [B7](B7-a-starved-node-and-a-death-amid-a-move.md): A starved node loses its lease, and a death amid a move holds up bystanders.
 - [B8](B8-omissions-and-a-wrong-address.md): Omissions in the guides, a silent old kernel, and a wrong address.
 - [B9](B9-refusals-where-nothing-was-lost.md): A file is held back although its writer lost nothing.
 - [B10](B10-congestion-kept-two-nodes-off-duty.md): A congested network kept its first witnesses off duty.

@@ -26,7 +26,7 @@ const NEVER_HEALTHY: &[&str] = &["after healing, the cluster never became health
 const STALLED: &[&str] = &["one fault stalled another node for over 5s"];
 
 /// Metadata fills all disks but two, or all of them, so that no stripe fits anywhere. About one such seed in a hundred shows
-/// it. The first five showed causes that are cured, and `capacity.rs` in `protocol/node` has a test for each.
+/// it. All but the last showed causes that are cured, and `capacity.rs` in `protocol/node` has a test for each.
 #[larkfs_bugs::race(B4, "never became healthy")]
 #[test]
 fn a_repair_ends_while_shards_have_no_room() {
@@ -39,7 +39,7 @@ fn a_repair_ends_while_shards_have_no_room() {
 #[test]
 fn no_call_waits_over_five_seconds_for_room() {
     let lone = |seed| Scenario::draw(seed).with_lone_fault(Duration::from_secs(8));
-    hold_every_promise(STALLED, [6031486, 6032821, 6051477, 8400368, 8400540, 27202804].map(lone));
+    hold_every_promise(STALLED, [6031486, 6032821, 6051477, 8400368, 8400540, 27202804, 42000061].map(lone));
 }
 
 #[larkfs_bugs::race(B5, "stalled another node")]

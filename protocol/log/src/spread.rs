@@ -89,6 +89,9 @@ impl Log {
                     self.0.peers.borrow_mut().of(node).note_withdrawn(fragment.bytes());
                 }
             }
+            if abandoned.refuser.is_some() {
+                host.spawn(self.clone().delete_once_stored(segment, placement.nodes, attempt.puts));
+            }
             return Err(abandoned);
         }
         let Attempt { puts, unstored, began, typical, .. } = attempt;
@@ -98,6 +101,20 @@ impl Log {
             host.spawn(self.clone().follow_up(fragment, placement.nodes[last], puts, timing));
         }
         Ok(())
+    }
+
+    /// A refusal comes at once, while the other fragments are still on their way to their disks, where a delete finds
+    /// nothing. Left to the sweep, they would hold the very room that saves are waiting for, and so cause more refusals.
+    async fn delete_once_stored(self, segment: Segment, nodes: Vec<NodeId>, puts: Puts) {
+        let bytes = puts.len() * Fragment { segment, index: 0 }.bytes();
+        let Some(_room) = self.0.stragglers.try_take(bytes) else { return };
+        let deleting = puts.for_each(|(index, outcome)| {
+            if outcome == Outcome::Stored {
+                self.0.view.rpc().cast(nodes[index], &Delete(vec![Fragment { segment, index: index as u8 }]));
+            }
+            std::future::ready(())
+        });
+        let _or_left_to_the_sweep = self.0.view.host().timeout(STRAGGLER_OVERDUE_AFTER, deleting).await;
     }
 
     /// Fails once the stripe is not worth waiting for.

@@ -12,7 +12,7 @@
 //!
 //! Metadata that has outgrown its allowance may go further than users' fragments, cannot be moved, and overshoots its
 //! limit. So it keeps a *margin* free, which counts as used. It is lent like the rest, and is given only to a
-//! repair that has found no other room.
+//! repair that has found no other room, on this disk or another.
 
 use larkfs_base::MIB;
 use larkfs_map::{Space, View};

@@ -26,7 +26,10 @@ impl Store {
             let store = store.clone();
             async move {
                 let outcome = store.accept(put, body).await;
-                (PutReply { outcome, space: store.space(), is_loading: store.is_loading() }, Rope::new())
+                (
+                    PutReply { outcome, space: store.space_with_queue(), is_loading: store.is_loading() },
+                    Rope::new(),
+                )
             }
         });
         let store = self.clone();
@@ -49,7 +52,7 @@ impl Store {
             store.clone().holdings(holds)
         });
         let store = self.clone();
-        rpc.serve(move |_, Measure| std::future::ready(store.space()));
+        rpc.serve(move |_, Measure| std::future::ready(store.space_with_queue()));
         let store = self.clone();
         rpc.serve(move |_, list: List| store.clone().list_under_version(list));
         let store = self.clone();

@@ -7,7 +7,7 @@ use larkfs_base::{GroupId, KIB, Layout, MIB, Segment, SegmentId, ShardId};
 use larkfs_host::Class;
 use larkfs_log::{LowestPending, Rewrite, SaveError, Seniority};
 use larkfs_map::{Garbage, Space};
-use larkfs_store::SUSPECTS_MAX;
+use larkfs_store::{Measure, SUSPECTS_MAX};
 use larkfs_stripe::Fragment;
 use larkfs_world::DiskFaults;
 
@@ -475,4 +475,27 @@ fn but_it_is_not_refused_for_its_earlier_waits_while_the_live_data_fits() {
     let (saved, _) =
         save_amid_late_deletes(|disks| Space { used_bytes: disks.usable_bytes / 10 * 9, ..disks });
     assert_eq!(saved, 4);
+}
+
+/// The delete used to reach the other disks before they had written their fragments, and so did nothing.
+#[test]
+fn a_stripe_that_one_disk_refuses_keeps_no_room_on_the_others() {
+    let rig = Rig::new(4, 0, |_| 8 * MIB);
+    fill_behind_the_writers_back(&rig, 4);
+    rig.nodes.iter().for_each(|node| node.computer.set_disk_latency(Duration::from_millis(50)));
+    assert_eq!(rig.save(300 * KIB).layout.fragments(), 3);
+    rig.world.run_for(seconds(1));
+    assert!(rig.nodes[0].view.host().meters().count("log_abandoned_stripes") > 0);
+    assert_eq!([1, 2, 3].map(|index| rig.nodes[index].store.fragment_count()), [1; 3]);
+}
+
+/// Writers were shown that room as free, and so kept sending stripes that had to be refused.
+#[test]
+fn a_store_tells_writers_of_the_room_that_its_queue_will_take() {
+    let rig = Rig::roomy(3, 0);
+    rig.nodes[1].computer.set_disk_latency(seconds(10));
+    (0..3).for_each(|_| _ = rig.save(20 * KIB));
+    let view = rig.nodes[0].view.clone();
+    let space = rig.nodes[0].computer.run(async move { view.rpc().call(id(1), &Measure, seconds(1)).await });
+    assert!(space.unwrap().used_bytes >= 60 * KIB as u64);
 }
