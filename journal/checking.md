@@ -567,6 +567,21 @@ A few batches with three to five zones were begun by mistake, and are not counte
 **Of the failures that were never explained,** the lease that once lapsed in the test of cold metadata did not lapse on any of its seeds 5 to 404, at 756d4f6. It is not explained.
 Nor is the call of 5.1 s behind a hung disk, which was on real nodes. No other was looked at again.
 
+## Seeds from 27,012,000
+Another 16,360 seeds ran at 39f5a78, with the same mixes. That makes 25,440 of the 30,000. **None lost data or gave a wrong answer to a program.** 11 failed. That commit has none of the fixes below.
+
+| Seed | What failed | Cause, and what was done |
+|---|---|---|
+| `--sick --lone-fault 14` 27022692, 27022899 | Reads took 7.3 and 7.7 s. | Both ended within 5 ms of a hung disk's quarantine, as in 8500251, where we traced that to data that had moved. We infer the same cause, which is cured ([B5](bugs/B5-long-saves-on-full-disks.md#four-later-causes)). |
+| `--sick --lone-fault 14` 27014690 | A save took 5.1 s. | Each segment waited for deletes anew. Cured (B5). |
+| `--heavy` 27013687 | A repair never ended. | It did not use the margins of other disks. Cured ([B4](bugs/B4-repair-never-ended.md#the-margins-of-other-disks)). |
+| `--heavy` 27013082; `--nodes 4 --retire` 27023580 | The same. | There was no room ([B4](bugs/B4-repair-never-ended.md#what-is-left)). |
+| `--heavy --sick` 27026397 | The same. | Metadata had filled the disks. It is taken for B4, and was not traced. |
+| `--fuzz` 27024714 | A node panicked in a read. | By reading the code: a mangled window of an extent map that ended before the read began made the plan go backwards. It no longer can. No directed test shows that. |
+| 27013702 | An `fsync` failed. | It rightly reported the writes of a program that was killed while its node was away. The rule for that did not know the simulator's words for the error. The check is mended. |
+| `--nodes 4 --retire` 27019387 | `ENOSPC` at 83% full. | The check counted two nodes that were cut off. The other two were 103% full. The check is mended. |
+| `--stragglers 8000` 27020334 | The last audit did not end in 120 s. | Two nodes of six were down, all connections kept stalling for 8 s, and there were 144 elections in 80 s. Both audits were still advancing, so we infer that they would have ended. Nothing was changed. |
+
 ## The guide's procedures on real nodes
 `operations/disks_and_retiring.py` and `operations/images_and_moves.py` follow [the guide](../docs/operations.md) step by step. Each passed at its first run on 3, 4 and 12 nodes, and no step had to be changed.
 - The first gives a machine a data disk, boots it without, mounts the disk again after a stop and under the running node, and gives machines a new image. It then adds a machine, and retires the first.
