@@ -568,7 +568,7 @@ A few batches with three to five zones were begun by mistake, and are not counte
 Nor is the call of 5.1 s behind a hung disk, which was on real nodes. No other was looked at again.
 
 ## Seeds from 27,012,000
-Another 16,360 seeds ran at 39f5a78, with the same mixes. That makes 25,440 of the 30,000. **None lost data or gave a wrong answer to a program.** 11 failed. That commit has none of the fixes below.
+Another 17,290 seeds ran at 39f5a78, with the same mixes. That makes 26,370 of the 30,000. **None lost data or gave a wrong answer to a program.** 12 failed. That commit has none of the fixes below.
 
 | Seed | What failed | Cause, and what was done |
 |---|---|---|
@@ -580,6 +580,7 @@ Another 16,360 seeds ran at 39f5a78, with the same mixes. That makes 25,440 of t
 | `--fuzz` 27024714 | A node panicked in a read. | By reading the code: a mangled window of an extent map that ended before the read began made the plan go backwards. It no longer can. No directed test shows that. |
 | 27013702 | An `fsync` failed. | It rightly reported the writes of a program that was killed while its node was away. The rule for that did not know the simulator's words for the error. The check is mended. |
 | `--nodes 4 --retire` 27019387 | `ENOSPC` at 83% full. | The check counted two nodes that were cut off. The other two were 103% full. The check is mended. |
+| `--nodes 3 --sick --stragglers 1000` 27028560 | One shard never got a manager again. | A quarantined voter of three was removed before its successor was promoted (`plan_change` in `replica/group/steering.rs`). One of the two that were left then lost its disk. **Not cured, and no test shows it.** At 8a383e4 the seed passes, but only with another history. |
 | `--stragglers 8000` 27020334 | The last audit did not end in 120 s. | Two nodes of six were down, all connections kept stalling for 8 s, and there were 144 elections in 80 s. Both audits were still advancing, so we infer that they would have ended. Nothing was changed. |
 
 ## The guide's procedures on real nodes
