@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
-use larkfs_base::{Ino, ShardId};
+use larkfs_base::{Ino, LeaseId, ShardId, Timestamp};
 use larkfs_cache::ReadAhead;
 use larkfs_host::{Budget, Permit, Signal};
 use larkfs_log::Seniority;
@@ -79,6 +79,11 @@ pub(crate) struct File {
     /// How many write-backs have changed no byte, and for how many of those the file has been given new times since.
     pub stamps_owed: Cell<u64>,
     pub stamps_done: Cell<u64>,
+    /// The lease under which the last of those write-backs came, and its time.
+    pub stamp_owed_since: Cell<Option<(Option<LeaseId>, Timestamp)>>,
+    /// Whether a task is seeing to the new times, and the turn that each such commit takes.
+    pub is_being_stamped: Cell<bool>,
+    pub stamping: Budget,
     /// Whether the kernel has been told to give back pages that it was lent. Otherwise it is at most being told of a size.
     pub has_had_pages: Cell<bool>,
     /// Whether the kernel may still have pages from an earlier lease.
@@ -247,6 +252,9 @@ impl OpenFiles {
             drops_done: Cell::new(0),
             stamps_owed: Cell::new(0),
             stamps_done: Cell::new(0),
+            stamp_owed_since: Cell::new(None),
+            is_being_stamped: Cell::new(false),
+            stamping: Budget::new(1),
             has_had_pages: Cell::new(false),
             has_earlier_pages: Cell::new(false),
             had_killed_mapper: Cell::new(false),

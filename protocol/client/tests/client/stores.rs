@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, KIB, MIB};
-use larkfs_client::{Access, Client, Handle, Place};
+use larkfs_client::{Access, Client, Handle, Place, SetAttr};
 
-use crate::cluster::{cluster, noise};
+use crate::cluster::{LEASE_ENDS, cluster, noise};
 
 const PAGE: usize = 4 * KIB;
 
@@ -135,4 +135,44 @@ fn a_page_whose_earlier_contents_are_unknown_is_never_written() {
         assert!(fs.fsync(mapped).await.is_err());
     });
     assert!(ws[1].read_all(ws[1].open(ino, Access::Read)) == noise(0, PAGE));
+}
+
+#[test]
+fn a_store_that_changes_no_byte_gives_new_times_at_once_and_not_at_some_later_call() {
+    let (world, ws) = cluster(3, 3);
+    let old = noise(0, PAGE);
+    let ino = ws[0].save(Ino::ROOT, "file", old.clone());
+    let mapped = ws[0].open(ino, Access::Write);
+    let mtime = || ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.mtime;
+    let before = mtime();
+    ws[0].run(async move |fs| write_back(&fs, mapped, &old, &old).await);
+    world.run_for(Duration::from_secs(5));
+    assert!(mtime() > before);
+
+    let set = SetAttr { mtime: Some(before), ..SetAttr::default() };
+    ws[1].run(async move |fs| fs.setattr(ino, set).await).unwrap();
+    ws[0].run(async move |fs| fs.fsync(mapped).await).unwrap();
+    assert_eq!(mtime(), before);
+}
+
+#[test]
+fn after_a_lapse_it_does_so_only_if_nobody_has_changed_the_file_since() {
+    for is_changed in [false, true] {
+        let (world, ws) = cluster(4, 5);
+        let old = noise(0, PAGE);
+        let ino = ws[0].save(Ino::ROOT, "file", old.clone());
+        let mapped = ws[4].open(ino, Access::Write);
+        let mtime = || ws[1].run(async move |fs| fs.getattr(ino).await).unwrap().attr.mtime;
+        let before = mtime();
+        world.isolate(&ws[4].computer);
+        ws[4].run(async move |fs| write_back(&fs, mapped, &old, &old).await);
+        world.run_for(LEASE_ENDS);
+        if is_changed {
+            let set = SetAttr { mtime: Some(before), ..SetAttr::default() };
+            ws[1].run(async move |fs| fs.setattr(ino, set).await).unwrap();
+        }
+        world.heal();
+        world.run_for(4 * LEASE_ENDS);
+        assert_eq!(mtime() == before, is_changed);
+    }
 }
