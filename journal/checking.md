@@ -921,8 +921,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W19: `random.rs` lets a `rename` or `link` be refused if a station that had pages of the file closed it within 100 ms before it was cut off.
   **Verdict:** sound. docs/semantics.md says that such a file stays listed until a moment after it is closed, and the time is simulated, so it cannot vary. The rest of that change only narrows the allowance.
 - W25, L12: `slow_drop_at_a_truncation.py also_writing`, `exits_as_its_lease_lapses` and `exits_while_saves_stand_still` go from `race` to `fixed`. The first script also checks the file's contents afterwards, and has a new case with a dirty page.
-  **Verdict:** awaited.
+  **Verdict:** stricter. Three marks are tighter, and the new checks only add to the old.
 - W23: `outside/store_of_the_same_bytes.py` is marked as fixed, looks from another machine, and also checks that times which are set after such a store stay. The differential test's allowance for it is gone.
+  **Verdict:** stricter. The old condition is kept and is seen from another machine, and the differential test allows less.
 - L27: `outside/unseen_appends.py` is unchanged, and its mark went from `race` to `fixed`.
   **Verdict:** stricter. The script is the same, and must now pass every time.
 - L24: `outside/child_of_a_former_holder.py unprivileged orphan` is unchanged, and its mark went from `open` to `fixed`.
@@ -936,6 +937,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   `and_again_if_that_is_tried_again` has become part of the first three.
   **Verdict:** awaited.
 - W2, H15: `amid_ftruncate_on_both` takes two new arguments, whose defaults are as before. The set-up of `a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes` is now shared with two expected failures.
+  **Verdict:** as strict. The defaults are the old values, and the unit test makes the same two assertions.
 - W20: `kernel/rename_beside_a_held_lookup.py` has gone from `race` to `fixed`. It allows 3 s from the end of the slow `rename`, where it allowed 5 s from its start, since that call waits for a lease of 2 s to end.
   **Verdict:** awaited.
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,

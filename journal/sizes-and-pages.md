@@ -32,7 +32,7 @@ Then we ran appends, truncations, `utime` and `stat` from three nodes against th
 | Clears the rest of the new last page when it takes a smaller size, while a pipe may hold that page | An answer that disagrees with the cached pages is voided until they are dropped (`pages.rs`) |
 | Does that clearing *after* it has set the size, with no lock, and may wait in between for a fill that by then holds new bytes | Nothing raises the size until that caller has finished (`pages/trims.rs`) |
 | Raises the size after a `write` only once it has dropped the written pages, so a writer that is blocked has not finished | A fill waits for that writer, or fails if the writer waits for the fill (`copies/extensions.rs`) |
-| Clears the last page from *its own* old size when `SETATTR` or `fallocate` extends a file (newer kernels) | No fill brings bytes past the kernel's size, and the answer to a change waits for notices of growth |
+| Clears the last page from *its own* old size when `SETATTR` or `fallocate` extends a file (newer kernels) | No fill brings bytes past the kernel's size, and the answer to a change waits for notices of growth. A fill that finds bytes in that gap waits for the caller (`copies/gaps.rs`) |
 | Lets `sendfile` keep a padded page while it sleeps on the next one | A fill past a padded page is answered at once |
 | Reads the size a few instructions after it has found the page | Before a padded page's file grows, its readers must each have slept or run (`guard/drain.rs`) |
 

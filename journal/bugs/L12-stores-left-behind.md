@@ -71,5 +71,9 @@ So were the last stores of one that had kept storing during a drop (`exits_after
 **Cost.** While such a save stands still, the programs on that machine that have the file mapped are stopped, and W2's limit on the search for them applies. An `exit` waits for as long as the manager is away, as `fsync` does.
 Saves beside two programs that store without end took 1.0 to 2.9 s, against 0.8 to 3.1 s (five each, on a busy host). No format changes.
 
+## Fourth review
+No deadlock was found. Jobs stored and exited without a break, beside endless stores, a sender at a full pipe, and truncations on two machines, while they were stopped at random for 6 s. Other machines waited 2.7 s at most.
+A killed program ended within 2 s although no other node answered, and an `exit` on a full cluster took 2 s.
+
 ## What is left
 No way is known for such an `exit` to return before its stores are durable. Another machine's mapping can show the old bytes for a moment afterwards, as docs/semantics.md says.

@@ -55,9 +55,14 @@ and is for the very size that is answered. Fills that this size would cut are he
 
 **Cost** (reasoned). Such a change takes one or two trips to the guard more, and begins them again if the file has grown meanwhile. No format changes.
 
+## Second review
+- **A truncation that lengthens a file** also lost data, and is cured: see [L31](L31-a-lengthening-cleared-another-machines-write.md). `kernel/starved_lengthening.py` aims at the same, and has never shown it.
+- **The form that is left now has a test.** `kernel/cut_behind_a_store.py` found 3,000 zeroes in each of its rounds. The truncating thread need not arrive at the right instant: each further store takes the lock ahead of the line, and wakes the next in it.
+- Eight programs on two machines appended without a pause, beside a mapping and a sender, also with a guard that ran for a twentieth of the time. `chmod`, `link` and `ftruncate` took at most 2.6 s, as they did before these fixes.
+  The loop in `Copies::spare_contents` has no bound, but could not be kept going.
+- Programs that stored, sent to a full pipe or truncated were stopped at random for 6 s. Other machines' saves and truncations took at most 2.7 s.
+
 ## What is left
-Two ways are known from reading alone.
-- *A truncation that lengthens a file.* On newer kernels its thread sets the size, and then clears the page from the old size on. If it gets no core in between while another machine writes there, a sender can get that page.
-  `kernel/starved_lengthening.py` aims at that, and has not shown it in 16 rounds. Raising the size by a notice before every such answer should cure it, and has not been tried: it would add 100 ms to each one whose last page is dirty.
 - *A third thread that holds the page's lock* for all of those 100 ms, as one does that stores to a page which is already waiting to be written. The guard is then first in line for that lock, but Linux lets a newcomer take a free lock
-  ahead of the line. The truncating thread would have to arrive just between that thread's unlock and the guard's turn on a core. No notice removes a page without its lock, and waiting does not help, since its holder waits for the truncation's answer.
+  ahead of the line. So the truncating thread can get it while the guard waits for a core. No notice removes a page without its lock, and waiting does not help, since its holder waits for the truncation's answer.
+  Answering with a size that ends on a page, and lowering it once the page has gone, might cure it, and has not been tried.

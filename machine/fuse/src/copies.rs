@@ -10,6 +10,7 @@
 mod extensions;
 mod fills;
 mod former_ends;
+mod gaps;
 mod ledger;
 mod links;
 mod sizes;
@@ -30,6 +31,7 @@ use self::extensions::Extension;
 use self::fills::HeldFill;
 pub(crate) use self::fills::Impasse;
 use self::former_ends::FormerEnds;
+pub(crate) use self::gaps::Outset;
 use self::ledger::{Entry, Ledger, Rights};
 use self::links::LinkCounts;
 use self::sizes::{FETCH_TIME_MAX, SizeChanges};
@@ -203,19 +205,19 @@ impl Copies {
         self.renewing.borrow().contains(&ino) || self.fills.borrow().iter().any(|it| it.ino == ino)
     }
 
-    /// Shows the answer to a `change` that `began` then. Returns `attr` with what the kernel must not lose.
+    /// Shows the answer to a `change` that began at `outset`. Returns `attr` with what the kernel must not lose.
     pub async fn impose(
         &self,
         attr: Attr,
         change: SetAttr,
-        began: Instant,
+        mut outset: Outset,
         thread: u32,
         reply: &mut Reply,
     ) -> Attr {
         let (ino, limit) = (attr.ino, self.host.now() + HOLD_MAX);
         let growth_limit = if change.size.is_some() { self.host.now() + FETCH_TIME_MAX } else { limit };
         let may_wait = || self.host.now() < growth_limit;
-        let (mut attr, mut since, mut prepared_for) = (attr, began, None);
+        let (mut attr, mut since, mut prepared_for) = (attr, outset.time, None);
         loop {
             // Only a notice may raise the size over contents. For this answer, newer kernels would clear them.
             while self.has_growth(ino) && may_wait() {
@@ -230,7 +232,7 @@ impl Copies {
                 continue;
             }
             let last_step_began = self.host.now();
-            let has_waited = self.spare_contents(&mut attr, change, since).await;
+            let has_waited = self.spare_contents(&mut attr, change, since, &mut outset).await;
             let has_news =
                 || is_growing() || self.ledger.borrow().growth_since(ino, last_step_began).is_some();
             if !(has_waited && has_news()) || self.host.now() > limit {
@@ -243,7 +245,7 @@ impl Copies {
         if change.size.is_some() {
             self.pages.originals.note_end(ino, attr.size);
         }
-        self.pages.note_answer(attr.ino, attr.size, thread, reply);
+        self.pages.note_answer(ino, attr.size, self.gap(ino, outset, attr.size), thread, reply);
         let entry = self.note(&attr);
         self.imposed.borrow_mut().push(Imposed { ino: attr.ino, entry, delivery });
         attr
@@ -251,17 +253,23 @@ impl Copies {
 
     /// Sees to it that the kernel clears no contents when it takes in the answer to a change. No limit of time excuses that,
     /// and the answer must follow in the same step. Returns whether this has waited.
-    async fn spare_contents(&self, attr: &mut Attr, change: SetAttr, since: Instant) -> bool {
+    async fn spare_contents(
+        &self,
+        attr: &mut Attr,
+        change: SetAttr,
+        since: Instant,
+        outset: &mut Outset,
+    ) -> bool {
         let (ino, mut raised_to, mut cut_at) = (attr.ino, 0, None);
         loop {
             let size = self.size_to_impose(attr, change);
-            if self.has_growth(ino) && size > raised_to {
-                // The answer would overtake a notice, and clear the page from the kernel's old size on.
+            if size > raised_to && (self.has_growth(ino) || self.has_pages_in_gap(ino, *outset, size)) {
+                // The answer would overtake a notice or a fill, and clear the page from the kernel's old size on.
                 if let Some(padding) = Some(self.pages.fit(ino).max).filter(|&padding| padding < size) {
                     self.pages.drop_new_last_page(ino, padding).await;
                 }
                 self.raise_size(ino, size).await;
-                (raised_to, cut_at) = (size, None);
+                (raised_to, cut_at, outset.size) = (size, None, outset.size.max(Some(size)));
             } else if change.size.is_some() && cut_at != Some(size) && self.pages.would_cut_page(ino, size) {
                 self.pages.drop_new_last_page(ino, size).await;
                 cut_at = Some(size);

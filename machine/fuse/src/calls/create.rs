@@ -12,6 +12,7 @@ use super::Server;
 use super::files::access_of;
 use super::names::new_inode;
 use super::privileges::has_set_ids;
+use crate::copies::Outset;
 use crate::credentials::{certain_caller_of, protected_directory_bits};
 use crate::errno::Result;
 use crate::wire::abi::{CreateIn, InHeader};
@@ -45,7 +46,10 @@ impl Server {
         let opened = self.opened(attr.ino, handle, flags, thread).await?;
         if !is_new {
             self.lapses.await_deflation(attr.ino).await;
-            attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
+            attr = self
+                .copies
+                .impose(attr, SetAttr::default(), Outset::without_gap(began), thread, &mut reply)
+                .await;
         }
         let entry = self.found_entry(&mut reply, thread, &attr);
         reply.push(&entry);

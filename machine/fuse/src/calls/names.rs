@@ -7,6 +7,7 @@ use rustix::io::Errno;
 use super::Server;
 use super::records::{kind_of, permissions_of};
 use crate::caller::{self, Phase};
+use crate::copies::Outset;
 use crate::credentials::protects_links;
 use crate::errno::Result;
 use crate::guard::BY_NUMBER_NAME;
@@ -171,7 +172,10 @@ impl Server {
         self.copies.note_locked_call(Ino(oldnodeid));
         let answer = async || {
             let (mut reply, attr, thread) = (Reply::default(), linked.stat.attr, request.header.pid);
-            let attr = self.copies.impose(attr, SetAttr::default(), began, thread, &mut reply).await;
+            let attr = self
+                .copies
+                .impose(attr, SetAttr::default(), Outset::without_gap(began), thread, &mut reply)
+                .await;
             self.copies.note_link(&attr);
             reply.push(&self.entry(&attr));
             Ok(reply)

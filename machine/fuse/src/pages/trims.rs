@@ -7,6 +7,9 @@
 //! Before the caller has set the size, readers still go by the old one, which may be larger. They would pass on the very
 //! bytes that are about to be cleared. So no fill brings such bytes until then.
 //!
+//! An answer that raises the size makes newer kernels clear the old last page from the old size on. Another machine may
+//! have written there by the time that a slow fill reads that page. So a fill with such bytes waits for the caller too.
+//!
 //! The node cannot see whether a blocked thread is waiting to clear a page, or has gone on to read or map that page. So
 //! only two kinds of caller may take in a new size, and both can be followed. A thread of the guard does nothing else.
 //! A caller that changes the file holds the inode's lock until it has finished.
@@ -15,6 +18,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use larkfs_base::Rope;
+
 use crate::delivery::Delivery;
 use crate::guard::PAGE_BYTES;
 
@@ -22,6 +27,8 @@ use crate::guard::PAGE_BYTES;
 struct Trim {
     /// The size that the answer has given.
     size: u64,
+    /// What the caller clears below that size, because the file has become longer.
+    gap: Range<u64>,
     delivery: Delivery,
     holds_inode_lock: bool,
     /// Whether the kernel's size may have been raised all the same, as it is at a lapse.
@@ -41,11 +48,11 @@ pub(super) struct Trims {
 const UNCHECKED_MAX: usize = 64;
 
 impl Trims {
-    pub fn note(&self, size: u64, delivery: Delivery, holds_inode_lock: bool) {
+    pub fn note(&self, size: u64, gap: Range<u64>, delivery: Delivery, holds_inode_lock: bool) {
         if self.answers.borrow().len() >= UNCHECKED_MAX {
             self.forget_finished(|_| true);
         }
-        let trim = Trim { size, delivery, holds_inode_lock, is_overtaken: false };
+        let trim = Trim { size, gap, delivery, holds_inode_lock, is_overtaken: false };
         self.answers.borrow_mut().insert(trim.delivery.thread(), trim);
     }
 
@@ -64,10 +71,17 @@ impl Trims {
         self.answers.borrow_mut().values_mut().for_each(|trim| trim.is_overtaken |= trim.size < size);
     }
 
-    /// Whether a caller may still clear bytes below `size` that readers would take for contents.
-    pub fn is_overtaken_below(&self, size: u64) -> bool {
-        self.forget_finished(|trim| trim.is_overtaken && trim.size < size);
-        self.answers.borrow().values().any(|trim| trim.is_overtaken && trim.size < size)
+    /// Whether a caller may still clear some of these bytes, which readers would take for contents.
+    pub fn would_clear(&self, offset: u64, bytes: &Rope) -> bool {
+        let end = offset + bytes.len() as u64;
+        let has_contents = |gap: &Range<u64>| {
+            let within = |at: u64| (at.clamp(offset, end) - offset) as usize;
+            let part = bytes.slice(within(gap.start)..within(gap.end.max(gap.start)));
+            part.pieces().iter().any(|piece| piece.iter().any(|&byte| byte != 0))
+        };
+        let clears = |trim: &Trim| trim.is_overtaken && trim.size < end || has_contents(&trim.gap);
+        self.forget_finished(clears);
+        self.answers.borrow().values().any(clears)
     }
 
     pub fn is_any_blocked(&self) -> bool {

@@ -1,0 +1,15 @@
+# L31: lengthening a mapped file had zeroes saved over another machine's write
+
+**How it showed.** A reviewer aimed at a form of [W25](W25-bytes-cleared-in-a-pipe.md) that was known only from reading. One machine lengthened a file by `ftruncate` or `fallocate`, and stored to its old last page.
+Another wrote behind the old end as soon as it saw the new size. With no fault and nothing delayed on purpose, 4 of its 92 saves were damaged. With a delayed fill, all 3,000 written bytes were replaced by zeroes every time.
+
+**Cause.** Newer kernels have the caller clear the old last page from the old size on, after the answer. If that page is being filled, the caller waits for it, and by then the fill can hold the other machine's bytes.
+The page's original has them too. So at its next write-back, the zeroes passed for stores.
+
+**Fix** (`fuse/copies/gaps.rs`). The node notes the gap that each such caller will clear.
+1. A fill that finds anything but zeroes in the gap waits until the caller has finished. If the caller is waiting for that very fill, it fails and is repeated, as in [W10](W10-failed-fills.md).
+2. If a page has been filled past the old end before the answer, a notice raises the size first, which leaves no gap.
+
+**Tests.** `kernel/fill_behind_a_lengthening.py`, for both calls. The load that first showed it damaged none of 318 saves afterwards. The second rule has no test of its own.
+
+**Cost.** A lengthening into whose gap nobody writes costs nothing, unless its last page has been filled again before the answer, which takes a trip to the guard more. Where a fill has to fail, the limits of W10 apply. No format changes.
