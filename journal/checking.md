@@ -943,6 +943,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
   `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.
   `killed_waiters.py` takes the word `held`, and `starved_reader.py` the word `guard_is_killed`. Without them, both do as before.
+  **Verdict:** stricter. The scripts of those cases are unchanged, `new_owner` meets the same four faults, and the one argument that `starved_reader.py` took before still has its effect.
 - L18: three tests in `restoring.rs` need a loss, and ended the remnants by a restart, which no longer ends them: `and_so_they_do_if_the_round_outlasts_those`, `files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_reported`
   and `remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted`. Their disks are now filled for a while instead. The old shape is `and_so_they_do_if_nodes_restart_before_they_are_copied`, which allows no loss.
   `the_files_that_are_still_readable_in_a_lost_segment_are_moved_to_safety` fills its disks too, since all its files otherwise come back from remnants. No seed or assertion has changed.

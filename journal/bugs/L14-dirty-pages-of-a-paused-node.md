@@ -95,7 +95,7 @@ Every `sendfile` and `splice` then waits in `rw_verify_area`, whoever makes it, 
 
 But on recent kernels only a file that is opened while such a mark exists is ever checked (`fsnotify_open_perm_and_set_mode`), so a mark must stand all the time. Linux then takes each file for one that a storage manager may fill,
 and `exe_file_deny_write_access` does nothing. In the trial, a program that was running from the mount could be opened for writing, where it had given `ETXTBSY`.
-That would let any `cp` crash a running tool, for the sake of three rare roads. The node could refuse such opens itself, by counting the handles that are opened for `exec`. That was not tried.
+A reviewer found both functions as described in Linux's source. That would let any `cp` crash a running tool, for the sake of three rare roads. The node could refuse such opens itself, by counting the handles that are opened for `exec`. That was not tried.
 
 **A guard that gets no core.** Forced, as for a frozen machine ([W4](W4-pages-with-no-guard.md)): a page has no timeout, so some process must run before the lease ends, and none can be sure to.
 The other machines cannot wait for it, since they cannot tell it from a dead one. A real-time guard would make the case rarer. That was not tried, since its search and its tracers could then starve the node.

@@ -47,7 +47,7 @@ Pipelines, job control, `gcc` and `gdb`, all working in the mount, ran through t
 **Cost** (reasoned). Each search for working directories lists every process's threads. `getcwd` waits for as long as the shard of a name above it is down, if its node has also had a lapse. No format changes.
 
 ## What is left
-- **`/proc/PID/cwd`** (`link_in_proc`). Forced. `proc_pid_readlink` calls `d_path`, which follows the kernel's tree and calls nothing of FUSE's. Any process of the machine may ask, so a hold would have to trace them all.
+- **`/proc/PID/cwd`** (`link_in_proc`). Forced, as a reviewer confirmed in Linux's source. `proc_pid_readlink` calls `d_path`, which follows the kernel's tree and calls nothing of FUSE's. Any process of the machine may ask, so a hold would have to trace them all.
   To drop the name gives the same path with ` (deleted)` after it, which is wrong even if nothing has moved.
 - **A program that is being debugged** (`debugged`). It cannot have a second tracer. It could be stopped together with its debugger, for the whole absence. That was not tried.
 - **The moment after a guard is killed.** Its hold ends with it, so a `getcwd` that was waiting goes through. The reserve cannot trace a thread before that, and looks only four times a second.

@@ -29,13 +29,36 @@ Only the tracer knows the program's own registers, so it stays until the call ha
 
 **Tests.** In `kernel/old_paths.py`: `long_calls`, `busy_writer`, `long_write_amid_signals`, `write_outlasts_the_hold`, and three for a handler, a killed guard and a killed node. `kernel/hold_limits.py long_write`.
 By hand, twelve writers to pipes, terminals and both kinds of socket went through about 75 holds, with an ignored signal every 30 ms. All ran to their end, and no reader reported a wrong byte.
-The four that had one thread and no handler made 2,700 calls, of which 7 were short. Those are put down to a signal at the end of a hold, which was not traced.
+The four that had one thread and no handler made 2,700 calls, of which 7 were short. The review below found two causes.
 
 **Cost** (reasoned). One more `ptrace` request for each call of a held program. A program stays traced for as long as its `write` waits. If the guard is killed in that time, Linux kills the program too (`PTRACE_O_EXITKILL`).
 Otherwise it would be told of the last part alone, and would write the first part twice. The first fix also worked on other processors, and this one does not. No format changes.
 
+## Review
+Of the finishing of writes, and of the tracing of programs that have another user's file open. Four faults were found and fixed. Each test is in `kernel/old_paths.py`, and fails without its fix.
+- **The end of a hold cut the next call short,** with no signal at all (`let_go_at_a_call`). `__ptrace_unlink` wakes a stopped thread by `ptrace_signal_wake_up`, which marks it as having a signal.
+  If it had stopped at the beginning of a call, that call did not wait. A running thread is now stopped before its tracer ends, and one that is at the beginning of a call is set back to just before it (`hold/release.rs`).
+- **`SIGTERM` and Ctrl-C did not end a program that waited in `getcwd` or `fchmod`,** for as long as its node was away (`waiting_programs_can_be_ended`). Waiting threads were judged again only when a search reported them,
+  and these holds have no search. They are now judged twice a second.
+- **A write whose reader had gone was tried again without end,** if the program ignores `SIGPIPE` (`reader_leaves_during_a_write`). The signal's stop passed for another cut. A call whose rest has failed is now left alone.
+- **A `seccomp` filter killed the program** for the `sendto` that was to finish its `sendmsg` (`filter_forbids_the_rest`). Under a filter, a call is now finished only by another of the same kind.
+
+These cost one more `ptrace` request for each call of a held program (reasoned). Under a filter, `writev`, `sendmsg` and `recvmsg` can be short again. No format changes.
+
+The writers above were run again through about 40 holds on a loaded host. With no signals, five receives were short before the first of these fixes, and no call after it.
+With the ignored signals, 4 of 4,400 writes were still short, which is put down to a signal as the tracing ends. No byte was wrong.
+
+A clean stop of the node during such a write left the program alive, with the right count. A program with another user's file open was let go 0.2 s after its node came back or died.
+Programs with several threads that keep starting others have short writes with no hold at all, since Linux does not discard a `SIGCHLD` that is blocked.
+
+Only read: a send or receive with a timeout can wait for longer than that, since its rest has the whole timeout again. If a connection breaks during the rest of a receive, the program is given the error and not the first bytes.
+
 ## What is left
+- **A program dies with a guard that is killed while it finishes that program's write** (`guard_falls_silent_during_a_write`). The node itself kills a guard that is stopped for 0.8 s, or blocked for 4 s.
+  The write may have been waiting for hours since the hold. The choice is between that and a wrong count, for as long as the thread sleeps in a call that is not its own. It could wait in a stop instead, with its own registers,
+  and be sent into the call only when there is room. That would shorten the time to moments, but signals and timeouts would then be the tracer's business. Not tried.
 - **A debugger cannot attach** (`new_debugger`). Forced while there is a hold: `ptrace_attach` gives `EPERM` for a thread that has a tracer. It is a clear error, and without the hold the program would get wrong answers.
-- **An ignored signal just as the tracing ends.** `sig_ignored` queues it if the thread is traced when it is sent, and the thread may take it when it no longer is. No request detaches only if nothing is queued, so the moment can be shortened but not closed.
+- **An ignored signal just as the tracing ends.** `sig_ignored` queues it if the thread is traced when it is sent, and the thread may take it when it no longer is. This is not forced: the tracer could let each thread go only between two calls. It would have to cut every waiting call short in order to get there. Not tried.
+- **A call that begins in the microseconds in which its tracer ends,** or at any hold's end under a `seccomp` filter, which would see the step back as a call. Not tried.
 - **A node that dies.** Its guard must end before the service can start the next node, so a write that is still waiting a second later is short.
 - **32-bit programs, other processors, `sendfile` to a socket, `sendmmsg`, and `recvmsg` with control data.** Not tried.

@@ -88,6 +88,14 @@ A node that has once had a file open for reading tells its guard of every renewa
 
 **Fix.** When its node dies, a guard drops the pages of every file in the register, as the reserve does. `kernel/absent_guard.py killed_with_a_new_guard` gave old bytes in two runs of four without that. It costs one notice for each open file.
 
+## Review of paths and owners
+The harm that the tracing did is under [W17](W17-what-a-hold-does-to-programs.md#review). No way was found, by reading, for a user to gain by the owner that a dead node's guard gives him: every `open` and every change is still refused.
+
+On an overloaded host, hundreds of guards had been seen reading mount tables. Each search read one for every reserve on the machine, as it had before these fixes, and it now passes over reserves.
+A guard that was followed with `strace` through a pause, a hold and its node's death, beside two other nodes, read none. It does list the threads of every process at each lapse, and once more when its node ends.
+
+Read in copies of Linux's source: `do_vfs_ioctl` answers `FIONREAD` as said below, and `fuse_abort_conn` ends requests and touches no page.
+
 ## What is left
 - **All three frozen:** forced, as shown above.
 - **All three killed, with no service manager.** Forced: the kernel takes notices only through a descriptor of the mount, `fuse_abort_conn` drops no page, and no process is left that has one. A fourth could be killed with them too.

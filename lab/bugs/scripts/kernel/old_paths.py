@@ -167,6 +167,68 @@ def node_is_killed_during_a_write(cluster, a, b, c):
     return found[0] != repr(found[1]), f"the count, and the bytes that came in order: {found}"
 
 
+def guard_falls_silent_during_a_write(cluster, a, b, c):
+    """The node is back, and kills its guard for not answering. That must not kill a program too."""
+    _, into = os.pipe()
+    program = worker(a, lambda: os.write(into, bytes(MIB)))
+    through_a_pause(cluster, [program], lambda: None), time.sleep(3)
+    [os.kill(it, signal.SIGSTOP) for it in guards(cluster)]
+    return program.answer(30) == "", "it was waiting in a write"
+
+
+def reader_leaves_during_a_write(cluster, a, b, c):
+    """The program ignores `SIGPIPE`, and must be told how far it got without waiting for the node."""
+    (out, into), found = os.pipe(), []
+    os.makedirs(a)
+    program = Program(lambda: (os.close(out), os.chdir(a)), lambda _: os.write(into, bytes(MIB)))
+    through_a_pause(cluster, [program], lambda: (select.select([out], [], [], 30), os.close(out), found.append(program.answer(10))))
+    return found == [None], f"during the pause it was given {found[0]}"
+
+
+def filter_forbids_the_rest(cluster, a, b, c):
+    """Its `seccomp` filter kills it for a `sendto`. Its `sendmsg` may be short, but it must live."""
+    def forbid():
+        SET_SECCOMP, FILTER, SENDTO = 22, 2, 44
+        load_number, skip_unless, kill, allow = (0x20, 0, 0, 0), (0x15, 0, 1, SENDTO), (6, 0, 0, 0x80000000), (6, 0, 0, 0x7FFF0000)
+        rules = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in (load_number, skip_unless, kill, allow)))
+        assert libc.prctl(SET_SECCOMP, ctypes.c_long(FILTER), struct.pack("HP", 4, ctypes.addressof(rules))) == 0
+    near, far = socket.socketpair()
+    program = worker(a, lambda: (forbid(), far.sendmsg([bytes(MIB)]))[1])
+    through_a_pause(cluster, [program], lambda: None)
+    in_background(lambda: [near.recv(MIB) for _ in range(MIB)])
+    return not (found := program.answer()), f"it was given {found!r}"
+
+
+def let_go_at_a_call(cluster, a, b, c):
+    """It waits at the beginning of a `sendmsg` that passes a file of the mount on, until the machine has woken."""
+    os.makedirs(a), save(f"{a}/file", b"x")
+    near, far = socket.socketpair()
+    program = Program(lambda: os.open(f"{a}/file", os.O_RDONLY), lambda it: socket.send_fds(far, [bytes(MIB)], [it]))
+    common.run("larkfs", "before-sleep", cluster.mounts[0]), program.go(), time.sleep(1)
+    common.run("larkfs", "after-sleep", cluster.mounts[0]), select.select([near], [], [], 30), time.sleep(1)
+    in_background(lambda: [near.recv(MIB) for _ in range(MIB)])
+    return (found := program.answer()) != repr(MIB), f"it sent {found} of {MIB} bytes"
+
+
+def waiting_programs_can_be_ended(cluster, a, b, c):
+    """One waits in `getcwd`, and one in `fchmod` of another user's directory. `SIGTERM` must end both while the node is away.
+
+    Neither has a file open, whose closing would wait for the node. A third has, since owners are seen to only then.
+    """
+    def end():
+        [os.kill(it.pid, signal.SIGTERM) for it in programs]
+        found.extend(it.answer(5) for it in programs)
+
+    def look(call):
+        os.read(hear, 1), call()
+    (hear, tell), found = os.pipe(), []
+    programs = [worker(a, lambda: look(os.getcwd))]
+    save(f"{a}/file", b"x"), os.chown(a, 1234, 1234), Program(lambda: os.open(f"{a}/file", os.O_RDONLY), id)
+    programs.append(Program(lambda: os.open(a, os.O_RDONLY), lambda it: look(lambda: os.fchmod(it, 0o700))))
+    through_a_pause(cluster, programs, lambda: (time.sleep(2), os.write(tell, b".."), time.sleep(1), end()))
+    return None in found, f"{found.count(None)} of them lived on"
+
+
 def path_after_a_long_write(cluster, a, b, c, wait=True):
     """The program is held once it has left its write."""
     def look():
@@ -259,4 +321,5 @@ def slow_repair(cluster, a, b, c):
 
 main([starved_guard, guard_is_killed_during_a_pause, slow_repair, long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals,
       write_outlasts_the_hold, handler_ends_a_write, guard_is_killed_during_a_write, node_is_killed_during_a_write,
+      guard_falls_silent_during_a_write, reader_leaves_during_a_write, filter_forbids_the_rest, let_go_at_a_call, waiting_programs_can_be_ended,
       path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

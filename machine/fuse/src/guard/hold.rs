@@ -8,6 +8,7 @@ mod copies;
 mod debugged;
 mod guards;
 mod long_calls;
+mod release;
 mod search;
 mod tracer;
 mod workers;
@@ -29,6 +30,8 @@ use crate::mappings::DeviceNumber;
 const TRACERS_MAX: usize = 64;
 /// How often new processes are looked at and tracers told of changes, at first and after a second.
 const TICK_TIMES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
+/// How often the threads that are waiting are judged again, since a fatal signal wakes neither them nor their tracer.
+const JUDGING_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a guard whose node has ended stays for the calls that it has cut short. The next node may be waiting for it.
 const FINISHING_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -175,12 +178,16 @@ impl Holds {
     fn watch(self: Arc<Self>) {
         let holds = self.clone();
         let mut search = Search::new(move |process, uses| holds.found(process, uses));
-        let (mut searching_for, mut since) = (0, Instant::now());
+        let (mut searching_for, mut since, mut judged) = (0, Instant::now(), Instant::now());
         loop {
             let mut state = self.state();
             if state.exposures.is_empty() && state.tracers.is_empty() {
                 state.is_watched = false;
                 return;
+            }
+            if judged.elapsed() > JUDGING_INTERVAL {
+                judged = Instant::now();
+                state.next_version();
             }
             // A tracer misses a call that comes just before it begins to wait, so the call is repeated.
             let is_behind = |it: &Charge| it.is_finishing || it.told != Some(state.version);

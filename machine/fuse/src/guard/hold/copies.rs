@@ -51,6 +51,10 @@ impl Call {
             .then_some(self.arguments[0] as u32)
     }
 
+    pub fn is_beginning(&self) -> bool {
+        self.stage == ENTRY
+    }
+
     pub fn is_ending(&self) -> bool {
         self.stage == EXIT
     }

@@ -33,6 +33,8 @@ pub(super) struct LongCalls {
     cut_short: BTreeSet<u32>,
     /// The registers to give back, whose result is the count so far.
     under_way: BTreeMap<u32, Registers>,
+    /// The rest of these threads' last call has failed. It is not tried again, though the failure may bring a signal and so a stop.
+    failed: BTreeSet<u32>,
 }
 
 impl LongCalls {
@@ -40,14 +42,19 @@ impl LongCalls {
         self.cut_short.iter().chain(self.under_way.keys()).copied()
     }
 
+    /// For the stop at the beginning of a call.
+    pub fn note_new_call(&mut self, thread: u32) {
+        self.failed.remove(&thread);
+    }
+
     /// For any stop but that at the beginning of a call. Returns whether a call is left unfinished.
     pub fn note_stop(&mut self, thread: u32, is_end_of_call: bool) -> bool {
         let Some(mut registers) = Registers::of(thread) else { return false };
-        let mut has_failed = false;
         if let Some(own) = self.under_way.remove(&thread) {
             let (rest, _, result) = registers.call();
             let so_far = own.call().2;
-            has_failed = is_end_of_call && result <= 0 && !is_interruption(result);
+            let has_failed = is_end_of_call && result <= 0 && !is_interruption(result);
+            self.failed.extend(has_failed.then_some(thread));
             registers = own.with_result(match result {
                 1.. if is_end_of_call => so_far + result,
                 // A socket reports an error only once, and a broken stream must not pass for one that has ended.
@@ -60,7 +67,9 @@ impl LongCalls {
             request(libc::PTRACE_SETOPTIONS, thread, OPTIONS);
         }
         self.cut_short.remove(&thread);
-        !has_failed && rest_of(thread, &registers).is_some() && self.cut_short.insert(thread)
+        !self.failed.contains(&thread)
+            && rest_of(thread, &registers).is_some()
+            && self.cut_short.insert(thread)
     }
 
     /// For a thread that is about to run on from where the kernel looks for signals.
@@ -79,7 +88,13 @@ impl LongCalls {
     pub fn forget(&mut self, thread: u32) {
         self.cut_short.remove(&thread);
         self.under_way.remove(&thread);
+        self.failed.remove(&thread);
     }
+}
+
+/// A `seccomp` filter may kill the program for any call but those that it makes by itself.
+pub(super) fn has_call_filter(thread: u32) -> bool {
+    read(thread, "status").is_none_or(|it| it.contains("\nSeccomp:") && !it.contains("\nSeccomp:\t0\n"))
 }
 
 fn is_interruption(result: i64) -> bool {
@@ -112,8 +127,12 @@ fn rest_of(thread: u32, registers: &Registers) -> Option<(c_long, [u64; 6])> {
         _ => flags & !(libc::MSG_NOSIGNAL | libc::MSG_MORE | libc::MSG_EOR) == 0,
     };
     let (address, len) = first_after(&parts, moved)?;
-    (is_plain && is_stream(thread, descriptor as c_int) && is_blocking(thread, descriptor as c_int))
-        .then_some((rest, [descriptor, address, len.min(CALL_BYTES_MAX - moved), flags as u64, 0, 0]))
+    let is_allowed = || rest == number || !has_call_filter(thread);
+    (is_plain
+        && is_allowed()
+        && is_stream(thread, descriptor as c_int)
+        && is_blocking(thread, descriptor as c_int))
+    .then_some((rest, [descriptor, address, len.min(CALL_BYTES_MAX - moved), flags as u64, 0, 0]))
 }
 
 /// `parts` has an address and a length for each.

@@ -21,6 +21,7 @@ use libc::{c_int, c_long, pid_t};
 use super::copies::Call;
 use super::debugged::trap;
 use super::long_calls::LongCalls;
+use super::release::step_back;
 use crate::caller::{Activity, activity, has_fatal_signal, is_stopped, read, siblings};
 use crate::guard::repetition::{is_fault_delivered, is_fault_pending, restart_failed_call};
 use crate::holders::live_thread;
@@ -85,6 +86,8 @@ struct Tracees {
     interrupted: BTreeSet<u32>,
     /// These have had a request failed, and that failure has yet to be taken away.
     caught: BTreeSet<u32>,
+    /// These were in no call when they last stopped, so that to ask them to stop again cuts nothing short.
+    between_calls: BTreeSet<u32>,
     long_calls: LongCalls,
     must_stop: bool,
     is_ending: bool,
@@ -96,10 +99,13 @@ pub(super) fn trace(orders: &impl Orders) {
     let (mut tracees, mut has_any) = (Tracees::default(), true);
     loop {
         while let Some(duty) = orders.news(has_any, || tracees.may_have_unfinished_call()) {
-            let Duty::Hold { processes, debugged, uncaught, must_stop, is_ending } = duty else { return };
+            let Duty::Hold { processes, debugged, uncaught, must_stop, is_ending } = duty else {
+                return tracees.let_go();
+            };
             for (thread, tell) in uncaught {
                 tracees.interrupt(thread);
-                tracees.caught.insert(thread);
+                // One that has ended meanwhile would be waited for for ever.
+                tracees.caught.extend(tracees.interrupted.get(&thread));
                 let _order_may_be_gone = tell.send(());
             }
             if must_stop && !tracees.must_stop {
@@ -152,6 +158,12 @@ impl Tracees {
         }
     }
 
+    /// Those that are running are stopped first, or they could reach their next call before this thread has ended.
+    fn let_go(&self) {
+        self.between_calls.iter().for_each(|&thread| _ = request(libc::PTRACE_INTERRUPT, thread, 0));
+        self.all.iter().copied().filter(|&thread| call_of(thread).is_beginning()).for_each(step_back);
+    }
+
     /// A thread that sleeps on although it has been asked to stop is in no call that a stop cuts short.
     fn may_have_unfinished_call(&self) -> bool {
         let is_on_its_way =
@@ -165,6 +177,11 @@ impl Tracees {
         self.all.insert(thread);
         self.interrupted.remove(&thread);
         let is_caught = self.caught.remove(&thread);
+        match status {
+            Some(..0x80 | INTERRUPTED) => self.between_calls.insert(thread),
+            Some(AT_CALL) if call_of(thread).is_ending() => self.between_calls.insert(thread),
+            _ => self.between_calls.remove(&thread),
+        };
         match status {
             // A signal whose stop has not been taken off the queue is delivered even if the guard dies now.
             Some(signal @ ..0x80) => {
@@ -218,6 +235,9 @@ impl Tracees {
     /// For a thread that has stopped at a call.
     fn must_call_again(&mut self, thread: u32) -> bool {
         let call = call_of(thread);
+        if call.is_beginning() {
+            self.long_calls.note_new_call(thread);
+        }
         if !call.is_ending() && self.is_ending && self.long_calls.threads().any(|it| it == thread) {
             // This stop has taken the place of the one that was asked for.
             return true;
