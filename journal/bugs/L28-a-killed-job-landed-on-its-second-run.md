@@ -11,7 +11,7 @@ What it leaves then is *forsaken*. Such writes are committed only if the file st
 condition is withdrawn, and so is one for a synchronous write or `fallocate` in which the program was killed. Forsaken stores that have been overtaken go by the rules for [late stores](L23-killed-programs-stores.md).
 
 A scheduler kills a job's whole group of processes, and waits only for the first, which may be a shell that ends at once. So before a file is truncated, or gets a new writer, its manager also has the other listed writers
-save or forsake what killed programs have left (`manager/killed_writers.rs`).
+save or drop what killed programs have left (`manager/killed_writers.rs`).
 
 Dropping all that is left was tried first. It loses writes that harm nobody, as when the council is away for a few seconds, and a database's writer that is killed under its lock needs them all.
 
@@ -21,6 +21,23 @@ Dropping all that is left was tried first. It loses writes that harm nobody, as 
 After such a standstill, any other change to the file costs the killed program its writes, even a `chmod` or an append to a shared log. A truncation or a first write waits one more round trip if other nodes are listed as the file's writers, and up to 2 s if one of them has just died.
 **Format.** Wire: `Write::ExpectVersion` and `SaveAbandoned`.
 
+## Review
+**Found and fixed,** each with a test that fails without its cure:
+- *The second run was blamed.* Forsaken writes were dropped only when their commit met the second run's save, so the mark of their loss fell on the good file, and its `rename` gave `EIO`. On real nodes a pause of two seconds was enough.
+  A node that its manager asks now tries for at least two more seconds, drops what it still cannot save, and has the loss marked before it answers. The truncation, or the opening and the save, then take that mark away as usual.
+  Tests: `a_second_run_is_not_blamed_for_the_writes_that_a_slow_link_has_cost_the_first` and `nor_for_those_that_have_waited_for_their_shard`.
+- *Dirty pages were not asked for.* A killed child that was slow to end still had its stores in the kernel, and with no fault they landed on the second run. The node now collects them first. Test: `writes/killed_child_with_stores.py`.
+- *A truncation waited for a commit that waited for it.* It asked the writers while it had the file's turn, which a commit needs if a call on its node is extending the file. The wait ended only with the standstill.
+  It now asks before it takes that turn. Test: `a_truncation_does_not_stand_in_the_way_of_the_writes_that_it_waits_for`.
+
+**Cost** (reasoned). After a standstill, the first machine that opens the file for writing waits up to 3 s. If the writes still cannot be saved, they are dropped even if it then writes nothing. No format changes.
+
+**Tried, and sound.** Programs with unsaved writes, and with stores through open and closed descriptors, could be killed in 1.7 s on a machine that had lost the others, and in 3.3 s on a full cluster.
+By reading, appenders to a log with over four other writers ask nobody, and two nodes that ask each other wait no longer than a standstill.
+A truncation by a machine that had a dirty page of the file itself took 3.5 s in place of about 1 s, since its kernel drops no pages during that call.
+
 ## What is left
-A commit that had been sent before the standstill can still arrive late, under the same lease, as any call of a killed program can. Only waiting for its answer would rule that out, and then the program could not be killed.
-A killed child that has yet to end is not waited for by a node that is listed already, nor by one that writes in place beside over four other writers. It is then one more of the file's concurrent writers.
+- *Forced.* A commit that had been sent before the standstill can still arrive late, under the same lease, as any call of a killed program can. Only waiting for its answer would rule that out, and then the program could not be killed.
+- *Not tried.* A killed child that has yet to end is not waited for by a node that is listed already, nor by one that writes in place beside over four other writers. It is then one more of the file's concurrent writers.
+  A cure would have each `open` of a shared log ask all of its writers. By reading, pages that the kernel has yet to hand over when saving stands still are missed too.
+- *Not tried.* A node that returns between a second run's `open` and its first save marks the file, unless that run has emptied it. The manager does not know whether the dropped writes came before that `open`, as in [B11](B11-a-frame-that-was-rendered-again-was-held-back.md).

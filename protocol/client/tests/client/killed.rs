@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use larkfs_base::{Bytes, Ino, MIB};
-use larkfs_client::{Access, Client, Handle, Place, Revocation};
+use larkfs_client::{Access, Client, Handle, Place, Revocation, SetAttr};
+use larkfs_world::World;
 
-use crate::cluster::{LEASE_ENDS, cluster, noise};
+use crate::cluster::{LEASE_ENDS, Workstation, cluster, noise};
 
 const JOB: u32 = 7;
 /// In this case the program is killed in a write with `O_DSYNC`, whose commit has been sent.
@@ -17,6 +18,16 @@ async fn close_as_killed(fs: Client, handle: Handle) {
     let save = std::pin::pin!(fs.flush(handle, None));
     futures::future::select(save, std::pin::pin!(fs.await_standstill(handle))).await;
     fs.forsake_writes(handle);
+}
+
+/// The replicas of the file's shard, with those that sit on the council last.
+fn replicas_and_others(ws: &[Workstation], ino: Ino) -> (Vec<&Workstation>, Vec<&Workstation>) {
+    let map = ws[0].node.view().map();
+    let is_replica = |node| map.shards[usize::from(ino.shard().0)].replicas.iter().any(|it| it.node == node);
+    let has_seat = |node| map.council.seats.iter().any(|it| it.node == node);
+    let (mut replicas, others): (Vec<_>, Vec<_>) = ws.iter().partition(|it| is_replica(it.node.view().me()));
+    replicas.sort_by_key(|it| has_seat(it.node.view().me()));
+    (replicas, others)
 }
 
 #[test]
@@ -37,13 +48,7 @@ fn otherwise_they_land_only_if_nobody_else_has_saved_first() {
     for (seed, len, is_run_again) in cases {
         let (world, ws) = cluster(seed, 12);
         let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
-        let map = ws[0].node.view().map();
-        let is_replica =
-            |node| map.shards[usize::from(ino.shard().0)].replicas.iter().any(|it| it.node == node);
-        let has_seat = |node| map.council.seats.iter().any(|it| it.node == node);
-        let (mut replicas, others): (Vec<_>, Vec<_>) =
-            ws.iter().partition(|it| is_replica(it.node.view().me()));
-        replicas.sort_by_key(|it| has_seat(it.node.view().me()));
+        let (replicas, others) = replicas_and_others(&ws, ino);
         let (writer, bytes) = (others[0], noise(seed, len));
         let (handle, written) = (writer.open(ino, Access::Write), bytes.clone());
         let again = others[1].open(ino, Access::Write);
@@ -80,4 +85,133 @@ fn otherwise_they_land_only_if_nobody_else_has_saved_first() {
         let found = others[2].read_all(others[2].open(ino, Access::Read));
         assert!(if is_run_again { found.starts_with(b"again") } else { found == bytes }, "seed {seed}");
     }
+}
+
+/// Opens the frame, and saves `again` at its start. Returns how long that took.
+fn run_again(world: &World, ws: &Workstation, ino: Ino, access: Access) -> Duration {
+    let began = world.now();
+    ws.run(async move |fs| {
+        let handle = fs.open(ino, access).await.unwrap();
+        fs.write(handle, Place::At(0), "again".into()).await.unwrap();
+        fs.flush(handle, None).await.unwrap();
+        fs.release(handle);
+    });
+    world.now() - began
+}
+
+fn assert_is_published(world: &World, ws: &Workstation, ino: Ino) {
+    world.run_for(LEASE_ENDS * 4);
+    assert!(ws.read_all(ws.open(ino, Access::Read)).starts_with(b"again"), "the first run has landed on it");
+    assert_eq!(ws.run(async |fs| fs.rename(Ino::ROOT, b"frame", Ino::ROOT, b"done", true).await), Ok(()));
+}
+
+#[test]
+fn a_second_run_is_not_blamed_for_the_writes_that_a_slow_link_has_cost_the_first() {
+    for (seed, access) in [(7, Access::Truncate), (8, Access::Write)] {
+        let (world, ws) = cluster(seed, 12);
+        let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+        let (handle, lease) =
+            (ws[11].open(ino, Access::Write), || ws[11].node.view().lease().map(|it| it.id));
+        let first_lease = lease();
+        ws[11].computer.set_link_rate(Some(1_000_000));
+        ws[11].run(async move |fs| {
+            fs.by(JOB).write(handle, Place::At(0), noise(seed, MIB)).await.unwrap();
+            close_as_killed(fs.by(JOB), handle).await;
+            fs.release(handle);
+        });
+        assert!(run_again(&world, &ws[10], ino, access) < Duration::from_secs(4));
+        assert_is_published(&world, &ws[10], ino);
+        assert_eq!(lease(), first_lease, "the case needs the lease to last");
+    }
+}
+
+#[test]
+fn nor_for_those_that_have_waited_for_their_shard() {
+    for (seed, access) in [(9, Access::Truncate), (10, Access::Write)] {
+        let (world, ws) = cluster(seed, 12);
+        let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+        let (replicas, others) = replicas_and_others(&ws, ino);
+        let (writer, handle) = (others[0], others[0].open(ino, Access::Write));
+        writer.run(async move |fs| fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await).unwrap();
+        replicas[..3].iter().for_each(|it| world.isolate(&it.computer));
+        writer.run(async move |fs| {
+            close_as_killed(fs.by(JOB), handle).await;
+            fs.release(handle);
+        });
+        writer.computer.set_link_delay(Duration::from_millis(200));
+        world.heal();
+        run_again(&world, others[1], ino, access);
+        assert_is_published(&world, others[1], ino);
+    }
+}
+
+/// The job is a child that has been killed and has yet to close its file. These `others` have unsaved writes too.
+fn run_again_before_a_child_has_ended(seed: u64, others: std::ops::Range<usize>) {
+    let (world, ws) = cluster(seed, 7);
+    let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+    let handle = ws[6].open(ino, Access::Write);
+    others.for_each(|other| _ = ws[other].open(ino, Access::Write));
+    ws[6].run(async move |fs| fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await).unwrap();
+    ws[6].kernel.killed.borrow_mut().insert(JOB);
+    run_again(&world, &ws[0], ino, Access::Write);
+    ws[6].run(async move |fs| close_as_killed(fs.by(JOB), handle).await);
+    assert_is_published(&world, &ws[0], ino);
+}
+
+#[test]
+fn a_second_run_in_place_waits_for_a_killed_child() {
+    run_again_before_a_child_has_ended(11, 1..4);
+}
+
+#[larkfs_bugs::open(L28, "the first run has landed on it")]
+#[test]
+fn so_it_does_on_a_node_that_is_writing_the_file_already() {
+    run_again_before_a_child_has_ended(12, 0..1);
+}
+
+#[larkfs_bugs::open(L28, "the first run has landed on it")]
+#[test]
+fn and_beside_many_other_writers() {
+    run_again_before_a_child_has_ended(13, 1..6);
+}
+
+/// A commit that is sent while a call on its node is extending the file takes turns with truncations.
+#[test]
+fn a_truncation_does_not_stand_in_the_way_of_the_writes_that_it_waits_for() {
+    let (world, ws) = cluster(14, 5);
+    let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+    let handle = ws[4].open(ino, Access::Write);
+    ws[4].run(async move |fs| fs.by(JOB).write(handle, Place::End, "line".into()).await).unwrap();
+    ws[4].kernel.killed.borrow_mut().insert(JOB);
+    ws[4].kernel.resize_time.set(Some(Duration::from_millis(10)));
+    let began = world.now();
+    ws[1]
+        .run(async move |fs| fs.setattr(ino, SetAttr { size: Some(0), ..SetAttr::default() }).await)
+        .unwrap();
+    assert!(world.now() - began < Duration::from_secs(1), "it took {:?}", world.now() - began);
+    assert_eq!(ws[4].run(async move |fs| fs.fsync(handle).await), Ok(()));
+    assert!(ws[2].read_all(ws[2].open(ino, Access::Read)).is_empty());
+}
+
+#[larkfs_bugs::open(L28, "it has been refused")]
+#[test]
+fn a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_saved() {
+    let (world, ws) = cluster(15, 5);
+    let ino = ws[0].save(Ino::ROOT, "frame", "saved".into());
+    let handle = ws[4].open(ino, Access::Write);
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| {
+        fs.by(JOB).write(handle, Place::At(0), "STALE".into()).await.unwrap();
+        close_as_killed(fs.by(JOB), handle).await;
+        fs.release(handle);
+    });
+    world.run_for(LEASE_ENDS * 2);
+    let again = ws[1].run(async move |fs| fs.open(ino, Access::Write).await).unwrap();
+    world.heal();
+    world.run_for(LEASE_ENDS * 2);
+    let renamed = ws[1].run(async move |fs| {
+        fs.write(again, Place::At(0), "again".into()).await.and(fs.flush(again, None).await).unwrap();
+        fs.rename(Ino::ROOT, b"frame", Ino::ROOT, b"done", true).await
+    });
+    assert_eq!(renamed, Ok(()), "it has been refused");
 }
