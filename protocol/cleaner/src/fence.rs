@@ -46,6 +46,7 @@ impl Cleaner {
     /// Backups of different ages may hold a file's bytes where its shard no longer has them, or does not yet. So nothing from
     /// before the cluster last started is swept until the shard is known to have no unreadable file, or an operator has
     /// accepted their loss. Such files may be kept for years, so then only what they might be copied back from stays.
+    /// That stays however young it is: stores that have run on take it back from their remnants, and the copy may take a while.
     async fn fates_for_sweep(
         self,
         manager: Rc<Manager>,
@@ -56,10 +57,11 @@ impl Cleaner {
         let mut fates = self.clone().fates(manager.clone(), segments.clone()).await?;
         let not_live = segments.iter().zip(&fates).filter(|&(_, &fate)| fate != Fate::Live);
         let origins = self.origins_of_losses(&manager, &not_live.map(|(&id, _)| id).collect()).await;
-        for (id, fate) in segments.iter().zip(&mut fates).filter(|(id, _)| id.writer.epoch < started_at) {
-            if summary.verified_through < started_at {
+        for (id, fate) in segments.iter().zip(&mut fates) {
+            let is_old = id.writer.epoch < started_at;
+            if is_old && summary.verified_through < started_at {
                 *fate = Fate::Open;
-            } else if summary.lost + summary.unavailable > 0 || origins.contains(id) {
+            } else if is_old && summary.lost + summary.unavailable > 0 || origins.contains(id) {
                 *fate = Fate::Live;
             }
         }

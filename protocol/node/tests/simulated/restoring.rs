@@ -1,6 +1,7 @@
 //! Shards go on from copies of different ages, or from none. Every file that any of them has must stay within reach.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use larkfs_base::{Ino, KIB, MIB, ShardId};
@@ -377,6 +378,35 @@ fn and_so_they_do_from_machines_that_have_run_on() {
     (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
 }
 
+/// A copy then waits for longer than the sweep takes to come to what the stores have taken back.
+#[test]
+fn even_if_the_rate_of_upkeep_is_limited() {
+    let mut studio = Studio::empty(2);
+    studio.background_rate = NonZeroU64::new(1024 * KIB as u64);
+    (0..12).for_each(|_| drop(studio.add()));
+    studio.wait_until_ok(0, seconds(60.0));
+    let project = Project { studio, files: Vec::new() };
+    let studio = &project.studio;
+    (0..120).for_each(|number| studio.save(number % 12, &format!("frame {number}"), 200 * KIB));
+    studio.run_for(seconds(3.0));
+    let earlier = back_up_at_once(studio);
+    assert!(studio.run_until(seconds(120.0), || studio.count("cleaner_segments_deleted") >= 110));
+    let kept = [studio.seats(0), machines_of(studio, Ino::ROOT.shard())].concat();
+    for index in (0..12).filter(|it| !kept.contains(it)).take(4) {
+        studio.lose_power(index);
+        studio.computers[index].disk().restore(&earlier[index]);
+        start(studio, index);
+    }
+    let records = || studio.running().map(|node| node.view().report().verification);
+    assert!(studio.run_until(seconds(60.0), || records().any(|it| it.lost > 0)));
+    project.accept_loss(Vec::new());
+    assert!(
+        records().all(|it| it.lost + it.accepted == 0),
+        "the command would name files that are coming back"
+    );
+    (0..120).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 200 * KIB));
+}
+
 #[larkfs_bugs::open(L18, "whole in no backup")]
 #[test]
 fn and_so_they_do_if_the_round_outlasts_those() {
@@ -401,7 +431,7 @@ fn files_that_moved_during_the_backups_come_back_from_their_old_segments_or_are_
     }
 }
 
-/// Such a file may be kept for years, and every power cut brings back the remnants of the last hour.
+/// Such a file may be kept for years, and every power cut brings back the remnants.
 #[test]
 fn remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted() {
     let project =
