@@ -166,16 +166,27 @@ fn accept(via: &Via) -> Result<()> {
         if segments > 0 || shards_pending < fewest_pending {
             (fewest_pending, progressed_at) = (shards_pending, Instant::now());
         }
-        let is_overdue = progressed_at.elapsed() >= SHARDS_WAIT_MAX || began.elapsed() >= ACCEPTING_TIME_MAX;
-        // While every shard works, the mending of names takes as long as there are names to read.
-        let is_mending = || {
-            are_names_pending
-                && via.ask::<Status>(Request::Status).is_ok_and(|it| it.health < Verdict::Unavailable)
-        };
-        if shards_pending == 0 || is_overdue && !is_mending() {
+        if shards_pending == 0 {
             return Ok(());
         }
+        if progressed_at.elapsed() >= SHARDS_WAIT_MAX || began.elapsed() >= ACCEPTING_TIME_MAX {
+            let health = via.ask::<Status>(Request::Status).map_or(Verdict::Isolated, |it| it.health);
+            if !waits_on(health, are_names_pending, began.elapsed())? {
+                return Ok(());
+            }
+        }
     }
+}
+
+/// For shards that are overdue. While all of them work, they are mending names, which takes as long as there are names to
+/// read, or copying lost files back. Those must not be named meanwhile, because the operator is told to delete them.
+fn waits_on(health: Verdict, are_names_pending: bool, waited: Duration) -> Result<bool> {
+    let do_all_work = health < Verdict::Unavailable;
+    ensure!(
+        !do_all_work || are_names_pending || waited < ACCEPTING_TIME_MAX,
+        "some shards are still checking their files, and copying back what they can"
+    );
+    Ok(do_all_work)
 }
 
 fn await_verdict(via: &Via) -> Result<Status> {
@@ -229,10 +240,26 @@ fn describe(report: &Report) -> String {
             "nothing was changed. If a missing disk still exists, start its node, and its data comes back.\n\
              Otherwise run this again with --yes, and name with --gone any node that is down for good"
         }
-        (true, false) if report.files.is_empty() && report.error.is_none() => "no file needs those disks",
+        (true, false) if report.error.is_some() => {
+            "the loss so far is accepted. Delete nothing yet, and run this again once status says ok"
+        }
+        (true, false) if report.files.is_empty() => "no file needs those disks",
         (true, false) => "the loss is accepted. Delete those files, or restore them from a backup",
         (true, true) => {
             "the loss so far is accepted, but some files still wait. Start the nodes that are down, or name them with --gone"
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_are_not_named_while_a_shard_that_works_may_still_copy_them_back() {
+        assert!(waits_on(Verdict::Degraded, false, SHARDS_WAIT_MAX).unwrap());
+        assert!(waits_on(Verdict::Degraded, false, ACCEPTING_TIME_MAX).is_err());
+        assert!(waits_on(Verdict::Degraded, true, ACCEPTING_TIME_MAX).unwrap());
+        assert!(!waits_on(Verdict::Unavailable, true, SHARDS_WAIT_MAX).unwrap());
     }
 }
