@@ -601,12 +601,16 @@ Two scripts in `lab/bugs/scripts/operations` follow them on 3, 4 and 12 real nod
 All six runs pass, and so does `lost_shards.py` on 12. Within a lease's time of losing the council, the command can fail with "the council has no leader", and works when run again.
 The guide said nothing of trying backups out, and doing so could [stop the real cluster](bugs/L18-the-council-is-gone.md#third-review).
 
-`running_copies_and_swapped_disks.py` has the rest, and takes three minutes, so `make test` runs it only on 3 nodes, marked `race` for the last point below. It copies nodes that run, with a packing and reboots during the round, and restores them. It then swaps too many disks back at once,
-starts a second node on each that was taken out, and retires those. It passes on 3, 4 and 12 nodes, but did not at first:
+`running_copies_and_swapped_disks.py`, which is now only in the history, had the rest, and took three minutes. It copied nodes that run, with a packing and reboots during the round, and restored them. It then swapped too many disks back at once,
+started a second node on each that was taken out, and retired those. It passed on 3, 4 and 12 nodes, but did not at first:
 - On 12, `accept-loss` [named files that were coming back](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on). That is fixed.
 - On 4, the last second node could not be drained, because those nodes had widened the groups. The guide now says what to do.
-- On 3, the council once did not come back within three minutes of starting the second nodes, though those had two of its three seats. Both had been vouched for, and waited for a lease. **That is not traced or cured.**
+- On 3, the council once did not come back within three minutes of starting the second nodes, though those had two of its three seats. Both had been vouched for, and waited for a lease.
   It did not recur in 24 more runs of that step, 23 of them with full logs, nor in 40 seeds of `and_so_does_the_council_if_they_had_most_of_its_seats`.
+  A reviewer traced it to the program being replaced during that run, by a build in which `Lodging`, and so `Enrol`, had one more field. The first node ran on, and could not decode the enrolment of any process that started later.
+  In every other run the chair logs the old disks' enrolments within 0.2 s of their start. In that one it logged none, though it had just committed a change, and other runs were begun from the same path 4 s earlier.
+  The replacement itself is inferred from those times. But with the two builds mixed at that step, the first try failed with the same status and the same lines in all five logs, and with one build it passed.
+  Released builds cannot be mixed so, because they compare their wire versions.
 
 ## Real programs and hostile reading, again
 A reviewer ran thirteen kinds of job as an ordinary user, each on three mounts of five nodes, and checked every result: `make -j` with two linkers, git, rsync, tar and `cp -a`, vim, `oiiotool`, pipelines,
@@ -948,6 +952,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   and `remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted`. Their disks are now filled for a while instead. The old shape is `and_so_they_do_if_nodes_restart_before_they_are_copied`, which allows no loss.
   `the_files_that_are_still_readable_in_a_lost_segment_are_moved_to_safety` fills its disks too, since all its files otherwise come back from remnants. No seed or assertion has changed.
   `remnants_stay_in_the_file_for_an_hour` has only a new name, and the planted bug `remnants-go-at-once` now takes away their share of the disk in place of their hour.
+  **Verdict:** as strict, and forced by the change. Each of the four still has to meet a loss to pass, or to fail as expected, so filling does end the remnants. The helper gives the room back before the backups are taken.
+  The shape that they gave up is now held to more, in `and_so_they_do_if_nodes_restart_before_they_are_copied`.
+- L21: the case `running_copies_and_swapped_disks.py 3`, of 170 s, was marked `race` for a failure that [was not the system's](#the-guides-procedures-for-backups-and-accept-loss), so it could never fail CI. `swapped_seats.py` takes its place,
+  with the step that had failed, and is marked `fixed`. It passed 12 runs of 12 on busy cores. The restores of the old script are covered in the simulator's `restoring.rs`.
   **Verdict:** awaited.
 - L28: the choice of nodes in `otherwise_they_land_only_if_nobody_else_has_saved_first` has moved unchanged into a helper, which a second test shares.
 - L26: `assert_line_is_kept`, in the client's `lost_writes.rs`, now also demands that the live program's `close` succeeds, that the other's writes are gone, and that the next `fsync` reports their loss.

@@ -22,3 +22,13 @@ It does not try cramped disks, which keep no remnants, nor judge the files that 
 Of the first 600 seeds, 78 and 294 lost a file. In both, some machines had been restored, and [only the others had its remnants](bugs/L18-the-council-is-gone.md#long-rounds-restarts-and-machines-that-run-on).
 That was traced in the first, and both pass with its fix. In 430 the command waited for a node whose machine had been restored from before its new image. That is right, and the guide and the simulated operator now name it with `--gone`.
 `make test` runs thirteen seeds.
+
+## Review
+A reviewer ran 150 new seeds from 5000 with all of those cures, and 24 more with `--retire` on clusters of other sizes. None failed.
+Seed 294 has another history now. A build that had `take_back` and no later cure still passes it. There the lost file's shard finds three segments lost, and has one back half a second later, before the rest are accepted. So its cause is inferred to be that of 78.
+
+The verdict is strict about wrong bytes, and about old files after all disks were restored. It is weak in these ways:
+- A file that the command names, and that then comes back, is not counted against it. Only directed tests judge that. The simulated operator also waits for the shards for longer than the real command.
+- Any seed that fills a disk may lose any file, if it is named. After a restore of just two machines, which parity covers, only files from before the oldest backup are judged.
+- The operator names with `--gone` whichever node the command waits for, and three failures of the command go unreported.
+- It does not count a file's names, nor look for deleted files that have come back.

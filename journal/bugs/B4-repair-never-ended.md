@@ -53,3 +53,7 @@ The simulator still counts such a run as failed, unless a node is gone for good.
 
 **Tried and failed: a lagging replica on five nodes that metadata has all filled** (27013082 with `--heavy`). Its snapshot needs some hundreds of KiB, which only moving fragments can free.
 The seed still fails with the margins, and one disk then has 2.5 MiB free while three are at their limit. A mirror needs three disks, so we take this for the same lack of room, but did not trace each segment.
+
+A rewrite that could take the margin might have ended that repair. It has still not been tried.
+
+A slot that goes back keeps both nodes as its holders, so no fragment is let go. It did not go to and fro for long in 20 cramped seeds and in 8350009: no group changed more than ten times. No run was made to force that.

@@ -226,3 +226,18 @@ Also tried:
 
 The cure of those two faults was read by another reviewer, who found no order of verifying, accepting, reaping and sweeping that deletes an origin of a recorded loss.
 A third then ran 12 seeds in which the loss was accepted as soon as it showed, on slow links, and the power failed three times within seconds. Every file came back. That was with the later changes to remnants.
+
+## Review of the remnants that stay
+Two ways were left in which `accept-loss` named files that were coming back, and said to delete them.
+- **The sweep undid `take_back`.** It kept the origins of a lost segment only if they were from before the cluster's last start. So on machines that had run on, it made remnants of them again within about 8 s.
+  A copy that had to wait for longer, for a slow link or for `background-rate`, found nothing to read, and each further try waited as long. At 1 MiB a second, the files came back only 75 to 175 s later, long after they had been named.
+  Now the sweep keeps the origins of a recorded loss however young they are. Test: `even_if_the_rate_of_upkeep_is_limited`. The cost (reasoned): those that the sweep has met count as used until its next full round, within about six hours.
+- **The command waited only a minute** for a shard, and copying back took 37 to 75 s in those small runs. Now it waits for up to ten minutes while every shard works, and then names nothing, and says why.
+  That fault was found by reading. `files_are_not_named_while_a_shard_that_works_may_still_copy_them_back` judges the rule, and runs no cluster.
+
+Five real nodes, each on an ext4 volume of 200 MB, were killed and started with their full share of remnants, with a `capacity` below the volume's size and above it. They mounted in about a second, and status was `ok` after three.
+`df` showed 95 MiB free in place of 140 for about 11 s, and was right after 14. Filled after that, they took 152 MiB, and 148 with no restart. Filled at once, they refused saves after 104, and took more 20 s later. No volume ran full, and no byte was wrong.
+That early refusal is open under B3, and no cure was tried for lack of time. One would be to leave remnants as they are when a store opens, and to rely on `take_back`. Every restore would then rest on salvage.
+
+The documents did not say that a deleted file's bytes can now stay for good, and do now. `the_earlier_places_of_moved_bytes_are_remembered_however_far_apart_the_moves_are` fails with the limit of an hour put back.
+Only read: a remnant keeps its cell and range until its erasure is durable, and a second copy of its fragment replaces it at the next opening, so it cannot be served for other bytes. A drain goes by the index, which has no remnants.

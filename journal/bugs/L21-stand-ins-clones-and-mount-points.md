@@ -55,7 +55,7 @@ Test: `operations/containers_miss_disks.py`. Cost: a third container that gets a
   - **A cure was tried, and failed.** Every stand-in was counted until an operator gives up its old disk, as those beneath a mount point are (`unmounted` in `chair/stand_ins.rs` took all pairs). The open test then passed.
     But `every_machine_can_get_a_new_image_in_its_turn` failed: the cluster did not come back to `ok`, since the stand-ins beyond the limit get no duties. A studio that gives its machines new images one by one with nobody watching
     would have its data crowded onto ever fewer machines. That would turn a rare loss, which is reported and can be undone, into a common danger, so it was not kept.
-  - The way back that the guide gives has been followed on 3, 4 and 12 real nodes, in `operations/running_copies_and_swapped_disks.py`. On three nodes it [failed once in 25 runs](../checking.md#the-guides-procedures-for-backups-and-accept-loss), for a cause that is not known.
+  - The way back that the guide gives has been followed on 3, 4 and 12 real nodes, and `operations/swapped_seats.py` follows it on three. Its [one failure in 25 runs](../checking.md#the-guides-procedures-for-backups-and-accept-loss) was traced to a run that mixed two builds.
 - **A clone with all the same ids** (forced). A copy of the files under another host name is now refused too. What is left is a copy with the same files on a machine that shows the same ids. It reads and sends exactly what the real machine would after a restore, or with a new address,
   and the real one is off and says nothing. Any rule that refused the one would refuse the other, and sound disks must start at any address. A new host name alone cannot count, since DHCP and containers hand those out.
   Nor does waiting help. The clone would wait for a word from the real machine, and the real machine, after any reboot, for a word from a clone that does not exist.
@@ -74,3 +74,6 @@ The limit on stand-ins does not hold up ordinary work. `every_machine_can_get_a_
 `operations/images_and_moves.py` does so on real nodes. Whether a cluster counts as small now goes by its machines, and not by its nodes, which a stand-in adds to.
 
 **A cost that was met:** where the host name follows the address, a backup that is restored at a new address is refused until the file `machine` is removed. It was kept. That start shows just what a clone on another machine of the same image would.
+
+## Review of the cure for containers
+By reading only. It compares depths, so a host whose data disk and system disk hold the volume equally deep is still taken for a new image, as is a volume that is a file system of its own. Those are the case of an empty disk, above.
