@@ -34,6 +34,8 @@ A manager reports one laggard at a time, so several on one node are replaced in 
 Four of some 900 later seeds with `--heavy` failed so. In 27002796, 27006282 and 27011193 the disks were 104% to 120% full, so only deleting could help. In 27000993 two disks had room, and a third had most of its margin.
 A rewrite that could take the margin might have ended that repair.
 
+A slot that goes back keeps both nodes as its holders, so no fragment is let go. It did not go to and fro for long in 20 cramped seeds and in 8350009: no group changed more than ten times. No run was made to force that.
+
 ## The margins of other disks
 **Cause.** A node could restore a fragment into its own margin. But once that was full it could not move anything into the margins of others, and so waited beside room that was free.
 
@@ -53,7 +55,3 @@ The simulator still counts such a run as failed, unless a node is gone for good.
 
 **Tried and failed: a lagging replica on five nodes that metadata has all filled** (27013082 with `--heavy`). Its snapshot needs some hundreds of KiB, which only moving fragments can free.
 The seed still fails with the margins, and one disk then has 2.5 MiB free while three are at their limit. A mirror needs three disks, so we take this for the same lack of room, but did not trace each segment.
-
-A rewrite that could take the margin might have ended that repair. It has still not been tried.
-
-A slot that goes back keeps both nodes as its holders, so no fragment is let go. It did not go to and fro for long in 20 cramped seeds and in 8350009: no group changed more than ten times. No run was made to force that.
