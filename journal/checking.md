@@ -959,6 +959,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - L28: the choice of nodes in `otherwise_they_land_only_if_nobody_else_has_saved_first` has moved unchanged into a helper, which a second test shares.
 - L26: `assert_line_is_kept`, in the client's `lost_writes.rs`, now also demands that the live program's `close` succeeds, that the other's writes are gone, and that the next `fsync` reports their loss.
+  **Verdict:** stricter. It only adds assertions.
+- H17: `isolate.py` no longer aborts a connection whose number has passed to another mount. No case's steps or limits have changed.
+  **Verdict:** awaited.
 - Seed 27013702: `reports_killed_writers` excused only the `EIO` of a real mount. It now also takes the simulator's words for the same error, on the same conditions, and such an answer uses up the excuse as an `EIO` does.
   `an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever` has four more assertions for that.
   **Verdict:** awaited.

@@ -35,3 +35,5 @@ The start now waits half a second for that search. If it is late, all the old lo
 **A plain `fcntl` lock waited for that search too,** though only its own process can hold it. Beside three million descriptors of another program, `jobs.py` found such a lock still in the way two minutes after a restart.
 Those locks are now watched apart from the others, and the same script tests that. A lock of a descriptor still waits for the whole search.
 A reviewer read that change for a way to two holders, and found none. The search was never made for a process's lock, so its verdict is the same as before and only comes sooner.
+
+`known/bystander_before_the_lock.py` once failed on a host with some sixty runnable threads for each core. The cause was not traced. The comparison of descriptors has only a second, after which the bystander counts as a holder, and that would explain it.

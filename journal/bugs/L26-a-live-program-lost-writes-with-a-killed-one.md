@@ -39,3 +39,7 @@ Each edit now knows its *origin*: its handle and its process. All three cases ta
 |---|---|
 | All unsaved writes to the locked file itself go with a lost lock (`but_they_go_with_a_lost_lock_on_that_very_file`) | Kept on purpose, and not tried. A holder may have an unrelated process write that file for it, and nothing tells such a write from a stranger's. Saving it would overwrite the next holder's work. |
 | So do those to a file that may have stores to a mapping | The stores are forced, since the kernel does not say whose they are. Keeping the plain writes between them has not been tried. |
+
+## Review of the second fix
+It was read for a way in which a forfeited write could land, and none was found. A commit that is under way is bound to the lease that has ended, and each way back from it passes `give_up_forfeited` before the batch is sent again.
+A write that was waiting for room is judged again before it is buffered. No new run was aimed at it.

@@ -36,8 +36,21 @@ With holders told from other readers, the true holder is refused the locked file
 
 **Cost** (reasoned). A `kcmp` for each further descriptor of the locked file. A program that opens a locked file for the second time has its ancestors looked at too. No format changes.
 
+## Review of the second fix
+**The count missed a holder.** A bystander that had passed its own descriptor on, and closed it, could be sent the lock's and still have only one. It then changed files under the lost lock, which it could not before that fix.
+
+Each `close` sends a `FLUSH`, after the descriptor has gone. So a bystander's handle now counts only until its process closes a descriptor of it (`Session::note_closer`).
+A shell does that to each file that it opens, after a `dup2`. It stays a bystander if it has as many handles as before, and `kcmp` shows that none is one of the lock's opener, which must not have closed its own.
+A handle of which a descriptor was closed before the lock was taken is compared with the lock's own descriptor, while the locker waits. Where the node cannot tell, the program counts as a holder, as it did before the second fix.
+
+**Tests.** `strangers_to_a_lost_lock.py exchanged` has three orders of those steps, and all three failed before. `shell` is the other side.
+
+**Cost** (reasoned). Each `close` reads its caller's status in `/proc`, and a bystander's has its descriptors looked at, with those of up to eight openers. Taking a lock looks at each shell that has the file open, for at most a second. There is a new false error, in the second row below. No format changes.
+
 ## What is left
 | Form | |
 |---|---|
 | A program whose own descriptor was opened by another, which has since closed it, counts as a holder (`strangers_to_a_lost_lock.py heir_of_a_waiter`) | Not tried. An `ioctl` on a copy from `pidfd_getfd` would name the handle, but the node would have to wait for its own mount. |
-| A bystander that has passed its own descriptor on, has closed it, and is then sent the lock's, does not count | Not tried; the same cure would serve. It is known from the code alone. |
+| So does one that has closed a copy of its own descriptor, if the lock's opener no longer has that one's (`shell_beside_an_heir`), or the machine has over eight such locks on the file | Not tried; the same cure would serve. Nothing is left to compare its descriptor with, and this is the safe side. |
+| A bystander from before a restart that closes its descriptor, and is then sent the lock's, does not count | Not tried, and known from the code alone. A dead mount sends no `FLUSH`. To count all such bystanders as holders would fail far more programs. |
+| Nor does one that exchanges descriptors with an opener that had closed the lock's before another process locked through it | Not tried, and known from the code alone. |

@@ -18,3 +18,7 @@ That node waits until its kernel's queue has been empty, and each thread that re
 |---|---|
 | The kernel holds a `RELEASE` back while 128 background requests are under way (`flush_bg_queue`), or its queue is never empty for a second | Not tried. The node could also wait until it has answered enough of those. |
 | The holder's node does not answer | Forced. Nobody else can know whether it has closed the file, and to wait for its lease would hold up every true refusal as well. Such a lock goes when the lease ends. |
+
+## Review
+On five real nodes of a very busy host, a refusal took 14 ms. With 32 programs on four machines polling without rest, it took 0.1 s, also while 24 more kept the holder's kernel busy.
+The holder's own saves then ran at two fifths of their rate, on cores shared with the pollers, and it kept its lease. With the holder's node stopped, the first refusal took 0.4 s, and the later ones 25 ms at most.

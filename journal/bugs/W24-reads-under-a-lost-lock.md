@@ -32,3 +32,13 @@ While a lock is lost, its machine looks at each program that reads something new
 | A stranger that is sent the lock's descriptor reads for up to half a second more | Not tried. It would take a look at each read. |
 | On a node that is not root, the holder can `stat` a changed directory | Forced there. Only the caller's kernel stack tells that from the check of a path, and refusing both would refuse every path. |
 | A machine that only tests the lock, and then changes files without it, may stamp them too low for a moment | Not tried. Such a machine does not have the old lease struck off in other shards either. |
+
+## Review
+Four holders of shared locks each read two files that a waiting rival had changed as soon as it got the lock. Their node had been paused, killed, stopped cleanly, or paused while another node was killed. All 48 reads failed, as they should.
+Refounding was only read: versions leap ahead there, so stamps stay in order. Moves of shards were not tried.
+
+Writers and readers of SQLite, in the modes `delete`, `truncate`, `persist` and `wal`, ran on four machines through 25 pauses and kills. No snapshot was inconsistent, no commit that had succeeded was lost, and every database was sound.
+One call said that its database was malformed, which is also SQLite's word for a read that gives `EIO`.
+
+`looks_under_a_lost_lock.py shared_pages` had once printed nothing for 75 s. That has not recurred, and reading the wait of a fill showed no way to miss a change of locks.
+It was in the minutes of [H17](H17-the-runner-aborted-other-mounts.md), when other cases waited 90 s for clusters that did not start, which is the likely cause.

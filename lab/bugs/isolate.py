@@ -4,11 +4,12 @@
 
 It exits with the command's status, or with 124 if the time ran out or its standard input was closed, as it is when the runner dies.
 """
-import contextlib, os, re, select, shutil, signal, subprocess, sys, tempfile, time
+import contextlib, ctypes, os, re, select, shutil, signal, subprocess, sys, tempfile, time
 from pathlib import Path
 
 TIMED_OUT = 124
 CONNECTIONS = Path("/sys/fs/fuse/connections")
+PIDFD_GETFD = 438
 
 
 def mounts():
@@ -22,21 +23,43 @@ def detach(place):
     subprocess.run(["umount", "-l", "-c", place], stderr=subprocess.DEVNULL)
 
 
+def is_connected(process, descriptor):
+    """Whether a descriptor of `/dev/fuse` still has a file system. It names the number of its last one even if not."""
+    with open(os.pidfd_open(process), "rb", 0) as pidfd:
+        copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, pidfd.fileno(), descriptor, 0)
+    if copy < 0:
+        return False
+    with open(copy, "rb", 0):
+        events = select.poll()
+        events.register(copy, 0)
+        return not events.poll(0)
+
+
 def connections(home):
     """The case's FUSE connections. One that is detached is known only by its descriptor, on kernels that name it there."""
     found = {minor for minor, place, kind in mounts() if kind.startswith("fuse") and place.startswith(f"{home}/")}
     for info in Path("/proc").glob("[0-9]*/fdinfo/*"):
         with contextlib.suppress(OSError):
-            if os.readlink(info.parent.parent / "fd" / info.name) == "/dev/fuse":
+            if os.readlink(info.parent.parent / "fd" / info.name) == "/dev/fuse" and is_connected(int(info.parts[2]), int(info.name)):
                 found.update(re.findall(r"fuse_connection:\s*(\d+)", info.read_text()))
     return found
 
 
-def clear_up(home):
-    # A thread that waits inside FUSE may not die of a signal, and would keep its own connection open for ever.
+def abort_connections(home):
+    """The numbers are the whole host's, and the next mount gets one as soon as it is free. A switch that is open stays with
+    its connection, so it is used only if its number is still the case's after it has been opened."""
+    switches = {}
     for number in connections(home):
         with contextlib.suppress(OSError):
-            (CONNECTIONS / number / "abort").write_text("1")
+            switches[number] = os.open(CONNECTIONS / number / "abort", os.O_WRONLY)
+    for number in connections(home) & switches.keys():
+        with contextlib.suppress(OSError):
+            os.write(switches[number], b"1")
+
+
+def clear_up(home):
+    # A thread that waits inside FUSE may not die of a signal, and would keep its own connection open for ever.
+    abort_connections(home)
     with contextlib.suppress(ProcessLookupError):
         os.kill(-1, signal.SIGKILL)
     with contextlib.suppress(ChildProcessError):

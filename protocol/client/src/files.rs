@@ -180,6 +180,8 @@ pub(crate) struct OpenFile {
     /// The thread that opened it, and the last one to have closed a descriptor of it.
     pub opener: Option<u32>,
     pub closer: Cell<Option<u32>>,
+    /// Whether the process that opened it has closed a descriptor of it, and so may have none left.
+    pub is_closed_by_opener: Cell<bool>,
     /// The process that opened it. That may outlive the thread.
     pub process: Cell<Option<u32>>,
     /// See [`Kernel::birth`](crate::Kernel::birth).
@@ -293,6 +295,7 @@ impl OpenFiles {
             _reading: reading,
             opener,
             closer: Cell::new(None),
+            is_closed_by_opener: Cell::new(false),
             process: Cell::new(None),
             birth: Cell::new(None),
             writers: RefCell::default(),

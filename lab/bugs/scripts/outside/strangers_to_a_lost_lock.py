@@ -5,7 +5,9 @@ With `thread`, one of its threads has been given the number of the process that 
 With `process`, it has been given that number itself.
 With `many_descriptors`, it has thousands of them. With `endless_descriptors`, it and its ancestors have more than the node has time to look at.
 With `waiter`, it has opened the locked file for itself, twice. With `sent`, it is then sent the lock's descriptor, and must be refused.
-With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
+So it must with `exchanged`, where it also passes its own descriptor on and closes it: before the lock is taken, before it is sent the lock's, or after.
+With `shell`, it only moves its own descriptor to another number, at any of those times, and the lock's opener has kept that one's.
+With `shell_beside_an_heir`, that opener has ended. With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
 import resource, socket
@@ -124,4 +126,50 @@ def sent(cluster, a, b, c):
     return verdict(Program(lambda: os.open(a, os.O_RDONLY), receive), can_heir_make)
 
 
-main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent])
+def bystanders_that_close(cluster, a, b, is_exchanged):
+    """Returns whether each of three may make a directory once the lock is lost."""
+    def close(own):
+        socket.send_fds(receiving, [b"."], [own]) if is_exchanged else os.dup(own)
+        os.close(own)
+    def bystander(order):
+        def prepare():
+            own = os.open(a, os.O_RDONLY)
+            order == "before the lock" and close(own)
+            return own
+        def look(own):
+            order == "before it is sent" and close(own)
+            assert not is_exchanged or socket.recv_fds(receiving, 1, 1)[1]
+            order == "after" and close(own)
+            return can_make(f"{a}.{order}")
+        return Program(prepare, look)
+    def lock():
+        fcntl.flock(descriptor := os.open(a, os.O_RDONLY), fcntl.LOCK_EX)
+        return [socket.send_fds(sending, [b"."], [descriptor]) for _ in range(3)]
+    save(a, b"o")
+    sending, receiving = socket.socketpair()
+    first, _, *others = bystander("before the lock"), Program(lock, list), bystander("before it is sent"), bystander("after")
+    cluster.signal(0, signal.SIGSTOP)
+    with open(b) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+    cluster.signal(0, signal.SIGCONT)
+    return [it.go() or it.answer(120) for it in (first, *others)]
+
+
+def exchanged(cluster, a, b, c):
+    answers = bystanders_that_close(cluster, a, b, True)
+    return answers != ["False"] * 3, f"those that were sent the lock's descriptor may make directories: {answers}"
+
+
+def shell(cluster, a, b, c):
+    answers = bystanders_that_close(cluster, a, b, False)
+    return answers != ["True"] * 3, f"the strangers may make directories: {answers}"
+
+
+def shell_beside_an_heir(cluster, a, b, c):
+    def open_and_move():
+        os.dup(own := os.open(a, os.O_RDONLY)), os.close(own)
+    _, can_heir_make = lose_a_lock(cluster, a, b, list)
+    return verdict(Program(open_and_move, lambda _: can_make(f"{a}.new")), can_heir_make)
+
+
+main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir])

@@ -45,6 +45,10 @@ pub(crate) struct Holding {
     pub told_until: u64,
     /// See [`Claim::bystanders`]. Each is kept for as long as its own handle.
     pub bystanders: BTreeMap<Handle, u32>,
+    /// The handles of those bystanders that may have no descriptor of them any more.
+    pub passed_on: BTreeSet<Handle>,
+    /// Whether the opener has closed a descriptor of `handle` since the latest of the locks was taken.
+    pub may_have_left_opener: bool,
 }
 
 /// What is known of the programs that hold an owner's locks (`session/holders.rs`).
@@ -76,6 +80,8 @@ impl Holding {
             has_dropped_writes: false,
             told_until: 0,
             bystanders,
+            passed_on: BTreeSet::new(),
+            may_have_left_opener: false,
         }
     }
 
@@ -103,10 +109,16 @@ impl Holding {
         present
     }
 
+    /// The bystanders that still have their own handles, once for each handle.
+    pub fn keepers_of_own(&self, open: &BTreeSet<Handle>) -> Vec<u32> {
+        let present = self.present_bystanders(open).into_iter();
+        present.filter(|(own, _)| !self.passed_on.contains(own)).map(|(_, process)| process).collect()
+    }
+
     /// Whether the handle of these locks may be one of those [`seen`](crate::Kernel::handles_in). It is not if no process
-    /// has more of them than it has opened as a bystander.
+    /// has more of them than it has opened as a bystander, and kept.
     pub fn may_be_among(&self, seen: &[(u32, Ino)], open: &BTreeSet<Handle>) -> bool {
-        let mut own = Vec::from_iter(self.present_bystanders(open).into_values());
+        let mut own = self.keepers_of_own(open);
         let mut of_file = seen.iter().filter(|&&(_, ino)| ino == self.holder.ino);
         of_file.any(|(process, _)| {
             own.iter().position(|it| it == process).map(|at| own.swap_remove(at)).is_none()
@@ -168,6 +180,8 @@ impl HeldLocks {
             holding.locks = earlier.locks;
             (holding.has_dropped_writes, holding.told_until) =
                 (earlier.has_dropped_writes, earlier.told_until);
+            holding.passed_on.retain(|it| !earlier.bystanders.contains_key(it));
+            holding.passed_on.extend(earlier.passed_on);
             holding.bystanders.extend(earlier.bystanders);
         }
         let new = holding.within(&lock.range).fold(vec![lock.range.clone()], |new, held| {

@@ -16,6 +16,8 @@ use crate::{Claim, Handle};
 
 /// Further ones count as holders.
 const BYSTANDERS_MAX: usize = 256;
+/// A `close` has so many openers of locks looked at. Its process may then count as a holder of the other locks.
+const KEEPERS_MAX: usize = 8;
 /// The search may wait for an `exec`, which may be waiting for this node.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -51,6 +53,9 @@ impl Session {
                 .range(..handle)
                 .filter_map(|&it| Some((it, self.0.files.opened(it).ok()?.process.get()?)));
             holding.bystanders = openers.take(BYSTANDERS_MAX).collect();
+            let is_closed =
+                |it: &Handle| self.0.files.opened(*it).is_ok_and(|it| it.is_closed_by_opener.get());
+            holding.passed_on = holding.bystanders.keys().copied().filter(is_closed).collect();
         }
         holding
     }
@@ -71,6 +76,7 @@ impl Session {
         for holding in file.locks.borrow_mut().all_mut().filter(|it| !it.holder.is_of_process) {
             let open = file.handles.borrow();
             holding.bystanders = holding.present_bystanders(&open);
+            holding.passed_on.retain(|it| open.contains(it));
             let is_holder = process == holding.holder.locker || Some(process) == holding.holder.opener;
             if holding.bystanders.len() < BYSTANDERS_MAX && !is_holder && !holding.may_be_among(&seen, &open)
             {
@@ -80,12 +86,50 @@ impl Session {
         self.note_locks(file);
     }
 
+    /// For a handle of which this session's thread has just closed a descriptor. A bystander that has none left, while the
+    /// handle lives on elsewhere, could be sent the lock's descriptor and still have no more than it has opened.
+    pub fn note_closer(&self, handle: Handle, opened: &OpenFile) {
+        let Some(process) = opened.process.get().filter(|&it| self.process() == Some(it)) else { return };
+        opened.is_closed_by_opener.set(true);
+        let (mut locks, open) = (opened.file().locks.borrow_mut(), opened.file().handles.borrow());
+        locks.all_mut().for_each(|it| it.may_have_left_opener |= it.handle == handle);
+        let is_concerned =
+            |it: &&mut Holding| it.bystanders.contains_key(&handle) && !it.passed_on.contains(&handle);
+        let holdings = Vec::from_iter(locks.all_mut().filter(is_concerned));
+        // A shell moves each new descriptor to another number, and so keeps its handle. That can be told only while the
+        // lock's opener has the lock's descriptor, to compare it with.
+        let keeper =
+            |it: &Holding| it.holder.opener.filter(|&opener| opener != process && !it.may_have_left_opener);
+        let keepers = Vec::from_iter(holdings.iter().filter_map(|it| keeper(it)).take(KEEPERS_MAX));
+        let seen = self.handles_beside(process, &keepers, opened.file().ino).unwrap_or_default();
+        let count = |whose| seen.iter().filter(|&&(it, _)| it == whose).count();
+        for holding in holdings {
+            let own = holding.keepers_of_own(&open).into_iter().filter(|&it| it == process).count();
+            if keeper(holding).is_none_or(|it| count(it) == 0) || count(process) != own {
+                holding.passed_on.insert(handle);
+            }
+        }
+    }
+
+    /// The handles of a process and of `others`. One that it shares with them, or with an ancestor, is not counted as its own.
+    fn handles_beside(&self, process: u32, others: &[u32], ino: Ino) -> Option<Vec<(u32, Ino)>> {
+        let kernel = &self.0.kernel;
+        if others.is_empty() || !kernel.has_time_to_look() {
+            return None;
+        }
+        // Most have closed their only descriptor, and then nobody else need be looked at.
+        kernel.handles_in(&[process], &[ino].into()).filter(|own| !own.is_empty())?;
+        kernel.handles_in(&[&kernel.lineage(process)?, others].concat(), &[ino].into())
+    }
+
     /// For a lock that this session's thread has just been granted. A process that opened the file after the lock's
-    /// descriptor, and before the lock, may also have inherited that descriptor. The kernel is asked which have not.
+    /// descriptor, and before the lock, may also have inherited that descriptor. One that has closed a descriptor of its own
+    /// may have none left. The kernel is asked which have only others than the lock's.
     pub async fn note_earlier_openers(&self, file: &File, owner: LockOwner) {
         let unknown = |holding: &Holding| {
             let later = Vec::from_iter(file.handles.borrow().range(holding.handle..).skip(1).copied());
             let later = later.into_iter().filter(|it| !holding.bystanders.contains_key(it));
+            let later = later.chain(holding.passed_on.iter().copied());
             let openers = later.filter_map(|it| Some((it, self.0.files.opened(it).ok()?.process.get()?)));
             let is_other =
                 |&(_, it): &(Handle, u32)| it != holding.holder.locker && Some(it) != holding.holder.opener;
@@ -99,7 +143,17 @@ impl Session {
             self.0.kernel.strangers_to_lock(thread, file.ino, openers.iter().map(|it| it.1).collect());
         let strangers = self.host().timeout(SEARCH_TIME_MAX, search).await.unwrap_or_default();
         if let Some(holding) = file.locks.borrow_mut().of_mut(owner) {
-            holding.bystanders.extend(openers.into_iter().filter(|(_, it)| strangers.contains(it)));
+            let cleared = Vec::from_iter(openers.into_iter().filter(|(_, it)| strangers.contains(it)));
+            holding.bystanders.extend(cleared.iter().copied());
+            for (handle, process) in cleared {
+                // The search does not say which of several handles a process has kept.
+                let has_several = holding.bystanders.values().filter(|&&it| it == process).count() > 1;
+                let is_closed = self.0.files.opened(handle).is_ok_and(|it| it.is_closed_by_opener.get());
+                match has_several && is_closed {
+                    true => holding.passed_on.insert(handle),
+                    false => holding.passed_on.remove(&handle),
+                };
+            }
         }
         self.note_locks(file);
     }
