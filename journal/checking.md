@@ -580,7 +580,7 @@ Another 17,290 seeds ran at 39f5a78, with the same mixes. That makes 26,370 of t
 | `--fuzz` 27024714 | A node panicked in a read. | By reading the code: a mangled window of an extent map that ended before the read began made the plan go backwards. It no longer can. No directed test shows that. |
 | 27013702 | An `fsync` failed. | It rightly reported the writes of a program that was killed while its node was away. The rule for that did not know the simulator's words for the error. The check is mended. |
 | `--nodes 4 --retire` 27019387 | `ENOSPC` at 83% full. | The check counted two nodes that were cut off. The other two were 103% full. The check is mended. |
-| `--nodes 3 --sick --stragglers 1000` 27028560 | One shard never got a manager again. | A quarantined voter of three was removed before its successor was promoted (`plan_change` in `replica/group/steering.rs`). One of the two that were left then lost its disk. **Not cured, and no test shows it.** At 8a383e4 the seed passes, but only with another history. |
+| `--nodes 3 --sick --stragglers 1000` 27028560 | One shard never got a manager again. | A quarantined voter of three was removed before its successor was promoted (`plan_change` in `replica/group/steering.rs`). One of the two that were left then lost its disk. Cured ([H18](bugs/H18-a-shard-was-left-with-one-voter-of-two.md)). |
 | `--stragglers 8000` 27020334 | The last audit did not end in 120 s. | Two nodes of six were down, all connections kept stalling for 8 s, and there were 144 elections in 80 s. Both audits were still advancing, so we infer that they would have ended. Nothing was changed. |
 
 ## The guide's procedures on real nodes

@@ -108,7 +108,7 @@ Each has a named test. Those marked * were not run against the code as it was; t
 | Found by | What went wrong | Fix | Test |
 |---|---|---|---|
 | seed 1001451 | A rename across shards said "done" and moved nothing. It had seen one file under both names and took them for two links; the file had been moved there and back between its reads. Reading the first name twice was meant to rule that out. | An answer that rests on two names holds both, as a transaction. | `renames_that_succeed_add_up_to_where_the_file_is` |
-| seed 5000659, three chosen faults | **A shard lost its majority for good to one bad disk.** Two dead incarnations of one node were half of its four voters: live voters had been let go on an old map, and a successor voted before its dead predecessor had left. | A dead voter leaves before its successor votes. A live one stays while no other is spare. | `a_disk_that_is_lost_again_at_any_step_…`, `a_voter_that_answers_is_not_let_go_…` |
+| seed 5000659, three chosen faults | **A shard lost its majority for good to one bad disk.** Two dead incarnations of one node were half of its four voters: live voters had been let go on an old map, and a successor voted before its dead predecessor had left. | A voter whose disk is gone leaves before its successor votes ([H18](bugs/H18-a-shard-was-left-with-one-voter-of-two.md) has the others). A live one stays while no other is spare. | `a_disk_that_is_lost_again_at_any_step_…`, `a_voter_that_answers_is_not_let_go_…` |
 | seed 1004605 | An old disk rejoined unnoticed. | See [old-disks.md](old-disks.md). | `an_old_disk_waits_for_the_only_nodes_that_can_tell` |
 | 3 seeds in 10,000 | A shard stayed a replica short for ever. A replica that had been dropped in a later term than its leader's refused every snapshot, and had no way to say why. | It takes the snapshot and keeps its ballot. | `a_replica_that_was_dropped_in_a_later_term_…` |
 | seed 1670 | Status said "ok" 94 ms after a save whose last fragment had been refused. | The first missing fragment starts a renewal, which carries the report. | `the_cluster_is_not_ok_straight_after_…` * |

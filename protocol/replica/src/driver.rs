@@ -21,7 +21,7 @@ use crate::room::Rooms;
 use crate::snapshot::{Outcome, Snapshots};
 use crate::storage::{Step, Store};
 use crate::wire::{Body, Floor, Letter, Mail};
-use crate::{Applied, Leader, RaftGroup};
+use crate::{Applied, Leader, Presence, RaftGroup};
 
 const MAIL_BYTES: usize = MIB;
 /// A leader commits without its own disk, so only one that has all but stopped is worth an election.
@@ -83,7 +83,8 @@ impl Agenda {
 }
 
 type Outbox = BTreeMap<(ReplicaId, Post), Vec<(RaftGroup, Letter)>>;
-type Liveness = dyn Fn(ReplicaId) -> bool;
+type Liveness = dyn Fn(ReplicaId) -> Presence;
+type IsWrittenOff = dyn Fn(ReplicaId) -> bool;
 type RoomGauge = dyn Fn(u64) -> MetadataRoom;
 type RoomReserver = dyn Fn(u64) -> Box<dyn Any>;
 type OnApply = dyn Fn(Applied);
@@ -110,7 +111,7 @@ pub struct Node {
     pub is_sick: Cell<bool>,
     pub liveness: RefCell<Option<Rc<Liveness>>>,
     /// Set while groups may go on without their majority. It tells the voters that are gone for good.
-    pub written_off: RefCell<Option<Rc<Liveness>>>,
+    pub written_off: RefCell<Option<Rc<IsWrittenOff>>>,
     pub on_apply: RefCell<Vec<(RaftGroup, Rc<OnApply>)>>,
     pub on_leadership: RefCell<Vec<Rc<OnLeadership>>>,
     pub laggards_changed: Signal,
@@ -190,8 +191,14 @@ impl Node {
 
     /// A hint, which decides who is waited for and never what is safe.
     pub fn is_live(&self, replica: ReplicaId) -> bool {
-        let is_past_self = replica.node == self.me.node && replica != self.me;
-        !is_past_self && self.liveness.borrow().as_ref().is_none_or(|is_live| is_live(replica))
+        self.presence(replica) == Presence::Live
+    }
+
+    pub fn presence(&self, replica: ReplicaId) -> Presence {
+        if replica.node == self.me.node && replica != self.me {
+            return Presence::Gone;
+        }
+        self.liveness.borrow().as_ref().map_or(Presence::Live, |presence| presence(replica))
     }
 
     /// Whether this node's disk is slow, and slower than most. Where all are slow, moving a group only adds syncs.

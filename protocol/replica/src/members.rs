@@ -6,6 +6,16 @@ use larkfs_base::{Incarnation, NodeId, ReplicaId};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 
+/// What the cluster believes of a replica. It guides elections and moves, and their correctness does not rest on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Live,
+    /// Down or quarantined, and expected back with its copy.
+    Away,
+    /// Its copy is lost, or nobody waits for it any more.
+    Gone,
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Members {
     pub voters: BTreeSet<ReplicaId>,

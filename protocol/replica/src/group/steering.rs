@@ -2,9 +2,10 @@
 //!
 //! A newcomer joins as a learner and votes only once it has caught up. A voter that is up leaves only
 //! after its successor votes, and only if those who remain answer, with one to spare if any is silent.
-//! One that is down leaves before. Its copy goes last of all: a replica learns
-//! that a change is committed only from later messages, so until a majority has synced an entry
-//! that follows the change, an election may still need the voter that left.
+//! One that is away may leave sooner, but only if three remain, and one that is gone for good leaves before.
+//! A leaving voter's copy goes last of all: a replica learns that a change is committed only from later
+//! messages, so until a majority has synced an entry that follows the change, an election may still
+//! need the voter that left.
 //!
 //! A member that has no room for a snapshot beside its old table leaves by the same steps, and joins again with nothing.
 
@@ -15,7 +16,7 @@ use larkfs_base::{Bytes, Instant, ReplicaId};
 use super::Replica;
 use super::leading::Follower;
 use crate::RaftGroup;
-use crate::members::{Change, Members, raft_id};
+use crate::members::{Change, Members, Presence, raft_id};
 use crate::storage::Payload;
 use crate::wire::Letter;
 
@@ -195,13 +196,21 @@ impl Replica {
         }
         let has_successor = members.learners.iter().any(|&learner| self.has_caught_up(learner, now));
         let is_unwanted = |voter: &ReplicaId| !wanted.contains(voter) && *voter != self.node.me;
-        let (mut up, down): (Vec<_>, Vec<_>) =
-            members.voters.iter().copied().filter(is_unwanted).partition(|&voter| self.node.is_live(voter));
-        // One that is down is no use. Beside its successor, it would make the majority depend on that too.
-        if members.voters.len() > wanted.len().min(3) || has_successor {
-            steps.splice(..0, down.into_iter().map(Change::Remove));
+        let unwanted = |presence: Presence| {
+            let voters = members.voters.iter().copied().filter(is_unwanted);
+            voters.filter(move |&voter| self.node.presence(voter) == presence)
+        };
+        // Two voters cannot outlive the loss of a disk. Three can, as soon as the one that is away answers.
+        let has_enough = members.voters.len() > wanted.len().min(3);
+        if has_enough {
+            steps.splice(..0, unwanted(Presence::Away).map(Change::Remove));
+        }
+        // One that is gone is no use. Beside its successor, it would make the majority depend on that too.
+        if has_enough || has_successor {
+            steps.splice(..0, unwanted(Presence::Gone).map(Change::Remove));
         }
         if members.voters.len() > wanted.len() {
+            let mut up = Vec::from_iter(unwanted(Presence::Live));
             up.sort_by_key(|&voter| self.is_fresh(voter, now));
             steps.extend(up.into_iter().map(Change::Remove));
         }

@@ -1,12 +1,12 @@
 //! Computers that run replicas and nothing else, with the test standing in for the council.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkfs_base::{Bytes, ClusterId, Incarnation, NodeId, ReplicaId, ShardId};
-use larkfs_replica::{Batch, Leader, OpenError, RaftGroup, Read, Replicas, Storage};
+use larkfs_replica::{Batch, Leader, OpenError, Presence, RaftGroup, Read, Replicas, Storage};
 use larkfs_world::{Computer, World};
 
 pub const SHARD: RaftGroup = RaftGroup::Shard(ShardId(7));
@@ -49,7 +49,7 @@ pub struct Cluster {
     replicas: Vec<Option<Replicas>>,
     founders: BTreeMap<RaftGroup, Vec<ReplicaId>>,
     wanted: BTreeMap<RaftGroup, Vec<usize>>,
-    down: Rc<RefCell<BTreeSet<ReplicaId>>>,
+    down: Rc<RefCell<BTreeMap<ReplicaId, Presence>>>,
     /// Who led each term.
     leaders: Rc<RefCell<Leaders>>,
 }
@@ -112,7 +112,7 @@ impl Cluster {
         let replicas = Replicas::start(&computer.rpc(), storage, self.ids[node]);
         let (down, leaders, on_leadership) =
             (self.down.clone(), self.leaders.clone(), self.on_leadership.clone());
-        replicas.set_liveness(move |replica| !down.borrow().contains(&replica));
+        replicas.set_liveness(move |replica| down.borrow().get(&replica).copied().unwrap_or(Presence::Live));
         let expects_one = self.expects_one_leader;
         replicas.on_leadership(move |leader| {
             let rival = leaders.borrow_mut().insert((leader.group(), leader.term()), (node, leader.clone()));
@@ -132,7 +132,7 @@ impl Cluster {
         self.computers[node].restart();
         let host = self.computers[node].host();
         self.computers[node].run(async move { Storage::set_aside(&host).await }).unwrap();
-        self.down.borrow_mut().insert(self.ids[node]);
+        self.down.borrow_mut().insert(self.ids[node], Presence::Gone);
         self.ids[node].incarnation.0 += 1;
         self.restart(node);
         (0..self.ids.len()).for_each(|node| self.tell(node));
@@ -176,7 +176,8 @@ impl Cluster {
 
     pub fn declare(&self, node: usize, live: bool) {
         let mut down = self.down.borrow_mut();
-        if if live { down.remove(&self.ids[node]) } else { down.insert(self.ids[node]) } {
+        let id = self.ids[node];
+        if if live { down.remove(&id).is_some() } else { down.insert(id, Presence::Away).is_none() } {
             (0..self.ids.len()).for_each(|node| self.on(node, |replicas| replicas.liveness_changed()));
         }
     }
