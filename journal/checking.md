@@ -956,6 +956,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   The shape that they gave up is now held to more, in `and_so_they_do_if_nodes_restart_before_they_are_copied`.
 - L21: the case `running_copies_and_swapped_disks.py 3`, of 170 s, was marked `race` for a failure that [was not the system's](#the-guides-procedures-for-backups-and-accept-loss), so it could never fail CI. `swapped_seats.py` takes its place,
   with the step that had failed, and is marked `fixed`. It passed 12 runs of 12 on busy cores. The restores of the old script are covered in the simulator's `restoring.rs`.
+  And the simulator's operator now leaves out of `--gone` a name that the command does not know, which used to fail the run (seed 8063 with `--disaster`). The files are judged as before.
   **Verdict:** awaited.
 - L28: the choice of nodes in `otherwise_they_land_only_if_nobody_else_has_saved_first` has moved unchanged into a helper, which a second test shares.
 - L26: `assert_line_is_kept`, in the client's `lost_writes.rs`, now also demands that the live program's `close` succeeds, that the other's writes are gone, and that the next `fsync` reports their loss.

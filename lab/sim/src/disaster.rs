@@ -225,7 +225,7 @@ fn ask_to_refound(studio: &mut Studio, all_are_on: bool) -> Option<(Refounded, C
     };
     let able = Vec::from_iter((0..studio.stations.len()).filter(has_data));
     let index = studio.random.choice(able)?;
-    let (computer, node, gone) =
+    let (computer, node, mut gone) =
         (studio.stations[index].computer.clone(), node_at(studio, index), gone(studio));
     tracing::info!(index, ?gone, "THE COMMAND");
     let rpc = computer.rpc();
@@ -235,7 +235,15 @@ fn ask_to_refound(studio: &mut Studio, all_are_on: bool) -> Option<(Refounded, C
             Some(node) => node.refound(gone, true).await,
             None => refound(&rpc, gone, true).await,
         };
-        let refounding = match ask(&gone).await {
+        let mut first = ask(&gone).await;
+        // A machine that went long ago has left the map, and the command says so.
+        while let Err(RefoundError::Unknown(name)) = &first
+            && let Some(at) = gone.iter().position(|it| it == name)
+        {
+            gone.remove(at);
+            first = ask(&gone).await;
+        }
+        let refounding = match first {
             Err(RefoundError::Awaited(labels)) if all_are_on => {
                 let ids = labels.iter().filter_map(|label| Some(label.split(['(', ')']).nth(1)?.to_owned()));
                 ask(&Vec::from_iter(ids.chain(gone))).await
