@@ -25,7 +25,7 @@ That was traced in the first, and both pass with its fix. In 430 the command wai
 
 ## Review
 A reviewer ran 150 new seeds from 5000 with all of those cures, and 24 more with `--retire` on clusters of other sizes. None failed.
-Of 100 from 8000, 8063 did. Its operator named a machine as gone that had already left the map, and went on doing so when the command said that it knew none of that name. The operator now leaves such a name out, and the seed passes.
+Of 100 from 8000, 8063 did. Its operator named a machine as gone that had died before it could join, and went on doing so when the command said that it knew none of that name. The operator now leaves such a name out, and the seed passes.
 Seed 294 has another history now. A build that had `take_back` and no later cure still passes it. There the lost file's shard finds three segments lost, and has one back half a second later, before the rest are accepted. So its cause is inferred to be that of 78.
 
 The verdict is strict about wrong bytes, and about old files after all disks were restored. It is weak in these ways:

@@ -236,7 +236,7 @@ fn ask_to_refound(studio: &mut Studio, all_are_on: bool) -> Option<(Refounded, C
             None => refound(&rpc, gone, true).await,
         };
         let mut first = ask(&gone).await;
-        // A machine that went long ago has left the map, and the command says so.
+        // A machine that died before it could join is in no map, and the command says so.
         while let Err(RefoundError::Unknown(name)) = &first
             && let Some(at) = gone.iter().position(|it| it == name)
         {
