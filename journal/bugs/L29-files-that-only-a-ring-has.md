@@ -11,3 +11,7 @@ Kernel threads, such as those of a loop device, are left out: they stand for no 
 **Test.** `writes/registered_files.py` shows both ways without the fix.
 
 **Cost** (reasoned). Each such write takes a commit, as writes through io_uring at the end of a file already do. So it does after any `close` of a copy of the descriptor, as by a child. Each open for writing reads `/proc` once more. No format changes.
+
+## Review
+**Found:** a `close` could overtake a write through io_uring that had been left to it, as while the write waited for its manager. The program then waited for its write, and exited with 0 and with that write unsaved.
+Such a write now looks again once it is in the buffer, and is saved if the `close` has come meanwhile. `writes/closed_amid_a_ring_write.py` fails without that. It costs one commit for such a write, and no format changes.

@@ -40,6 +40,8 @@ pub(super) struct Placement {
     pub caution: Caution,
     /// Those of an append.
     pub vectors: Option<Vectors>,
+    /// It is asynchronous, and is left to a `close` that may come before it has reached the buffer.
+    pub relies_on_close: bool,
 }
 
 impl Server {
@@ -61,7 +63,12 @@ impl Server {
                 has_append_flag || !matches!(call, SystemCall::Write(_) | SystemCall::WriteInPlace);
             // The guard cannot repeat an asynchronous write, and need not if that leaves its descriptor's position alone.
             if may_append && sources.has_append && !sources.has_position {
-                return Ok(Placement { place: Place::End, caution: Caution::None, vectors: call.vectors() });
+                return Ok(Placement {
+                    place: Place::End,
+                    caution: Caution::None,
+                    vectors: call.vectors(),
+                    relies_on_close: false,
+                });
             }
             return Err(self.refuse_inflated_write(caller, write.size, may_append, call).await.into());
         }
@@ -69,7 +76,9 @@ impl Server {
         let refusal = if call == SystemCall::Hidden { Errno::INTR } else { Errno::AGAIN };
         // If the file ends just there, an append and a write in place come to the same.
         let at_end_only = Caution::SaveIntoHole { size_min: offset, size_max: offset, refusal };
-        let in_place = |caution| Ok(Placement { place: Place::At(offset), caution, vectors: None });
+        let in_place = |caution| {
+            Ok(Placement { place: Place::At(offset), caution, vectors: None, relies_on_close: false })
+        };
         let place = match call {
             SystemCall::Append(_) => Place::End,
             SystemCall::WriteInPlace => Place::At(offset),
@@ -102,13 +111,14 @@ impl Server {
         };
         let vectors = call.vectors().filter(|_| matches!(place, Place::End));
         // A loop device and the like have no `close` either, but ask for `fsync` when they need it.
-        let may_lack_close = call == SystemCall::Other
-            && !self.unconfirmed.borrow().will_be_closed(Handle(write.fh))
-            && !is_kernel_thread(caller.pid);
+        let (is_other, will_be_closed) =
+            (call == SystemCall::Other, self.unconfirmed.borrow().will_be_closed(Handle(write.fh)));
+        let may_lack_close = is_other && !will_be_closed && !is_kernel_thread(caller.pid);
         Ok(Placement {
             place,
             caution: if may_lack_close { Caution::SaveAtOnce } else { Caution::None },
             vectors,
+            relies_on_close: is_other && will_be_closed,
         })
     }
 
