@@ -936,14 +936,15 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter. The default of the new argument is the call that was made before.
 - B9: a plain `open` no longer lists its node as a writer, so a write that follows a cut would wait. The client's tests therefore open files for writing through a helper that also waits to be listed, which is the state that they had before.
   Their steps and assertions are unchanged. `a_file_that_was_only_opened_is_not_held_back`, which has lost its mark, and the writers of `busy_files.rs` still make the plain call.
-  **Verdict:** awaited.
+  **Verdict:** as strict. The wait puts the node in the state that `open` used to leave, and no assertion has changed. A write that has to wait to be listed is still covered, by `nor_does_a_write_of_one_that_was_waiting_for_its_node_to_be_listed`.
 - W19: the tests that demanded that a directory's second `rename` succeed now demand that it fail, and that one succeed after `sync`. They are three in `other_writers.rs`, one in `lost_writes.rs`, and `writes/morning_after.py`.
   `and_again_if_that_is_tried_again` has become part of the first three.
-  **Verdict:** awaited.
+  **Verdict:** stricter. Each still demands the first refusal and a success in the end, and now the second refusal too. The case that was expected to fail must now pass.
 - W2, H15: `amid_ftruncate_on_both` takes two new arguments, whose defaults are as before. The set-up of `a_recall_waits_for_the_readers_to_be_looked_at_and_not_for_all_other_processes` is now shared with two expected failures.
   **Verdict:** as strict. The defaults are the old values, and the unit test makes the same two assertions.
 - W20: `kernel/rename_beside_a_held_lookup.py` has gone from `race` to `fixed`. It allows 3 s from the end of the slow `rename`, where it allowed 5 s from its start, since that call waits for a lease of 2 s to end.
-  **Verdict:** awaited.
+  **Verdict:** stricter for this bug, since the case could not fail CI before, and the wait of ten seconds is well over either limit. It is looser in one way: nothing but the runner's limit now bounds the slow `rename` itself.
+  That call waits only for a paused node, which the checks of stalls judge.
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
   `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.
   `killed_waiters.py` takes the word `held`, and `starved_reader.py` the word `guard_is_killed`. Without them, both do as before.
@@ -957,16 +958,17 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - L21: the case `running_copies_and_swapped_disks.py 3`, of 170 s, was marked `race` for a failure that [was not the system's](#the-guides-procedures-for-backups-and-accept-loss), so it could never fail CI. `swapped_seats.py` takes its place,
   with the step that had failed, and is marked `fixed`. It passed 12 runs of 12 on busy cores. The restores of the old script are covered in the simulator's `restoring.rs`.
   And the simulator's operator now leaves out of `--gone` a name that the command does not know, which used to fail the run (seed 8063 with `--disaster`). The files are judged as before.
-  **Verdict:** awaited.
+  **Verdict:** sound. The new case must pass, and demands that every file reads right. But no test on real nodes now restores copies of running nodes, or retires the second nodes.
+  The operator drops a name only after the command has called it unknown, as a person would, and a machine that is still needed is then awaited.
 - L28: the choice of nodes in `otherwise_they_land_only_if_nobody_else_has_saved_first` has moved unchanged into a helper, which a second test shares.
 - L26: `assert_line_is_kept`, in the client's `lost_writes.rs`, now also demands that the live program's `close` succeeds, that the other's writes are gone, and that the next `fsync` reports their loss.
   **Verdict:** stricter. It only adds assertions.
 - H17: `isolate.py` no longer aborts a connection whose number has passed to another mount. No case's steps or limits have changed.
-  **Verdict:** awaited.
+  **Verdict:** sound. It changes only the clearing up after a case. A connection that is still the case's is aborted as before, and one that it misses can make a case hang, but not pass.
 - Seed 27013702: `reports_killed_writers` excused only the `EIO` of a real mount. It now also takes the simulator's words for the same error, on the same conditions, and such an answer uses up the excuse as an `EIO` does.
   `an_fsync_may_report_the_writes_of_killed_programs_but_not_for_ever` has four more assertions for that.
-  **Verdict:** awaited.
+  **Verdict:** sound. Only one of the client's errors has those words, and a mount gives `EIO` for it. The conditions are unchanged, and the new assertions show that a second report, one with no absence, and other words are still refused.
 - Seed 27019387: when the simulator judges `ENOSPC`, the newest map says which nodes are up. Each node's own map used to, so one that was cut off counted with all its room. `the_room_on_a_node_that_is_cut_off_does_not_count` fails without the change.
-  **Verdict:** awaited.
+  **Verdict:** looser, and rightly so: the promise is about the room on the nodes that are up. The check now trusts the council's word on which those are, so it would excuse a refusal that came of a healthy node being taken for down.
 - B4, B5: the set-up of `repair_beside_metadata` is a function of its own, which a new test shares. `no_call_waits_over_five_seconds_for_room` has one more seed.
-  **Verdict:** awaited.
+  **Verdict:** as strict. The set-up has moved unchanged, and the list of seeds has only grown.
