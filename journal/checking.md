@@ -937,6 +937,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - B9: a plain `open` no longer lists its node as a writer, so a write that follows a cut would wait. The client's tests therefore open files for writing through a helper that also waits to be listed, which is the state that they had before.
   Their steps and assertions are unchanged. `a_file_that_was_only_opened_is_not_held_back`, which has lost its mark, and the writers of `busy_files.rs` still make the plain call.
   **Verdict:** as strict. The wait puts the node in the state that `open` used to leave, and no assertion has changed. A write that has to wait to be listed is still covered, by `nor_does_a_write_of_one_that_was_waiting_for_its_node_to_be_listed`.
+  A second reviewer agrees, and has added `the_first_write_after_a_plain_open_leaves_a_mark_even_if_its_manager_fails_just_then`.
 - W19: the tests that demanded that a directory's second `rename` succeed now demand that it fail, and that one succeed after `sync`. They are three in `other_writers.rs`, one in `lost_writes.rs`, and `writes/morning_after.py`.
   `and_again_if_that_is_tried_again` has become part of the first three.
   **Verdict:** stricter. Each still demands the first refusal and a success in the end, and now the second refusal too. The case that was expected to fail must now pass.
@@ -945,6 +946,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W20: `kernel/rename_beside_a_held_lookup.py` has gone from `race` to `fixed`. It allows 3 s from the end of the slow `rename`, where it allowed 5 s from its start, since that call waits for a lease of 2 s to end.
   **Verdict:** stricter for this bug, since the case could not fail CI before, and the wait of ten seconds is well over either limit. It is looser in one way: nothing but the runner's limit now bounds the slow `rename` itself.
   That call waits only for a paused node, which the checks of stalls judge.
+- W12: `a_read_whose_version_has_gone_shows_no_other` has lost its mark, and no longer accepts an empty part. `a_read_whose_version_has_gone_does_not_end_early` asks for 65 MiB of the same file, so that it still meets a version that has gone.
+  **Verdict:** awaited.
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
   `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.
   `killed_waiters.py` takes the word `held`, and `starved_reader.py` the word `guard_is_killed`. Without them, both do as before.

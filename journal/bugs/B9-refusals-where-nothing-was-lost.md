@@ -29,6 +29,16 @@ For the opposite mistake, that last one and `a_page_that_was_filled_for_a_reader
 **Cost** (reasoned). Opening an existing file for writing takes a question where it took a commit, and its first write takes that commit. A log that is written now and then takes three commits for each save where it took one,
 and the write after a save waits for its manager. So a machine that is cut off takes writes only to files that had unsaved ones already, or that it has just made. On the wire, `WriterNote::Opening` no longer lists its sender.
 
+### Review
+No loss went unmarked. On real nodes, 44 programs wrote in eleven ways, at intervals around the moment of leaving the list: `write`, appends, streams, `pwritev`, AIO, io_uring, `copy_file_range`, `sendfile`, `fallocate`,
+mappings, and mappings of pages that a reader had filled before. Their node was killed or paused, twice just after another had been killed. Of 176 files, each one that could then be renamed had its last accepted write.
+`the_first_write_after_a_plain_open_leaves_a_mark_even_if_its_manager_fails_just_then` cuts the manager off during the listing.
+
+While other nodes were killed or paused in turn, the slowest save took 2.8 s and the slowest line of a log 0.9 s, on a busy host. A timer's signal every 20 ms failed no write.
+A write that waits to be listed holds its file's lock, so the forms of H12 are now met by a file whose writes have all been saved, and not only by one that has been idle for five seconds (read, not run).
+
+The drills excuse a refusal for five seconds after a write has ended. That is still needed, since the node leaves the list by a commit, which may have to wait for a new manager.
+
 ## What is left
 Take any moment at which a node could accept a write or a store without first hearing from the manager. Let it die in one run just before it accepts one, and in another just after. The rest of the cluster has had the same messages in both,
 so it must give the same answer, and in the second run that must be a refusal. Waiting does not help, since the node may never return.

@@ -46,7 +46,7 @@ So the node gets no request, and can neither wait nor refuse. These ways round w
 An append has no place in its file until the manager has committed it, since another machine's may come first. There are three possible answers, and this is the one that is not wrong and does not hang.
 To show the bytes at the present end would show a tailing reader a line at an offset that later holds another. To wait would hang a program that appends and then reads, for only its own `close` drops those bytes.
 What lies before them can be read. It takes appends that were accepted in the second before the cluster was known to be full, since `write` itself fails from then on.
-A cure would reserve room for an append before accepting it, which has not been tried. `a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster` shows it.
+`a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster` shows it.
 
 ## Review
 **Found: the cure for long reads made them end early, with no fault.** A part with no plan ended the call if the file had changed, and plans were given up far too readily: at any unsaved append on the same machine,
@@ -66,11 +66,27 @@ With the programs of 93debf7, `known/long_read.py` shows two versions in 380 of 
 A change to the timing of `open` made `reads_and_saves_both_end_while_a_table_is_rewritten_in_thousands_of_places` fail. The first reader's turn ended with its scan, and the saves that had waited then undid all that the second had read.
 The second now gets the rest of that turn (`manager/src/scan_turns.rs`), so saves wait no longer than one turn, as before. The test stays near its limit: before this change, seeds 1 to 8 took 3.2 to 6.9 s, where it allows 5.
 
+A reviewer found what spreads those times. In the three slow seeds that he traced, the shard got a new manager a second into the scan, and that one waits its own second before it gives a turn. Four seeds of the eight take 2.5 s.
+To give the turn at once could hold a save back for two turns in a row, so that was left. The simulator is deterministic, so the test cannot fail by chance.
+
+## A version that goes during the read
+**How it showed.** With no fault, 69 of 71 reads of 48 MiB showed two versions, while another real node kept saving the file's first and last mebibyte in turn.
+
+**Cause.** A plan only points to stored bytes, and a segment is deleted as soon as nothing else does.
+
+**Fix.** A read of up to 64 MiB fetches all of its bytes before it answers the first request, and if some have gone it plans again and fetches what differs, up to eight times. Such reads hold at most 128 MiB on a node, and one that finds no room goes on as before.
+
+A first attempt fetched everything anew at each try, and that writer overtook all of them. Now none of 144 such reads shows two versions.
+
+**Tests.** `a_read_whose_version_has_gone_shows_no_other`, which was expected to fail, and `a_read_shows_one_version_beside_a_writer_that_never_pauses`.
+
+**Cost.** One more copy of the bytes of each such read, and the kernel's own copy no longer overlaps their fetch. On a busy host, three reads of 48 MiB took 0.34 s where they took 0.25 s. No format changes.
+
 ## What is left
 | Form | Why it stays |
 |---|---|
 | A lock on a directory | Forced, as shown above |
 | A long read through AIO or io_uring | No request shows its length, or that it belongs to an earlier one. Nothing was tried |
-| A long read of over 8,192 pieces | Not tried. The bound could be raised to what `ALL_PLANS_BYTES_MAX` holds, which is more than the longest read has pages. A scan of so many would hold the file's writers back for longer |
-| A long read whose version has been cleaned away | Not tried. Fetching every byte before the first part is answered would cure it, for reads that fit in memory |
-| `ENOSPC` from a read of unsaved appends | Not tried. It is an error and no wrong byte, and the same appends fail their `fsync`. Only reserving room on the disks, or saving every append before it returns, would end it |
+| A long read of over 8,192 pieces | Tried, and not kept. With a bound 128 times as high, `one_of_more_pieces_than_a_plan_holds_shows_one_version` passes. But a plan is charged to its user only once it is made, so each reader could take over 100 MB first, and each `readv`, whose length is unknown, would plan all the rest of the file. A higher bound for reads of known length was not tried |
+| A long read whose version has been cleaned away, and that was not fetched beforehand | No machine has the memory for every read. A later part cannot fail without making the read short. To have the guard repeat the whole call was not tried |
+| `ENOSPC` from a read of unsaved appends | Tried, and not kept. If every append is saved before it returns, the `write` fails in place of the read. But 1,000 lines then took 2.5 s in the simulator where they took 3 ms, and at least four tests failed, since a machine that is cut off takes no append. It is an error and no wrong byte, and the same appends fail their `fsync`. Reserving room on the disks was not tried |

@@ -44,6 +44,13 @@ for a node's own losses. `writes/morning_after.py` also looks for the path in th
 **Cost.** Availability: a directory above a dead machine's unsaved file cannot be moved until somebody has dealt with that file. A node with a loss of its own that no `fsync` has reported lists the whole tree at each `rename` of a directory (reasoned).
 `LossMark` has lost a flag, on disk and on the wire, and `WriterNote` a case.
 
+### Review
+Live writers hold no directory back. Above twelve that wrote, appended and stored on three other nodes, 146 renames all succeeded, and the slowest took 0.14 s.
+After a crash, an ordinary user got past a marked file that he could only write, and one that he synced through a hard link elsewhere. A file that had been removed while it was open held nothing back.
+
+**He cannot get past another user's private file.** He can neither sync, touch nor remove it, so its owner or root must. So whoever may make a file in a tree, and can cut his own machine off, can keep that tree from being renamed.
+That was kept: to pass over files that the caller cannot open would publish a part of whatever a render account has written.
+
 ## What is left
 `shutil.move` copied a marked file, and a directory with one in it, and removed the originals (`nor_does_a_program_that_copies_when_its_rename_fails_publish_a_part`). That is forced. It copies after any error, so no other error helps.
 To wait instead would hang each `mv` for as long as a dead machine stays dead. Its `open` and `read` are those of anybody who looks into the file, so refusing them would make a dead job's log, and a database's hot journal, unreadable.

@@ -122,6 +122,19 @@ impl Plan {
         Some(plan)
     }
 
+    /// Whether both are sure to give the same bytes. Those that are at hand are not compared.
+    pub fn is_same(&self, other: &Plan) -> bool {
+        let is_same_part = |((at, part), (other_at, other)): ((&u64, &Part), (&u64, &Part))| {
+            at == other_at
+                && matches!((part, other), (Part::Stored(span), Part::Stored(other)) if span == other)
+        };
+        self.range == other.range
+            && self.coats.is_empty()
+            && other.coats.is_empty()
+            && self.parts.len() == other.parts.len()
+            && self.parts.iter().zip(&other.parts).all(is_same_part)
+    }
+
     /// About how much memory it keeps alive.
     pub fn bytes(&self) -> usize {
         let here = self.parts.values().filter(|part| matches!(part, Part::Here(_))).map(Part::len);

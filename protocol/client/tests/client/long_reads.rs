@@ -38,11 +38,11 @@ fn all_parts_show_the_version_at_which_the_read_began() {
 }
 
 /// The last part of a read that began half an hour before, since when the file has been written anew.
-fn part_of_a_version_that_has_gone() -> Bytes {
+fn part_of_a_version_that_has_gone(asked_bytes: usize) -> Bytes {
     let (world, ws) = cluster(2, 5);
     let ino = ws[0].save(Ino::ROOT, "f", noise(1, 8 * MIB));
     let (writer, reader) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Read));
-    let read = ws[1].run(async move |fs| fs.begin_long_read(reader, 0..8 * MIB as u64).await).unwrap();
+    let read = ws[1].run(async move |fs| fs.begin_long_read(reader, 0..asked_bytes as u64).await).unwrap();
     ws[0].run(async move |fs| {
         fs.write(writer, Place::At(0), noise(2, 8 * MIB)).await.and(fs.fsync(writer).await).unwrap()
     });
@@ -50,17 +50,49 @@ fn part_of_a_version_that_has_gone() -> Bytes {
     ws[1].run(async move |fs| fs.read_part(&read, 7 * MIB as u64, MIB).await).unwrap().to_bytes()
 }
 
-#[larkfs_bugs::open(W12, "two versions")]
 #[test]
 fn a_read_whose_version_has_gone_shows_no_other() {
-    let part = part_of_a_version_that_has_gone();
+    assert!(part_of_a_version_that_has_gone(8 * MIB) == noise(1, 8 * MIB).slice(7 * MIB..), "two versions");
+}
+
+#[larkfs_bugs::open(W12, "two versions")]
+#[test]
+fn nor_does_one_that_is_too_long_to_be_fetched_beforehand() {
+    let part = part_of_a_version_that_has_gone(65 * MIB);
     assert!(part.is_empty() || part == noise(1, 8 * MIB).slice(7 * MIB..), "two versions");
 }
 
 #[test]
 fn a_read_whose_version_has_gone_does_not_end_early() {
-    let part = part_of_a_version_that_has_gone();
+    let part = part_of_a_version_that_has_gone(65 * MIB);
     assert!([1, 2].iter().any(|&version| part == noise(version, 8 * MIB).slice(7 * MIB..)));
+}
+
+/// The writer saves a count at the start of the file and then at its end, many times during each read.
+#[test]
+fn a_read_shows_one_version_beside_a_writer_that_never_pauses() {
+    const LAST: u64 = 23 * MIB as u64;
+    let (_world, ws) = cluster(4, 5);
+    let ino = ws[0].save(Ino::ROOT, "f", vec![0; 24 * MIB].into());
+    let (writer, reader) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Read));
+    let fs = ws[0].node.client();
+    let _writer = ws[0].computer.spawn(async move {
+        for (count, at) in (1..=u8::MAX).cycle().flat_map(|count| [(count, 0), (count, LAST)]) {
+            fs.write(writer, Place::At(at), vec![count; MIB].into()).await.unwrap();
+            fs.fsync(writer).await.unwrap();
+        }
+    });
+    for _ in 0..3 {
+        let counts = ws[1].run(async move |fs| {
+            let (read, mut counts) =
+                (fs.begin_long_read(reader, 0..24 * MIB as u64).await.unwrap(), Vec::new());
+            for at in (0..=LAST).step_by(MIB) {
+                counts.push(fs.read_part(&read, at, MIB).await.unwrap().to_bytes()[0]);
+            }
+            counts
+        });
+        assert!(counts[0] == counts[23] || counts[0] == counts[23] % u8::MAX + 1, "two versions: {counts:?}");
+    }
 }
 
 /// Another node saves between the two parts of a read, in a file that has had `patches` small writes.

@@ -174,6 +174,29 @@ fn a_log_is_held_back_only_while_a_line_may_be_unsaved() {
     assert!(needless_refusals <= 1, "{needless_refusals} whole files were held back");
 }
 
+/// The other tests' handles are listed as they are opened.
+#[test]
+fn the_first_write_after_a_plain_open_leaves_a_mark_even_if_its_manager_fails_just_then() {
+    for delay in [0, 1, 2, 4].map(Duration::from_millis) {
+        let job @ Job { ino, handle, .. } = Job::new(24);
+        let manager = job.ws[0].node.view().map().shard(ino.shard()).unwrap().replicas[0];
+        let manager = job.ws.iter().find(|ws| ws.node.view().replica() == manager).unwrap();
+        let mut others = job.ws.iter().filter(|ws| ws.node.view().replica() != manager.node.view().replica());
+        let (writer, renamer) = (others.next().unwrap(), others.next().unwrap());
+        job.ws[4].run(async move |fs| fs.flush(handle, None).await.map(|()| fs.release(handle))).unwrap();
+        let (fs, handle) =
+            (writer.node.client(), writer.run(async move |fs| fs.open(ino, Access::Write).await));
+        let write = writer.computer.spawn(async move { fs.write(handle?, Place::End, "data".into()).await });
+        job.world.run_for(delay);
+        job.world.isolate(&manager.computer);
+        assert!(job.world.run_until(Duration::from_secs(5), || write.is_ready()));
+        assert_eq!(write.take(), Some(Ok(())));
+        job.world.heal();
+        job.world.isolate(&writer.computer);
+        assert_eq!(renamer.run(async |fs| fs.rename(ROOT, b"new", ROOT, b"scene", true).await), LOST);
+    }
+}
+
 /// It can be mapped through the new handle, and a store to it then makes no request.
 #[test]
 fn a_page_that_was_filled_for_a_reader_counts_as_unsaved_once_the_file_is_opened_for_writing() {
