@@ -573,11 +573,11 @@ Another 17,290 seeds ran at 39f5a78, with the same mixes. That makes 26,370 of t
 | Seed | What failed | Cause, and what was done |
 |---|---|---|
 | `--sick --lone-fault 14` 27022692, 27022899 | Reads took 7.3 and 7.7 s. | Both ended within 5 ms of a hung disk's quarantine, as in 8500251, where we traced that to data that had moved. We infer the same cause, which is cured ([B5](bugs/B5-long-saves-on-full-disks.md#four-later-causes)). |
-| `--sick --lone-fault 14` 27014690 | A save took 5.1 s. | Each segment waited for deletes anew. Cured (B5). |
+| `--sick --lone-fault 14` 27014690 | A save took 5.1 s. | Each segment waited for deletes anew. The cure refused data that fitted, and was undone (B5). |
 | `--heavy` 27013687 | A repair never ended. | It did not use the margins of other disks. Cured ([B4](bugs/B4-repair-never-ended.md#the-margins-of-other-disks)). |
 | `--heavy` 27013082; `--nodes 4 --retire` 27023580 | The same. | There was no room ([B4](bugs/B4-repair-never-ended.md#what-is-left)). |
 | `--heavy --sick` 27026397 | The same. | Metadata had filled the disks. It is taken for B4, and was not traced. |
-| `--fuzz` 27024714 | A node panicked in a read. | By reading the code: a mangled window of an extent map that ended before the read began made the plan go backwards. It no longer can. No directed test shows that. |
+| `--fuzz` 27024714 | A node panicked in a read. | By reading the code: a mangled window of an extent map that ended before the read began made the plan go backwards. It no longer can. `a_window_of_extents_that_ends_before_the_read_begins_is_passed_over` shows that. |
 | 27013702 | An `fsync` failed. | It rightly reported the writes of a program that was killed while its node was away. The rule for that did not know the simulator's words for the error. The check is mended. |
 | `--nodes 4 --retire` 27019387 | `ENOSPC` at 83% full. | The check counted two nodes that were cut off. The other two were 103% full. The check is mended. |
 | `--nodes 3 --sick --stragglers 1000` 27028560 | One shard never got a manager again. | A quarantined voter of three was removed before its successor was promoted (`plan_change` in `replica/group/steering.rs`). One of the two that were left then lost its disk. Cured ([H18](bugs/H18-a-shard-was-left-with-one-voter-of-two.md)). |
@@ -975,3 +975,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** looser, and rightly so: the promise is about the room on the nodes that are up. The check now trusts the council's word on which those are, so it would excuse a refusal that came of a healthy node being taken for down.
 - B4, B5: the set-up of `repair_beside_metadata` is a function of its own, which a new test shares. `no_call_waits_over_five_seconds_for_room` has one more seed.
   **Verdict:** as strict. The set-up has moved unchanged, and the list of seeds has only grown.
+- B5: `a_file_waits_for_deletes_once_and_not_with_each_segment` came with a fix that has been undone, and demanded the refusal that was that fix's fault. It is now `a_file_waits_for_deletes_with_each_segment`, which demands that all is saved.
+  **Verdict:** awaited.
+- H18: the replicas' test cluster tells them that an emptied disk is gone, and that a node which is declared down is away. No test's steps or assertions have changed.
+  **Verdict:** awaited.

@@ -77,12 +77,12 @@ We logged every look for room in four long saves. In nearly all of those looks t
 
 | Cause | Fix | Test, which fails without it |
 |---|---|---|
-| Each segment of a file waited up to 2.5 s for deletes, and nothing bounded their sum (27202804, 42000061, 27014690). | That patience is the file's. It runs only while `df` shows no room and the garbage is not worth a wait, so it refuses nothing that fits (`log/space.rs`). | `a_file_waits_for_deletes_once_and_not_with_each_segment`. The test after it holds the other side. |
+| Each segment of a file waited up to 2.5 s for deletes, and nothing bounded their sum (27202804, 42000061, 27014690). | One patience for the whole file. **It was undone**, since it refused data that fitted: see [the review](#review-of-the-later-causes). | None. |
 | When one disk refused a stripe, the writer told the others to delete their fragments. But those were not yet written, so they stayed until the sweep, and caused more refusals. On slow disks that were 70% full, no save succeeded for 10 s, and then one got `ENOSPC`. | Each is deleted once its put has been answered (`log/spread.rs`). | `a_stripe_that_one_disk_refuses_keeps_no_room_on_the_others`, `writers_that_compete_for_room_on_slow_disks_are_all_served` |
 | A store counted its queue when it refused a put, but not in the room that it showed to writers. So they kept aiming at a slow or hung disk. | It shows what it judges by (`store/serve.rs`). | `a_store_tells_writers_of_the_room_that_its_queue_will_take` |
 | A *read* of a segment that the cleaner had moved waited for a hung holder, although all others had said that they had nothing (8500251). This does not need full disks. | Once two holders lack the segment and the rest cannot rebuild it, the reader looks the data up again. It waits only if the file still points there (`Location` in `cache/degraded.rs`). | `a_read_of_data_that_has_moved_does_not_wait_for_a_hung_disk`, where a read took 10 s, and `a_late_holder_is_waited_for_only_if_the_segment_may_still_be_in_use` |
 
-The tables count the calls on spared nodes, with a patch that we did not keep. Each row is one run of each seed. Refusals vary by about 5% with a seed's history alone.
+The tables count the calls on spared nodes, with a patch that we did not keep. Each row is one run of each seed. Refusals vary by about 5% with a seed's history alone. They were made before the first fix was undone.
 
 | 29 hard cramped seeds with a lone fault | `ENOSPC` | Other calls over 2 s | 3 s | 4 s | 5 s |
 |---|---|---|---|---|---|
@@ -99,12 +99,25 @@ The tables count the calls on spared nodes, with a patch that we did not keep. E
 | The first and the fourth fix | 7,593 | 431 | 61 | 23 | 12 | 7 |
 | All four | 6,001 | 330 | 35 | 10 | 4 | 3 |
 
-**Cost.** On a cluster whose live data does not fit, a long file is refused after 2.5 s, where it might have crept on behind other users' deletes. A refused stripe is sent to its end, within the bound on stragglers.
+**Cost.** A refused stripe is sent to its end, within the bound on stragglers.
 A read of a segment that has lost both its parities asks the manager once more.
 
 ## What is left
 | Form | Verdict |
 |---|---|
 | The live data fits, but the writers want room faster than the cleaner can win it. `and_none_of_them_waits_for_five_seconds` shows that on slow disks. | **Forced in general.** At a share u of live data, a byte of room costs about u/(1 - u) bytes of copying, and disks and links have finite speeds. So enough writers must either wait for over 5 s, or be refused although their data fits. We let them wait. That does not show that the present waits are the shortest possible. |
+| The live data does not fit, and each segment of a file waits for deletes (27202804, 42000061, 27014690). | **Tried and failed.** See the review below. |
 | Beside a hung disk, the cleaner of a small cluster can stand still until that disk is quarantined. In `--sick --lone-fault 14 --seed 43007484`, a save took 9.7 s. One shard's job ended only at the quarantine, so we infer that its copy kept trying stripes with that disk. | **Not tried.** A copy could give up on a node that has let it time out. It must still succeed where all disks are slow. |
 | A long read that the kernel sends in parts, and the saving of stores to a mapping, still wait for a hung holder of moved data. | **Not tried.** Looking again could give the long read a second version of the file. |
+
+## Review of the later causes
+**One patience for a file gave a false `ENOSPC` with no fault, and has been undone.** A program on a full cluster deleted a frame, appended as much to an archive, and did so again, as `tar --remove-files` does.
+Its second to sixth append was refused after 0.2 to 0.5 s, in all six runs in which saving each piece as a file of its own succeeded twenty times.
+A delete shows in `df` only a second or two after it has returned, so "no room in `df`" did not mean that the data would not fit. Any bound on the sum of a file's waits leaves its last wait too short for that.
+A patience that starts again with each `write` would bound nothing, since the kernel sends long writes in parts. A slow save is better than a refused one, so each segment has its own patience again.
+`a_file_may_grow_on_full_disks_by_what_has_just_been_deleted` and `a_file_waits_for_deletes_with_each_segment` show it. The price is that the saves of over 5 s in the first row above can happen again.
+
+In the other six runs the very first append was refused after 2 s, as a file of its own too. We infer that the frame freed less than the disks had been overfilled by, and did not trace it.
+
+**Reads of segments that have lost both parities** were checked by reading only. Such a read fails once, and its next try waits for the late holders, since the file still points there.
+`EIO` still takes the manager's word or a census, so the early failure cannot cause one. Nothing was found in the other two fixes, or in B4's use of margins, also by reading only.

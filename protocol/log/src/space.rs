@@ -22,8 +22,6 @@ const PATIENCE_WITH_DELETES: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_CHURN: Duration = Duration::from_millis(2500);
 /// A single report that finds too little garbage fails no save, however long that has waited for the cleaner.
 const HOPELESS_TIME_MIN: Duration = Duration::from_millis(500);
-/// Once its file has waited enough, a save still waits for this long, so that the stores have been asked again.
-const LAST_LOOK_TIME: Duration = Duration::from_millis(200);
 /// For a cleaner that reports enough garbage and cannot collect it.
 const PATIENCE_WITH_CLEANER: Duration = Duration::from_secs(40);
 /// Of the capacity. Less is spread so thinly that it comes back at a trickle.
@@ -55,24 +53,12 @@ pub struct UserSpace {
 /// How senior a file's saves have become by waiting for room, and when. On a full cluster each write is saved by itself,
 /// and a program would otherwise go to the back of the line with every one of them.
 #[derive(Default)]
-pub struct Seniority {
-    waited: Cell<(Duration, Instant)>,
-    /// When the file first and last waited although the live data did not fit. Only deletes can end such waits.
-    overfull: Cell<Option<(Instant, Instant)>>,
-}
+pub struct Seniority(Cell<(Duration, Instant)>);
 
 impl Seniority {
     fn get(&self, now: Instant) -> Duration {
-        let (seniority, at) = self.waited.get();
+        let (seniority, at) = self.0.get();
         if now - at < SENIORITY_MEMORY { seniority } else { Duration::ZERO }
-    }
-
-    /// Returns for how long the file has kept finding the cluster overfull.
-    fn note_overfull(&self, now: Instant) -> Duration {
-        let recent = self.overfull.get().filter(|&(_, last)| now - last < SENIORITY_MEMORY);
-        let first = recent.map_or(now, |(first, _)| first);
-        self.overfull.set(Some((first, now)));
-        now - first
     }
 }
 
@@ -170,7 +156,6 @@ impl Log {
         let is_cut_off = self.is_cut_off();
         if is_cut_off {
             wait = wait.with_new_patience(now);
-            of_file.overfull.set(None);
         }
         let (pause, may_get_room) = (now - wait.last, self.may_get_room(bytes));
         if !may_get_room {
@@ -181,22 +166,17 @@ impl Log {
             wait.seniority += pause;
         }
         wait.seniority = wait.seniority.max(of_file.get(now));
-        of_file.waited.set((wait.seniority, now));
+        of_file.0.set((wait.seniority, now));
         host.meters().add("log_waits_for_space", 1);
         let patience = if is_churning { PATIENCE_WITH_CHURN } else { PATIENCE_WITH_DELETES };
         let waited = now - wait.in_touch_since;
-        // The patience for deletes is the file's. Were each of its segments to have its own, nothing would bound their sum.
-        let is_overfull = !may_get_room && self.free_disk_bytes() == 0;
-        let has_file_waited_enough = is_overfull && of_file.note_overfull(now) >= patience;
-        let has_waited_enough = waited >= patience && wait.hopeless >= HOPELESS_TIME_MIN
-            || has_file_waited_enough && wait.hopeless >= LAST_LOOK_TIME;
+        let has_waited_enough = waited >= patience && wait.hopeless >= HOPELESS_TIME_MIN;
         if !may_get_room && (has_waited_enough || self.is_full() && !is_cut_off)
             || waited >= PATIENCE_WITH_CLEANER
         {
             tracing::debug!(waited = ?(now - wait.began), space = ?self.0.view.cluster_space(),
                 garbage_bytes = self.0.view.cluster_garbage().bytes, "a save has found no room");
             self.0.failed_for_room.set(Some(now));
-            of_file.overfull.set(None);
             return Err(SaveError::NoSpace);
         }
         wait.last = now;

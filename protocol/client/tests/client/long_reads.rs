@@ -1,8 +1,10 @@
 //! Reads that the kernel splits into several requests.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use larkfs_base::{Bytes, Ino, MIB};
+use larkfs_base::{Bytes, Ino, MIB, codec};
 use larkfs_client::{Access, Error, Place};
 
 use crate::cluster::{cluster, cluster_with_disks, noise};
@@ -21,7 +23,7 @@ fn all_parts_show_the_version_at_which_the_read_began() {
         for (at, bytes) in unsaved {
             fs.write(here, Place::At(at as u64), bytes).await.unwrap();
         }
-        std::rc::Rc::new(fs.begin_long_read(here, 0..5 * MIB as u64).await.unwrap())
+        Rc::new(fs.begin_long_read(here, 0..5 * MIB as u64).await.unwrap())
     });
     let mut found = Vec::new();
     for turn in 0..4 {
@@ -150,4 +152,32 @@ fn a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster() {
     });
     assert!(read.as_ref().err() != Some(&Error::NoSpace), "the read fails");
     assert!(read.unwrap().to_bytes() == noise(last, MIB));
+}
+
+/// Found by the fuzzer: the next window was asked for from where that one ended, and so the plan began before the read.
+#[test]
+fn a_window_of_extents_that_ends_before_the_read_begins_is_passed_over() {
+    let (world, ws) = cluster(1, 5);
+    let contents = noise(1, MIB);
+    let ino = ws[0].save(Ino::ROOT, "f", contents.clone());
+    let manager = ws[0].node.view().map().shard(ino.shard()).unwrap().replicas[0].node;
+    let reader = ws[1..].iter().find(|it| it.node.view().me() != manager).unwrap();
+
+    // The file's one window ends at the greatest offset. It is cut short for the opening, and again for the read.
+    let (lie_from, index) = (Rc::new(Cell::new(Some(0))), reader.computer.index());
+    let next_lie = lie_from.clone();
+    world.set_tamperer(move |_, to, message| {
+        let Some(from) = next_lie.get().filter(|_| to == index) else { return };
+        let sound = codec::encode(&(from..u64::MAX));
+        if let Some(at) = message.head.windows(sound.len()).rposition(|bytes| bytes == sound) {
+            let (before, after) = (&message.head[..at], &message.head[at + sound.len()..]);
+            message.head = [before, &codec::encode(&(from..4096)), after].concat().into();
+            next_lie.set(None);
+        }
+    });
+    let handle = reader.open(ino, Access::Read);
+    assert_eq!(lie_from.replace(Some(MIB as u64 / 2)), None);
+    let read = reader.run(async move |fs| fs.read(handle, MIB as u64 / 2, 100).await);
+    assert_eq!(lie_from.get(), None);
+    assert_eq!(read.unwrap().to_bytes(), contents[MIB / 2..][..100]);
 }

@@ -436,15 +436,15 @@ fn a_file_that_has_waited_its_turn_for_room_does_not_wait_again_with_each_write(
 }
 
 /// Saves four segments of one file on full disks. Deletes make room for each after it has waited for 1.5 s.
-/// Returns how many were saved before one was refused, and how long all that took.
-fn save_amid_late_deletes(cluster: impl Fn(Space) -> Space) -> (usize, Duration) {
+/// Returns how many were saved before one was refused.
+fn save_amid_late_deletes(cluster: impl Fn(Space) -> Space) -> usize {
     let rig = Rig::new(3, 0, |_| 8 * MIB);
     let (Node { computer, view, log, .. }, stores) = (&rig.nodes[0], &rig.nodes[1..]);
-    let (file, mut took) = (Rc::new(Seniority::default()), Duration::ZERO);
+    let file = Rc::new(Seniority::default());
     for saved in 0..4 {
         (1..=3).for_each(|index| fill_behind_the_writers_back(&rig, index));
         view.set_cluster_space(cluster(stores.iter().map(|node| node.store.space()).sum()));
-        let (log, file, began) = (log.clone(), file.clone(), rig.world.now());
+        let (log, file) = (log.clone(), file.clone());
         let save = computer.spawn(async move {
             log.save(ShardId(0), contents(KIB).into(), Class::Save, &file).await.map(drop)
         });
@@ -455,25 +455,22 @@ fn save_amid_late_deletes(cluster: impl Fn(Space) -> Space) -> (usize, Duration)
             }
         }
         assert!(rig.world.run_until(seconds(1), || save.is_ready()));
-        took += rig.world.now() - began;
         if save.take() == Some(Err(SaveError::NoSpace)) {
-            return (saved, took);
+            return saved;
         }
     }
-    (4, took)
+    4
 }
 
-/// Found by the simulator: each segment waited up to 2.5 s for deletes, and so the file took over five.
+/// A delete shows in the figures only a second or two after it has returned, so a file's earlier waits prove nothing.
 #[test]
-fn a_file_waits_for_deletes_once_and_not_with_each_segment() {
-    let (saved, took) = save_amid_late_deletes(|disks| disks);
-    assert!(saved == 1 && took < seconds(3), "{saved} segments in {took:?}");
+fn a_file_waits_for_deletes_with_each_segment() {
+    assert_eq!(save_amid_late_deletes(|disks| disks), 4);
 }
 
 #[test]
-fn but_it_is_not_refused_for_its_earlier_waits_while_the_live_data_fits() {
-    let (saved, _) =
-        save_amid_late_deletes(|disks| Space { used_bytes: disks.usable_bytes / 10 * 9, ..disks });
+fn and_it_is_not_refused_for_its_earlier_waits_while_the_live_data_fits() {
+    let saved = save_amid_late_deletes(|disks| Space { used_bytes: disks.usable_bytes / 10 * 9, ..disks });
     assert_eq!(saved, 4);
 }
 
