@@ -542,7 +542,7 @@ Two runs were made while other work kept the host's load between 300 and 500, on
 `make test-package` failed once at `7cc8c47`, because the guards of other clusters on the host had traced a container's systemd, and so all its programs ([L14](bugs/L14-dirty-pages-of-a-paused-node.md)). It passed at `87f944a`, which has the fix.
 
 ## Seeds from 27,000,000
-30,000 new seeds were wanted, and **there was time for only 9,080.** They took turns, ten at a time, at twenty mixes: none (twice), `--sick`, `--heavy`, `--retire`, `--fuzz`, `--nodes 3`, `--nodes 4`, `--zones 6 --nodes 18`,
+30,000 new seeds were wanted, and these are the first 9,080. [The rest](#seeds-from-27012000) ran later. They took turns, ten at a time, at twenty mixes: none (twice), `--sick`, `--heavy`, `--retire`, `--fuzz`, `--nodes 3`, `--nodes 4`, `--zones 6 --nodes 18`,
 `--stragglers` of 3 and 8 s, `--lone-fault 8`, `--sick --lone-fault 14`, `--faults BadPaths,Kill,Partition,Pause`, and six combinations of those. **None lost data or gave a wrong answer to a program.** Every failure was traced.
 
 | Code | From | Seeds | Failed |
@@ -568,7 +568,8 @@ A few batches with three to five zones were begun by mistake, and are not counte
 Nor is the call of 5.1 s behind a hung disk, which was on real nodes. No other was looked at again.
 
 ## Seeds from 27,012,000
-Another 17,290 seeds ran at 39f5a78, with the same mixes. That makes 26,370 of the 30,000. **None lost data or gave a wrong answer to a program.** 12 failed. That commit has none of the fixes below.
+Another 21,000 seeds ran with the same mixes, which makes 30,080 in all. 14 of them failed. **None lost data or gave a wrong answer to a program,** but one left a shard without a manager for good.
+17,290 ran at 39f5a78, which has none of the fixes below, and 12 of those failed. The last 3,710 ran at 8a383e4, and two failed. That commit has all but H18's, and has the cure of B5 that was later undone.
 
 | Seed | What failed | Cause, and what was done |
 |---|---|---|
@@ -576,7 +577,8 @@ Another 17,290 seeds ran at 39f5a78, with the same mixes. That makes 26,370 of t
 | `--sick --lone-fault 14` 27014690 | A save took 5.1 s. | Each segment waited for deletes anew. The cure refused data that fitted, and was undone (B5). |
 | `--heavy` 27013687 | A repair never ended. | It did not use the margins of other disks. Cured ([B4](bugs/B4-repair-never-ended.md#the-margins-of-other-disks)). |
 | `--heavy` 27013082; `--nodes 4 --retire` 27023580 | The same. | There was no room ([B4](bugs/B4-repair-never-ended.md#what-is-left)). |
-| `--heavy --sick` 27026397 | The same. | Metadata had filled the disks. It is taken for B4, and was not traced. |
+| `--heavy --sick` 27026397 | The same. | Metadata had filled five disks of seven. Four of those had free margins, which that commit could not use for another disk's repair, so we infer B4's cured form. The cleaner had also left 4.7 MB of garbage, and we did not trace why. The seed passes at 8a383e4, with another history. |
+| `--heavy --sick` 27030994, 27032797 | A repair never ended, and a replica stayed behind. | Both ran at 8a383e4. The disks were 120% and 114% full. In the first, all nine were past their limits, margins included, and in the second all but one. There was no room ([B4](bugs/B4-repair-never-ended.md#what-is-left)). |
 | `--fuzz` 27024714 | A node panicked in a read. | By reading the code: a mangled window of an extent map that ended before the read began made the plan go backwards. It no longer can. `a_window_of_extents_that_ends_before_the_read_begins_is_passed_over` shows that. |
 | 27013702 | An `fsync` failed. | It rightly reported the writes of a program that was killed while its node was away. The rule for that did not know the simulator's words for the error. The check is mended. |
 | `--nodes 4 --retire` 27019387 | `ENOSPC` at 83% full. | The check counted two nodes that were cut off. The other two were 103% full. The check is mended. |
