@@ -23,8 +23,9 @@ The seed itself proves nothing any more, since other changes have given it a his
 
 ## The cost
 For the few syncs between the two steps, the group has four voters, one of them away. If the successor stops just then, the group waits for either of the two, where it used to go on.
+So the first form below is new. It takes two disks that are lost for good, where the cured one took one.
 
 ## What is left
-Each of these takes more faults at once than the group is meant to outlive. The way out is the operator's, as after any [lost majority](../lost-data.md). Neither was tried.
+Each of these takes more faults at once than the group is meant to outlive. The way out is the operator's, as after any [lost majority](../lost-data.md). Neither was tried, and each has a test in `moves.rs` that is expected to fail.
 - A voter of three that is away never returns, and its successor loses its disk between those two steps. Changing both members in one step, by joint consensus, would close that, and needs a new kind of log entry.
 - A voter of five that is away still leaves at once. If two of the other four lose their disks before the successor votes, its return does not help.
