@@ -1,23 +1,25 @@
 """A call lengthens a file, and waits for a slow fill of its old last page. Meanwhile another machine writes behind the old end.
 
 Newer kernels then clear that page from the old end on. Exits 1 if the store that has asked for the fill has those zeroes saved.
+A call that punches or zeroes that part of a longer file has it cleared in the same way.
 """
 from kernel_cases import *
 
 SHORT, LONG, ROUNDS = 1000, 4000, 3
+PUNCH_HOLE, ZERO_RANGE = 3, 16
 
 
-def one_round(cluster, here, there, call):
+def one_round(cluster, here, there, call, rest):
     def lengthen():
         # So that the store gets to the page first.
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         call(cutter)
 
     def write():
-        cluster.wait(lambda: os.fstat(writer).st_size == LONG, 30)
+        cluster.wait(lambda: os.fstat(writer).st_size == LONG and os.pread(writer, 1, SHORT) == bytes(1), 30)
         os.pwrite(writer, b"a" * (LONG - SHORT), SHORT), os.fsync(writer)
-    save(there, b"a" * SHORT)
-    file, cutter, writer = os.open(here, os.O_RDWR), os.open(here, os.O_WRONLY), os.open(there, os.O_WRONLY)
+    save(there, b"a" * SHORT + rest)
+    file, cutter, writer = os.open(here, os.O_RDWR), os.open(here, os.O_WRONLY), os.open(there, os.O_RDWR)
     map, cores = Map(file, PAGE), os.sched_getaffinity(0)
     # A fill then waits in the kernel with its page locked, as it does behind many other fills.
     room = common.Path(f"/sys/fs/fuse/connections/{os.minor(os.fstat(file).st_dev)}/max_background")
@@ -33,8 +35,8 @@ def one_round(cluster, here, there, call):
     return contents(there)
 
 
-def judge(cluster, a, b, call):
-    saved = [one_round(cluster, f"{a}{number}", f"{b}{number}", call) for number in range(ROUNDS)]
+def judge(cluster, a, b, call, rest=b""):
+    saved = [one_round(cluster, f"{a}{number}", f"{b}{number}", call, rest) for number in range(ROUNDS)]
     is_wrong = any(it != b"s" + b"a" * (LONG - 1) for it in saved)
     return is_wrong, f"so many saved bytes were replaced by zeroes: {[it.count(0) for it in saved]}"
 
@@ -47,4 +49,18 @@ def by_fallocate(cluster, a, b, c):
     return judge(cluster, a, b, lambda file: os.posix_fallocate(file, 0, LONG))
 
 
-main([by_ftruncate, by_fallocate])
+def judge_hole(cluster, a, b, mode):
+    def punch(file):
+        assert libc.fallocate(file, mode, ctypes.c_long(SHORT), ctypes.c_long(LONG - SHORT)) == 0
+    return judge(cluster, a, b, punch, b"o" * (LONG - SHORT))
+
+
+def by_a_punch(cluster, a, b, c):
+    return judge_hole(cluster, a, b, PUNCH_HOLE)
+
+
+def by_zeroing(cluster, a, b, c):
+    return judge_hole(cluster, a, b, ZERO_RANGE)
+
+
+main([by_ftruncate, by_fallocate, by_a_punch, by_zeroing])

@@ -5,10 +5,14 @@
 //!
 //! So if a page has been filled past the old end, a notice raises the size before the answer, which leaves no gap. A later
 //! fill that finds anything but zeroes in the gap waits for the caller (see `pages::trims`).
+//!
+//! A call that punches a hole or zeroes a range clears the ends of that range in the same way, on every kernel. So that range
+//! is a gap too.
 
 use std::ops::Range;
 
 use larkfs_base::{Ino, Instant};
+use larkfs_client::Allocate;
 
 use super::Copies;
 use crate::guard::PAGE_BYTES;
@@ -48,14 +52,34 @@ impl Copies {
         !gap.is_empty() && self.pages.fit(ino).min > gap.start
     }
 
-    /// Just before the answer to a `fallocate` that has made the file at least `end` long.
-    pub async fn allocated(&self, ino: Ino, outset: Outset, end: u64, thread: u32, reply: &mut Reply) {
-        let gap = self.gap(ino, outset, end);
-        if self.has_pages_in_gap(ino, outset, end) {
-            self.raise_size(ino, end).await;
-        } else if !gap.is_empty() {
+    /// Just before the answer to a `fallocate` of `range`.
+    pub async fn allocated(
+        &self,
+        ino: Ino,
+        outset: Outset,
+        range: Range<u64>,
+        how: Allocate,
+        thread: u32,
+        reply: &mut Reply,
+    ) {
+        let mut gap = if how.grow { self.gap(ino, outset, range.end) } else { 0..0 };
+        if how.grow && self.has_pages_in_gap(ino, outset, range.end) {
+            self.raise_size(ino, range.end).await;
+            gap = 0..0;
+        }
+        let cuts_pages = how.zero && [range.start, range.end].iter().any(|at| !at.is_multiple_of(PAGE_BYTES));
+        if cuts_pages {
+            gap = if gap.is_empty() { range.clone() } else { gap.start.min(range.start)..range.end };
+        }
+        if !gap.is_empty() {
             self.pages.note_answer(ino, u64::MAX, gap, thread, reply);
         }
-        self.extended(ino, end);
+        // Pages that have been filled since the change may already have another machine's bytes in the hole.
+        if cuts_pages && self.pages.fit(ino).min > range.start {
+            self.pages.drop_all(ino).await;
+        }
+        if how.grow {
+            self.extended(ino, range.end);
+        }
     }
 }

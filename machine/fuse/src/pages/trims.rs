@@ -27,7 +27,7 @@ use crate::guard::PAGE_BYTES;
 struct Trim {
     /// The size that the answer has given.
     size: u64,
-    /// What the caller clears below that size, because the file has become longer.
+    /// What the caller clears below that size, because the file has become longer or has a new hole.
     gap: Range<u64>,
     delivery: Delivery,
     holds_inode_lock: bool,
