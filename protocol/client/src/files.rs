@@ -7,6 +7,7 @@ pub mod buffer;
 mod held_locks;
 mod log_frames;
 mod lost_writes;
+pub mod sources;
 pub mod stores;
 
 use std::cell::{Cell, RefCell};
@@ -24,6 +25,7 @@ use self::held_locks::HeldLocks;
 pub(crate) use self::held_locks::{Holder, Holding, User};
 use self::log_frames::LogFrames;
 use self::lost_writes::{LossNumber, LostWrites, Untold};
+use self::sources::Sources;
 use crate::session::Listing;
 use crate::{Error, Handle, Result};
 
@@ -92,6 +94,9 @@ pub(crate) struct File {
     pub had_killed_mapper: Cell<bool>,
     /// See [`Attr::emptyings`](larkfs_meta::Attr::emptyings). No page is from a later version.
     pub emptyings_at_fill: Cell<Option<u32>>,
+    /// Of all its pages, and of those from before the present lease.
+    pub sources: RefCell<Rc<Sources>>,
+    pub earlier_sources: RefCell<Rc<Sources>>,
     /// The same count, as of this node's latest buffered write, if a token vouched for it then.
     pub emptyings_at_write: Cell<Option<u32>>,
     /// Shared by those who look, and taken whole for a commit. Whoever has a share sees each write
@@ -261,6 +266,8 @@ impl OpenFiles {
             has_earlier_pages: Cell::new(false),
             had_killed_mapper: Cell::new(false),
             emptyings_at_fill: Cell::new(None),
+            sources: RefCell::default(),
+            earlier_sources: RefCell::default(),
             emptyings_at_write: Cell::new(None),
             gate: Budget::new(LOOKS_AT_ONCE_MAX),
             saving: Budget::new(SEGMENTS_IN_FLIGHT_PER_FILE_MAX),

@@ -4,13 +4,14 @@
 //! dropping them when the lease lapses is left to the mount, which can do it for a stopped node too.
 
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::select;
 use larkfs_base::Rope;
 use larkfs_meta::{Purpose, Query};
 
-use super::{Destination, Reader};
+use super::{Destination, Plan, Reader};
 use crate::files::File;
 use crate::files::buffer::Batch;
 use crate::session::Sight;
@@ -27,6 +28,20 @@ impl Reader {
             return Ok(true);
         }
         self.session.may_show(Sight { pages_of: Some(file), ..self.sight_of_contents(file.ino).await? })
+    }
+
+    /// Batches of stores share the record, so it is copied only if there is something new.
+    pub(super) fn note_sources(&self, file: &File, plan: &Plan) {
+        let mut sources = file.sources.borrow_mut();
+        for span in plan.spans() {
+            if sources.lacks(span.segment.id) {
+                Rc::make_mut(&mut sources).add(span.segment.id);
+            }
+        }
+        let stamp = self.session.cached_inode(file.ino, None).map(|view| view.attr.stamps.contents);
+        if stamp > sources.stamp {
+            Rc::make_mut(&mut sources).stamp = stamp;
+        }
     }
 
     pub async fn fill_pages(&self, handle: Handle, offset: u64, len: usize) -> Result<Rope> {

@@ -72,6 +72,7 @@ impl Session {
     pub(super) fn note_earlier_pages(&self) {
         for file in self.0.files.all().into_iter().filter(|file| self.is_dropping_pages(file.ino)) {
             file.has_earlier_pages.set(true);
+            file.earlier_sources.replace(file.sources.borrow().clone());
             file.had_killed_mapper.update(|had| had || self.has_dying_mapper(&file));
             let (session, lease) = (self.clone(), self.lease());
             self.host().spawn(async move {

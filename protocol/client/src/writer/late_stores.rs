@@ -4,6 +4,7 @@
 //! therefore saved only if the bytes that they replace are still there. Otherwise another node has saved those bytes since,
 //! and the page is dropped. A later save may happen to repeat some old bytes. So all of a file's late stores are dropped
 //! if the file has been emptied, or if any page has been overtaken and a program that could have stored has been killed.
+//! With such a program, a page also counts as overtaken if the same bytes have been saved again (see `files::sources`).
 //!
 //! A store that a later save has replaced is no loss. Any other that is dropped is recorded as one.
 
@@ -21,6 +22,7 @@ use super::stores::{Pages, range_of, span_of};
 use crate::Error;
 use crate::files::File;
 use crate::files::buffer::Batch;
+use crate::files::sources::Sources;
 use crate::files::stores::StoredPage;
 use crate::reader::Plan;
 
@@ -37,6 +39,8 @@ struct Comparison {
     overtaken: Vec<u64>,
     /// Whether those pages also have stores to bytes that are.
     has_others: bool,
+    /// Whether another node seems to have saved any byte that was stored to, if only with the same value.
+    is_saved_over: bool,
     emptyings: Option<u32>,
 }
 
@@ -68,7 +72,9 @@ impl Writer {
 
     /// Drops those of the first batch's `pages` that have been overtaken, and returns whether it may go on as it is.
     pub(super) async fn check_late_stores(&self, file: &File, pages: &Pages) -> bool {
-        let Some(Comparison { overtaken, has_others, emptyings }) = self.compare(file.ino, pages).await
+        let sources = file.buffer.borrow().batches.front().map(|it| it.sources.clone()).unwrap_or_default();
+        let Some(Comparison { overtaken, has_others, is_saved_over, emptyings }) =
+            self.compare(file.ino, pages, &sources).await
         else {
             self.session.forget_extents(file.ino);
             self.session.host().sleep(super::STUCK_RETRY_PAUSE).await;
@@ -77,10 +83,10 @@ impl Writer {
         let mut buffer = file.buffer.borrow_mut();
         let Some(first) = buffer.batches.front_mut() else { return true };
         let was_emptied = first.emptyings.zip(emptyings).is_some_and(|(then, now)| then != now);
-        if overtaken.is_empty() && !was_emptied {
+        let has_lost_mapper = first.has_killed_mapper || !first.handles.is_subset(&file.handles.borrow());
+        if overtaken.is_empty() && !was_emptied && !(is_saved_over && has_lost_mapper) {
             return true;
         }
-        let has_lost_mapper = first.has_killed_mapper || !first.handles.is_subset(&file.handles.borrow());
         let (number, emptyings) = (first.number, first.emptyings);
         if was_emptied || has_lost_mapper {
             let goes = |it: &Batch| it.is_late && (has_lost_mapper || it.emptyings == emptyings);
@@ -100,19 +106,23 @@ impl Writer {
     }
 
     /// `None` if the file cannot be read for now.
-    async fn compare(&self, ino: Ino, pages: &[(u64, StoredPage)]) -> Option<Comparison> {
+    async fn compare(&self, ino: Ino, pages: &[(u64, StoredPage)], sources: &Sources) -> Option<Comparison> {
         let (host, mut found, mut window) = (self.session.host(), Comparison::default(), None);
-        found.emptyings = match self.metadata.inode(ino, None).await {
+        let attr = match self.metadata.inode(ino, None).await {
             // The commit says that the file has gone.
             Err(Error::Refused(Refusal::Stale)) => return Some(found),
-            view => Some(view.ok()?.attr.emptyings),
+            view => view.ok()?.attr,
         };
+        found.emptyings = Some(attr.emptyings);
+        let own = self.session.lease()?.node;
         for adjacent in pages.chunk_by(|one, next| range_of(one).end == next.0) {
             let Range { start, end } = span_of(adjacent);
             let (mut plan, mut at) = (Plan::new(start..end, end), start);
             while at < end {
                 let (extents, known_to) = self.committed_extents(ino, at..end, &mut window).await?;
                 plan.add_extents(&extents, at..known_to);
+                let mut later = extents.iter().filter(|it| sources.is_later_save(it, &attr, own));
+                found.is_saved_over |= later.any(|it| has_stores_within(adjacent, it.offset..it.end()));
                 at = known_to;
             }
             let committed = match plan.fetch(host, &self.cache, Location::Trusted).await {
@@ -134,4 +144,12 @@ impl Writer {
         }
         Some(found)
     }
+}
+
+fn has_stores_within(pages: &[(u64, StoredPage)], range: Range<u64>) -> bool {
+    let first = pages.partition_point(|page| range_of(page).end <= range.start);
+    pages[first..].iter().take_while(|(offset, _)| *offset < range.end).any(|(offset, page)| {
+        page.runs()
+            .any(|run| offset + (run.start as u64) < range.end && range.start < offset + run.end as u64)
+    })
 }

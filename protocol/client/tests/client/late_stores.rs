@@ -122,11 +122,43 @@ fn nothing_lands_if_the_killed_programs_handle_is_only_slow_to_go() {
     assert_eq!(&absence.end(), b"oo");
 }
 
-#[larkfs_bugs::open(L23, "they have landed")]
 #[test]
 fn nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them() {
     let absence = Absence::new(7);
     absence.release(absence.mapped);
     absence.save_elsewhere(Access::Write, 0, pages(b"oo"));
     assert!(&absence.end() == b"oo", "they have landed");
+}
+
+#[test]
+fn without_a_killed_program_such_a_save_costs_no_store() {
+    let absence = Absence::new(9);
+    absence.save_elsewhere(Access::Write, 0, pages(b"oo"));
+    assert_eq!((&absence.end(), absence.fsync(absence.mapped)), (b"ss", Ok(())));
+}
+
+#[test]
+fn nor_beside_one_does_a_long_save_of_other_bytes() {
+    let absence = Absence::new(10);
+    absence.release(absence.beside);
+    absence.save_elsewhere(Access::Write, PAGE as u64 + 1, pages(b"NN"));
+    assert_eq!((&absence.end(), absence.fsync(absence.mapped)), (b"ss", Ok(())));
+}
+
+#[larkfs_bugs::open(L23, "they have landed")]
+#[test]
+fn a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again() {
+    let (world, ws) = cluster(11, 5);
+    let ino = ws[0].save(Ino::ROOT, "array", "o".into());
+    let [mapped, beside] = [(); 2].map(|()| ws[4].open(ino, Access::Write));
+    ws[4].run(async move |fs| fs.fill_pages(mapped, 0, PAGE).await).unwrap();
+    world.isolate(&ws[4].computer);
+    ws[4].run(async move |fs| fs.write_stores(mapped, 0, Some("o".into()), "s".into()).await).unwrap();
+    world.run_for(LEASE_ENDS);
+    let absence = Absence { world, ws, ino, mapped, beside };
+    absence.release(mapped);
+    absence.save_elsewhere(Access::Write, 0, "o".into());
+    absence.world.heal();
+    absence.world.run_for(4 * LEASE_ENDS);
+    assert!(absence.ws[2].read_all(absence.ws[2].open(ino, Access::Read)) == b"o"[..], "they have landed");
 }
