@@ -283,6 +283,24 @@ fn a_shared_lock_is_lost_to_a_writer_but_not_to_a_reader() {
 }
 
 #[test]
+fn a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers() {
+    for (opener, later) in [(HOLDER, LOST), (STRANGER, Ok(()))] {
+        let job = Job::new(19, WHOLE);
+        let (ino, locked) = (job.ws[0].save(ROOT, "array", "old".into()), job.locked);
+        let mapped = job.ws[4].run(async move |fs| open(&fs.by(opener), ino, Access::Write).await);
+        job.ws[4].kernel.ended.borrow_mut().insert(STRANGER);
+        let round = || {
+            job.ws[4].run(async move |fs| {
+                fs.by(HOLDER).lock(locked, WHOLE, false).await.unwrap();
+                fs.write_stores(mapped, 0, None, "new".into()).await.unwrap_err();
+                fs.by(HOLDER).unlock(locked, OWNER, WHOLE.range).await
+            })
+        };
+        assert_eq!([round(), round(), round()], [LOST, later, later]);
+    }
+}
+
+#[test]
 fn a_mapping_that_has_lost_stores_is_not_filled_again() {
     let job = Job::new(10, WHOLE);
     let data = job.data;

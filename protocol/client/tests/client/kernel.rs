@@ -25,11 +25,19 @@ pub struct KeepingKernel {
     pub resize_time: Cell<Option<Duration>>,
     /// The threads that have been killed, and have yet to close their files.
     pub killed: RefCell<BTreeSet<u32>>,
+    /// The threads that have ended, and so can no longer be looked at.
+    pub ended: RefCell<BTreeSet<u32>>,
 }
 
 impl KeepingKernel {
     pub fn new(host: Host) -> KeepingKernel {
-        KeepingKernel { host, kept: Rc::default(), resize_time: Cell::default(), killed: RefCell::default() }
+        KeepingKernel {
+            host,
+            kept: Rc::default(),
+            resize_time: Cell::default(),
+            killed: RefCell::default(),
+            ended: RefCell::default(),
+        }
     }
 
     fn slowly(&self, forget: impl FnOnce(&mut Kept) + 'static) -> Forgetting {
@@ -39,6 +47,10 @@ impl KeepingKernel {
 }
 
 impl Kernel for KeepingKernel {
+    fn lineage(&self, thread: u32) -> Option<Vec<u32>> {
+        (!self.ended.borrow().contains(&thread)).then(|| vec![thread])
+    }
+
     fn unfinished_resize(&self, _: Ino) -> Option<Forgetting> {
         Some(self.host.sleep(self.resize_time.get()?).boxed_local())
     }
