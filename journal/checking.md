@@ -980,4 +980,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - B5: `a_file_waits_for_deletes_once_and_not_with_each_segment` came with a fix that has been undone, and demanded the refusal that was that fix's fault. It is now `a_file_waits_for_deletes_with_each_segment`, which demands that all is saved.
   **Verdict:** awaited.
 - H18: the replicas' test cluster tells them that an emptied disk is gone, and that a node which is declared down is away. No test's steps or assertions have changed.
+- L31: `kernel/fill_behind_a_lengthening.py` has two more cases. For those, its writer now also waits until it reads a zero at the old end, which holds as soon as a lengthening is seen. The judgement is unchanged.
+  **Verdict:** awaited.
+- L23: `nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them` is unchanged, and has lost its mark as an expected failure.
   **Verdict:** awaited.

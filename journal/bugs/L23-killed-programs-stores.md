@@ -22,10 +22,20 @@ Others were buffered in time, but by their commit the program had gone while the
 **Cost** (reasoned). Buffered stores keep their earlier bytes, so they count three times their size and not twice. Late stores are read back before they are written. Every inode has a new field, `emptyings`, on disk and on the wire.
 Two live programs that store to the same byte on two machines, across a lapse, now cost the earlier one its other stores to that page, and if there are any an `EIO`.
 
-## What is left
-Beside a live program, a killed one's stores land if nobody has changed the bytes under them, as they would on a local disk. A save in place that has written the same bytes again cannot be told from that
-(`nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them`). Comparing extents would not tell either: the cleaner moves them, and another machine's stores rewrite whole pages. It would drop a live program's stores for those.
+## A save that repeats the old bytes
+Beside a live program, a killed one's stores still landed on a save in place that had written the same bytes again, as a second run does when it clears its array.
 
-Some store must be judged wrongly here, because a write-back names no process, and the same bytes arrive whether the killed program stored them or the live one.
-Dropping them all beside any killed program was the first fix, and lost a live child's stores. What could still be done is to drop them, with an error, only where the extents under them have changed.
-That needs the extents as they were at each fill, kept up to date with the node's own commits. It has not been tried.
+**Fix** (`client/files/sources.rs`). The node remembers the segments from which it has filled a file's pages. A stored byte that now lies in any other segment of another node has been saved again.
+If a program that could have stored has gone, that now counts like a changed byte, and all the late stores are dropped and recorded as a loss. The cleaner makes new segments too, so the file's stamp must have risen as well.
+
+**Tests.** `nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them` was an expected failure. `without_a_killed_program_such_a_save_costs_no_store` and `nor_beside_one_does_a_long_save_of_other_bytes` guard live programs.
+
+**Cost** (reasoned). After a lapse in which another writer of the file on its machine has gone, a live program loses its late stores in two more cases, and its next `fsync` says so.
+Another machine's stores have rewritten one of its pages whole, or the cleaner has moved one while the file was changed elsewhere. An open file keeps up to 4,096 numbers of segments. No format changes.
+
+## What is left
+Beside a live program, a killed one's stores land if no save under them is seen, as they would on a local disk. A write-back names no process, so the same bytes arrive whichever of the two has stored them.
+- *Forced.* Stores of the same bytes through another machine's mapping write nothing, since they cannot be told from the rest of their page.
+- *Not cured by comparing segments.* A file of at most 4 KiB is kept in the metadata, where it is in no segment (`a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again`).
+  Nor does a hole that is punched again leave a trace. A version in each extent would tell the first, but is a change of format, and has not been tried. The file's own version would cost a live program its stores for a save to any other part.
+- The comparison is also given up for a file that has been filled from over 4,096 segments while it was open. It can miss a save whose segment has been read from during an earlier return of the node.

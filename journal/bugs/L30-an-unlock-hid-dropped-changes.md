@@ -18,3 +18,13 @@ and it is still open, that is so for every lock that the machine held then. The 
 ## What is left
 A program that takes no lock, and neither syncs nor closes, cannot be told, since Linux discards what the `close` of an `exit` returns. The file's next `fsync` or `rename` fails instead.
 Writes that were dropped for want of room before an unlock are reported by their own descriptor alone, so that a database can still unlock as it recovers.
+
+## Review
+**The fix could fail every unlock on a machine for good.** A program that had become a daemon stored to a mapping while the cluster was full. Its handle failed, so each later write-back was dropped too.
+Its opener had ended, so any holder might have inherited that mapping. A program that had nothing to do with it got `EIO` from 123 unlocks in a row, until the run ended. With the cure below, it got none.
+
+Now only a handle's first loss counts for all who *may* have mapped the file. Later ones count for its openers, their ancestors and descendants, and those who are seen to have it open or to have filled its pages.
+Test: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers`. So an orphan that has only inherited the mapping, and has had no page filled, is told once and not each time.
+An opener's ancestors are still told each time, since their locks cover its changes.
+
+A daemon that lost its lock, or whose stores were overtaken in a pause, failed no stranger's later unlocks. By reading, the fix keeps two numbers for each open file and lock, and nothing that grows.

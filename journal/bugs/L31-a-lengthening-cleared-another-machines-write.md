@@ -10,6 +10,20 @@ The page's original has them too. So at its next write-back, the zeroes passed f
 1. A fill that finds anything but zeroes in the gap waits until the caller has finished. If the caller is waiting for that very fill, it fails and is repeated, as in [W10](W10-failed-fills.md).
 2. If a page has been filled past the old end before the answer, a notice raises the size first, which leaves no gap.
 
-**Tests.** `kernel/fill_behind_a_lengthening.py`, for both calls. The load that first showed it damaged none of 318 saves afterwards. The second rule has no test of its own.
+**Tests.** `kernel/fill_behind_a_lengthening.py`, for both calls. The load that first showed it damaged none of 318 saves afterwards.
 
 **Cost.** A lengthening into whose gap nobody writes costs nothing, unless its last page has been filled again before the answer, which takes a trip to the guard more. Where a fill has to fail, the limits of W10 apply. No format changes.
+
+## Review
+**A punch did the same, and far more often.** After `FALLOC_FL_PUNCH_HOLE` or `FALLOC_FL_ZERO_RANGE`, the caller clears the parts of the pages at both ends of its range. With no fault and no delay, 184 of 418 saves into such holes were replaced by zeroes.
+It takes a range that does not end on pages, a store to the same page, and another machine that fills the hole at once.
+
+**Fix.** Such a range is a gap too. Pages that have been filled between the change and its answer are dropped once more, since they may already have the other machine's bytes.
+
+**Tests.** `by_a_punch` and `by_zeroing` in `kernel/fill_behind_a_lengthening.py` lost all 3,000 bytes in every round. `kernel/writes_into_new_holes.py` is the load itself, which damaged none of 497 saves afterwards.
+It also tests the two rules for pages that are filled before the answer. With both taken out, and three times as long a run, 10 of 116 saves behind lengthenings were damaged, and 2 of 328 in holes.
+
+**Cost** (reasoned). A punch that cuts a page can drop its file's pages twice. No format changes.
+
+**Tried, and sound.** Behind the same delayed fill: a `write` or `sendfile` past the end, an append, `copy_file_range`, a zeroing past the end, and two lengthenings at once. None lost a byte or hung.
+Under the load, the slowest lengthening took 1.1 s, both before and after this fix.

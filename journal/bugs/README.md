@@ -34,7 +34,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [L28](L28-a-killed-job-landed-on-its-second-run.md): With no fault, a killed job's writes landed on its second run.
 - [L29](L29-files-that-only-a-ring-has.md): A program that had a file only in an io_uring exited before its writes were saved.
 - [L30](L30-an-unlock-hid-dropped-changes.md): An unlock succeeded although its program's changes had been dropped.
-- [L31](L31-a-lengthening-cleared-another-machines-write.md): With no fault, lengthening a mapped file had zeroes saved over another machine's write.
+- [L31](L31-a-lengthening-cleared-another-machines-write.md): With no fault, lengthening or punching a mapped file had zeroes saved over another machine's write.
 
 ## Security
 - [S1](S1-permissions-checked-too-early.md): A permission was checked before its change, and not in it.

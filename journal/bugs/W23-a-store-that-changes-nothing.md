@@ -20,3 +20,5 @@ The fix had three faults, which are cured (`client/writer/stamps.rs`).
   (`after_a_lapse_it_does_so_only_if_nobody_has_changed_the_file_since`). That compares two machines' clocks, but decides nothing except a time.
 
 Programs that only read a writable mapping changed no time: by loads, `mlock`, `MAP_POPULATE`, `fork` or a private copy, or across a truncation and a pause. On a full cluster, `msync`, `close` and `munmap` after such a store took under 0.1 s.
+
+A second reviewer ran both of those simulated tests against the code before these cures, and both failed.
