@@ -949,6 +949,9 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** stricter for this bug, since the case could not fail CI before, and the wait of ten seconds is well over either limit. It is looser in one way: nothing but the runner's limit now bounds the slow `rename` itself.
   That call waits only for a paused node, which the checks of stalls judge.
 - W12: `a_read_whose_version_has_gone_shows_no_other` has lost its mark, and no longer accepts an empty part. `a_read_whose_version_has_gone_does_not_end_early` asks for 65 MiB of the same file, so that it still meets a version that has gone.
+  **Verdict:** as strict. The first now demands more, and fails without the fix. The second keeps its assertion, and the open test beside it shows that its version has still gone.
+- W12: `a_read_shows_one_version_beside_a_writer_that_never_pauses` passed without its fix, since its reader had no limit on its link. That now has 1 Gbit/s, and the writer begins a second earlier. Its seed and assertion are unchanged.
+  It now fails without the fix. It shares its steps with two new tests.
   **Verdict:** awaited.
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
   `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.

@@ -36,6 +36,9 @@ After such a standstill, any other change to the file costs the killed program i
 By reading, appenders to a log with over four other writers ask nobody, and two nodes that ask each other wait no longer than a standstill.
 A truncation by a machine that had a dirty page of the file itself took 3.5 s in place of about 1 s, since its kernel drops no pages during that call.
 
+A second reviewer had a live program and a killed one write one file, through one descriptor and through two, on a link too slow for the last chance. Only the killed one's writes were dropped (`a_live_program_keeps_its_writes_when_those_of_a_killed_one_are_dropped`).
+The live one's next `fsync` reports that loss, as any descriptor's does. By reading, a live program's *stores* can go with them, with an error, if saving stands still while any program that has the file open for writing is dying, and another machine then saves over the file.
+
 ## What is left
 - *Forced.* A commit that had been sent before the standstill can still arrive late, under the same lease, as any call of a killed program can. Only waiting for its answer would rule that out, and then the program could not be killed.
 - *Not tried.* A killed child that has yet to end is not waited for by a node that is listed already, nor by one that writes in place beside over four other writers. It is then one more of the file's concurrent writers.

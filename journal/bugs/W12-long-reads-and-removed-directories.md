@@ -82,6 +82,15 @@ A first attempt fetched everything anew at each try, and that writer overtook al
 
 **Cost.** One more copy of the bytes of each such read, and the kernel's own copy no longer overlaps their fetch. On a busy host, three reads of 48 MiB took 0.34 s where they took 0.25 s. No format changes.
 
+### Review of the fetch
+- **A read gave up its room whenever it planned again, but kept its bytes.** Another read could take the room, and the first then showed two versions. Reads that waited there for a manager also held memory beyond the bound (reasoned).
+  It now keeps the room. `and_keeps_its_memory_while_it_plans_again` fails without that.
+- **The test with the busy writer passed without the fix.** Its reader was too fast for anything to be deleted. It now has a link of 1 Gbit/s, and fails without the fix.
+- **On a link of 100 Mbit/s that writer overtakes all eight tries.** The read ends, but shows two versions, as it did before the fix. `and_shows_one_version_if_the_writer_overtakes_every_try` is expected to fail. A cure would hold the writer back, and was not tried.
+- A call that ends early, by a kill or at a bad address, keeps its room until its handle is closed or has another long read. The room is not shared out among users, so two such calls leave every other long read of the machine as it was before the fix.
+
+On real nodes, 96 readers of 64 MiB were killed midway, eight at a time, and some were stopped first. The node stayed under 210 MB, and no wrong byte was read. A read after one that a bad address had ended showed another node's new save.
+
 ## What is left
 | Form | Why it stays |
 |---|---|

@@ -53,6 +53,12 @@ Programs with several threads that keep starting others have short writes with n
 
 Only read: a send or receive with a timeout can wait for longer than that, since its rest has the whole timeout again. If a connection breaks during the rest of a receive, the program is given the error and not the first bytes.
 
+### Review of the step back
+Two programs of three threads each went through 43 holds, while they counted their calls on an `eventfd`, waited in `getcwd` and `sendfile`, and were sent queued signals. Of over nine million calls none was made twice or left out, and all 69,474 signals arrived.
+
+**The killing of a program with its guard is kept, since the old bug was worse.** That took only one lapse or sleep, and a program that ignores the count lost part of its output with no sign. This takes a hold, a write that is still waiting, and a guard that fails in that time, and the program's parent is told.
+Two small cures were weighed, and not tried. To spare a silent guard for as long as a write waits would bring back [H11](H11-a-silent-guard.md), perhaps for hours. To leave it alive beside its successor would let it wake and act on a deadline that has been replaced.
+
 ## What is left
 - **A program dies with a guard that is killed while it finishes that program's write** (`guard_falls_silent_during_a_write`). The node itself kills a guard that is stopped for 0.8 s, or blocked for 4 s.
   The write may have been waiting for hours since the hold. The choice is between that and a wrong count, for as long as the thread sleeps in a call that is not its own. It could wait in a stop instead, with its own registers,

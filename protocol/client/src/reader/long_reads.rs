@@ -111,6 +111,8 @@ impl Reader {
     /// The plan comes with the room that its bytes take, if they have been fetched.
     async fn fix_version(&self, opened: &OpenFile, range: Range<u64>) -> Result<(Plan, Option<Permit>)> {
         let (file, mut chunks, mut tries) = (opened.file(), Chunks::new(), 0);
+        // It is kept while the read plans again, since the chunks are, and that may wait for a manager.
+        let mut room = None;
         loop {
             let end = self.end_of_plan(file.ino, range.clone()).await?;
             let plan = {
@@ -120,7 +122,8 @@ impl Reader {
             // A caller whose length is unknown names a vast range, and may want little of it.
             let may_fetch = range.end - range.start <= FETCHED_BYTES_MAX && tries < FETCH_TRIES_MAX;
             let len = (plan.range.end - plan.range.start) as usize;
-            let room = may_fetch.then(|| self.plans.borrow().fetched_bytes.try_take(len)).flatten();
+            drop(room);
+            room = may_fetch.then(|| self.plans.borrow().fetched_bytes.try_take(len)).flatten();
             if room.is_none() {
                 return Ok((plan, None));
             }

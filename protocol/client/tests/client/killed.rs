@@ -215,3 +215,30 @@ fn a_second_run_in_place_is_not_blamed_if_the_first_node_returns_before_it_has_s
     });
     assert_eq!(renamed, Ok(()), "it has been refused");
 }
+
+/// Two programs share a log, and only one is killed. Their node cannot save in time when another opens the log.
+#[test]
+fn a_live_program_keeps_its_writes_when_those_of_a_killed_one_are_dropped() {
+    const LIVE: u32 = 8;
+    for (seed, is_handle_shared) in [(15, false), (16, true)] {
+        let (world, ws) = cluster(seed, 12);
+        let ino = ws[0].save(Ino::ROOT, "log", "saved".into());
+        let (_, others) = replicas_and_others(&ws, ino);
+        let (writer, live) = (others[0], others[0].open(ino, Access::Write));
+        let killed = if is_handle_shared { live } else { writer.open(ino, Access::Write) };
+        writer.computer.set_link_rate(Some(1_000_000));
+        writer.run(async move |fs| {
+            fs.by(LIVE).write(live, Place::At(10), "before".into()).await.unwrap();
+            fs.by(JOB).write(killed, Place::At(100), noise(seed, MIB)).await.unwrap();
+            fs.by(LIVE).write(live, Place::At(16), "after".into()).await.unwrap();
+        });
+        writer.kernel.killed.borrow_mut().insert(JOB);
+        world.run_for(Duration::from_secs(6));
+        writer.computer.set_link_delay(Duration::from_millis(200));
+        run_again(&world, others[1], ino, Access::Write);
+        writer.run(async move |fs| fs.by(LIVE).write(live, Place::At(21), "later".into()).await).unwrap();
+        world.run_for(LEASE_ENDS * 4);
+        let found = others[1].read_all(others[1].open(ino, Access::Read));
+        assert_eq!(found, b"again\0\0\0\0\0beforeafterlater"[..], "seed {seed}");
+    }
+}

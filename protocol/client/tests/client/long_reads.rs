@@ -70,13 +70,18 @@ fn a_read_whose_version_has_gone_does_not_end_early() {
     assert!([1, 2].iter().any(|&version| part == noise(version, 8 * MIB).slice(7 * MIB..)));
 }
 
-/// The writer saves a count at the start of the file and then at its end, many times during each read.
-#[test]
-fn a_read_shows_one_version_beside_a_writer_that_never_pauses() {
+/// The writer saves a count at the start of the file and then at its end, many times during each read. The reader's link
+/// must be slow enough for what was overwritten to be deleted meanwhile. Rivals take all the memory that they can get.
+fn read_beside_a_writer_that_never_pauses(link_bits_per_second: u64, has_rivals: bool) {
     const LAST: u64 = 23 * MIB as u64;
-    let (_world, ws) = cluster(4, 5);
+    let (world, ws) = cluster(4, 5);
     let ino = ws[0].save(Ino::ROOT, "f", vec![0; 24 * MIB].into());
     let (writer, reader) = (ws[0].open(ino, Access::Write), ws[1].open(ino, Access::Read));
+    let sparse = ws[1].open(ws[1].save(Ino::ROOT, "sparse", Bytes::new()), Access::Write);
+    ws[1].run(async move |fs| {
+        fs.write(sparse, Place::At(64 * MIB as u64), "end".into()).await.and(fs.fsync(sparse).await).unwrap()
+    });
+    ws[1].computer.set_link_rate(Some(link_bits_per_second));
     let fs = ws[0].node.client();
     let _writer = ws[0].computer.spawn(async move {
         for (count, at) in (1..=u8::MAX).cycle().flat_map(|count| [(count, 0), (count, LAST)]) {
@@ -84,7 +89,18 @@ fn a_read_shows_one_version_beside_a_writer_that_never_pauses() {
             fs.fsync(writer).await.unwrap();
         }
     });
-    for _ in 0..3 {
+    world.run_for(Duration::from_secs(1));
+    let (fs, host) = (ws[1].node.client(), ws[1].computer.host());
+    let _rivals = ws[1].computer.spawn(async move {
+        let mut reads = Vec::new();
+        host.sleep(Duration::from_millis(100)).await;
+        while has_rivals && reads.len() < 50_000 {
+            reads.push(fs.begin_long_read(sparse, 0..64 * MIB as u64).await.unwrap());
+            host.sleep(Duration::from_micros(200)).await;
+        }
+    });
+    // The rivals get the memory as soon as the first read has ended.
+    for _ in 0..if has_rivals { 1 } else { 3 } {
         let counts = ws[1].run(async move |fs| {
             let (read, mut counts) =
                 (fs.begin_long_read(reader, 0..24 * MIB as u64).await.unwrap(), Vec::new());
@@ -95,6 +111,22 @@ fn a_read_shows_one_version_beside_a_writer_that_never_pauses() {
         });
         assert!(counts[0] == counts[23] || counts[0] == counts[23] % u8::MAX + 1, "two versions: {counts:?}");
     }
+}
+
+#[test]
+fn a_read_shows_one_version_beside_a_writer_that_never_pauses() {
+    read_beside_a_writer_that_never_pauses(1_000_000_000, false);
+}
+
+#[test]
+fn and_keeps_its_memory_while_it_plans_again() {
+    read_beside_a_writer_that_never_pauses(1_000_000_000, true);
+}
+
+#[larkfs_bugs::open(W12, "two versions")]
+#[test]
+fn and_shows_one_version_if_the_writer_overtakes_every_try() {
+    read_beside_a_writer_that_never_pauses(100_000_000, false);
 }
 
 /// Another node saves between the two parts of a read, in a file that has had `patches` small writes.
