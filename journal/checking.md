@@ -981,7 +981,10 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - B4, B5: the set-up of `repair_beside_metadata` is a function of its own, which a new test shares. `no_call_waits_over_five_seconds_for_room` has one more seed.
   **Verdict:** as strict. The set-up has moved unchanged, and the list of seeds has only grown.
 - B5: `a_file_waits_for_deletes_once_and_not_with_each_segment` came with a fix that has been undone, and demanded the refusal that was that fix's fault. It is now `a_file_waits_for_deletes_with_each_segment`, which demands that all is saved.
-  **Verdict:** awaited.
+  **Verdict:** not as strict by itself. The old test demanded a refusal, which no promise asks for and which was the fault. But it also bounded the wait, and the new one bounds nothing: its four saves take over 6 s.
+  That is right for four calls, and too slow for one, and the log cannot tell which it has. The seeds that were left to show this no longer did.
+  So the bound is now held where calls are made, by `one_save_behind_slow_deletes_ends_within_five_seconds`, which is expected to fail. Its limit is the promised 5 s, where the old test had 3 s.
+  With the undone fix put back, that test's save ends in 2.97 s, and both of the tests that demand a save fail. With that addition the change is sound.
 - H18: the replicas' test cluster tells them that an emptied disk is gone, and that a node which is declared down is away. No test's steps or assertions have changed.
 - L31: `kernel/fill_behind_a_lengthening.py` has two more cases. For those, its writer now also waits until it reads a zero at the old end, which holds as soon as a lengthening is seen. The judgement is unchanged.
   **Verdict:** awaited.

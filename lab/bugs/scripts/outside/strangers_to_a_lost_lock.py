@@ -8,6 +8,7 @@ With `waiter`, it has opened the locked file for itself, twice. With `sent`, it 
 So it must with `exchanged`, where it also passes its own descriptor on and closes it: before the lock is taken, before it is sent the lock's, or after.
 With `shell`, it only moves its own descriptor to another number, at any of those times, and the lock's opener has kept that one's.
 With `shell_beside_an_heir`, that opener has ended. With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
+With `sent_after_a_restart`, the lock is lost in a crash of its node. The program closes its own descriptor, is sent the lock's, and must be refused.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
 import resource, socket
@@ -172,4 +173,33 @@ def shell_beside_an_heir(cluster, a, b, c):
     return verdict(Program(open_and_move, lambda _: can_make(f"{a}.new")), can_heir_make)
 
 
-main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir])
+def sent_after_a_restart(cluster, a, b, c):
+    def lock():
+        fcntl.flock(descriptor := os.open(a, os.O_RDONLY), fcntl.LOCK_EX)
+        return [socket.send_fds(sending, [b"."], [descriptor]) for _ in range(2)]
+    def receive_and_save(own):
+        for descriptor in own:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+        assert socket.recv_fds(receiving, 1, 1)[1]
+        with contextlib.suppress(OSError):
+            save(f"{a}.guarded", b"stale")
+    def found_after(program):
+        program.go()
+        assert program.answer(120)
+        return contents(f"{b}.guarded")
+    save(a, b"o")
+    sending, receiving = socket.socketpair()
+    newcomer, bystander = Program(list, receive_and_save), Program(lambda: [os.open(a, os.O_RDONLY)], receive_and_save)
+    Program(lock, list)
+    cluster.processes[0].kill(), cluster.processes[0].wait(), cluster.start(0)
+    assert cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
+    with open(b) as file:
+        fcntl.flock(file, fcntl.LOCK_EX), save(f"{b}.guarded", b"fresh")
+        assert found_after(newcomer) == b"fresh", "even a program that never had the file open was not refused"
+        found = found_after(bystander)
+    return found != b"fresh", f"the lock's next holder saved b'fresh', and then found {found}"
+
+
+main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
+      sent_after_a_restart])
