@@ -3,6 +3,51 @@
 [lab/outside](../lab/outside/README.md) records what clients send and get back while real nodes fail under load, and judges the record against [a fixed list of promises](../docs/promise-list.md).
 It allows none of the documents' exceptions. Whoever runs it has written none of the code that it checks. Add a section for each check, the newest first.
 
+## The sixth check: 2d931a2 and ddc2c42
+It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `spot.py` and `aimed.py` from `lab/outside`. The program was the debug build of 2d931a2, and then a release build of ddc2c42, on Linux 7.3.
+34 recorded runs on 3 to 14 nodes made 2.8 million calls under 197 faults, and `aimed.py` made more. The host had 32 cores, and mostly a load of 150 to 1,000. Seeds were 51001 to 51060, and 51200 and 51201 for `tangle.py`.
+`storm rollback` (51011) gave 1,088 violations, as it must. The new cases `reruns` and `snapshots` were broken by a program from before the fixes of L28 and W24. `shared_logs`, `pipelines` and `lengthenings` were not broken by an older program, so their silence means less.
+
+**No run that finished showed lost data or a wrong byte. A last round, at 0a89ce7, is void, so nothing after ddc2c42 has been checked.**
+
+**The whole host stood still twice, and the cause was not found.** The load passed 5,000, for three minutes and then for 21, and calls such as `ip link add` and `umount` timed out. Each time six or seven of these runs shared the host with other tests.
+`tangle.py` (51200 and 51202) then reported calls that waited for 15 s or more, and the other runs of those minutes lost leases, did not heal or did not finish. Overload is the likeliest cause, but the nodes and guards have not been ruled out.
+Between those times `tangle.py` 51201 ended all of 667,000 calls in ten minutes, at 2d931a2.
+
+| Bug | What the record showed | Kind |
+|---|---|---|
+| B9 | 40 refusals of files that an absent writer had synced and still had mapped. Files that were only opened or written were no longer refused | An error |
+| W17 | Two `EINTR` in 22,000 calls of `epoll_wait`, both as a node was stopped | An error |
+| W18 | 30 `EINTR` for appends with `RWF_APPEND` through io_uring, all on nodes with `--risk-wrong-answers`. None of them landed. There was no `EAGAIN` | An error |
+| B5 | One `rename` took 5.3 s on disks that were 87% full | A missed time limit |
+| Not traced | `gale brim` 51012 gave 178 `ENOSPC` in 27 s at 2d931a2, from a cut that left the disks 93% full. That seed gave none at ddc2c42, nor did 51036 | An error |
+
+**Put down to the design or the check, without being traced.** Three `EIO` from `fsync` came on nodes that had been away, and are taken for late reports. One restart found its port in use, within 0.3 s of the kill.
+Calls took up to 18 s in two clusters at the same moment, which points to the host's disk, and one `rename` on nearly full disks took 9.4 s. In `bystanders` all saves took 2 s beside one death, as they would if that node managed their one directory.
+
+### Verdicts
+"Held" means what it does in the second check.
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| U1, U10, D1, D2, D17, D26, D55 | Held | 28,000 appends; 3,000 frames of jobs; 804 files saved after a killed job; `reruns` and `shared_logs`, with cuts too |
+| U2 to U5, U9, D3 to D7, D9 to D16, D22, D25, D42 | Held | Last reads with two down; 18 kinds of damage; old and empty disks; power cuts; `mappings`, `readers` and `lengthenings` |
+| U7, D46, D51 | Missed, on a busy host | See above. Elsewhere the longest wait after one fault was 3.2 s |
+| U8, D31, D33, D39 | Held | 26,000 calls of `getcwd`; 7,100 of a new owner's `fchmod`; ten kinds of look under a lost lock. W4 was not seen |
+| U12, D47 | **Broken: B5**, and one run with `ENOSPC` | See above |
+| D8, D27 to D30, D32, D34 to D36 | Held | 22,900 changes of names; 6,800 handoffs; 23,000 looks amid truncations |
+| D38, D40, D41 | Held | 17,800 increments; 8,300 locks on ranges; `waiters` and `databases` |
+| D43, D45 | **Broken: B9, W17, W18** | No error for a stranger to a lost lock; no short `write` in `pipelines`. The comparison with a local directory was not run |
+| D53 | In doubt | It held except while the host stood still |
+| D61 | Held | All 13 steps of `packaging/test` at ddc2c42. That is the project's own test, and not a record |
+| D18 to D21, D23, D44, D48, D49, D54, D56 to D60, D63 to D69 | Held, lightly | `spot.py` without its case `locks`; `cleaner`, `restore`, `replay`; the schedules `net`, `paths`, `damage`, `admin`, `keys`, `clocks`, `overfill`, `unequal` and `few` |
+| U6, U11 | Not checked | The host was never quiet |
+| D24, D37, D50, D52, D62 | Not checked | `--cached-reads` is gone. No case was aimed at the others |
+
+Nodes of an ordinary user were checked for the first time, with ten cases of `aimed.py` run by that same user, and all held. A real sleep, new addresses and a request that crashes its manager were not checked.
+
+The check was made stricter. `aimed.py` now cuts nodes off too, and excuses an error on a node that was away only for a job that takes locks. `hail` checks that an append which gave `EINTR` has not landed.
+
 ## The fifth check: b05fa11 to 18bd05b
 It ran `storm`, `gale` and `tangle.py` as they were at d214d2e, and `squall`, `hail`, `spot.py` and the new `aimed.py` from `lab/outside`. The program was the debug build, on Linux 7.3, rebuilt as fixes landed.
 64 recorded runs on 3 to 18 nodes made 3.9 million calls under 348 faults. `aimed.py` added over 450 faults, and `tangle.py` 1.9 million calls. The host had 32 cores and a load of 100 to 900.

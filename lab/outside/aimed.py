@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Short-lived programs under random faults, and promises that no other tool here asks about. aimed.py SEED SECONDS CASE...; larkfs comes from PATH.
 
-Each *job* is a process of its own, which a worker starts again and again. An error is excused only on a node that was under a fault. A wrong answer never is.
+Each *job* is a process of its own, which a worker starts again and again. An error is excused only on a node that was down, or on one that was away for a job that takes locks. A wrong answer never is.
 """
 import collections, contextlib, ctypes, errno, fcntl, hashlib, json, mmap, os, random, signal, socket, sqlite3, struct, subprocess, sys, tempfile, threading, time, traceback
 from pathlib import Path
@@ -13,6 +13,8 @@ SEED, SECONDS = int(sys.argv[1]), float(sys.argv[2])
 LIBC, long, now, rng = ctypes.CDLL(None, use_errno=True), ctypes.c_long, time.monotonic, random.Random(SEED)
 LIBC.mmap.restype = long
 HUNG = 60  # seconds, after the last fault has healed
+FAULTS = ["pause", "pause", "kill", "stop"] + ["cut", "cut"] * (os.geteuid() == 0)
+LOCKERS = "count", "wal", "lightning", "change", "holder"  # the jobs that an absence can cost a lock
 
 
 def check(name, holds, words=""):
@@ -43,12 +45,16 @@ def cluster(count, *options):
 
 def strike(c, nodes, how):
     for i in nodes:
+        if how == "cut":
+            drops = f"ip saddr {c.net}.{i + 1} drop; ip daddr {c.net}.{i + 1} drop;"
+            assert run("nft", f"table ip cut{i} {{ chain drops {{ type filter hook input priority 0; {drops} }}; }}")[0] == 0
+            continue
         c.processes[i].send_signal({"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}[how])
 
 
 def heal(c, nodes, how):
     for i in nodes:
-        c.processes[i].send_signal(signal.SIGCONT) if how == "pause" else (c.processes[i].wait(), c.start(i))
+        run("nft", f"delete table ip cut{i}") if how == "cut" else c.processes[i].send_signal(signal.SIGCONT) if how == "pause" else (c.processes[i].wait(), c.start(i))
     assert c.wait(lambda: all(map(c.is_mounted, nodes)) and all(c.status(i)["nodes_up"] == c.count for i in nodes)), "a node did not return"
 
 
@@ -82,7 +88,7 @@ class Weather:
             time.sleep(random.expovariate(1) * pause)
         os._exit(0)
 
-    def blow(self, kinds=("pause", "pause", "kill", "stop"), excused=()):
+    def blow(self, kinds=FAULTS, excused=()):
         """Makes the faults, judges the looks and errors, and returns the record."""
         end = now() + SECONDS
         while now() < end:
@@ -107,7 +113,9 @@ class Weather:
         errors = [it for it in record if it["kind"] == "error" and it["error"] not in excused]
         healthy = [it for it in errors if it["node"] not in dict(it["under"])]
         check("D45 no error on a healthy node", not healthy, (len(healthy), healthy[:4]) if healthy else "")
-        say("errors on a node that was only paused:", dict(collections.Counter(f"{it['job']} {it['error']} {it['line']}" for it in errors if {how for node, how in it["under"] if node == it["node"]} == {"pause"})))
+        paused = [it for it in errors if it not in healthy and {how for node, how in it["under"] if node == it["node"]} <= {"pause", "cut"}]
+        say("errors on a node that was only paused or cut off:", dict(collections.Counter(f"{it['job']} {it['error']} {it['line']}" for it in paused)))
+        check("D45 nor on one that was away, but for a program that takes locks", not (wrong := [it for it in paused if it["job"] not in LOCKERS]), wrong[:4] or "")
         return record
 
 
@@ -148,7 +156,7 @@ def mappings():
         check(f"U10 the last read, after {sum(begun):.0f} saves", not found, found[:9])
 
 
-def readers(kinds=("pause", "kill", "stop")):
+def readers(kinds=FAULTS):
     """Files only ever hold one letter. Readers close them within milliseconds, amid appends here and truncations there."""
     with cluster(5, "--capacity", "256MiB") as c:
         w = Weather(c)
@@ -369,6 +377,199 @@ def handoffs():
             os.kill(pid, signal.SIGKILL), os.waitpid(pid, 0)
             assert c.wait(lambda: c.is_ok(rest[0])), brief(c.status(rest[0]))
         check(f"D35 a file that gets a name is whole, {turn} rounds", not wrong, (dict(totals), len(wrong), wrong[:12]))
+
+
+def reruns(kinds=FAULTS):
+    """A scheduler kills a job in mid-write, and runs it again on another machine as soon as it has ended. Nothing of the first run may come back."""
+    with cluster(6, "--capacity", "512MiB") as c:
+        w = Weather(c)
+
+        def first_run(path, style, size, tell):
+            fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC | {"append": os.O_APPEND, "O_DSYNC": os.O_DSYNC}.get(style, 0))
+            view = (os.ftruncate(fd, size), mmap.mmap(fd, size))[1] if style == "store" else None
+            style == "threads" and threading.Thread(target=time.sleep, args=[999]).start()
+            for at in range(0, size, piece := random.choice([3000, 65536, 1 << 20])):
+                data = b"k" * min(piece, size - at)
+                view.__setitem__(slice(at, at + len(data)), data) if view else os.write(fd, data)
+                at or os.write(tell, b".")
+            time.sleep(999)
+
+        def schedule(folder):
+            name, size, (hear, tell) = f"{w.node}.{os.getpid()}", random.choice([9000, 300_000, 3 << 20]), os.pipe()
+            style, way = random.choice(["write", "append", "O_DSYNC", "store", "threads"]), random.choice(["emptied", "in place", "in place, open before"])
+            is_in_a_shell, (second, third) = way == "emptied" and random.random() < 0.5, random.sample([it for it in range(6) if it != w.node], 2)
+            if not (pid := os.fork()):
+                os.setpgid(0, 0)
+                is_in_a_shell and os.fork() and (os.close(tell), time.sleep(999))
+                outcome(first_run, f"{folder}/{name}", style, size, tell), os._exit(0)
+            try:
+                os.close(tell)
+                if not os.read(hear, 1):
+                    return
+                w.node, first = second, w.node
+                fd = os.open(f"{c.dirs[second]}/{name}", os.O_RDWR) if "before" in way else None
+                time.sleep(random.choice([0, 0, 0.02, 0.3, 1.5]))
+            finally:
+                os.killpg(pid, signal.SIGKILL), os.waitpid(pid, 0)
+            fd = fd or os.open(f"{c.dirs[second]}/{name}", os.O_RDWR | os.O_TRUNC * (way == "emptied"))
+            os.write(fd, wanted := b"r" * (size // 2 if way == "emptied" else size)), os.fsync(fd), os.close(fd)
+            w.node = third
+            for pause in 0, random.choice([0.2, 1.2, 7]):
+                time.sleep(pause)
+                found = Path(c.dirs[third], name).read_bytes()
+                w.look(f"U10 D55 a second run's file, {way}", found == wanted, [first, second, style, is_in_a_shell, pause, size, len(found), found.count(b"k"), found.count(0)])
+            os.unlink(f"{c.dirs[third]}/{name}") if size > 9000 else w.log("kept", name=name, size=len(wanted))
+
+        for node in list(range(6)) * 3:
+            w.repeat(node, 0.2, schedule)
+        kept = [it for it in w.blow(kinds) if it["kind"] == "kept"]
+        check(f"U10 the last read of {len(kept)}", not (wrong := [it for it in kept if Path(c.dirs[0], it["name"]).read_bytes() != b"r" * it["size"]]), wrong[:4])
+
+
+def calm_reruns():
+    reruns(())
+
+
+def snapshots():
+    """Several things are changed together under a lock. A holder that gets no error sees them agree, and a stranger to the lock gets no error."""
+    with cluster(5, "--capacity", "256MiB") as c:
+        w = Weather(c)
+
+        def put(folder, value):
+            with open(f"{folder}/data", "r+b", 0) as file:
+                file.write(b"%16d" % value), file.truncate(16 + value), os.setxattr(file.fileno(), "user.value", b"%d" % value), os.utime(file.fileno(), (value, value))
+            outcome(os.unlink, f"{folder}/new"), os.symlink(str(value), f"{folder}/new"), os.rename(f"{folder}/new", f"{folder}/link")
+            os.rename(f"{folder}/list/{os.listdir(f'{folder}/list')[0]}", f"{folder}/list/{value}")
+
+        def get(folder, how, fd):
+            out = os.memfd_create("out")
+            return int({"read": lambda: os.pread(fd, 16, 0), "open": lambda: Path(folder, "data").read_bytes()[:16],
+                        "load": lambda: mmap.mmap(fd, 16, prot=mmap.PROT_READ)[:], "sendfile": lambda: os.pread(out, os.sendfile(out, fd, 0, 16), 0),
+                        "fstat": lambda: os.fstat(fd).st_size - 16, "lseek": lambda: os.lseek(fd, 0, os.SEEK_END) - 16, "stat": lambda: os.stat(f"{folder}/data").st_size - 16,
+                        "getxattr": lambda: os.getxattr(fd, "user.value"), "readlink": lambda: os.readlink(f"{folder}/link"), "list": lambda: os.listdir(f"{folder}/list")[0]}[how]())
+
+        def locked(folder, number, how):
+            [fcntl.flock, fcntl.lockf][number % 2](held := os.open(f"{folder}/{number}/lock", os.O_RDWR), how)
+            return f"{folder}/{number}", held
+
+        def change(folder, number):
+            folder, held = locked(folder, number, fcntl.LOCK_EX)
+            put(folder, get(folder, "read", os.open(f"{folder}/data", os.O_RDONLY)) + 1)
+
+        def holder(folder, number):
+            """Nothing may change under it, so each kind of look must give the same twice."""
+            folder, held = locked(folder, number, fcntl.LOCK_SH)
+            ways, fd = random.sample(["read", "open", "load", "sendfile", "fstat", "lseek", "stat", "getxattr", "readlink", "list"], 4), os.open(f"{folder}/data", os.O_RDONLY)
+            before = [get(folder, how, fd) for how in ways]
+            time.sleep(random.choice([0.1, 0.5, 1]))
+            for how, was in zip(ways, before):
+                with contextlib.suppress(OSError):
+                    w.look(f"D39 a holder's second look, {how}", (found := get(folder, how, fd)) == was, [number, was, found])
+
+        def stranger(folder, number):
+            for how in "read", "open", "fstat", "stat", "getxattr", "readlink", "list":
+                get(f"{folder}/{number}", how, os.open(f"{folder}/{number}/data", os.O_RDONLY))
+
+        for number in range(6):
+            os.makedirs(f"{c.dirs[0]}/{number}/list"), [Path(c.dirs[0], str(number), it).touch() for it in ("lock", "data", "list/first")], put(f"{c.dirs[0]}/{number}", 0)
+            for node in number % 5, (number + 2) % 5:
+                w.repeat(node, 0.5, holder, number), w.repeat(node, 0.3, stranger, number), w.repeat((node + 1) % 5, 0.3, change, number)
+        w.blow()
+
+
+def shared_logs():
+    """Programs of one machine append to one log, and some are killed. A program that was told of no error has lost no line."""
+    with cluster(5, "--capacity", "256MiB") as c:
+        w = Weather(c)
+
+        def append(folder, log):
+            fd, tag, lines, is_doomed = os.open(f"{folder}/{log}", os.O_WRONLY | os.O_APPEND | os.O_CREAT), f"{w.node}.{os.getpid()}", random.randint(1, 30), random.random() < 0.4
+            if is_doomed and not os.fork():
+                os.close(fd), time.sleep(random.uniform(0, 1.5)), os.kill(int(tag.split(".")[1]), signal.SIGKILL), os._exit(0)
+            for line in range(lines):
+                os.write(fd, f"{tag} {line} {'x' * random.choice([5, 3000])} end\n".encode()), time.sleep(random.uniform(0, 0.06))
+            is_doomed and time.sleep(999)
+            os.close(fd), w.log("logged", log=log, tag=tag, lines=lines)
+
+        for node in list(range(5)) * 4:
+            w.repeat(node, 0.1, append, node // 2)
+        record, found, torn = w.blow(), collections.defaultdict(list), []
+        for line in (line for log in range(3) for line in Path(c.dirs[0], str(log)).read_text().splitlines()):
+            found[words[0]].append(int(words[1])) if len(words := line.split(" ")) == 4 and words[3] == "end" and "\0" not in line else torn.append(line[:40])
+        logged = [it for it in record if it["kind"] == "logged"]
+        check(f"D1 D17 the lines of {len(logged)} programs that closed", not (wrong := [(it, found[it["tag"]]) for it in logged if found[it["tag"]] != list(range(it["lines"]))]), wrong[:3])
+        check(f"U4 D26 what is left of {len(found)} programs is a prefix", not (wrong := [it for it in found.items() if it[1] != list(range(len(it[1])))]) and not torn, (wrong[:3], torn[:3]))
+
+
+def pipelines():
+    """Programs that work in the mount, and so may be traced in a lapse, write to pipes and sockets that drain slowly."""
+    with cluster(5, "--capacity", "256MiB") as c:
+        w, data = Weather(c), random.randbytes(1 << 20)
+        Path(c.dirs[0], "data").write_bytes(data)
+
+        def send(folder):
+            kind = random.choice(["pipe", "socket"])
+            out, into = os.pipe() if kind == "pipe" else (it.detach() for it in socket.socketpair())
+            if not (pid := os.fork()):
+                os.close(into)
+                found = b"".join(iter(lambda: time.sleep(0.02) or os.read(out, 30_000), b""))
+                w.look("U8 what arrives is what was sent, once", found == (data * 3)[:len(found)], [kind, len(found)]), os._exit(0)
+            os.close(out), os.chdir(folder)
+            fd = os.open("data", random.choice([os.O_RDONLY, os.O_RDWR]))
+            os.pread(fd, 9000, 0)
+            for _ in range(3):
+                how = random.choice(["write", "writev"])
+                count = LIBC.write(into, data, long(len(data))) if how == "write" else os.writev(into, [data[:100_001], data[100_001:]])
+                w.look(f"D43 a {how} that blocks is whole", count == len(data), [kind, count])
+                if count != len(data):
+                    break
+            os.close(into), os.waitpid(pid, 0)
+
+        for node in list(range(5)) * 3:
+            w.repeat(node, 0.05, send)
+        w.blow([it for it in FAULTS if it != "kill"])
+
+
+def lengthenings(kinds=FAULTS):
+    """Every node fills its own slots at the growing end of a file: by a write, or by `fallocate` and a store. Each page has slots of several nodes."""
+    slot, files, most = 700, 3, 1 << 14
+    with cluster(5, "--capacity", "256MiB") as c:
+        w, saved, ends = Weather(c), shared(files * most), shared(files)
+        cell = lambda place: b"%7d" % place * (slot // 7)
+
+        def add(folder, file):
+            fd = os.open(f"{folder}/{file}", os.O_CREAT | os.O_RDWR)
+            for _ in range(random.randint(1, 6)):
+                place = (int(ends[file]) // 5 + 1) * 5 + w.node
+                ends[file], at = max(ends[file], place), place * slot
+                if random.random() < 0.4:
+                    os.pwrite(fd, cell(place), at)
+                else:
+                    os.posix_fallocate(fd, at, slot + random.choice([0, 0, 1500, 9000]))
+                    mmap.mmap(fd, at + slot)[at:at + slot] = cell(place)
+                os.fsync(fd)
+                saved[file * most + place] = 1
+
+        def look(folder, file):
+            fd, out = os.open(f"{folder}/{file}", os.O_RDONLY), os.memfd_create("out")
+            for how in random.choices(["read", "load", "sendfile"], k=10):
+                if places := [it for it in range(max(0, int(ends[file]) - 20), int(ends[file]) + 1) if saved[file * most + it]]:
+                    at = (place := random.choice(places)) * slot
+                    found = os.pread(fd, slot, at) if how == "read" else mmap.mmap(fd, at + slot, prot=mmap.PROT_READ)[at:] if how == "load" else os.pread(out, os.sendfile(out, fd, at, slot + os.lseek(out, 0, 0)), 0)
+                    w.look(f"U2 D12 D15 {how}", found == cell(place) or how == "sendfile" and found == cell(place)[:-at % 4096] != b"", [file, place, len(found), found.count(0)])
+                time.sleep(0.01)
+
+        for file in range(files):
+            Path(c.dirs[0], str(file)).touch()
+            for node in range(5):
+                w.repeat(node, 0.1, add, file), w.repeat(node, 0.2, look, file)
+        w.blow(kinds)
+        found = [(file, place) for file in range(files) for data in [Path(c.dirs[0], str(file)).read_bytes()] for place in range(most) if saved[file * most + place] and data[place * slot:][:slot] != cell(place)]
+        check(f"U10 the last read of {sum(saved):.0f} slots", not found, (len(found), found[:9]))
+
+
+def calm_lengthenings():
+    lengthenings(())
 
 
 def used(c, node):

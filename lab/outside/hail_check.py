@@ -21,7 +21,7 @@ class Judge(squall_check.Judge):
         self.handoffs()
         there = {tag for tail in storm_check.good(self.ops["tail"]) if tail["last"] for tag in tail["tags"]}
         for append in self.ops["append"]:
-            if append.get("err") == "EAGAIN" and append["tag"] in there:
+            if append.get("err") in ("EAGAIN", "EINTR") and append["tag"] in there:
                 self.fail("a refused append landed", "", append)
         for it in self.ops["left held"]:
             self.counts["programs looked at after a fault"] += it["count"]
