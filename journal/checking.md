@@ -952,7 +952,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** as strict. The first now demands more, and fails without the fix. The second keeps its assertion, and the open test beside it shows that its version has still gone.
 - W12: `a_read_shows_one_version_beside_a_writer_that_never_pauses` passed without its fix, since its reader had no limit on its link. That now has 1 Gbit/s, and the writer begins a second earlier. Its seed and assertion are unchanged.
   It now fails without the fix. It shares its steps with two new tests.
-  **Verdict:** awaited.
+  **Verdict:** stricter, by reading. The seed and the assertion are the same, and the slower link makes the overtaking happen that the test is about.
 - W17, W13, W4, L14: these cases were `open` or `race`, and are now `fixed`, with their scripts unchanged: `long_write`, `busy_writer`, `long_write_amid_signals`, `path_straight_after_a_long_write`, `starved_in_a_write`,
   `thread_with_its_own_directory`, `registered_file`, and the looks `getcwd` and `new_owner` of `stale_on_absent_node.py`. The two cases of `new_owner` are now split into pauses and kills, and still meet all four faults.
   `killed_waiters.py` takes the word `held`, and `starved_reader.py` the word `guard_is_killed`. Without them, both do as before.
@@ -987,6 +987,8 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   With the undone fix put back, that test's save ends in 2.97 s, and both of the tests that demand a save fail. With that addition the change is sound.
 - H18: the replicas' test cluster tells them that an emptied disk is gone, and that a node which is declared down is away. No test's steps or assertions have changed.
 - L31: `kernel/fill_behind_a_lengthening.py` has two more cases. For those, its writer now also waits until it reads a zero at the old end, which holds as soon as a lengthening is seen. The judgement is unchanged.
-  **Verdict:** awaited.
+  **Verdict:** as strict, by reading. The added wait holds once a lengthening is seen.
 - L23: `nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them` is unchanged, and has lost its mark as an expected failure.
+  **Verdict:** stricter, by reading. The steps and the assertion are unchanged, and it must now pass.
+- L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is now expected to fail, because its fix has been undone. Its steps and its assertion are unchanged.
   **Verdict:** awaited.

@@ -29,3 +29,7 @@ So the first form below is new. It takes two disks that are lost for good, where
 Each of these takes more faults at once than the group is meant to outlive. The way out is the operator's, as after any [lost majority](../lost-data.md). Neither was tried, and each has a test in `moves.rs` that is expected to fail.
 - A voter of three that is away never returns, and its successor loses its disk between those two steps. Changing both members in one step, by joint consensus, would close that, and needs a new kind of log entry.
 - A voter of five that is away still leaves at once. If two of the other four lose their disks before the successor votes, its return does not help.
+
+## Review
+500 new seeds passed, among them 100 each with `--sick` and `--retire --sick`. A run with `--disaster` gave no result.
+`a_stand_in_that_is_lost_just_as_it_begins_to_vote_costs_no_majority` is new, and shows on whole nodes that a replaced disk counts as gone.

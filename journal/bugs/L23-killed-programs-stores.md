@@ -39,3 +39,8 @@ Beside a live program, a killed one's stores land if no save under them is seen,
 - *Not cured by comparing segments.* A file of at most 4 KiB is kept in the metadata, where it is in no segment (`a_killed_programs_stores_do_not_land_on_a_small_file_that_has_been_saved_again`).
   Nor does a hole that is punched again leave a trace. A version in each extent would tell the first, but is a change of format, and has not been tried. The file's own version would cost a live program its stores for a save to any other part.
 - The comparison is also given up for a file that has been filled from over 4,096 segments while it was open. It can miss a save whose segment has been read from during an earlier return of the node.
+
+## Review of the comparison of segments
+By reading, its cost is wider than is said above. Any other writable handle that is released before the late stores are checked counts as a killed mapper, even after an ordinary `close`.
+The node's own saves seem to raise the stamp too, so a move by the cleaner can be enough. `munmap`, `close` and `exit` do not report the loss. Three tries on real nodes did not show it.
+We keep the fix, since the old bug undid a save that had been confirmed, and this one drops stores that nobody has confirmed.

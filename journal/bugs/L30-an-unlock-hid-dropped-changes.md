@@ -23,7 +23,11 @@ Writes that were dropped for want of room before an unlock are reported by their
 **The fix could fail every unlock on a machine for good.** A program that had become a daemon stored to a mapping while the cluster was full. Its handle failed, so each later write-back was dropped too.
 Its opener had ended, so any holder might have inherited that mapping. A program that had nothing to do with it got `EIO` from 123 unlocks in a row, until the run ended. With the cure below, it got none.
 
-Now only a handle's first loss counts for all who *may* have mapped the file. Later ones count for its openers, their ancestors and descendants, and those who are seen to have it open or to have filled its pages.
+**That cure has been undone, so this is open.** It let a loss be silent again: an orphan that had only inherited the mapping, and took its lock after the first loss, was never told.
+Five of six unlocks succeeded with their store unsaved (`outside/orphans_store_on_a_full_cluster.py`). A false error is the lesser harm. The cure's test is kept, as an expected failure.
+Looking at the holder's own mappings as well might cure both, and has not been tried. What follows describes the cure that was undone.
+
+With it, only a handle's first loss counts for all who *may* have mapped the file. Later ones count for its openers, their ancestors and descendants, and those who are seen to have it open or to have filled its pages.
 Test: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers`. So an orphan that has only inherited the mapping, and has had no page filled, is told once and not each time.
 An opener's ancestors are still told each time, since their locks cover its changes.
 

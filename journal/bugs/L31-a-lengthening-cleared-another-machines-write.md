@@ -27,3 +27,5 @@ It also tests the two rules for pages that are filled before the answer. With bo
 
 **Tried, and sound.** Behind the same delayed fill: a `write` or `sendfile` past the end, an append, `copy_file_range`, a zeroing past the end, and two lengthenings at once. None lost a byte or hung.
 Under the load, the slowest lengthening took 1.1 s, both before and after this fix.
+
+The fix for punched holes was only read by its reviewer, who found no fault.

@@ -16,3 +16,4 @@ Waiting would be better than an error, but the bytes are in the node's memory be
 ## Review
 A request holds at most 1 MiB, and a thread has one at a time. With the rest of the cluster paused for 2 s, 64 threads that wrote 16 MiB each had no error, nor had 256 that wrote 2 MiB. Of 800, 264 got `ENOMEM`; with no pause, none did.
 By reading, AIO sends one request at a time, and the uids of one range in `/etc/subuid` have one share between them, so a user has two shares. Ranges that come from a directory service are not known to the node, and give a share for each uid.
+`security/writes_beyond_a_share.py` shows that refusal, and is expected to fail.

@@ -59,3 +59,14 @@ More clusters than about four for each core gain nothing. All five planted bugs 
 ## Review
 The verdicts are in [checking.md](../checking.md). The documents had said that a lock is asked for again only once the node's old pages are gone. Nothing in the code waits for those, so that sentence was corrected, and the waits of seed 70013 stay unexplained.
 A file that was made with `O_RDONLY | O_CREAT` was locked, truncated, mapped, written through a second descriptor and from another node, and read 20 s after that node had removed it. All of that worked.
+
+## Later runs of ten million calls
+None has passed. Each was `--seed 80000 --calls 25000`, on a host that was doing much else.
+
+| Code | Seeds that passed | How it ended |
+|---|---|---|
+| 39f5a78 | 190 | Seed 80142 failed: a store of zeroes onto zeroes left the file's times alone. That is W23, which has since been fixed. The run was stopped. |
+| 032eceb | 192, with 4.87 million calls | Within one half minute, 27 seeds failed with a call that got no answer. The host's load was near 3,900, and the nodes that we looked at could not reach their councils. |
+| 0a89ce7 | None | Sixty clusters were started beside `make test` and the outside checker. The host's load stayed over 5,000 for twenty minutes, until they were killed. |
+
+We take the last two for overload. It has not been ruled out that nodes and their guards, once their leases lapse on a crowded host, make the overload worse. The next run needs a host to itself.

@@ -52,5 +52,5 @@ A handle of which a descriptor was closed before the lock was taken is compared 
 |---|---|
 | A program whose own descriptor was opened by another, which has since closed it, counts as a holder (`strangers_to_a_lost_lock.py heir_of_a_waiter`) | Not tried. An `ioctl` on a copy from `pidfd_getfd` would name the handle, but the node would have to wait for its own mount. |
 | So does one that has closed a copy of its own descriptor, if the lock's opener no longer has that one's (`shell_beside_an_heir`), or the machine has over eight such locks on the file | Not tried; the same cure would serve. Nothing is left to compare its descriptor with, and this is the safe side. |
-| A bystander from before a restart that closes its descriptor, and is then sent the lock's, does not count | Not tried, and known from the code alone. A dead mount sends no `FLUSH`. To count all such bystanders as holders would fail far more programs. |
+| A bystander from before a restart that closes its descriptor, and is then sent the lock's, does not count | Not tried. `strangers_to_a_lost_lock.py sent_after_a_restart` shows it. A dead mount sends no `FLUSH`. To count all such bystanders as holders would fail far more programs. |
 | Nor does one that exchanges descriptors with an opener that had closed the lock's before another process locked through it | Not tried, and known from the code alone. |

@@ -22,3 +22,4 @@ That node waits until its kernel's queue has been empty, and each thread that re
 ## Review
 On five real nodes of a very busy host, a refusal took 14 ms. With 32 programs on four machines polling without rest, it took 0.1 s, also while 24 more kept the holder's kernel busy.
 The holder's own saves then ran at two fifths of their rate, on cores shared with the pollers, and it kept its lease. With the holder's node stopped, the first refusal took 0.4 s, and the later ones 25 ms at most.
+`outside/lock_closed_on_a_silent_node.py` shows the form with a silent node, and is expected to fail.

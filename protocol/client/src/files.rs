@@ -119,8 +119,6 @@ pub(crate) struct File {
     pub lock_losses: Cell<u64>,
     /// When stores to its mappings were last dropped. Moments are numbered like handles.
     pub stores_dropped_at: Cell<u64>,
-    /// When that was last the first such loss for some handle.
-    pub stores_first_dropped_at: Cell<u64>,
 }
 
 impl File {
@@ -282,7 +280,6 @@ impl OpenFiles {
             releases: Cell::new(0),
             lock_losses: Cell::new(0),
             stores_dropped_at: Cell::new(0),
-            stores_first_dropped_at: Cell::new(0),
         };
         let file = self.table.borrow_mut().by_ino.entry(ino).or_insert_with(|| Rc::new(new())).clone();
         file.opens.update(|opens| opens + 1);

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use larkfs_meta::LockOwner;
 
 use super::{Author, Session};
+use crate::Error;
 use crate::files::buffer::Batch;
 use crate::files::{File, Holding};
-use crate::{Error, Handle};
 
 impl Session {
     /// The batches have been taken out of the file's buffer unsaved.
@@ -28,13 +28,7 @@ impl Session {
     }
 
     pub fn note_dropped_stores(&self, file: &File) {
-        let now = self.0.files.new_handle().0;
-        let last = file.stores_dropped_at.replace(now);
-        let is_new =
-            |&handle: &Handle| handle.0 > last && self.0.files.opened(handle).is_ok_and(|it| it.writable);
-        if last == 0 || file.handles.borrow().iter().any(is_new) {
-            file.stores_first_dropped_at.set(now);
-        }
+        file.stores_dropped_at.set(self.0.files.new_handle().0);
         let handles = self.0.files.handles_of(file);
         self.note_dropped_writes(
             file,
@@ -73,20 +67,8 @@ impl Session {
         let has_lost_stores = |other: &File| {
             other.stores_dropped_at.get() > since
                 && other.ino != file.ino
-                && match other.stores_first_dropped_at.get() > since {
-                    true => self.may_have_mapped(other.ino, &[holder]),
-                    false => self.is_seen_to_use(other, holder.locker),
-                }
+                && self.may_have_mapped(other.ino, &[holder])
         };
         is_noted || !is_lost && self.0.files.all().iter().any(|other| has_lost_stores(other))
-    }
-
-    /// A mapping whose handle has failed loses stores for as long as its program runs. If its opener has ended, any holder
-    /// may have mapped it, and all their unlocks would go on failing. So further losses count only for those that are seen to.
-    fn is_seen_to_use(&self, file: &File, process: u32) -> bool {
-        let lineage = self.0.kernel.lineage(process).unwrap_or_default();
-        let mut openers = self.0.files.handles_of(file).into_iter().filter(|it| it.writable);
-        openers.any(|it| it.process.get().is_some_and(|it| lineage.contains(&it)))
-            || self.0.kernel.may_use_pages(process, file.ino)
     }
 }
