@@ -12,7 +12,7 @@ The authors of stores are taken to be the processes that opened the file for wri
 
 **Test.** `outside/unlock_after_dropped_changes.py` has five such programs. All five lost their change in silence without the fix. It also checks that a program which has changed nothing can still unlock.
 
-**Cost** (reasoned). After stores have been dropped, one unlock gives `EIO` to each holder that had that file open for writing, or whose ancestor or descendant had, even if it stored nothing. If the thread that opened it has ended,
+**Cost** (reasoned). After stores have been dropped, an unlock gives `EIO` to each holder that had that file open for writing, or whose ancestor or descendant had, even if it stored nothing. If the thread that opened it has ended,
 and it is still open, that is so for every lock that the machine held then. The lock is given up all the same. Each loss costs a pass over the open files. No format changes.
 
 ## What is left
@@ -25,7 +25,7 @@ Its opener had ended, so any holder might have inherited that mapping. A program
 
 **That cure has been undone, so this is open.** It let a loss be silent again: an orphan that had only inherited the mapping, and took its lock after the first loss, was never told.
 Five of six unlocks succeeded with their store unsaved (`outside/orphans_store_on_a_full_cluster.py`). A false error is the lesser harm. The cure's test is kept, as an expected failure.
-Looking at the holder's own mappings as well might cure both, and has not been tried. What follows describes the cure that was undone.
+Looking at the holder's own mappings as well might cure both, but there was no time to try that. What follows describes the cure that was undone.
 
 With it, only a handle's first loss counts for all who *may* have mapped the file. Later ones count for its openers, their ancestors and descendants, and those who are seen to have it open or to have filled its pages.
 Test: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers`. So an orphan that has only inherited the mapping, and has had no page filled, is told once and not each time.

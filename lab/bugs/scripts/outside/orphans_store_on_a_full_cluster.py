@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two orphans have inherited a mapping, and have no descriptor of its file. A third program keeps its page filled.
 
-The cluster is full. They take turns to lock another file, store a byte, and unlock. Exits 1 if an unlock succeeds although that byte is not saved.
+The cluster is full. They take turns to lock another file, store a byte, and unlock. Exits 1 if an unlock succeeds although that byte is not saved, or never returns.
 """
 from kernel_cases import *
 
@@ -47,7 +47,7 @@ def orphans(cluster, a, b, c):
         cluster.wait(lambda: shared[DONE] == turn, 15)
         rounds.append((shared[DONE] == turn, shared[ERRORS + turn], contents(c, turn, 1)))
     shared[TURN] = ROUNDS + 1
-    return (True, 0, b"0") in rounds, f"whether each unlock returned, its error, and the byte that was saved: {rounds}"
+    return (True, 0, b"0") in rounds or not all(returned for returned, _, _ in rounds), f"whether each unlock returned, its error, and the byte that was saved: {rounds}"
 
 
 roomy = common.Cluster

@@ -282,7 +282,7 @@ fn a_shared_lock_is_lost_to_a_writer_but_not_to_a_reader() {
     }
 }
 
-#[larkfs_bugs::open(L30, "later unlocks")]
+#[larkfs_bugs::open(L30, "later unlocks of a stranger")]
 #[test]
 fn a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers() {
     for (opener, later) in [(HOLDER, LOST), (STRANGER, Ok(()))] {
@@ -297,7 +297,9 @@ fn a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_m
                 fs.by(HOLDER).unlock(locked, OWNER, WHOLE.range).await
             })
         };
-        assert_eq!([round(), round(), round()], [LOST, later, later], "later unlocks");
+        assert_eq!(round(), LOST, "the first unlock");
+        let whose = if opener == HOLDER { "unlocks of the opener" } else { "later unlocks of a stranger" };
+        assert_eq!([round(), round()], [later, later], "{whose}");
     }
 }
 
