@@ -106,6 +106,7 @@ One entry for each bug that has been worked on since `d214d2e`: how it showed, i
 - [B9](B9-refusals-where-nothing-was-lost.md): A file is held back although its writer lost nothing.
 - [B10](B10-congestion-kept-two-nodes-off-duty.md): A congested network kept its first witnesses off duty.
 - [B11](B11-a-frame-that-was-rendered-again-was-held-back.md): A frame that had been rendered again was held back on the machine that first failed.
+- [B12](B12-memory-beyond-the-allowance.md): A node takes more memory than its cache and 300 MiB.
 
 ## Checks
 - [T1](T1-the-simulators-excuses.md): The checks excused more than the promises do.
