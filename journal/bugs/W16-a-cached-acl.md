@@ -3,7 +3,7 @@
 **How it showed.** In seed 120 of the differential test, one machine read a file's ACL by a name that it had not used before, and got the ACL from before another machine's change. A descriptor gave the old one too.
 
 **Cause.** The kernel keeps an ACL until it next checks a permission on that inode, or looks a known name up again. Reading an ACL needs no permission, so neither need happen first.
-The code that expired ACLs had been removed with the timeouts, earlier in this round.
+The code that expired ACLs had been removed with the timeouts, shortly before.
 
 **Fix.** The node expires the inode before it answers with an ACL. The kernel then uses that answer once, and does not keep it.
 
