@@ -12,7 +12,7 @@ These are the peaks of one node's resident memory, with a cache of 16 MiB, so th
 | One that changes a byte in each page of a mapping of 240 MiB, once, or again and again | 438 and 528 MiB |
 | The test below | 420 to 451 MiB |
 
-The peak hardly grew with the size of the mapping, and the memory was given back once the node was idle.
+The figures of 288, 407 and 528 MiB are from one process, which had had only three seconds of rest after other work. The peak hardly grew with the size of the mapping, and the memory was given back once the node was idle.
 
 **Cause** (by reading). Each mechanism has a limit of its own, and nothing limits their sum. The 300 MiB cover the write buffer (128 MiB), names and attributes (48 MiB), a manager's records (16 MiB) and transfers.
 They leave no room for the bytes that long reads fetch beforehand (128 MiB, `client/reader/long_reads.rs`), the originals of mapped pages (96 MiB, `fuse/pages/originals.rs`), or open directories (136 MiB, `client/readdir.rs`).
