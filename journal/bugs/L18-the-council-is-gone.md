@@ -129,6 +129,23 @@ The cost (reasoned):
 - After a large loss the verification, and so `accept-loss`, also takes the time to copy what is readable in the lost segments.
 - Formats: `rank` in a store's entry, and `Depth::Remnants`.
 
+## Files that were named although they could still come back
+`accept-loss --yes` could still call a file `lost` that was whole a little later, and an operator deletes such files. It took the end of its own wait for the end of the copying.
+- While status was `unavailable` or worse, it gave up on the shards after a minute, and its report did not say so. A second run did not wait at all, if the first had accepted everything.
+- A shard counts as verified even if a copy has failed, has found no room, or needs a machine that is off. It must, or a full cluster would never sweep again.
+  In the simulator, twelve machines were restored and two were left off. No shard was pending, files were named as lost, and all of them could be read once those two had started.
+
+Now a manager notes each lost segment of which nothing more can be copied back: every node that is up has answered, none that is away may hold a part of it or of an unreadable origin, and all that was readable has moved.
+The note lasts for its term. Each round of acceptance counts the segments that lack it. The command waits for those too, and calls a file `lost` only if nothing was pending both before and after its walk.
+Otherwise it lists the files as `unavailable`, and says to delete none. To wait without limit would have hidden the list for as long as a machine is off.
+
+Tests: `nor_while_machines_are_off_that_it_may_be_copied_back_from` and `but_files_that_no_machine_has_are_named_at_once` in the simulator, and `a_file_is_called_lost_and_fit_to_delete_only_once_nothing_more_can_come_back`,
+which judges the report and runs no cluster.
+
+The cost (reasoned): one doubtful segment keeps every file from being called `lost`. While a machine of its stripe group is off and not named with `--gone`, the command takes a minute longer and ends with that doubt,
+even if the machine could not help. A manager keeps the id of each lost segment in memory. Formats: `Acceptance.segments_unsalvaged`, and `files_may_come_back` in the command's JSON.
+`fsck` and a dry run still call a file `lost` that is being copied back. The dry run says to delete none, and the guide says so of both.
+
 ## What is left
 **More moves than the remnants have room for** (forced). A stripe that is rewritten in the middle of a round is in the later copies only if its old place is kept, and a disk cannot know that a round is under way.
 So to cover every round it would have to keep all that ever moved. To wait or to refuse instead means never to free room that a live byte has shared, and never to hand a fragment over: a cluster that is half dead bytes would refuse saves,

@@ -34,6 +34,16 @@ enum Finding {
     Undecided,
 }
 
+/// Where the cleaner had some spans of a lost segment from.
+struct Origins {
+    /// For each span whose bytes can still be read there, that move.
+    readable: Vec<Move>,
+    /// Whether the nodes that are up surely have no more.
+    are_all: bool,
+    /// Whether a node that is down may have more.
+    is_any_awaited: bool,
+}
+
 impl Cleaner {
     pub(crate) fn serve_verifications(&self) {
         let cleaner = self.clone();
@@ -179,6 +189,8 @@ impl Cleaner {
 
     /// Moves the pieces of files that can still be read out of those of `segments` that cannot be read whole.
     /// Returns false if another try may find more, because some node did not answer or a copy failed.
+    ///
+    /// An operator is told to delete the files of a segment only once it is noted here as [salvaged](Manager::salvaged).
     pub(crate) async fn salvage(&self, manager: &Manager, segments: &[Segment]) -> bool {
         let view = &self.0.view;
         let census = census(view, segments, Depth::Remnants).await;
@@ -187,8 +199,10 @@ impl Cleaner {
             let live = live_spans(manager, [segment]).await.into_iter();
             let (mut spans, lost): (Vec<Span>, _) = live.partition(|&span| census.shows_span_readable(span));
             let mut sources = spans.clone();
-            let (origins, are_all) = self.readable_origins(manager, segment, lost).await;
+            let Origins { readable: origins, are_all, is_any_awaited } =
+                self.readable_origins(manager, segment, lost).await;
             is_done &= are_all;
+            let mut is_salvaged = are_all && !is_any_awaited && !self.may_be_on_absent_node(segment);
             for Move { from, to } in origins {
                 sources.push(from);
                 spans.push(to);
@@ -197,6 +211,7 @@ impl Cleaner {
                 // The lost segment stays, so its room is not promised back.
                 let rewrite = Rewrite { disk_bytes_max: u64::MAX, ..Rewrite::default() };
                 let (shard, class, busiest) = (segment.shard, Class::Background, Activity::Saving);
+                let offsets = BTreeSet::from_iter(spans.iter().map(|span| span.offset));
                 let _place = self.0.copying.take(1).await;
                 let copy = self.copy_from(&sources, Copy { shard, spans, rewrite, class, busiest });
                 is_done &= view
@@ -204,31 +219,38 @@ impl Cleaner {
                     .timeout(COPY_TIME_MAX, copy)
                     .await
                     .is_ok_and(|it| it != Err(CopyError::Failed));
+                // A copy may have found no room, and one that succeeds leaves out what it could not read.
+                let left = live_spans(manager, [segment]).await;
+                is_salvaged &= left.iter().all(|span| !offsets.contains(&span.offset));
+            }
+            if is_salvaged {
+                manager.salvaged().borrow_mut().insert(segment.id);
             }
         }
         is_done
     }
 
-    /// For each of the `spans` of `segment` whose bytes can still be read where the cleaner had them from, that move.
-    /// Also whether those are surely all.
-    async fn readable_origins(
-        &self,
-        manager: &Manager,
-        segment: Segment,
-        spans: Vec<Span>,
-    ) -> (Vec<Move>, bool) {
+    fn may_be_on_absent_node(&self, segment: Segment) -> bool {
+        let map = self.0.view.map();
+        let mut absent = map.members.keys().copied().filter(|&node| map.is_away(node));
+        absent.any(|node| map.group(segment.group).is_none_or(|group| group.may_depend_on(node)))
+    }
+
+    async fn readable_origins(&self, manager: &Manager, segment: Segment, spans: Vec<Span>) -> Origins {
         let moves = manager.applied(|state| state.moves_into(segment)).await;
         let origins_of = |to: Span| earlier_places(&moves, to).map(move |from| Move { from, to });
         let mut origins = Vec::from_iter(spans.into_iter().flat_map(origins_of));
         let segments = Vec::from_iter(BTreeSet::from_iter(origins.iter().map(|it| it.from.segment)));
-        let mut are_all = true;
+        let (mut are_all, mut is_any_awaited) = (true, false);
         for some in segments.chunks(Verify::SEGMENTS_MAX) {
             let census = census(&self.0.view, some, Depth::Remnants).await;
             are_all &= some.iter().all(|&it| census.is_conclusive(it));
+            is_any_awaited |=
+                some.iter().any(|&it| !census.shows_readable(it) && self.may_be_on_absent_node(it));
             origins.retain(|it| !some.contains(&it.from.segment) || census.shows_span_readable(it.from));
         }
         origins.dedup_by_key(|it| it.to);
-        (origins, are_all)
+        Origins { readable: origins, are_all, is_any_awaited }
     }
 }
 

@@ -8,7 +8,7 @@ use larkfs_base::{SegmentId, ShardId};
 use larkfs_host::rpc::{Method, Request, Service};
 use larkfs_manager::Manager;
 use larkfs_meta::Redirect;
-use larkfs_shard::LossKind;
+use larkfs_shard::{Fate, LossKind, State};
 use serde::{Deserialize, Serialize};
 
 use crate::{CALLS_AT_ONCE_MAX, Operator};
@@ -24,6 +24,15 @@ pub struct Acceptance {
     /// Shards that did not answer, or are still finding out what they have lost. It is not zero while names are being mended.
     pub shards_pending: u64,
     pub are_names_pending: bool,
+    /// Unreadable segments of which more may yet be copied back, by now or from nodes that are down.
+    pub segments_unsalvaged: u64,
+}
+
+impl Acceptance {
+    /// Whether no file that is unreadable now can come back, unless a disk turns up that nobody waits for.
+    pub fn is_final(self) -> bool {
+        self.shards_pending == 0 && self.segments_unsalvaged == 0
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +67,7 @@ impl Operator {
             segments: all.segments.saturating_add(one.segments),
             shards_pending: all.shards_pending.saturating_add(one.shards_pending),
             are_names_pending: self.view.map().names_doubted_at.is_some(),
+            segments_unsalvaged: all.segments_unsalvaged.saturating_add(one.segments_unsalvaged),
         };
         let mut all = replies.buffer_unordered(CALLS_AT_ONCE_MAX).fold(Acceptance::default(), add).await;
         all.shards_pending = all.shards_pending.max(all.are_names_pending.into());
@@ -72,15 +82,25 @@ impl Operator {
 async fn accept(manager: Rc<Manager>, ask: AcceptLosses) -> Result<Acceptance, Redirect> {
     let is_pending =
         manager.applied(|state| state.loss_summary()).await.verified_through < ask.last_suspicion;
-    let (mut from, mut segments) = (SegmentId::default(), 0);
+    let (mut from, mut segments, mut segments_unsalvaged) = (SegmentId::default(), 0, 0);
     while let page @ [.., last] = &manager.applied(|state| state.losses(from, RECORDS_PER_STEP)).await[..] {
         from = last.segment.id.successor();
         let unaccepted = || page.iter().filter(|loss| loss.kind != LossKind::Accepted);
         manager.record(|draft| unaccepted().for_each(|loss| draft.accept_loss(loss.segment.id))).await?;
         segments += unaccepted().count() as u64;
+        let count_unsalvaged = |state: State<'_>| {
+            let (salvaged, ids) = (manager.salvaged().borrow(), page.iter().map(|loss| loss.segment.id));
+            ids.filter(|id| !salvaged.contains(id) && state.fate(*id) == Fate::Live).count() as u64
+        };
+        segments_unsalvaged += manager.applied(count_unsalvaged).await;
     }
     if segments > 0 {
         tracing::warn!(shard = %ask.shard, segments, "an operator has accepted the loss of data");
     }
-    Ok(Acceptance { segments, shards_pending: is_pending.into(), are_names_pending: false })
+    Ok(Acceptance {
+        segments,
+        shards_pending: is_pending.into(),
+        are_names_pending: false,
+        segments_unsalvaged,
+    })
 }

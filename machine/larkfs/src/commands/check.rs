@@ -28,7 +28,7 @@ pub struct Report {
 
 #[derive(Serialize)]
 pub struct Finding {
-    path: String,
+    pub path: String,
     pub condition: Condition,
 }
 

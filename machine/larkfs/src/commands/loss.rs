@@ -37,12 +37,30 @@ struct Report {
     nodes: Vec<String>,
     /// A directory stands for all that is below it.
     files: Vec<Finding>,
+    /// Set unless the command has seen the end of all copying back. No file is then listed as `lost` by a run with `--yes`.
+    files_may_come_back: bool,
     /// The files whose names have been mended since the nodes started.
     mended: Mendings,
     /// Why the list of files could not be made.
     error: Option<String>,
     health: Verdict,
     concerns: Vec<String>,
+}
+
+/// The files that cannot be read.
+struct Naming {
+    files: Vec<Finding>,
+    is_final: bool,
+}
+
+impl Naming {
+    /// An operator deletes what is called lost, so a file that may yet come back is only called unavailable.
+    fn new(mut files: Vec<Finding>, is_final: bool) -> Naming {
+        for file in files.iter_mut().filter(|file| !is_final && file.condition == Condition::Lost) {
+            file.condition = Condition::Unavailable;
+        }
+        Naming { files, is_final }
+    }
 }
 
 pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
@@ -60,17 +78,19 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         "this node has yet to reach the council, but other nodes hear it: check this node's network, or ask one of those"
     );
     let nodes = nodes_to_write_off(via, gone)?;
-    let mut files = unreadable_files(via);
+    // A dry run waits for nothing, and shows what `fsck` would.
+    let mut naming = unreadable_files(via).map(|files| Naming { files, is_final: false });
     // The check itself may have met a loss that nobody knew of.
     let mut status: Status = via.ask(Request::Status)?;
     let is_harmed = |status: &Status| matches!(status.health, Verdict::Lost | Verdict::Unavailable);
-    let has_dangling = files.iter().flatten().any(|file| file.condition == Condition::Dangling);
+    // An earlier run may have accepted their loss, and ended before it knew which of them would come back.
+    let has_lost = naming.iter().flat_map(|it| &it.files).any(|file| file.condition >= Condition::Lost);
     // Nodes that are named are given up even if no file needs them, so that they cannot come back as a later cluster.
     let accepted = is_confirmed
-        && (is_harmed(&status) || has_dangling || !gone.is_empty() || has_waiting_stand_in(via, &nodes)?);
+        && (is_harmed(&status) || has_lost || !gone.is_empty() || has_waiting_stand_in(via, &nodes)?);
     if accepted {
         via.ask::<()>(Request::Petition(Petition::WriteOff(nodes.iter().map(|node| node.id).collect())))?;
-        files = accept_and_name_files(via);
+        naming = accept_and_name_files(via);
         status = await_verdict(via)?;
     }
     let exit = if is_harmed(&status) { Exit::Critical } else { Exit::Ok };
@@ -78,8 +98,9 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
         accepted,
         council: None,
         nodes: nodes.iter().map(|node| format!("{} ({})", node.name, node.id)).collect(),
-        error: files.as_ref().err().map(|error| format!("{error:#}")),
-        files: files.unwrap_or_default(),
+        error: naming.as_ref().err().map(|error| format!("{error:#}")),
+        files_may_come_back: may_come_back(&naming),
+        files: naming.map(|it| it.files).unwrap_or_default(),
         mended: via.ask(Request::Mendings).unwrap_or_default(),
         health: status.health,
         concerns: status.concerns,
@@ -90,10 +111,10 @@ pub fn run(via: &Via, gone: &[String], is_confirmed: bool) -> Result<Exit> {
 
 /// The files can be named only once the new council works.
 fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
-    let (files, health, concerns) = if accepted {
+    let (naming, health, concerns) = if accepted {
         explained(via, "waiting for the nodes to start again", || council::await_return(via, &refounding))?;
-        let (files, status) = (accept_and_name_files(via), await_verdict(via)?);
-        (files, status.health, status.concerns)
+        let (naming, status) = (accept_and_name_files(via), await_verdict(via)?);
+        (naming, status.health, status.concerns)
     } else {
         (Err(anyhow!("the files cannot be named until then")), Verdict::Isolated, Vec::new())
     };
@@ -101,14 +122,21 @@ fn refound(via: &Via, refounding: Refounding, accepted: bool) -> Result<Exit> {
         accepted,
         nodes: refounding.nodes_given_up.clone(),
         council: Some(refounding),
-        error: files.as_ref().err().map(|error| format!("{error:#}")),
-        files: files.unwrap_or_default(),
+        error: naming.as_ref().err().map(|error| format!("{error:#}")),
+        files_may_come_back: may_come_back(&naming),
+        files: naming.map(|it| it.files).unwrap_or_default(),
         mended: via.ask(Request::Mendings).unwrap_or_default(),
         health,
         concerns,
     };
     via.print(&report, describe)?;
     Ok(if health >= Verdict::Unavailable { Exit::Critical } else { Exit::Ok })
+}
+
+fn may_come_back(naming: &Result<Naming>) -> bool {
+    naming
+        .as_ref()
+        .is_ok_and(|it| !it.is_final && it.files.iter().any(|it| it.condition != Condition::Dangling))
 }
 
 fn nodes_to_write_off(via: &Via, gone: &[String]) -> Result<Vec<NodeSummary>> {
@@ -138,11 +166,12 @@ fn unreadable_files(via: &Via) -> Result<Vec<Finding>> {
 }
 
 /// The files are named after the last acceptance that found anything, so no loss is accepted without being named.
-fn accept_and_name_files(via: &Via) -> Result<Vec<Finding>> {
-    explained(via, "waiting for every shard to check its files and names", || accept(via))?;
+fn accept_and_name_files(via: &Via) -> Result<Naming> {
     for _ in 0..NAMINGS_MAX {
+        // What counts is the state before the walk, since a file may come back just after it has been looked at.
+        let before = explained(via, "waiting for every shard to check its files and names", || accept(via))?;
         let files = unreadable_files(via)?;
-        let Acceptance { segments, are_names_pending, .. } = via.ask(Request::AcceptLosses)?;
+        let after @ Acceptance { segments, are_names_pending, .. } = via.ask(Request::AcceptLosses)?;
         if segments == 0 {
             if files.iter().any(|file| file.condition == Condition::Dangling) {
                 ensure!(
@@ -152,27 +181,31 @@ fn accept_and_name_files(via: &Via) -> Result<Vec<Finding>> {
                 explained(via, "removing the names that lead nowhere", || walk(via, Request::RemoveDangling))
                     .context("cannot remove the names that lead nowhere")?;
             }
-            return Ok(files);
+            return Ok(Naming::new(files, before.is_final() && after.is_final()));
         }
     }
     bail!("more losses keep being found: run this again once no more machines go down")
 }
 
-fn accept(via: &Via) -> Result<()> {
-    let (began, mut fewest_pending, mut progressed_at) = (Instant::now(), u64::MAX, Instant::now());
+/// Returns the last round, which is not final if the command has given up waiting.
+fn accept(via: &Via) -> Result<Acceptance> {
+    let (began, mut progressed_at) = (Instant::now(), Instant::now());
+    let mut fewest_pending = (u64::MAX, u64::MAX);
     loop {
         std::thread::sleep(POLL);
-        let Acceptance { segments, shards_pending, are_names_pending } = via.ask(Request::AcceptLosses)?;
-        if segments > 0 || shards_pending < fewest_pending {
-            (fewest_pending, progressed_at) = (shards_pending, Instant::now());
+        let round: Acceptance = via.ask(Request::AcceptLosses)?;
+        let pending = (round.shards_pending, round.segments_unsalvaged);
+        if round.segments > 0 || pending < fewest_pending {
+            (fewest_pending, progressed_at) = (pending, Instant::now());
         }
-        if shards_pending == 0 {
-            return Ok(());
+        if round.is_final() {
+            return Ok(round);
         }
         if progressed_at.elapsed() >= SHARDS_WAIT_MAX || began.elapsed() >= ACCEPTING_TIME_MAX {
             let health = via.ask::<Status>(Request::Status).map_or(Verdict::Isolated, |it| it.health);
-            if !waits_on(health, are_names_pending, began.elapsed())? {
-                return Ok(());
+            // A copy that waits for room, or for a machine that is off, may wait for days.
+            if round.shards_pending == 0 || !waits_on(health, round.are_names_pending, began.elapsed())? {
+                return Ok(round);
             }
         }
     }
@@ -222,6 +255,9 @@ fn describe(report: &Report) -> String {
     if report.accepted && report.files.iter().any(|file| file.condition == Condition::Dangling) {
         text += "the dangling names led nowhere, and have been removed\n";
     }
+    if report.files_may_come_back {
+        text += "some of those files may yet come back, so delete none of them\n";
+    }
     let is_harmed = report.health >= Verdict::Unavailable;
     if !report.nodes.is_empty() && (is_harmed || report.accepted) {
         let verb = if report.accepted { "gave up" } else { "accepting would give up" };
@@ -244,6 +280,10 @@ fn describe(report: &Report) -> String {
             "the loss so far is accepted. Delete nothing yet, and run this again once status says ok"
         }
         (true, false) if report.files.is_empty() => "no file needs those disks",
+        (true, false) if report.files_may_come_back => {
+            "the loss so far is accepted, but not all has been copied back. Start the nodes that are down, or name them \
+             with --gone, make room if the disks are full, and run this again"
+        }
         (true, false) => "the loss is accepted. Delete those files, or restore them from a backup",
         (true, true) => {
             "the loss so far is accepted, but some files still wait. Start the nodes that are down, or name them with --gone"
@@ -261,5 +301,36 @@ mod tests {
         assert!(waits_on(Verdict::Degraded, false, ACCEPTING_TIME_MAX).is_err());
         assert!(waits_on(Verdict::Degraded, true, ACCEPTING_TIME_MAX).unwrap());
         assert!(!waits_on(Verdict::Unavailable, true, SHARDS_WAIT_MAX).unwrap());
+    }
+
+    /// Whatever status says by the time at which the report is made.
+    #[test]
+    fn a_file_is_called_lost_and_fit_to_delete_only_once_nothing_more_can_come_back() {
+        let printed = |round: Acceptance, health| {
+            let file = Finding { path: "/scene".into(), condition: Condition::Lost };
+            let naming = Ok(Naming::new(vec![file], round.is_final()));
+            describe(&Report {
+                accepted: true,
+                council: None,
+                nodes: Vec::new(),
+                files_may_come_back: may_come_back(&naming),
+                files: naming.map(|it| it.files).unwrap_or_default(),
+                mended: Mendings::default(),
+                error: None,
+                health,
+                concerns: Vec::new(),
+            })
+        };
+        let over = Acceptance::default();
+        for round in [Acceptance { shards_pending: 1, ..over }, Acceptance { segments_unsalvaged: 1, ..over }]
+        {
+            for health in [Verdict::Degraded, Verdict::Unavailable, Verdict::Isolated] {
+                let text = printed(round, health);
+                assert!(text.starts_with("unavailable") && text.contains("delete none"), "{text}");
+                assert!(!text.contains("Delete those"), "{text}");
+            }
+        }
+        let text = printed(over, Verdict::Ok);
+        assert!(text.starts_with("lost") && text.contains("Delete those"), "{text}");
     }
 }

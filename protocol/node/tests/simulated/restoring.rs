@@ -530,6 +530,45 @@ fn nor_is_it_named_as_lost_before_it_has_been_copied_back() {
     );
 }
 
+/// Machines that are off have the old places of the files. Every shard has checked its files meanwhile.
+#[test]
+fn nor_while_machines_are_off_that_it_may_be_copied_back_from() {
+    let project = Project { studio: Studio::up(4, 12), files: Vec::new() };
+    let studio = &project.studio;
+    let backups = copy_a_shard_between_a_move_and_the_deletion(studio);
+    let kept = [studio.seats(0), machines_of(studio, Ino::ROOT.shard()), vec![0]].concat();
+    let off = Vec::from_iter((0..12).filter(|it| !kept.contains(it)).take(2));
+    for (index, backup) in backups.iter().enumerate() {
+        studio.lose_power(index);
+        studio.computers[index].disk().restore(backup);
+    }
+    (0..12).filter(|it| !off.contains(it)).for_each(|index| start(studio, index));
+    studio.run_for(seconds(30.0));
+    project.accept_loss(Vec::new());
+    let operator = studio.node(0).operator().clone();
+    let (round, checked) = on_first(studio, async move |_| {
+        (operator.accept_losses().await, operator.check(Place { dir: Ino::ROOT, after: None }).await.unwrap())
+    });
+    assert!(round.shards_pending == 0 && checked.findings.iter().any(|it| it.condition == Condition::Lost));
+    assert!(!round.is_final(), "the command would name files that are coming back");
+
+    off.iter().for_each(|&index| start(studio, index));
+    supervise(studio, 60.0);
+    assert!(is_loss_final(studio));
+    (0..40).for_each(|number| studio.assert_holds(0, &format!("frame {number}"), 30 * KIB));
+}
+
+fn is_loss_final(studio: &Studio) -> bool {
+    let operator = studio.node(0).operator().clone();
+    on_first(studio, async move |_| operator.accept_losses().await).is_final()
+}
+
+#[test]
+fn but_files_that_no_machine_has_are_named_at_once() {
+    let studio = &restore_half_from_before_a_packing(fill_the_disks_for_a_while);
+    assert!(studio.status(0).health == Verdict::Lost && is_loss_final(studio));
+}
+
 /// The heirs are copied before they are handed their fragments, and the drained machines afterwards.
 #[test]
 fn and_so_does_one_whose_fragments_are_handed_to_other_machines() {
