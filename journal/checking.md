@@ -990,5 +990,7 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** as strict, by reading. The added wait holds once a lengthening is seen.
 - L23: `nor_beside_a_live_program_on_a_save_in_place_that_repeats_every_byte_under_them` is unchanged, and has lost its mark as an expected failure.
   **Verdict:** stricter, by reading. The steps and the assertion are unchanged, and it must now pass.
+- B3: `remnants_keep_no_room_from_saves_straight_after_a_restart` is unchanged, and has lost its mark as an expected failure.
+  **Verdict:** awaited.
 - L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is now expected to fail, because its fix has been undone. Its steps and expected values are unchanged.
   **Verdict:** the undoing is exact, by reading. The mark at first excused any of the six unlocks. With the assertion split as the reviewer asked, only a stranger's later ones may fail, which is as strict as it can be.

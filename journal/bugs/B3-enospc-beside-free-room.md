@@ -63,3 +63,23 @@ Of the first form of that fix, within one zone. No fault was found beyond the sh
 - Placement came to an end in 150 random histories of nodes of five sizes that joined and were drained, in up to three zones. Every shard then had five serving replicas.
 - With 510 small nodes beside 490 large ones, a plan took 46 ms, against 22 ms for 600 equal ones. Five large founders among 595 small nodes keep their 64 shards each, where the usual is 20.
 - By reading, each move is judged against the smallest replica at that time. So a shard can still go down a ladder of sizes that are each over half of the one before.
+
+## Remnants after a restart
+**How it showed.** Five nodes lost power, and were filled at once to 95% of what `df` had offered before. The last saves got `ENOSPC`. The cure of [L18](L18-the-council-is-gone.md) had caused that.
+
+**Cause.** A store that opens its file takes its remnants for ordinary fragments, since the file may be a backup and they the last copy. They count as used until the sweep has asked their shards.
+Nobody reports them as garbage, so a save saw no reason to wait. And a shard with unreadable files calls them live, after which the sweep did not ask again for six hours.
+
+**Fix** (`cleaner/src/sweep.rs`). Nothing is given up on any new ground: only a shard's word still makes a remnant of a fragment.
+- A node that has found remnants lets its saves wait for room, until 30 s after its first lease.
+- It asks about those that are left again whenever the cluster ceases to have files that are unavailable, or lost and not accepted.
+
+To count them as free from the start was rejected without a try. Saves could then erase a last copy before its shard had been verified.
+
+**Tests.** `remnants_keep_no_room_from_saves_straight_after_a_restart`, which has lost its mark, and `and_so_they_are_if_the_loss_is_accepted_only_after_the_restart`.
+
+**Cost,** by reasoning. In those 30 s, a save for which there really is no room is refused only at their end. A disk that was over 80% full has no remnants, so a cluster that was full before is not slowed. No format changes.
+
+**What is left.** While a shard has unreadable files, its remnants keep their room. That is forced: they may be what those files are copied back from, so to free them could lose data, and a wait could last for days.
+Three forms were not tried. `df` and `fallocate` go by the smaller figure until the sweep is through. A node that has found no remnants itself waits only as it does after any node's return.
+And if a shard's files are unreadable so briefly that the map never says so, the sweep still asks again only after six hours.

@@ -254,7 +254,7 @@ Two ways were left in which `accept-loss` named files that were coming back, and
 
 Five real nodes, each on an ext4 volume of 200 MB, were killed and started with their full share of remnants, with a `capacity` below the volume's size and above it. They mounted in about a second, and status was `ok` after three.
 `df` showed 95 MiB free in place of 140 for about 11 s, and was right after 14. Filled after that, they took 152 MiB, and 148 with no restart. Filled at once, they refused saves after 104, and took more 20 s later. No volume ran full, and no byte was wrong.
-That early refusal is open under B3, and no cure was tried for lack of time. One would be to leave remnants as they are when a store opens, and to rely on `take_back`. Every restore would then rest on salvage.
+Such saves [now wait](B3-enospc-beside-free-room.md#remnants-after-a-restart).
 
 The documents did not say that a deleted file's bytes can now stay for good, and do now. `the_earlier_places_of_moved_bytes_are_remembered_however_far_apart_the_moves_are` fails with the limit of an hour put back.
 Only read: a remnant keeps its cell and range until its erasure is durable, and a second copy of its fragment replaces it at the next opening, so it cannot be served for other bytes. A drain goes by the index, which has no remnants.

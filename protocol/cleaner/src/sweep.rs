@@ -10,10 +10,11 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, select};
+use futures::future::{join4, select};
 use futures::{StreamExt, stream};
 use larkfs_base::ShardId;
 use larkfs_host::Signal;
+use larkfs_map::Readability;
 use larkfs_shard::Fate;
 use larkfs_store::{DeleteMoved, LIST_PAGE_FRAGMENTS};
 use larkfs_stripe::Fragment;
@@ -27,6 +28,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(8);
 /// By then every manager knows that this node is back, and tells it of further deaths.
 const RETURN_NEWS_TIME: Duration = Duration::from_secs(2);
 const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// Two rounds take less, of which the first may come before the shards have been verified.
+const FIRST_SWEEP_TIME_MAX: Duration = Duration::from_secs(30);
 const UNVETTED_MAX: usize = 65_536;
 const SEGMENTS_PER_CALL_MAX: usize = 1024;
 const CALLS_AT_ONCE: usize = 8;
@@ -61,7 +64,36 @@ impl Cleaner {
         self.0.store.on_stored(move |fragment| arrivals.add(fragment));
         let strays = unvetted.clone();
         self.0.repair.on_unclaimed(move |fragment| strays.add(fragment));
-        join(self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted)).await;
+        let (rounds, doubts) = (self.vet_in_rounds(&unvetted), self.doubt_everything_at_times(&unvetted));
+        join4(
+            rounds,
+            doubts,
+            self.have_saves_wait_for_remnants(),
+            self.doubt_remnants_after_losses(&unvetted),
+        )
+        .await;
+    }
+
+    /// After a restart the remnants count as used. They cannot just give way to saves then, because the disk may be a
+    /// backup and they the last copy of a file. Other disks may be swept later than this one, so the time is fixed.
+    async fn have_saves_wait_for_remnants(&self) {
+        if !self.0.store.unswept_remnants().is_empty() {
+            self.0.log.expect_remnants_freed(true);
+            self.0.view.wait_for_lease().await;
+            self.0.view.host().sleep(FIRST_SWEEP_TIME_MAX).await;
+            self.0.log.expect_remnants_freed(false);
+        }
+    }
+
+    /// A shard with unreadable files calls all its old segments live, and the next full sweep may be hours away.
+    async fn doubt_remnants_after_losses(&self, unvetted: &Unvetted) {
+        let (view, store) = (&self.0.view, &self.0.store);
+        let is_harmed = || view.map().readability >= Readability::Unavailable;
+        while !store.unswept_remnants().is_empty() {
+            view.map_changed().wait_until(is_harmed).await;
+            view.map_changed().wait_until(|| !is_harmed()).await;
+            store.unswept_remnants().into_iter().for_each(|fragment| unvetted.add(fragment));
+        }
     }
 
     async fn doubt_everything_at_times(&self, unvetted: &Unvetted) {

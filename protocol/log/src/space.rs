@@ -117,6 +117,11 @@ impl Log {
         self.0.failed_for_room.get().is_some_and(|at| self.0.view.host().now() - at < VERDICT_LIFETIME)
     }
 
+    /// While this is set, a save that finds no room waits for some. The disks do not report such room as garbage.
+    pub fn expect_remnants_freed(&self, is_expected: bool) {
+        self.0.expects_remnants_freed.set(is_expected);
+    }
+
     /// Whether saves of so many bytes are likely to succeed. Nothing is set aside for them, so that is no promise.
     pub fn expects_room_for(&self, bytes: usize) -> bool {
         let UserSpace { total_bytes, free_bytes } = self.space();
@@ -208,6 +213,7 @@ impl Log {
                 disks.capacity_bytes.saturating_sub(disks.stranded_bytes) / 1000
                     * GARBAGE_WORTH_A_WAIT_PERMILLE,
             )
+            || self.0.expects_remnants_freed.get()
             || self.has_room_within(disks.fillable_bytes())
                 && (is_sweep_due
                     || slots

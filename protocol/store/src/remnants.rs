@@ -98,6 +98,13 @@ impl Index {
 }
 
 impl Store {
+    /// The fragments that were remnants before the store was opened, and that the sweep has not made remnants again.
+    pub fn unswept_remnants(&self) -> Vec<Fragment> {
+        let index = self.0.index.borrow();
+        self.0.view.host().charge(Work::Items(index.remnants.earlier.len()));
+        index.remnants.earlier.keys().copied().filter(|&it| index.place(it).is_some()).collect()
+    }
+
     /// Makes ordinary fragments of those that are remnants, as a restart would. A machine that has run on may have the
     /// only copy of what moved to others, if those are then put back from their backups.
     pub(crate) fn take_back(&self, fragments: &[Fragment]) {

@@ -447,6 +447,23 @@ fn remnants_are_swept_though_their_shard_has_a_file_whose_loss_was_accepted() {
     (0..120).for_each(|number| studio.assert_holds(0, &format!("later {number}"), 30 * KIB));
 }
 
+/// The sweep that follows the restart is told to keep them, and its next full round is hours away.
+#[test]
+fn and_so_they_are_if_the_loss_is_accepted_only_after_the_restart() {
+    let project =
+        Project { studio: restore_half_from_before_a_packing(fill_the_disks_for_a_while), files: Vec::new() };
+    let studio = &project.studio;
+    (0..120).for_each(|number| studio.save(number % 12, &format!("later {number}"), 30 * KIB));
+    studio.run_for(seconds(60.0));
+    let before = used_bytes(studio);
+    restart_and_sweep(studio);
+    assert!(studio.status(0).health == Verdict::Lost && used_bytes(studio) > before + MIB);
+    project.accept_loss(Vec::new());
+    studio.run_for(seconds(60.0));
+    assert!(used_bytes(studio) <= before, "{} bytes, and {before} before", used_bytes(studio));
+    (0..120).for_each(|number| studio.assert_holds(0, &format!("later {number}"), 30 * KIB));
+}
+
 /// Scraps keep coming, so the cleaner packs the same bytes again and again. Only their first place is in all the backups.
 #[test]
 fn a_file_that_is_moved_several_times_during_the_backups_comes_back() {
