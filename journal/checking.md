@@ -994,3 +994,6 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
   **Verdict:** awaited.
 - L30: `a_mapping_that_goes_on_losing_stores_fails_all_unlocks_of_its_opener_but_at_most_one_of_a_strangers` is now expected to fail, because its fix has been undone. Its steps and expected values are unchanged.
   **Verdict:** the undoing is exact, by reading. The mark at first excused any of the six unlocks. With the assertion split as the reviewer asked, only a stranger's later ones may fail, which is as strict as it can be.
+- W17: `guard_is_killed_during_a_write` no longer allows the program to be killed. `guard_falls_silent_during_a_write` has lost its mark as an expected failure. It watched for 30 s whether the program died,
+  and now waits until the guard has been replaced, drains the pipe, and demands the whole count.
+  **Verdict:** awaited.

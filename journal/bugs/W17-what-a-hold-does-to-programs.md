@@ -59,10 +59,25 @@ Two programs of three threads each went through 43 holds, while they counted the
 **The killing of a program with its guard is kept, since the old bug was worse.** That took only one lapse or sleep, and a program that ignores the count lost part of its output with no sign. This takes a hold, a write that is still waiting, and a guard that fails in that time, and the program's parent is told.
 Two small cures were weighed, and not tried. To spare a silent guard for as long as a write waits would bring back [H11](H11-a-silent-guard.md), perhaps for hours. To leave it alive beside its successor would let it wake and act on a deadline that has been replaced.
 
+## A program died with its guard: fixed
+**How it showed.** A program was waiting in a `write` that a hold had cut short. The node replaced its guard for not answering, and Linux killed the program with it. The finishing of writes had caused this, as described above.
+
+**Cause.** While the thread slept in the rest of its call, only the tracer knew its registers and the count so far. `PTRACE_O_EXITKILL` kept it from returning without them.
+
+**Fix** (`hold/way_back.rs`). The thread now has all that it needs. The tracer puts those values on its stack, below the red zone, and has it make the call from 40 bytes of code that add the count, restore the registers and jump back.
+That code lies at the end of the process's own copy of the vDSO's last page, beyond the image. One `PTRACE_SETREGS` sends the thread there, so the guard may die at any instruction.
+A tracer that lives takes the thread back as before. If there is no room, the call is left short. No program is killed any longer, and a plain `write` even ends with its whole count.
+
+**Tests.** In `kernel/old_paths.py`: `guard_falls_silent_during_a_write`, `guard_is_killed_during_a_write` and `calls_outlive_their_guard`. All three fail without the fix.
+The last checks the registers, the carry flag and the red zone after calls that end whole, by a handler, by a reader that leaves and by a reset.
+By hand, eight writers to pipes and sockets went through 21 kills of their guard, amid signals with and without a handler. All lived, and each of their 12,500 counts agreed with the bytes that were read.
+
+**Cost** (reasoned). Five small reads in `/proc` and nine requests of `ptrace` for each rest, and one private page in a process that has had a call finished. A backtrace of such a thread ends in the vDSO.
+A `seccomp` filter that judges calls by their address sees another one. After the guard's death, a handler with `SA_RESTART` does not end a rest that has yet to move a byte. No format changes.
+
 ## What is left
-- **A program dies with a guard that is killed while it finishes that program's write** (`guard_falls_silent_during_a_write`). The node itself kills a guard that is stopped for 0.8 s, or blocked for 4 s.
-  The write may have been waiting for hours since the hold. The choice is between that and a wrong count, for as long as the thread sleeps in a call that is not its own. It could wait in a stop instead, with its own registers,
-  and be sent into the call only when there is room. That would shorten the time to moments, but signals and timeouts would then be the tracer's business. Not tried.
+- **A call of several parts whose guard is killed.** The thread finishes the part that it is in, and returns that count, which is right but short. A loop over the parts would need more code in the program. Not tried.
+- **A kernel whose vDSO has no room,** or a program with none. The call is not finished, and is short.
 - **A debugger cannot attach** (`new_debugger`). Forced while there is a hold: `ptrace_attach` gives `EPERM` for a thread that has a tracer. It is a clear error, and without the hold the program would get wrong answers.
 - **An ignored signal just as the tracing ends.** `sig_ignored` queues it if the thread is traced when it is sent, and the thread may take it when it no longer is. This is not forced: the tracer could let each thread go only between two calls. It would have to cut every waiting call short in order to get there. Not tried.
 - **A call that begins in the microseconds in which its tracer ends,** or at any hold's end under a `seccomp` filter, which would see the step back as a call. Not tried.

@@ -4,7 +4,7 @@ That program must wait, or be given the new path. The cases that cut the node of
 """
 from programs import *
 
-import random, socket
+import errno, random, socket
 
 CLONE_FS, PTRACE_SEIZE = 0x200, 0x4206
 
@@ -155,9 +155,9 @@ def handler_ends_a_write(cluster, a, b, c):
 
 
 def guard_is_killed_during_a_write(cluster, a, b, c):
-    """The program may be killed with it, but must never be told a wrong count."""
+    """The program must live, and be told the right count."""
     found = write_through_a_hold(cluster, a, lambda _: [os.kill(it, signal.SIGKILL) for it in guards(cluster)])
-    return found[0] not in ("", repr(found[1])), f"the count, and the bytes that came in order: {found}"
+    return found[0] != repr(found[1]), f"the count, and the bytes that came in order: {found}"
 
 
 def node_is_killed_during_a_write(cluster, a, b, c):
@@ -169,11 +169,55 @@ def node_is_killed_during_a_write(cluster, a, b, c):
 
 def guard_falls_silent_during_a_write(cluster, a, b, c):
     """The node is back, and kills its guard for not answering. That must not kill a program too."""
-    _, into = os.pipe()
+    out, into = os.pipe()
     program = worker(a, lambda: os.write(into, bytes(MIB)))
     through_a_pause(cluster, [program], lambda: None), time.sleep(3)
-    [os.kill(it, signal.SIGSTOP) for it in guards(cluster)]
-    return program.answer(30) == "", "it was waiting in a write"
+    silent = set(guards(cluster))
+    [os.kill(it, signal.SIGSTOP) for it in silent]
+    if not cluster.wait(lambda: not silent & set(guards(cluster)), 60):
+        raise TimeoutError("the guard was not replaced")
+    in_background(lambda: [os.read(out, MIB) for _ in range(MIB)])
+    return (found := program.answer(30)) != repr(MIB), f"of {MIB} bytes it wrote {found!r}"
+
+
+def checked_call(number, *arguments):
+    """Makes a system call of three arguments. Ends the program if that changes a register, the carry flag or the red zone."""
+    def same(register, slot):
+        return register + slot + "7402" "0f0b"  # cmp register, [rsp + slot]; je over; ud2
+    keep = "4889c8" "48897424f8" "48895424f0" "4c895424e8" "4c894424e0" "4c894c2480"  # mov rax, rcx; mov [rsp + slot], register
+    call = "f9" "0f05" "7202" "0f0b"  # stc; syscall; jc over; ud2
+    checks = same("483b7424", "f8") + same("483b5424", "f0") + same("4c3b5424", "e8") + same("4c3b4424", "e0") + same("4c3b4c24", "80")
+    page = mmap.mmap(-1, PAGE, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+    page.write(bytes.fromhex(keep + call + checks + "c3"))
+    function = ctypes.CFUNCTYPE(*[ctypes.c_long] * 7)(ctypes.addressof(ctypes.c_char.from_buffer(page)))
+    return function(*arguments, number, 8888, 9999)
+
+
+def calls_outlive_their_guard(cluster, a, b, c):
+    """Each program is in the rest of a call when the guard is killed. Its registers and its count must be right, however that ends."""
+    def call(number, far):
+        signal.signal(signal.SIGUSR1, lambda *_: None), [near.close() for near, _ in pairs]
+        data = ctypes.create_string_buffer(MIB)
+        part = (ctypes.c_long * 2)(ctypes.addressof(data), MIB)
+        message = (ctypes.c_long * 7)(0, 0, ctypes.addressof(part), 1)
+        return checked_call(number, far.fileno(), ctypes.addressof(message), socket.MSG_WAITALL * (number == RECVMSG))
+
+    def unread(near):
+        return struct.unpack("i", fcntl.ioctl(near, FIONREAD, bytes(4)))[0]
+    SENDMSG, RECVMSG, FIONREAD = 46, 47, 0x541B
+    pairs = [socket.socketpair() for _ in range(5)]
+    programs = [worker(f"{a}/{index}", lambda: call(SENDMSG if index < 3 else RECVMSG, far)) for index, (_, far) in enumerate(pairs)]
+    (read, _), (interrupted, _), (left, _), (fed, _), (broken, far) = pairs
+    fed.send(b"."), broken.send(b"."), far.send(b"unread")
+    [it.go() for it in programs]
+    cluster.wait(lambda: all(open(f"/proc/{it.pid}/syscall").read().split()[0] in (str(SENDMSG), str(RECVMSG)) for it in programs), 60)
+    through_a_pause(cluster, programs, lambda: None), time.sleep(3)
+    [os.kill(it, signal.SIGKILL) for it in guards(cluster)], cluster.wait(lambda: all(state(it.pid, "TracerPid") == "0" for it in programs), 30)
+    expected = [MIB, unread(interrupted), unread(left), MIB, -errno.ECONNRESET]
+    in_background(lambda: [read.recv(MIB) for _ in range(MIB)]), in_background(lambda: fed.sendall(bytes(MIB - 1)))
+    os.kill(programs[1].pid, signal.SIGUSR1), left.close(), broken.close()
+    found = [it.answer(30) for it in programs]
+    return found != [repr(it) for it in expected], f"the calls gave {found}, where {expected} is right"
 
 
 def reader_leaves_during_a_write(cluster, a, b, c):
@@ -321,5 +365,5 @@ def slow_repair(cluster, a, b, c):
 
 main([starved_guard, guard_is_killed_during_a_pause, slow_repair, long_calls, starved_program, starved_in_a_write, busy_writer, long_write_amid_signals,
       write_outlasts_the_hold, handler_ends_a_write, guard_is_killed_during_a_write, node_is_killed_during_a_write,
-      guard_falls_silent_during_a_write, reader_leaves_during_a_write, filter_forbids_the_rest, let_go_at_a_call, waiting_programs_can_be_ended,
+      guard_falls_silent_during_a_write, calls_outlive_their_guard, reader_leaves_during_a_write, filter_forbids_the_rest, let_go_at_a_call, waiting_programs_can_be_ended,
       path_after_a_long_write, path_straight_after_a_long_write, cut_off, status_from_inside, link_in_proc, debugged, thread_with_its_own_directory])

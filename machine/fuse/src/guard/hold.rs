@@ -11,6 +11,8 @@ mod long_calls;
 mod release;
 mod search;
 mod tracer;
+#[cfg(target_arch = "x86_64")]
+mod way_back;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,8 +4,8 @@
 //! programs look at the short count. So the thread is made to call again for the rest, and is then given back its
 //! registers with the whole count. A signal that has a handler still ends the call, as it would have anyway.
 //!
-//! Only the tracer knows those registers. If it ended meanwhile, the program would be told of the last part alone, and
-//! might write the first part twice. So the tracer stays until the call has ended, and takes the thread with it if it is killed.
+//! The rest may take several calls, so the tracer stays until the last has ended. If it is killed meanwhile, the thread
+//! ends the call that it is in, and returns to its program with the right count by itself (`way_back`).
 
 #![expect(unsafe_code)]
 
@@ -16,7 +16,6 @@ use std::os::unix::fs::FileExt;
 use libc::{c_int, c_long};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, getxattr, statx};
 
-use super::tracer::{OPTIONS, request};
 use crate::caller::read;
 
 /// The results by which the kernel asks itself to make a call again. The second does so whatever the signal.
@@ -64,7 +63,6 @@ impl LongCalls {
                 _ => so_far,
             });
             registers.give_to(thread);
-            request(libc::PTRACE_SETOPTIONS, thread, OPTIONS);
         }
         self.cut_short.remove(&thread);
         !self.failed.contains(&thread)
@@ -77,9 +75,9 @@ impl LongCalls {
         if self.cut_short.remove(&thread)
             && let Some(own) = Registers::of(thread)
             && let Some((number, arguments)) = rest_of(thread, &own)
-            && request(libc::PTRACE_SETOPTIONS, thread, OPTIONS | libc::PTRACE_O_EXITKILL)
+            && let Some(lent) = own.with_way_back(thread, number)
         {
-            own.with_call(number, arguments).with_result(RESTARTS[1]).give_to(thread);
+            lent.with_call(number, arguments).with_result(RESTARTS[1]).give_to(thread);
             self.under_way.insert(thread, own);
         }
     }
@@ -150,7 +148,7 @@ fn parts_at(thread: u32, table: u64, count: u64) -> Option<Vec<u64>> {
     words(thread, table, 2 * count.min(PARTS_MAX) as usize)
 }
 
-fn words(thread: u32, address: u64, count: usize) -> Option<Vec<u64>> {
+pub(super) fn words(thread: u32, address: u64, count: usize) -> Option<Vec<u64>> {
     let mut bytes = vec![0; count * size_of::<u64>()];
     File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut bytes, address).ok()?;
     Some(bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect())
@@ -209,6 +207,13 @@ impl Registers {
         Registers(libc::user_regs_struct { orig_rax: number as u64, rdi, rsi, rdx, r10, r8, r9, ..self.0 })
     }
 
+    /// For a thread that is to make the call `rest`. As in `note_stop`, a receive must report a broken stream.
+    fn with_way_back(self, thread: u32, rest: c_long) -> Option<Registers> {
+        let lowest_hidden_error =
+            if rest == libc::SYS_recvfrom { -i64::from(libc::EAGAIN) } else { i64::MIN };
+        super::way_back::lay(thread, &self.0, lowest_hidden_error).map(Registers)
+    }
+
     fn with_result(self, result: i64) -> Registers {
         Registers(libc::user_regs_struct { rax: result as u64, ..self.0 })
     }
@@ -229,6 +234,10 @@ impl Registers {
 
     fn with_call(self, _: c_long, _: [u64; 6]) -> Registers {
         self
+    }
+
+    fn with_way_back(self, _: u32, _: c_long) -> Option<Registers> {
+        None
     }
 
     fn with_result(self, _: i64) -> Registers {

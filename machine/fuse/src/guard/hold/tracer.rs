@@ -28,7 +28,7 @@ use crate::holders::live_thread;
 use crate::mappings::{DeviceNumber, identify};
 
 const ROUSING_SIGNAL: c_int = libc::SIGUSR1;
-pub(super) const OPTIONS: c_int = libc::PTRACE_O_TRACECLONE
+const OPTIONS: c_int = libc::PTRACE_O_TRACECLONE
     | libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
     | libc::PTRACE_O_TRACEEXEC
