@@ -997,3 +997,6 @@ Verdict: sound. Each needs the option or its code. The drills and the differenti
 - W17: `guard_is_killed_during_a_write` no longer allows the program to be killed. `guard_falls_silent_during_a_write` has lost its mark as an expected failure. It watched for 30 s whether the program died,
   and now waits until the guard has been replaced, drains the pipe, and demands the whole count.
   **Verdict:** awaited.
+- S8: `security/writes_beyond_a_share.py` was marked `race`, and judged only whether a write gave `ENOMEM`. It is now `fixed`: it always starts all 800 threads, uses four kinds of call, lets the cluster return,
+  and demands every count and every byte, and a bound on the node's memory. Its disks are larger, to hold the bytes. With `sendfile` it shows what is left.
+  **Verdict:** awaited.

@@ -37,6 +37,55 @@ pub(crate) struct Vectors {
     pub count: u64,
 }
 
+/// Where the bytes of a write lie in its caller's memory.
+#[derive(Clone, Copy)]
+pub(crate) enum Buffer {
+    Whole { address: u64, len: u64 },
+    Parts(Vectors),
+}
+
+/// The arguments of a `write`, or of one of its kin that also waits until it has been done.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteCall {
+    pub descriptor: u32,
+    pub buffer: Buffer,
+    /// `None` if it goes by the descriptor's position.
+    pub offset: Option<u64>,
+}
+
+impl WriteCall {
+    /// Waits until the thread has gone to sleep. `None` if it is in any other call, or may not be looked at.
+    pub async fn of(host: &Host, thread: u32) -> Option<WriteCall> {
+        loop {
+            match caller::read(thread, "syscall")? {
+                line if line.starts_with("running") => host.sleep(LOOK_INTERVAL).await,
+                line => return WriteCall::parse(&line),
+            }
+        }
+    }
+
+    fn parse(line: &str) -> Option<WriteCall> {
+        let mut words = line.split_whitespace();
+        let number: c_long = words.next()?.parse().ok()?;
+        let values = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+        // A worker of io_uring has no program counter, and is not in the call that it shows.
+        let [descriptor, address, count, offset, _, _, _, 1..=u64::MAX] =
+            values.collect::<Option<Vec<_>>>()?[..]
+        else {
+            return None;
+        };
+        let buffer = match number {
+            libc::SYS_write | libc::SYS_pwrite64 => Buffer::Whole { address, len: count },
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+                Buffer::Parts(Vectors { address, count })
+            }
+            _ => return None,
+        };
+        let has_offset = ![libc::SYS_write, libc::SYS_writev].contains(&number) && offset != u64::MAX;
+        Some(WriteCall { descriptor: descriptor as u32, buffer, offset: has_offset.then_some(offset) })
+    }
+}
+
 /// What a thread is doing, as far as writes and truncations are concerned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SystemCall {

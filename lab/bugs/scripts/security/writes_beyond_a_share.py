@@ -1,33 +1,59 @@
-"""A user's threads each write a MiB to a file of their own, while the cluster is out of reach. Each write should wait.
+"""A user's threads each write to a file of their own, while the cluster is out of reach. Each write must wait, and then be whole.
 
-A thread has one request at a time, of at most 1 MiB, so it takes over 500 of them. No more are started once one has failed.
-Exits 1 if a write gives `ENOMEM`, 0 if none fails, 2 if one fails in another way.
+A thread has one request at a time, of at most 1 MiB, so it takes over 500 of them. Some of the calls take several requests.
+With `sendfile`, one such call is then made too, and is the only one that is judged.
+Exits 1 if a call gives `ENOMEM`, is short or writes other bytes, or if the node has grown beyond the share.
 """
-import errno, os, signal, threading, time
+import errno, os, resource, signal, sys, threading, time
+from pathlib import Path
 from common import each, judge, say
 
-THREADS_MAX, DATA = 800, os.urandom(1 << 20)
+THREADS, MIB = 800, 1 << 20
+DATA = memoryview(os.urandom(3 * MIB))
+CALLS = [os.write, lambda file, data: os.pwrite(file, data, 1), lambda file, data: os.writev(file, [data[:70001], b"", data[70001:]]),
+         lambda file, data: os.pwritev(file, [data[:5], data[5:]], 1)]
 
 
 def case(cluster):
-    def write(file):
+    def attempt(call):
         try:
-            os.write(file, DATA)
+            call()
         except OSError as error:
-            errors.append(errno.errorcode[error.errno])
-    files = each(lambda name: os.open(f"{cluster.mounts[0]}/{name}", os.O_WRONLY | os.O_CREAT), range(THREADS_MAX), 4)
-    for other in 1, 2:
-        cluster.processes[other].send_signal(signal.SIGSTOP)
+            faults.append(errno.errorcode[error.errno])
+
+    def write(number, file):
+        data = DATA[number:][:5 * MIB // 2 if number % 21 == 0 else MIB]
+        if CALLS[number % len(CALLS)](file, data) != len(data):
+            faults.append("a short count")
+        elif Path(f"{cluster.mounts[0]}/{number}").read_bytes() != b"." + data:
+            faults.append("other bytes")
+        os.ftruncate(file, 0)
+
+    def start(call):
+        (thread := threading.Thread(target=attempt, args=[call], daemon=True)).start(), time.sleep(0.001)
+        return thread
+
+    def create(number):
+        file = os.open(f"{cluster.mounts[0]}/{number}", os.O_WRONLY | os.O_CREAT | os.O_APPEND * (number % 8 in (2, 4)))
+        os.write(file, b"."), os.fsync(file)
+        return file
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    *files, last = each(create, range(THREADS + 1), 8)
+    [cluster.processes[other].send_signal(signal.SIGSTOP) for other in (1, 2)]
     threading.stack_size(1 << 18)
-    errors, started = [], 0
-    while files and not errors:
-        threading.Thread(target=write, args=[files.pop()], daemon=True).start()
-        started += 1
-        time.sleep(0.001)
-    cluster.wait(lambda: errors, 60)
-    seen = set(errors)
-    say(f"{started} writes were begun, and they gave these errors: {sorted(seen)}")
-    return 1 if "ENOMEM" in seen else 2 if seen else 0
+    faults = []
+    threads = [start(lambda it=it: write(*it)) for it in enumerate(files)]
+    time.sleep(1)
+    if "sendfile" in sys.argv:
+        faults.clear(), os.write(source := os.memfd_create("source"), DATA)
+        start(lambda: os.sendfile(last, source, 0, MIB)).join(5)
+        say(f"sendfile gave {faults}")
+        return bool(faults)
+    most = int(Path(f"/proc/{cluster.processes[0].pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+    [cluster.processes[other].send_signal(signal.SIGCONT) for other in (1, 2)]
+    [thread.join() for thread in threads]
+    say(f"the node had {most} MiB while they waited, and {len(faults)} of {THREADS} writes gave {sorted(set(faults))}")
+    return bool(faults) or most > 1000
 
 
-judge(case, 3, "--capacity", "256MiB")
+judge(case, 3, "--capacity", "2GiB")

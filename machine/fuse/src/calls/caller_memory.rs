@@ -64,9 +64,13 @@ pub(super) fn total_length(ranges: &[(u64, u64)]) -> Option<u64> {
 
 /// Joins ranges of a thread's memory, each given by its start and its length. Unlike `/proc/TID/mem`, this reads only
 /// what the thread could read itself.
-#[expect(unsafe_code)]
 pub(super) fn read_memory(thread: u32, ranges: &[(u64, u64)]) -> Option<Vec<u8>> {
-    let mut bytes = vec![0; total_length(ranges).filter(|&total| total <= READ_BYTES_MAX)? as usize];
+    read_memory_within(READ_BYTES_MAX, thread, ranges)
+}
+
+#[expect(unsafe_code)]
+pub(super) fn read_memory_within(bytes_max: u64, thread: u32, ranges: &[(u64, u64)]) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; total_length(ranges).filter(|&total| total <= bytes_max)? as usize];
     let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
     let theirs =
         ranges.iter().map(|&(start, len)| libc::iovec { iov_base: start as _, iov_len: len as usize });
