@@ -98,4 +98,4 @@ On real nodes, 96 readers of 64 MiB were killed midway, eight at a time, and som
 | A long read through AIO or io_uring | No request shows its length, or that it belongs to an earlier one. Nothing was tried |
 | A long read of over 8,192 pieces | Tried, and not kept. With a bound 128 times as high, `one_of_more_pieces_than_a_plan_holds_shows_one_version` passes. But a plan is charged to its user only once it is made, so each reader could take over 100 MB first, and each `readv`, whose length is unknown, would plan all the rest of the file. A higher bound for reads of known length was not tried |
 | A long read whose version has been cleaned away, and that was not fetched beforehand | No machine has the memory for every read. A later part cannot fail without making the read short. To have the guard repeat the whole call was not tried |
-| `ENOSPC` from a read of unsaved appends | Tried, and not kept. If every append is saved before it returns, the `write` fails in place of the read. But 1,000 lines then took 2.5 s in the simulator where they took 3 ms, and at least four tests failed, since a machine that is cut off takes no append. It is an error and no wrong byte, and the same appends fail their `fsync`. Reserving room on the disks was not tried |
+| `ENOSPC` from a read of unsaved appends | Tried, and not kept. If every append is saved before it returns, the `write` fails in place of the read. But 1,000 lines then took 2.5 s in the simulator where they took 3 ms, and at least four tests failed, since a machine that is cut off takes no append. It is an error and no wrong byte, and the same appends fail their `fsync`. A second attempt showed the appends at the present end when they could not be saved. The open test then passed, but another machine's append was saved first once there was room, so the read had given bytes that the file never has at that offset. `but_no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get` fails with that attempt, which was not kept. Reserving room on the disks was not tried |

@@ -186,6 +186,34 @@ fn a_machine_can_read_its_own_unsaved_appends_on_a_full_cluster() {
     assert!(read.unwrap().to_bytes() == noise(last, MIB));
 }
 
+/// Another machine's append may be saved first, once there is room.
+#[test]
+fn but_no_read_on_a_full_cluster_shows_an_append_at_a_place_that_it_does_not_get() {
+    let (world, ws) = cluster_with_disks(15, 5, 8 * MIB as u64);
+    ws[1].save(Ino::ROOT, "ballast", noise(99, 8 * MIB));
+    let ino = ws[0].save(Ino::ROOT, "log", Bytes::new());
+    let [log, rival] = [0, 1].map(|node| ws[node].open(ino, Access::Write));
+    let (end, early) = ws[0].run(async move |fs| {
+        let mut count = 0;
+        while fs.fsync(log).await.is_ok() {
+            fs.write(log, Place::End, noise(count, MIB)).await.unwrap();
+            count += 1;
+        }
+        let end = (count - 1) * MIB as u64;
+        (end, fs.read(log, end, 5).await)
+    });
+    ws[1].run(async |fs| fs.unlink(Ino::ROOT, b"ballast").await).unwrap();
+    while ws[1].run(async move |fs| fs.write(rival, Place::End, Bytes::from("rival")).await).is_err() {
+        world.run_for(Duration::from_millis(10));
+    }
+    let _or_it_is_saved_later = ws[1].run(async move |fs| fs.fsync(rival).await);
+    world.run_for(Duration::from_secs(20));
+    let late = ws[0].run(async move |fs| fs.read(log, end, 5).await).unwrap().to_bytes();
+    if let Ok(early) = early {
+        assert_eq!(early.to_bytes(), late);
+    }
+}
+
 /// Found by the fuzzer: the next window was asked for from where that one ended, and so the plan began before the read.
 #[test]
 fn a_window_of_extents_that_ends_before_the_read_begins_is_passed_over() {
