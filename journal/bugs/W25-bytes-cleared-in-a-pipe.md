@@ -65,4 +65,9 @@ and is for the very size that is answered. Fills that this size would cut are he
 ## What is left
 - *A third thread that holds the page's lock* for all of those 100 ms, as one does that stores to a page which is already waiting to be written. The guard is then first in line for that lock, but Linux lets a newcomer take a free lock
   ahead of the line. So the truncating thread can get it while the guard waits for a core. No notice removes a page without its lock, and waiting does not help, since its holder waits for the truncation's answer.
-  Answering with a size that ends on a page, and lowering it once the page has gone, might cure it, and has not been tried.
+  Two cures were tried, each for a truncation whose drop has not ended in 100 ms. With either, `kernel/cut_behind_a_store.py` found no zeroes. Neither was kept, since every truncation of a dirty page takes that path, and each then harmed ordinary programs with no fault.
+  - *Answering with a size that ends on a page, and having the guard lower it once the page has gone.* The kernel then has the wrong size when `ftruncate` returns: `FIONREAD` was wrong after 30 truncations of 30, and after none before.
+  - *Holding the file's users until the page has gone, and its write-back until the truncating thread is in line,* so that no newcomer takes the lock. That brings the harms of [W17](W17-what-a-hold-does-to-programs.md) to a healthy machine.
+    In a program that truncated 30 dirty files while another of its threads called `sendfile` to a socket, 83 of 84 such calls were short, and none of 47 before. By the code, the kernel's own flusher could still take the lock.
+
+  Either might do if it were used only when a third thread has the lock. But the guard's thread is blocked in the same call in both cases, and only its kernel stack could tell them apart. That was not tried.
