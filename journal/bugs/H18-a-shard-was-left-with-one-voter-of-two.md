@@ -25,10 +25,25 @@ The seed itself proves nothing any more, since other changes have given it a his
 For the few syncs between the two steps, the group has four voters, one of them away. If the successor stops just then, the group waits for either of the two, where it used to go on.
 So the first form below is new. It takes two disks that are lost for good, where the cured one took one.
 
+## Among five
+A voter of five that was away still left at once, and for as long as its successor took to catch up, the group had four voters. If two of those lost their disks, the return of the fifth did not help, although three copies survived.
+Four voters need three votes, as five do, so its leaving had gained nothing. Now a lone voter that is away stays one of an odd number until its successor votes. Only the order of the steps has changed, and it is the order for a voter that is up.
+Two that are away still leave at once, as does one of an even number or of a group that is to shrink, since that makes the majority smaller.
+
+Tests: `nor_do_two_disks_of_five_while_a_quarantined_voter_is_replaced`, which has lost its mark, and `whichever_two_those_are_and_at_whatever_step`, which fails without the fix.
+
+The cost (reasoned):
+- For a few syncs the group has six voters, one of them away. If the successor and another stop just then, it waits for any of the three, where it used to go on.
+- Until the successor votes, a replica that restarts while a second voter is down has no witness in every majority. It then waits 12 s, where about one would have done. If its disk is a copy, it waits for one of those two.
+
 ## What is left
-Each of these takes more faults at once than the group is meant to outlive. The way out is the operator's, as after any [lost majority](../lost-data.md). Neither was tried, and each has a test in `moves.rs` that is expected to fail.
-- A voter of three that is away never returns, and its successor loses its disk between those two steps. Changing both members in one step, by joint consensus, would close that, and needs a new kind of log entry.
-- A voter of five that is away still leaves at once. If two of the other four lose their disks before the successor votes, its return does not help.
+Each of these takes more disks that are gone for good than the group is meant to outlive. The way out is the operator's, as after any [lost majority](../lost-data.md).
+- **Among three: the voter that is away never returns, and its successor loses its disk between the two steps** (not tried). `nor_does_a_successors_if_the_voter_that_it_replaces_never_returns` is expected to fail.
+  It is forced only while members change one at a time. The group must then pass through two voters or four, and two is the bug above, which took just one disk.
+  Joint consensus would cure it, since the two that stay are a majority of both the old voters and the new. That needs a new kind of log entry, and new rules for probation.
+- **Among five: the voter that is away never returns, and the successor and one other lose their disks between the two steps** (not tried, and no test shows it). It is the same form, and has the same cure.
+- **Among five: that voter never returns, and two of the other four lose their disks before it has been replaced** (forced). Three of the five that acknowledged saves are then gone, and they may have been the only ones with the last of those.
+  The two that are left cannot know, so to go on by themselves could lose a save in silence. They wait for the third, or for an operator.
 
 ## Review
 500 new seeds passed, among them 100 each with `--sick` and `--retire --sick`. A run with `--disaster` gave no result.

@@ -2,7 +2,8 @@
 //!
 //! A newcomer joins as a learner and votes only once it has caught up. A voter that is up leaves only
 //! after its successor votes, and only if those who remain answer, with one to spare if any is silent.
-//! One that is away may leave sooner, but only if three remain, and one that is gone for good leaves before.
+//! One that is away may leave sooner, but only if three remain and that helps to make the majority smaller.
+//! One that is gone for good leaves before.
 //! A leaving voter's copy goes last of all: a replica learns that a change is committed only from later
 //! messages, so until a majority has synced an entry that follows the change, an election may still
 //! need the voter that left.
@@ -202,7 +203,10 @@ impl Replica {
         };
         // Two voters cannot outlive the loss of a disk. Three can, as soon as the one that is away answers.
         let has_enough = members.voters.len() > wanted.len().min(3);
-        if has_enough {
+        // Nor can four outlive two, and they need as many votes as five. So a lone one that is away waits for its successor.
+        let is_odd = members.voters.len() % 2 == 1;
+        let stays = is_odd && members.voters.len() <= wanted.len() && unwanted(Presence::Away).count() == 1;
+        if has_enough && !stays {
             steps.splice(..0, unwanted(Presence::Away).map(Change::Remove));
         }
         // One that is gone is no use. Beside its successor, it would make the majority depend on that too.
