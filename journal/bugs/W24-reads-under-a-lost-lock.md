@@ -25,11 +25,23 @@ A process is looked at only while a lock is lost or in doubt, and a stranger to 
 **Cost** (reasoned). Formats: three numbers in each inode, and one in each change and intent. Taking over an absent node's lock can wait for one more map.
 While a lock is lost, its machine looks at each program that reads something new, and its holder's listings and failed lookups ask the manager. A program whose SQLite index has gone to another machine now gets `SIGBUS` where it may have got `EIO`.
 
+## Changes while looks are slow
+**How it showed.** One program made the node's looks slow. Another made a directory, was sent the descriptor of a lost lock, and could make a second.
+
+**Cause.** While the node rests from slow looks ([S7](S7-a-look-at-an-epoll-hung-the-node.md)), every program's changes went by a verdict that was up to half a second old.
+
+**Fix.** Only a process that was itself slow to look at goes by such a verdict (`Session::changes_for`). Any other is looked at for each change, as it is when the node is not resting.
+
+**Test.** `strangers_to_a_lost_lock.py sent_beside_slow_looks`. Three of its eight programs made their directories before.
+
+**Cost** (reasoned). Those quick looks. No format changes.
+
 ## What is left
 | Form | |
 |---|---|
 | Other programs cannot map a changed file that the holder has open (`looks_under_a_lost_lock.py shared_pages`) | **Forced** if the holder has mapped it. A machine has one copy of each page, and `filemap_map_pages` and `filemap_splice_read` use it with no request. So the choice is between a wrong answer to the holder and none to its neighbour. Waiting would keep the page locked, and so hold up every save to the file, for as long as the holder lives. If the holder only has it open, it could still `sendfile` it. |
 | A stranger that is sent the lock's descriptor reads for up to half a second more | Not tried. It would take a look at each read. |
+| One that is itself slow to look at can change files for that long (`strangers_to_a_lost_lock.py sent_with_slow_looks`) | **Tried** in two ways, on a busy host, with a stranger that had 8,000 descriptors and a neighbour in the same directory. Each makes 111 to 320 directories in 5 s. With a look for each change, each made 37, and the node has no rest, which can cost it its lease (S7). When changes to names waited for the rest to end, the case passed its one run, but each made only 21 to 31. Each `write` would have to wait so too, for as long as some other program's lock is lost. Neither was kept. |
 | On a node that is not root, the holder can `stat` a changed directory | Forced there. Only the caller's kernel stack tells that from the check of a path, and refusing both would refuse every path. |
 | A machine that only tests the lock, and then changes files without it, may stamp them too low for a moment | Not tried. Such a machine does not have the old lease struck off in other shards either. |
 

@@ -187,6 +187,10 @@ impl Kernel for Ends {
         self.ways_to_look.iter().any(|(_, glances)| !glances.are_resting())
     }
 
+    fn slow_looks(&self) -> u64 {
+        self.ways_to_look.iter().map(|(_, glances)| glances.slow_looks.get()).sum()
+    }
+
     fn may_use_pages(&self, process: u32, ino: Ino) -> bool {
         let readers = self.server.get().map(|server| server.pages.readers(ino)).unwrap_or_default();
         readers.into_iter().any(|thread| belongs_to(thread, process))

@@ -33,6 +33,8 @@ pub(crate) struct Glances {
     /// The look that was given up, if there is one. No other begins until it has ended, which bounds their number.
     stuck: RefCell<Option<JoinHandle<()>>>,
     rest_end: Cell<Option<Instant>>,
+    /// How many have been followed by a rest.
+    pub slow_looks: Cell<u64>,
     is_patient: bool,
 }
 
@@ -83,6 +85,7 @@ impl Glances {
         };
         let cost = work + TICK * waits;
         if cost > TICK / 2 {
+            self.slow_looks.update(|count| count + 1);
             self.rest_end.set(Some(Instant::now() + cost * REST_FACTOR));
         }
         outcome

@@ -118,6 +118,11 @@ pub trait Kernel {
         true
     }
 
+    /// How many looks have been that slow so far.
+    fn slow_looks(&self) -> u64 {
+        0
+    }
+
     /// Whether a thread is known to be waiting for an `fcntl` lock of its process, rather than one of a descriptor.
     fn is_locking_for_process(&self, _thread: u32) -> bool {
         true

@@ -9,6 +9,7 @@ So it must with `exchanged`, where it also passes its own descriptor on and clos
 With `shell`, it only moves its own descriptor to another number, at any of those times, and the lock's opener has kept that one's.
 With `shell_beside_an_heir`, that opener has ended. With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
 With `sent_after_a_restart`, the lock is lost in a crash of its node. The program closes its own descriptor, is sent the lock's, and must be refused.
+With `sent_beside_slow_looks`, it is sent the lock's descriptor while another program makes the node's looks slow. With `sent_with_slow_looks`, it does so itself.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
 import resource, socket
@@ -201,5 +202,44 @@ def sent_after_a_restart(cluster, a, b, c):
     return found != b"fresh", f"the lock's next holder saved b'fresh', and then found {found}"
 
 
+def be_slow_to_look_at():
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))
+    events, began = select.epoll(), time.thread_time()
+    [events.register(os.eventfd(0), select.EPOLLIN) for _ in range(1000)]
+    while time.thread_time() < began + 0.05:
+        Path(f"/proc/self/fdinfo/{os.dup(events.fileno())}").read_bytes()
+    return events
+
+
+def sent_while_looks_are_slow(cluster, a, b, prepare):
+    def send():
+        own = [int(it.name) for it in Path("/proc/self/fd").iterdir() if os.path.realpath(it) == os.path.realpath(a)]
+        return [socket.send_fds(sending, [b"."], own) for _ in range(8)]
+    def make_looks_slow():
+        _kept = be_slow_to_look_at()
+        while True:
+            in_child(lambda: can_make(f"{a}.slow.{os.getpid()}")), os.wait()
+    def receive(number):
+        can_make(f"{a}.{number}.before")
+        assert socket.recv_fds(receiving, 1, 1)[1]
+        return can_make(f"{a}.{number}.after")
+    sending, receiving = socket.socketpair()
+    lose_a_lock(cluster, a, b, send)
+    slow, answers = in_child(make_looks_slow), []
+    time.sleep(1)
+    for number in range(8):
+        (program := Program(prepare, lambda _: receive(number))).go(), answers.append(program.answer(120))
+    os.kill(slow, signal.SIGKILL)
+    return answers != ["False"] * 8, f"those that were sent the lock's descriptor may make directories: {answers}"
+
+
+def sent_beside_slow_looks(cluster, a, b, c):
+    return sent_while_looks_are_slow(cluster, a, b, list)
+
+
+def sent_with_slow_looks(cluster, a, b, c):
+    return sent_while_looks_are_slow(cluster, a, b, be_slow_to_look_at)
+
+
 main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
-      sent_after_a_restart])
+      sent_after_a_restart, sent_beside_slow_looks, sent_with_slow_looks])

@@ -158,9 +158,9 @@ impl Session {
         let lost = self.unsure_holders(|holding| holding.is_lost);
         let has_lost = match author {
             _ if lost.is_empty() => false,
-            // One slow look after another would cost the node its lease, so a recent verdict must then do.
-            Author::Thread(thread) if !self.0.kernel.has_time_to_look() && self.process().is_some() => {
-                self.looks_for(thread, &lost)
+            // One slow look after another would cost the node its lease, so a recent verdict may then have to do.
+            Author::Thread(thread) if !self.0.kernel.has_time_to_look() => {
+                self.process().is_none_or(|process| self.changes_for(thread, process, &lost))
             }
             _ => self.acts_for(&[author].into(), &lost),
         };

@@ -25,6 +25,8 @@ const STRANGER_TIME: Duration = Duration::from_millis(500);
 pub(super) struct Strangers {
     holders: Vec<Holder>,
     threads: BTreeSet<u32>,
+    /// The processes at which a look has been slow.
+    slow: BTreeSet<u32>,
     until: Instant,
 }
 
@@ -74,12 +76,23 @@ impl Session {
         Ok(())
     }
 
+    /// As [`Session::looks_for`], but only a process that is slow to look at is judged by an earlier look.
+    pub(super) fn changes_for(&self, thread: u32, process: u32, holders: &[Holder]) -> bool {
+        let mut strangers = self.0.strangers.borrow_mut();
+        if !strangers.slow.contains(&process) {
+            strangers.threads.remove(&thread);
+            strangers.threads.remove(&process);
+        }
+        drop(strangers);
+        self.looks_for(thread, holders)
+    }
+
     /// Whether a thread reads for any of `holders`, whose locks are lost or in doubt.
     pub(super) fn looks_for(&self, thread: u32, holders: &[Holder]) -> bool {
         let (all, now) = (self.unsure_holders(|_| true), self.host().now());
         let mut strangers = self.0.strangers.borrow_mut();
         if strangers.until <= now || strangers.holders != all {
-            *strangers = Strangers { holders: all, threads: BTreeSet::new(), until: now + STRANGER_TIME };
+            *strangers = Strangers { holders: all, until: now + STRANGER_TIME, ..Strangers::default() };
         }
         if strangers.threads.contains(&thread) {
             return false;
@@ -88,10 +101,12 @@ impl Session {
         let Some(process) = self.0.kernel.process_of(thread) else {
             return thread == 0 && holders.iter().any(|holder| holder.locker == 0);
         };
+        let slow_looks = self.0.kernel.slow_looks();
         if strangers.threads.contains(&process)
             || self.0.kernel.is_own(thread)
             || !self.thread_acts_for(thread, false, &strangers.holders, Unseen::MayHold)
         {
+            strangers.slow.extend((self.0.kernel.slow_looks() != slow_looks).then_some(process));
             strangers.threads.extend([thread, process]);
             return false;
         }
