@@ -47,10 +47,20 @@ A handle of which a descriptor was closed before the lock was taken is compared 
 
 **Cost** (reasoned). Each `close` reads its caller's status in `/proc`, and a bystander's has its descriptors looked at, with those of up to eight openers. Taking a lock looks at each shell that has the file open, for at most a second. There is a new false error, in the second row below. No format changes.
 
+## An exchange with the opener
+**How it showed.** A process opened a file, left the descriptor to its child, and closed it. The child locked. A bystander sent its own descriptor to that opener, was sent the lock's, and could change files once the lock was lost.
+
+**Cause.** The opener was taken to have the lock's descriptor unless it closed one *after* the lock. So the bystander's was compared with the wrong one.
+
+**Fix.** If the opener has closed a descriptor before another process locks, it must then be seen to have each handle of the file that the locker has (`Session::has_all_handles_of`). A shell does.
+
+**Test.** `strangers_to_a_lost_lock.py exchanged_with_the_opener` failed before. `waiters_beside_a_lost_lock.py` is the other side.
+
+**Cost** (reasoned). `( flock 9; work ) 9>lock` has the descriptors of two processes looked at. If the node is resting from looks just then, or the locker has opened the file a second time, shells that open it later count as holders. No format changes.
+
 ## What is left
 | Form | |
 |---|---|
 | A program whose own descriptor was opened by another, which has since closed it, counts as a holder (`strangers_to_a_lost_lock.py heir_of_a_waiter`) | Not tried. An `ioctl` on a copy from `pidfd_getfd` would name the handle, but the node would have to wait for its own mount. |
 | So does one that has closed a copy of its own descriptor, if the lock's opener no longer has that one's (`shell_beside_an_heir`), or the machine has over eight such locks on the file | Not tried; the same cure would serve. Nothing is left to compare its descriptor with, and this is the safe side. |
 | A bystander from before a restart that closes its descriptor, and is then sent the lock's, does not count | Not tried. `strangers_to_a_lost_lock.py sent_after_a_restart` shows it. A dead mount sends no `FLUSH`. To count all such bystanders as holders would fail far more programs. |
-| Nor does one that exchanges descriptors with an opener that had closed the lock's before another process locked through it | Not tried, and known from the code alone. |

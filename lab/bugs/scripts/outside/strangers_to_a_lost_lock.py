@@ -9,6 +9,7 @@ So it must with `exchanged`, where it also passes its own descriptor on and clos
 With `shell`, it only moves its own descriptor to another number, at any of those times, and the lock's opener has kept that one's.
 With `shell_beside_an_heir`, that opener has ended. With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
 With `sent_after_a_restart`, the lock is lost in a crash of its node. The program closes its own descriptor, is sent the lock's, and must be refused.
+With `exchanged_with_the_opener`, it swaps descriptors with the lock's opener, which had closed its own before its child locked through it.
 With `sent_beside_slow_looks`, it is sent the lock's descriptor while another program makes the node's looks slow. With `sent_with_slow_looks`, it does so itself.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
@@ -202,6 +203,30 @@ def sent_after_a_restart(cluster, a, b, c):
     return found != b"fresh", f"the lock's next holder saved b'fresh', and then found {found}"
 
 
+def exchanged_with_the_opener(cluster, a, b, c):
+    def open_for_a_child():
+        descriptor, (hear, tell) = os.open(a, os.O_RDONLY), os.pipe()
+        def lock():
+            os.read(hear, 1), fcntl.flock(descriptor, fcntl.LOCK_EX), socket.send_fds(sending, [b"."], [descriptor]), signal.pause()
+        in_child(lock), os.close(descriptor), os.write(tell, b".")
+    def exchange(own):
+        socket.send_fds(receiving, [b"."], [own])
+        assert socket.recv_fds(receiving, 1, 1)[1]
+        receiving.recv(1), os.close(own), receiving.send(b"."), receiving.recv(1)
+        return can_make(f"{a}.new")
+    save(a, b"o")
+    (sending, receiving), (reports, report) = socket.socketpair(), os.pipe()
+    bystander = Program(lambda: os.open(a, os.O_RDONLY), exchange)
+    opener = Program(open_for_a_child, lambda _: (socket.recv_fds(sending, 1, 1), os.write(report, b"."), signal.pause()))
+    receiving.recv(1, socket.MSG_PEEK), opener.go(), bystander.go(), os.read(reports, 1), sending.send(b"."), sending.recv(1)
+    cluster.signal(0, signal.SIGSTOP)
+    with open(b) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+    cluster.signal(0, signal.SIGCONT)
+    answer = sending.send(b".") and bystander.answer(120)
+    return answer != "False", f"the one that was sent the lock's descriptor may make a directory: {answer}"
+
+
 def be_slow_to_look_at():
     resource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))
     events, began = select.epoll(), time.thread_time()
@@ -242,4 +267,5 @@ def sent_with_slow_looks(cluster, a, b, c):
 
 
 main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
-      sent_after_a_restart, sent_beside_slow_looks, sent_with_slow_looks])
+      sent_after_a_restart,
+      exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks])

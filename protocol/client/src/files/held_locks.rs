@@ -47,7 +47,7 @@ pub(crate) struct Holding {
     pub bystanders: BTreeMap<Handle, u32>,
     /// The handles of those bystanders that may have no descriptor of them any more.
     pub passed_on: BTreeSet<Handle>,
-    /// Whether the opener has closed a descriptor of `handle` since the latest of the locks was taken.
+    /// Whether the opener has closed a descriptor of `handle`, and has not been seen with another since.
     pub may_have_left_opener: bool,
 }
 

@@ -56,8 +56,18 @@ impl Session {
             let is_closed =
                 |it: &Handle| self.0.files.opened(*it).is_ok_and(|it| it.is_closed_by_opener.get());
             holding.passed_on = holding.bystanders.keys().copied().filter(is_closed).collect();
+            holding.may_have_left_opener = opened.is_closed_by_opener.get()
+                && opener.is_some_and(|it| it != locker && !self.has_all_handles_of(it, locker, file.ino));
         }
         holding
+    }
+
+    /// Whether `opener` is seen to have each handle that `locker` has, and so that of its lock. A shell does, although it
+    /// has closed a descriptor of it.
+    fn has_all_handles_of(&self, opener: u32, locker: u32, ino: Ino) -> bool {
+        let kernel = &self.0.kernel;
+        let seen = kernel.has_time_to_look().then(|| kernel.handles_in(&[locker, opener], &[ino].into()));
+        seen.flatten().is_some_and(|seen| seen.iter().all(|&(process, _)| process == opener))
     }
 
     /// For a handle that this session's thread has just opened, and has no descriptor of yet.
