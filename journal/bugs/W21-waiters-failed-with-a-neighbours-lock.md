@@ -58,9 +58,23 @@ A handle of which a descriptor was closed before the lock was taken is compared 
 
 **Cost** (reasoned). `( flock 9; work ) 9>lock` has the descriptors of two processes looked at. If the node is resting from looks just then, or the locker has opened the file a second time, shells that open it later count as holders. No format changes.
 
+## A descriptor that is sent after a restart
+**How it showed.** A bystander from before a restart closed its descriptor, was sent the lock's, and overwrote the next holder's save. If the sender then ended, the lock was even forgotten.
+
+**Cause.** A dead mount sends no `FLUSH`, so the bystander still had as many handles as it had opened. The search for those who keep an old lock passed over bystanders altogether.
+
+**Fix.** Nothing can be opened on a dead mount. So at its start the node takes a copy of each bystander's descriptors there, with `pidfd_getfd`, and any that `kcmp` later finds to be none of those may be the lock's (`fuse/old_handles.rs`).
+So may one that is the locker's only handle. A program that is sent nothing is judged as before.
+
+**Tests.** `strangers_to_a_lost_lock.py`: `sent_after_a_restart` and `handed_over_after_a_restart` failed before. The latter and `sent_before_a_restart` also check that a true bystander is spared, and that the lock ends.
+By hand, five shells with `exec 9>lock` went through two restarts beside a holder. All could make directories, and the copies were gone once the holder had ended.
+
+**Cost** (reasoned). The copies keep the old mount's memory until the last old lock of a descriptor has gone. No format changes.
+
 ## What is left
 | Form | |
 |---|---|
 | A program whose own descriptor was opened by another, which has since closed it, counts as a holder (`strangers_to_a_lost_lock.py heir_of_a_waiter`) | Not tried. An `ioctl` on a copy from `pidfd_getfd` would name the handle, but the node would have to wait for its own mount. |
 | So does one that has closed a copy of its own descriptor, if the lock's opener no longer has that one's (`shell_beside_an_heir`), or the machine has over eight such locks on the file | Not tried; the same cure would serve. Nothing is left to compare its descriptor with, and this is the safe side. |
-| A bystander from before a restart that closes its descriptor, and is then sent the lock's, does not count | Not tried. `strangers_to_a_lost_lock.py sent_after_a_restart` shows it. A dead mount sends no `FLUSH`. To count all such bystanders as holders would fail far more programs. |
+| A bystander that is sent the lock's descriptor before the restart does not count, if the locker has none by then, has a second handle, or descends from it (`handed_over_before_a_restart`) | Not tried. Nothing is left to compare its descriptor with. The copies would have to be taken when it opens the file, by a process that outlives the node, and they would keep each file open. To count all such bystanders as holders would fail far more programs. |
+| Nor does one that is sent it later, on a node that is not root, or beyond 1,024 copies | Not tried. Such a node may not be allowed copies, and they would keep the old mount in use, and with it the locks of hidden heirs ([L24](L24-an-unseen-holder-after-a-restart.md)). |

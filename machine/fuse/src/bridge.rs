@@ -162,11 +162,14 @@ impl Kernel for Ends {
         ways.sort_by_key(|(_, glances)| glances.are_resting());
         let found = ways.into_iter().find_map(|&(avoiding, ref glances)| {
             let own = self.lock_notes.get().map(|notes| notes.mount.clone());
+            let old = self.lock_notes.get().and_then(LockNotes::old_handles);
             let (lineage, files) = (lineage.to_vec(), files.clone());
             let is_ours = move |mount: Option<MountName>| {
                 mount.zip(own.as_ref()).is_none_or(|(it, own)| it.is_of_same_node(own))
             };
-            glances.take(move || handles_in(&lineage, &files, avoiding, is_ours))
+            glances.take(move || {
+                handles_in(&lineage, &files, avoiding, old.as_ref().and_then(|it| it.get()), is_ours)
+            })
         });
         found.flatten()
     }

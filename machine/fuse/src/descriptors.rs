@@ -8,7 +8,10 @@ use larkfs_base::Ino;
 
 use crate::caller::read;
 use crate::holders::{Avoiding, MountName, live_thread, open_among, own_work};
+use crate::old_handles::OldHandles;
 
+/// No process has this number.
+const NOBODY: u32 = 0;
 const KCMP_FILE: libc::c_long = 0;
 /// Of processor time. A look ends by itself before it would be given up, since one that is stuck keeps out all others.
 const WORK_MAX: Duration = Duration::from_millis(200);
@@ -40,6 +43,7 @@ pub(crate) fn handles_in(
     lineage: &[u32],
     files: &BTreeSet<Ino>,
     avoiding: Avoiding,
+    old: Option<&OldHandles>,
     is_ours: impl Fn(Option<MountName>) -> bool,
 ) -> Option<Vec<(u32, Ino)>> {
     let (mut handles, mut examples) = (Vec::new(), BTreeMap::<Ino, Vec<_>>::new());
@@ -50,7 +54,8 @@ pub(crate) fn handles_in(
             let (own, known) = (number_of(name).map(|it| (thread, it)), examples.entry(ino).or_default());
             let is_known = |own| known.iter().any(|&it| is_same(it, own) == Some(true));
             if is_ours(mount) && !own.is_some_and(is_known) {
-                handles.push((process, ino));
+                let was_sent = old.zip(own).is_some_and(|(old, own)| old.was_sent(process, ino, own.1, None));
+                handles.push((if was_sent { NOBODY } else { process }, ino));
                 known.extend(own);
             }
             true
@@ -59,13 +64,13 @@ pub(crate) fn handles_in(
     Some(handles)
 }
 
-fn number_of(descriptor: &OsStr) -> Option<u32> {
+pub(crate) fn number_of(descriptor: &OsStr) -> Option<u32> {
     descriptor.to_str()?.parse().ok()
 }
 
 /// Whether two descriptors, each given after its thread, come from the same `open`. This waits for an `exec` of either.
 #[expect(unsafe_code)]
-fn is_same((one, first): (u32, u32), (other, second): (u32, u32)) -> Option<bool> {
+pub(crate) fn is_same((one, first): (u32, u32), (other, second): (u32, u32)) -> Option<bool> {
     let [one, other, first, second] = [one, other, first, second].map(libc::c_long::from);
     // SAFETY: the call takes only numbers, and touches no memory of ours.
     let order = unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_FILE, first, second) };

@@ -29,6 +29,7 @@ mod mappings;
 mod mount;
 mod moves;
 mod needs;
+mod old_handles;
 mod page_limit;
 mod pages;
 mod patience;

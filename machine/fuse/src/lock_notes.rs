@@ -11,7 +11,7 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 use std::{env, io, thread};
 
@@ -23,6 +23,7 @@ use crate::hidden_heirs::{Ticks, is_in_use, may_be_hidden_heir, tenancy};
 use crate::holders::{Avoiding, MountName, all_processes, device_behind, lineage, live_thread, open_among};
 use crate::mappings::mappings;
 use crate::needs::has_all_privileges;
+use crate::old_handles::OldHandles;
 
 /// An owner with more is noted as holding the whole file.
 const LOCKS_PER_OWNER_MAX: usize = 16;
@@ -70,6 +71,8 @@ type OldClaims = BTreeMap<usize, OldClaim>;
 struct OldMounts {
     present: MountName,
     devices: BTreeSet<String>,
+    /// Set by the first look. They keep the old mounts in use, so they go with the last lock of a descriptor.
+    handles: Weak<OnceLock<OldHandles>>,
 }
 
 /// The notes of one mount point. Each has a line of the devices on which its locks may be held, a line for each owner,
@@ -83,6 +86,8 @@ pub(crate) struct LockNotes {
     old: OldMounts,
     /// What earlier processes have noted, and somebody may still hold.
     kept: OldClaims,
+    /// Keeps [`OldMounts::handles`] until the locks are inherited.
+    handles: RefCell<Option<Arc<OnceLock<OldHandles>>>>,
     /// The [`tenancy`] of the mount.
     tenancy: String,
     /// On earlier mounts, of the files that still have locks.
@@ -112,7 +117,9 @@ impl LockNotes {
             (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
         });
         let mount = MountName::at(mount_point).unwrap_or_default();
-        let old = OldMounts { present: mount.clone(), devices: BTreeSet::new() };
+        let handles = Arc::default();
+        let old =
+            OldMounts { present: mount.clone(), devices: BTreeSet::new(), handles: Arc::downgrade(&handles) };
         let (prefix, tenancy) = (format!("{hash:016x}-"), tenancy(&mount.device));
         let mut notes = LockNotes {
             dir,
@@ -120,6 +127,7 @@ impl LockNotes {
             mount,
             old,
             kept: OldClaims::new(),
+            handles: RefCell::new(Some(handles)),
             tenancy,
             old_opens: RefCell::default(),
         };
@@ -143,6 +151,10 @@ impl LockNotes {
     /// Since when the file has been open, on an earlier mount or, as `here` says, on this one.
     pub fn earliest_open(&self, ino: Ino, here: Option<Ticks>) -> Option<Ticks> {
         self.old_opens.borrow().get(&ino).map(|it| it.earliest).or(here)
+    }
+
+    pub fn old_handles(&self) -> Option<Arc<OnceLock<OldHandles>>> {
+        self.old.handles.upgrade()
     }
 
     fn path(&self, suffix: impl std::fmt::Display) -> PathBuf {
@@ -193,7 +205,8 @@ impl LockNotes {
         by_file.into_iter().for_each(|(ino, claims)| self.write(ino, &claims, None));
         // The lock of a process has no heirs, and must not wait for the search for those, which can take minutes.
         let kinds = self.kept.clone().into_iter().partition(|(_, it)| it.claim.is_of_process);
-        for mut kept in <[OldClaims; 2]>::from(kinds) {
+        for (mut kept, handles) in <[OldClaims; 2]>::from(kinds).into_iter().zip([None, self.handles.take()])
+        {
             let mut lost = BTreeMap::from_iter(kept.keys().filter_map(|number| lost.remove_entry(number)));
             let (old, clock) = (self.old.clone(), host.clone());
             host.spawn(async move {
@@ -203,6 +216,7 @@ impl LockNotes {
                     kept = clock.blocking(Lane::Compute, move || still_kept(kept, &old)).await;
                     lost.retain(|number, _| kept.contains_key(number));
                 }
+                drop(handles);
             });
         }
     }
@@ -233,6 +247,11 @@ fn may_hold(process: u32, claim: &Claim) -> bool {
     lineage.find(|it| is_holder(*it) || claim.bystanders.contains(it)).is_none_or(is_holder)
 }
 
+fn has_been_sent_any(process: u32, claim: &OldClaim, old: &OldMounts) -> bool {
+    let is_so = |it: &OldHandles| it.has_been_sent_any(process, claim.ino, claim.claim.locker);
+    old.handles.upgrade().is_some_and(|it| it.get().is_some_and(is_so))
+}
+
 /// One that may be counts until nobody at all uses the old mounts.
 fn is_hidden_heir(process: u32, claim: &Claim, opens: Option<&Opens>, old: &OldMounts) -> bool {
     opens.filter(|_| !claim.is_of_process && !has_all_privileges()).is_some_and(
@@ -246,7 +265,15 @@ fn is_hidden_heir(process: u32, claim: &Claim, opens: Option<&Opens>, old: &OldM
 fn kept_at_first_look(claims: OldClaims, old: &OldMounts) -> OldClaims {
     let (sender, found) = mpsc::channel();
     let (all, old) = (claims.clone(), old.clone());
-    let search = move || _ = sender.send(still_kept(all, &old));
+    let search = move || {
+        let kept = still_kept(all, &old);
+        // On any other node, hidden heirs keep their locks for as long as an old mount is in use.
+        if let Some(handles) = old.handles.upgrade().filter(|_| has_all_privileges()) {
+            let devices = old.devices.iter().filter(|&it| *it != old.present.device).cloned().collect();
+            handles.get_or_init(|| OldHandles::copy(kept.values().map(|it| (it.ino, &it.claim)), devices));
+        }
+        _ = sender.send(kept);
+    };
     let _or_nothing_is_sent = thread::Builder::new().name("lock-holders".into()).spawn(search);
     found.recv_timeout(FIRST_LOOK_TIME_MAX).unwrap_or(claims)
 }
@@ -269,13 +296,13 @@ fn still_kept(mut claims: OldClaims, old: &OldMounts) -> OldClaims {
         Vec::from_iter(claims.values_mut().filter(|it| it.keeper.is_none() && !it.claim.is_of_process));
     let files = wanted.iter().map(|it| it.ino).collect();
     // It searches twice, since a process may hand a descriptor to a child and end in the middle of a search.
-    for process in (0..2).flat_map(|_| all_processes()) {
+    for process in (0..2).flat_map(|_| all_processes()).filter(|&it| it != std::process::id()) {
         if wanted.is_empty() {
             break;
         }
         let open = open_on_old_mounts(process, &files, old);
         let found = wanted.extract_if(.., |it| {
-            open.contains(&it.ino) && may_hold(process, &it.claim)
+            open.contains(&it.ino) && (may_hold(process, &it.claim) || has_been_sent_any(process, it, old))
                 || is_hidden_heir(process, &it.claim, it.opens.as_ref(), old)
         });
         found.for_each(|it| it.keeper = Some(process));

@@ -108,7 +108,7 @@ pub trait Kernel {
     }
 
     /// The handles on these files that the processes of a [lineage](Kernel::lineage) have descriptors of. Each is listed once,
-    /// for the eldest process that has it. `None` if that cannot be seen.
+    /// for the eldest process that has it, or for process 0 if it is known not to be that one's own. `None` if that cannot be seen.
     fn handles_in(&self, _lineage: &[u32], _files: &BTreeSet<Ino>) -> Option<Vec<(u32, Ino)>> {
         Some(Vec::new())
     }

@@ -9,6 +9,8 @@ So it must with `exchanged`, where it also passes its own descriptor on and clos
 With `shell`, it only moves its own descriptor to another number, at any of those times, and the lock's opener has kept that one's.
 With `shell_beside_an_heir`, that opener has ended. With `heir_of_a_waiter`, its parent has opened that file for it, and closed it again.
 With `sent_after_a_restart`, the lock is lost in a crash of its node. The program closes its own descriptor, is sent the lock's, and must be refused.
+With `handed_over_after_a_restart`, the sender then ends. The lock must stay until the program ends, and a true stranger must be spared.
+With `sent_before_a_restart`, the descriptor is sent while the node is down. With `handed_over_before_a_restart`, the sender ends then too.
 With `exchanged_with_the_opener`, it swaps descriptors with the lock's opener, which had closed its own before its child locked through it.
 With `sent_beside_slow_looks`, it is sent the lock's descriptor while another program makes the node's looks slow. With `sent_with_slow_looks`, it does so itself.
 Exits 1 if that program is refused, or if the lock's heir is not.
@@ -203,6 +205,57 @@ def sent_after_a_restart(cluster, a, b, c):
     return found != b"fresh", f"the lock's next holder saved b'fresh', and then found {found}"
 
 
+def crash(cluster, meanwhile=list):
+    cluster.processes[0].kill(), cluster.processes[0].wait(), meanwhile(), cluster.start(0)
+    assert cluster.wait(lambda: cluster.is_mounted(0) and cluster.is_ok())
+
+
+def end(program):
+    os.kill(program.pid, signal.SIGKILL), os.waitpid(program.pid, 0)
+
+
+def is_free(path):
+    with open(path) as file:
+        return libc.flock(file.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB) == 0
+
+
+def handed_over(cluster, a, is_sent_early, does_sender_end_early):
+    def lock():
+        fcntl.flock(descriptor := os.open(a, os.O_RDONLY), fcntl.LOCK_EX), socket.send_fds(sending, [b"."], [descriptor])
+    def receive(own):
+        libc.close(own)
+        assert socket.recv_fds(receiving, 1, 1)[1]
+        receiving.send(b"."), receiving.recv(1)
+        os.write(report, b"%d" % can_make(f"{a}.heirs")), signal.pause()
+    def move(own):
+        os.dup(own), libc.close(own), os.write(report, b"%d" % can_make(f"{a}.new")), signal.pause()
+    save(a, b"o")
+    (sending, receiving), (reports, report) = socket.socketpair(), os.pipe()
+    heir = Program(lambda: os.open(a, os.O_RDONLY), receive)
+    stranger = Program(lambda: os.open(a, os.O_RDONLY), move)
+    sender = Program(lock, list)
+    steps = [lambda: (heir.go(), sending.recv(1)), lambda: end(sender)]
+    early = is_sent_early + does_sender_end_early
+    crash(cluster, lambda: [step() for step in steps[:early]])
+    [step() for step in steps[early:]], time.sleep(2), sending.send(b".")
+    heirs, strangers = os.read(reports, 1) == b"1", stranger.go() or os.read(reports, 1) == b"1"
+    end(heir)
+    is_freed = cluster.wait(lambda: is_free(a), 60)
+    return heirs or not strangers or not is_freed, f"the stranger may make a directory: {strangers}; the heir may: {heirs}; freed: {is_freed}"
+
+
+def handed_over_after_a_restart(cluster, a, b, c):
+    return handed_over(cluster, a, False, False)
+
+
+def sent_before_a_restart(cluster, a, b, c):
+    return handed_over(cluster, a, True, False)
+
+
+def handed_over_before_a_restart(cluster, a, b, c):
+    return handed_over(cluster, a, True, True)
+
+
 def exchanged_with_the_opener(cluster, a, b, c):
     def open_for_a_child():
         descriptor, (hear, tell) = os.open(a, os.O_RDONLY), os.pipe()
@@ -267,5 +320,5 @@ def sent_with_slow_looks(cluster, a, b, c):
 
 
 main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
-      sent_after_a_restart,
+      sent_after_a_restart, handed_over_after_a_restart, sent_before_a_restart, handed_over_before_a_restart,
       exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks])
