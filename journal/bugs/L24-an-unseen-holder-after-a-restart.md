@@ -36,7 +36,22 @@ With orphans alone, that run and two more (44003 and 44004) showed no loss and n
 After a restart that lasts until those have ended, or no program has a file or its working directory on the old mount.
 Each change then reads a few files of `/proc`, and so does each unlock while there are unsaved writes. Nodes with all privileges do none of this. No released format changes.
 
+## A new `/run`
+**How it showed.** A node was killed, and started again with an empty `/run`, as in a new container. The holders of an `flock` and of an `fcntl` lock could still change files.
+
+**Cause.** The notes of locks were only there ([L6](L6-two-holders-of-one-lock.md)).
+
+**Fix.** A thread keeps a copy of the notes in the file `locks` of the data directory (`fuse/lock_notes_copy.rs`). A node goes by it if the boot, the process namespace and the mount point are the same, and the notes' directory is another.
+With the same directory it is ignored, since it may be a moment behind.
+
+**Tests.** `strangers_to_a_lost_lock.py forgotten_by_a_new_run` failed before. It restarts twice, and also checks a program that had unlocked.
+`only_the_latest_whole_notes_of_another_directory_in_this_boot_are_missed`. By hand, a lock was still known after 10,000 other locks and unlocks, in which the file was written anew.
+
+**Cost** (reasoned). One more thread, and a small write with no sync for each lock and unlock. The data directory has one more file once a lock has been taken, which older releases ignore.
+
 ## What is left
+The copy lacks what happened in the instant before a crash, or while the disk was full or hung. A lock would have to wait for the disk, and fail with it, on every node. That was not tried.
+
 Two kinds of hidden holder are not counted. One has been *sent* the descriptor (`outside/unseen_orphan.py pause sent`). The other is an orphan that has gone to a process which asks for orphans, and is in that one's session or has founded its own.
 Linux sends no request when a descriptor is passed or inherited, and denies the node every look at it. So the only safe side is to count every hidden process. That was tried for the younger ones, as above, and was worse than the bug.
 The second kind could be found by listing a process's children when its `close` arrives, since that comes before they are orphaned. That was not tried, and would not work on a mount whose node has ended.

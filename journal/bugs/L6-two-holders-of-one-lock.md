@@ -30,5 +30,5 @@ Reasoned, not measured: one small file in memory is replaced or removed at each 
 Holders that `/proc` hides were tried across a restart. Orphans were found. Two kinds were not, so their locks went to others while they could still write: a process whose first thread had ended,
 and one that kept an `flock` only through a mapping. Both are found now (`holders_that_are_hard_to_find_change_nothing_after_a_restart`). Mappings are looked for only in the locker and the opener.
 
-Read, and not tried: a node that is not root loses its notes if `$XDG_RUNTIME_DIR` differs at its next start, and one in a container loses them with its `/run`.
+A node lost its notes with a new `/run` or `$XDG_RUNTIME_DIR`. It now has a copy ([L24](L24-an-unseen-holder-after-a-restart.md)).
 Notes are named by the mount point, so clusters that share the directory do not meet. Those of a mount point that is never used again stay until the next boot.

@@ -24,6 +24,7 @@ mod hurry;
 mod intake;
 mod lapses;
 mod lock_notes;
+mod lock_notes_copy;
 mod mapped_buffers;
 mod mappings;
 mod mount;

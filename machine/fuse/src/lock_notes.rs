@@ -3,7 +3,7 @@
 //! After a restart such a program still believes that it holds its lock, and it can open files on the new mount. So each
 //! locked file has a note outside the process, and the next process counts those locks as lost for as long as a process
 //! that may hold them has the file open on the old mount. The notes need not survive a boot, which ends the programs too.
-//! They are kept in memory, under `/run`, so that a lock never waits for a disk.
+//! They are kept in memory, under `/run`, so that a lock never waits for a disk. `lock_notes_copy.rs` is for when that is lost.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +17,12 @@ use std::{env, io, thread};
 
 use larkfs_base::Ino;
 use larkfs_client::{Claim, Client, Lock, LockFamily, LockOwner};
+use larkfs_host::disk::Disk;
 use larkfs_host::{Host, Lane};
 
 use crate::hidden_heirs::{Ticks, is_in_use, may_be_hidden_heir, tenancy};
 use crate::holders::{Avoiding, MountName, all_processes, device_behind, lineage, live_thread, open_among};
+use crate::lock_notes_copy::{Copier, Place, missed_notes};
 use crate::mappings::mappings;
 use crate::needs::has_all_privileges;
 use crate::old_handles::OldHandles;
@@ -82,6 +84,7 @@ pub(crate) struct LockNotes {
     dir: PathBuf,
     /// Each note's name is this, followed by the number of its file.
     prefix: String,
+    copier: Option<Copier>,
     pub mount: MountName,
     old: OldMounts,
     /// What earlier processes have noted, and somebody may still hold.
@@ -96,7 +99,7 @@ pub(crate) struct LockNotes {
 
 impl LockNotes {
     /// May wait for a search of every process, so the node's lock must not be held.
-    pub fn open(mount_point: &Path) -> io::Result<LockNotes> {
+    pub fn open(mount_point: &Path, disk: Arc<dyn Disk>) -> io::Result<LockNotes> {
         let user = rustix::process::geteuid();
         let preferred = match user.is_root() {
             true => Some(PathBuf::from("/run")),
@@ -124,6 +127,7 @@ impl LockNotes {
         let mut notes = LockNotes {
             dir,
             prefix,
+            copier: None,
             mount,
             old,
             kept: OldClaims::new(),
@@ -131,7 +135,7 @@ impl LockNotes {
             tenancy,
             old_opens: RefCell::default(),
         };
-        let found = notes.read_all();
+        let found = notes.restore_and_read(disk);
         let devices = found.values().flat_map(|text| text.lines().next().unwrap_or_default().split(' '));
         notes.old.devices = devices.map(str::to_owned).collect();
         let claims = found.iter().flat_map(|(&ino, text)| {
@@ -146,6 +150,18 @@ impl LockNotes {
         *notes.old_opens.get_mut() =
             notes.kept.values().filter_map(|it| Some((it.ino, it.opens.clone()?))).collect();
         Ok(notes)
+    }
+
+    /// Returns the notes of earlier processes, and starts to keep their copy.
+    fn restore_and_read(&mut self, disk: Arc<dyn Disk>) -> BTreeMap<Ino, String> {
+        let place = Place::of(&self.dir, &self.prefix);
+        for (ino, text) in place.iter().flat_map(|place| missed_notes(&*disk, place)) {
+            self.put(ino, &text);
+        }
+        let found = self.read_all();
+        let warn = |error: &_| tracing::warn!(%error, "cannot keep a copy of the notes of locks");
+        self.copier = place.and_then(|it| Copier::start(disk, it, found.clone())).inspect_err(warn).ok();
+        found
     }
 
     /// Since when the file has been open, on an earlier mount or, as `here` says, on this one.
@@ -177,7 +193,15 @@ impl LockNotes {
         if claims.is_empty() {
             self.old_opens.borrow_mut().remove(&ino);
             let _there_may_be_none = fs::remove_file(self.path(ino.0));
-        } else if let Err(error) =
+            text.clear();
+        } else {
+            self.put(ino, &text);
+        }
+        self.copier.iter().for_each(|it| it.set(ino, &text));
+    }
+
+    fn put(&self, ino: Ino, text: &str) {
+        if let Err(error) =
             fs::write(self.path("new"), text).and_then(|()| fs::rename(self.path("new"), self.path(ino.0)))
         {
             tracing::warn!(%error, %ino, "cannot note a lock in {}, so a restart would forget it", self.dir.display());

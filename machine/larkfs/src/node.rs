@@ -98,7 +98,8 @@ pub fn run(options: NodeOptions) -> Result<()> {
                 pulse::start(disk.clone(), post.clone())?;
                 let post = post.clone();
                 let unmounted = move || post.send(News::Unmounted);
-                match Mount::start(baton.clone(), |parts| &parts.bridge, &options.mount, &source, unmounted) {
+                let (dir, disk) = (&options.mount, disk.clone());
+                match Mount::start(baton.clone(), |parts| &parts.bridge, dir, &source, disk, unmounted) {
                     Ok(mounted) => mount = Some(mounted),
                     Err(error) => break Err(error.into()),
                 }

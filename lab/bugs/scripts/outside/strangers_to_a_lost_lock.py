@@ -13,9 +13,10 @@ With `handed_over_after_a_restart`, the sender then ends. The lock must stay unt
 With `sent_before_a_restart`, the descriptor is sent while the node is down. With `handed_over_before_a_restart`, the sender ends then too.
 With `exchanged_with_the_opener`, it swaps descriptors with the lock's opener, which had closed its own before its child locked through it.
 With `sent_beside_slow_looks`, it is sent the lock's descriptor while another program makes the node's looks slow. With `sent_with_slow_looks`, it does so itself.
+With `forgotten_by_a_new_run`, the node is started again with an empty `/run`.
 Exits 1 if that program is refused, or if the lock's heir is not.
 """
-import resource, socket
+import resource, socket, subprocess
 from programs import *
 from pathlib import Path
 
@@ -319,6 +320,23 @@ def sent_with_slow_looks(cluster, a, b, c):
     return sent_while_looks_are_slow(cluster, a, b, be_slow_to_look_at)
 
 
+def forgotten_by_a_new_run(cluster, a, b, c):
+    def hold(path, locking):
+        return lambda: locking(os.open(path, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    def unlock():
+        fcntl.flock(descriptor := os.open(f"{a}.free", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX), fcntl.flock(descriptor, fcntl.LOCK_UN)
+    look = lambda _: can_make(f"{a}.{os.getpid()}")
+    programs = [Program(unlock, look), Program(hold(a, fcntl.flock), look), Program(hold(f"{a}.other", fcntl.lockf), look)]
+    # The copy in the data directory is made in the background.
+    copy, last = cluster.disk(0) / "data/locks", os.stat(f"{a}.other").st_ino
+    cluster.wait(lambda: copy.exists() and f"\0{last}\n" in copy.read_text() and copy.read_text().endswith("\0"), 20)
+    for _ in range(2):
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "run", "/run"], check=True), crash(cluster)
+    answers = [it.go() or it.answer(120) for it in programs]
+    is_freed = cluster.wait(lambda: is_free(a), 60)
+    return answers != ["True", "False", "False"] or not is_freed, f"a former holder and two holders may make directories: {answers}; freed: {is_freed}"
+
+
 main([thread, process, epoll, many_descriptors, endless_descriptors, waiter, heir_of_a_waiter, sent, exchanged, shell, shell_beside_an_heir,
       sent_after_a_restart, handed_over_after_a_restart, sent_before_a_restart, handed_over_before_a_restart,
-      exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks])
+      exchanged_with_the_opener, sent_beside_slow_looks, sent_with_slow_looks, forgotten_by_a_new_run])
